@@ -1,0 +1,3 @@
+//! Workload generator and link emulator (development only).
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Identifiers, operations, segments, admission and membership, with no I/O.

@@ -1,0 +1,1 @@
+//! The device library: keys, encryption, commits, tree, working directory and daemon.

@@ -1,0 +1,1 @@
+//! Transports, and the driver that joins sockets, sessions and the store.

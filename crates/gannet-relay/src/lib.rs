@@ -1,0 +1,1 @@
+//! The keyless relay server.

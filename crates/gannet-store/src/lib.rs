@@ -1,0 +1,1 @@
+//! Durable segments, checkpoints and blocks.

@@ -1,0 +1,1 @@
+//! The sync session and the block scheduler as state machines with no I/O.

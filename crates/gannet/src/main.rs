@@ -1,0 +1,3 @@
+//! Repository sync for devices that are rarely online and never meet.
+
+fn main() {}

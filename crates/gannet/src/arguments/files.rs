@@ -1,0 +1,82 @@
+//! Arguments of the commands that read and change files.
+
+use clap::Args;
+
+#[derive(Debug, Args)]
+pub struct CommitArguments {
+    /// A description shown in `gannet log`
+    #[arg(short, long)]
+    pub message: Option<String>,
+    /// Confirm that deleting most of the files is intended
+    #[arg(long)]
+    pub allow_mass_deletion: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct LogArguments {
+    /// Only operations that changed this file or directory
+    pub path: Option<String>,
+    /// The maximum number of operations [default: all]
+    #[arg(short = 'n', long, value_name = "COUNT")]
+    pub limit: Option<usize>,
+}
+
+#[derive(Debug, Args)]
+pub struct LsArguments {
+    /// Only this file or directory [default: the whole repository]
+    pub path: Option<String>,
+    /// List the files as of this operation id or id prefix
+    #[arg(long, value_name = "OPERATION")]
+    pub at: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct CatArguments {
+    /// The file to print
+    pub path: String,
+    /// Print the file as of this operation id or id prefix
+    #[arg(long, value_name = "OPERATION")]
+    pub at: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct DiffArguments {
+    /// Only this file or directory
+    pub path: Option<String>,
+    /// Compare with the files as of this operation id or id prefix
+    #[arg(long, value_name = "OPERATION")]
+    pub at: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct RestoreArguments {
+    /// The file or directory to restore; `.` is everything below the current directory
+    pub path: String,
+    /// The operation id or id prefix, from `gannet log`
+    #[arg(long, value_name = "OPERATION")]
+    pub at: String,
+}
+
+#[derive(Debug, Args)]
+pub struct ResolveArguments {
+    /// The file in conflict, as listed by `gannet conflicts`
+    pub path: String,
+    /// The conflict copy to keep under PATH [default: what PATH contains now]
+    #[arg(long, value_name = "COPY")]
+    pub keep: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct PatternArguments {
+    /// A gitignore pattern, relative to the repository root, such as `videos/` or `*.tif`
+    pub pattern: String,
+}
+
+#[derive(Debug, Args)]
+pub struct EvictArguments {
+    #[command(flatten)]
+    pub selection: PatternArguments,
+    /// Show what would be freed and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+}

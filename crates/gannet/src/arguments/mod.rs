@@ -1,0 +1,166 @@
+//! The argument parser. Its help text is also the source of the manual pages and of
+//! `docs/commands.md`.
+
+mod files;
+mod network;
+mod repository;
+
+use std::path::PathBuf;
+
+use clap::{Args, ColorChoice, Parser, Subcommand};
+
+pub use self::{files::*, network::*, repository::*};
+
+const EXIT_STATUS_HELP: &str = "\
+Exit status:
+  0  Done
+  1  Error
+  2  Invalid usage
+  3  Incomplete but safe to retry: remote unreachable, connection cut or content still pending";
+
+/// Repository sync for devices that are rarely online and never meet
+#[derive(Debug, Parser)]
+#[command(name = "gannet", version, after_long_help = EXIT_STATUS_HELP)]
+pub struct Arguments {
+    #[command(flatten)]
+    pub global: GlobalArguments,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalArguments {
+    /// Directory of this device's key, store and remotes [default: the platform's data directory]
+    #[arg(
+        long,
+        global = true,
+        env = "GANNET_HOME",
+        hide_env_values = true,
+        value_name = "DIR"
+    )]
+    pub home: Option<PathBuf>,
+    /// Use the repository of DIR instead of that of the current directory
+    #[arg(short = 'C', global = true, id = "start_directory", value_name = "DIR")]
+    pub start_directory: Option<PathBuf>,
+    /// Select a repository by id, id prefix or name
+    #[arg(long, global = true, value_name = "ID_OR_NAME")]
+    pub repository: Option<String>,
+    /// Print the result as one JSON object
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Print results and errors only
+    #[arg(short, long, global = true)]
+    pub quiet: bool,
+    /// Log details to stderr
+    #[arg(short, long, global = true, conflicts_with = "quiet")]
+    pub verbose: bool,
+    /// When to color the output; a non-empty NO_COLOR turns `auto` off
+    #[arg(long, global = true, value_name = "WHEN", default_value = "auto")]
+    pub color: ColorChoice,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Print this device's public key, creating it on first use
+    Id,
+    /// Create a repository, offline
+    ///
+    /// Files already in DIR are kept and become the first commit's changes. Only the recovery key
+    /// can later remove the device that created a repository.
+    Init(InitArguments),
+    /// Join a repository from a relay or a peer, which becomes a remote
+    ///
+    /// A member must have added this device's key and synced. After exit status 3, `gannet sync`
+    /// resumes the clone.
+    Clone(CloneArguments),
+    /// List this device's repositories
+    Repositories,
+    /// Grant, revoke and list access
+    #[command(subcommand)]
+    Member(MemberCommand),
+    /// Add, remove, configure and list relays and peers
+    #[command(subcommand)]
+    Remote(RemoteCommand),
+    /// Record the working directory's changes durably, offline
+    Commit(CommitArguments),
+    /// Append one operation per line of JSON on stdin, offline
+    ///
+    /// Each line is {"path": P, "text": T}, {"path": P, "file": LOCAL_PATH} or
+    /// {"path": P, "delete": true}. Blank lines are skipped. If any line is invalid, it is named
+    /// and nothing is appended.
+    Apply,
+    /// Commit, exchange operations and content with remotes, and update the working directory
+    Sync(SyncArguments),
+    /// Show what is uncommitted, saved only here, held by a relay, pending or in conflict, offline
+    Status,
+    /// List operations, newest first
+    Log(LogArguments),
+    /// List files and whether their content is on this device
+    Ls(LsArguments),
+    /// Write a file's content to stdout
+    ///
+    /// Prints nothing and exits with status 3 unless every block is present and verified.
+    Cat(CatArguments),
+    /// Compare the working directory with the latest commit or with an earlier operation
+    Diff(DiffArguments),
+    /// Bring back a file or a directory as it was at an operation
+    Restore(RestoreArguments),
+    /// List files that were edited concurrently, with their conflict copies
+    Conflicts,
+    /// End a conflict by keeping one version; the others stay in the history
+    Resolve(ResolveArguments),
+    /// Write the canonical history to stdout; converged devices write identical bytes
+    ExportHistory,
+    /// Recheck every signature, predecessor and block on disk
+    Verify(VerifyArguments),
+    /// Hold the content of matching files on this device, from the next sync on
+    Pin(PatternArguments),
+    /// Stop fetching the content of matching files; what is here stays until `gannet evict`
+    Unpin(PatternArguments),
+    /// Free the disk space of matching files, which stay listed and are deleted nowhere else
+    ///
+    /// Refuses to drop the only known copy. A relay's word alone is no copy of content that this
+    /// device authored.
+    Evict(EvictArguments),
+    /// List and remove bans of peers that served corrupt content
+    #[command(subcommand, alias = "bans")]
+    Ban(BanCommand),
+    /// Sync by removable drive
+    #[command(subcommand)]
+    Bundle(BundleCommand),
+    /// Watch working directories, commit and sync automatically, and serve peers
+    Daemon(DaemonArguments),
+    /// Serve this device's repositories to their members, in the foreground
+    Serve(ServeArguments),
+    /// Run a relay: an always-on replica that holds no key to any repository
+    ///
+    /// Prints the relay's URL once it accepts connections. The URL's token permits creating
+    /// repositories, so give it only to those who may.
+    Relay(RelayArguments),
+    /// Show devices that are never online together converging, with real processes on loopback
+    Demo(DemoArguments),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell to complete for
+        shell: clap_complete::Shell,
+    },
+    /// Write one manual page per command into a directory
+    #[command(hide = true)]
+    GenerateManual { output_directory: PathBuf },
+    /// Print the command reference as Markdown
+    #[command(hide = true)]
+    GenerateReference,
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn parser_definition_is_consistent() {
+        Arguments::command().debug_assert();
+    }
+}

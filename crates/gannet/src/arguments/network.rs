@@ -1,0 +1,202 @@
+//! Arguments of the commands that exchange data or listen for connections.
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    time::Duration,
+};
+
+use bytesize::ByteSize;
+use clap::{Args, Subcommand, value_parser};
+
+/// The largest `--timeout`, one week, which keeps deadline arithmetic from overflowing.
+const MAX_TIMEOUT_SECONDS: f64 = 604_800.0;
+
+#[derive(Debug, Args)]
+pub struct CloneArguments {
+    /// The repository URL, as printed by `gannet init` and `gannet remote list`
+    pub url: String,
+    /// The working directory [default: the repository's name]
+    #[arg(value_name = "DIR", conflicts_with = "bare")]
+    pub directory: Option<PathBuf>,
+    /// Create no working directory
+    #[arg(long)]
+    pub bare: bool,
+    #[command(flatten)]
+    pub transfer: TransferArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct SyncArguments {
+    /// Sync with this URL or remote name only [default: every remote]
+    pub url: Option<String>,
+    /// Sync every repository of this device, on one connection per remote
+    #[arg(long)]
+    pub all: bool,
+    /// Confirm that deleting most of the files is intended
+    #[arg(long)]
+    pub allow_mass_deletion: bool,
+    #[command(flatten)]
+    pub transfer: TransferArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct TransferArguments {
+    /// Transfer operations only; files above 4 KiB stay pending
+    #[arg(long)]
+    pub no_content: bool,
+    /// Stop after this long, keeping what has arrived, and exit with status 3
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
+    pub timeout: Option<Duration>,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum RemoteCommand {
+    /// Add a relay or a peer
+    Add {
+        /// The URL printed by `gannet relay`, `gannet serve` or `gannet daemon --listen`
+        url: String,
+        /// The remote's name [default: derived from its address]
+        #[arg(long)]
+        name: Option<String>,
+        #[command(flatten)]
+        metering: MeteringArguments,
+    },
+    /// Change a remote's address or limits
+    Set {
+        /// The remote's name
+        name: String,
+        /// The remote's new URL
+        #[arg(long)]
+        url: Option<String>,
+        #[command(flatten)]
+        metering: MeteringArguments,
+    },
+    /// Remove a remote; nothing is deleted on it
+    Remove {
+        /// The remote's name or URL
+        name: String,
+    },
+    /// List remotes with the repository URLs that members clone from
+    List,
+}
+
+#[derive(Debug, Args)]
+pub struct MeteringArguments {
+    /// Never transfer content blocks with this remote
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub operations_only: Option<bool>,
+    /// Bytes per second to this remote, such as `50kB`; 0 removes the limit
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
+    pub upload_limit: Option<u64>,
+    /// Bytes per second from this remote, such as `1MB`; 0 removes the limit
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
+    pub download_limit: Option<u64>,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum BanCommand {
+    /// List banned peers and when each ban expires
+    List,
+    /// Fetch content from a banned peer again
+    Remove {
+        /// The peer's key or a prefix of it, from `gannet ban list`
+        key: String,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum BundleCommand {
+    /// Commit, then write the repository's operations and encrypted content to a file
+    Create {
+        /// The bundle to write
+        file: PathBuf,
+    },
+    /// Verify a bundle, take what is new from it and update the working directory
+    Apply {
+        /// The bundle to read; it is never modified
+        file: PathBuf,
+    },
+}
+
+#[derive(Debug, Args)]
+pub struct DaemonArguments {
+    /// Serve peers at HOST:PORT; port 0 picks a free port
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    pub listen: Option<SocketAddr>,
+    /// Announce this device and find members on the local network with mDNS
+    #[arg(long)]
+    pub discover: bool,
+    /// The loopback port of the status page [default: a free port]
+    #[arg(long, value_name = "PORT")]
+    pub status_port: Option<u16>,
+    /// Serve no status page
+    #[arg(long, conflicts_with = "status_port")]
+    pub no_status_page: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct ServeArguments {
+    /// HOST:PORT to listen on; port 0 picks a free port
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    pub listen: SocketAddr,
+}
+
+#[derive(Debug, Args)]
+pub struct RelayArguments {
+    /// The directory of the relay's store, created if absent
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// HOST:PORT to listen on, for TCP and UDP; port 0 picks a free port
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    pub listen: SocketAddr,
+    /// The file of the transport key, token and ticket key, created if absent [default: DIR.identity]
+    #[arg(long, value_name = "FILE")]
+    pub identity: Option<PathBuf>,
+    /// A directory for content blocks; may be repeated [default: inside --data]
+    #[arg(long = "volume", value_name = "DIR")]
+    pub volumes: Vec<PathBuf>,
+    /// The total size of blocks to accept, such as `80TB` [default: unlimited]
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
+    pub block_quota: Option<u64>,
+    /// Follow another relay continuously, given its URL with token; may be repeated
+    #[arg(long = "mirror", value_name = "URL")]
+    pub mirrors: Vec<String>,
+    /// Serve Prometheus metrics and a health check over HTTP at HOST:PORT
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
+    pub metrics: Option<SocketAddr>,
+}
+
+#[derive(Debug, Args)]
+pub struct DemoArguments {
+    /// The number of devices
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(2..=100))]
+    pub devices: u16,
+    /// The number of relays; with several, the first is stopped halfway
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=8))]
+    pub relays: u16,
+}
+
+fn parse_timeout(text: &str) -> Result<Duration, String> {
+    match text.parse::<f64>() {
+        Ok(seconds) if seconds > 0.0 && seconds <= MAX_TIMEOUT_SECONDS => {
+            Ok(Duration::from_secs_f64(seconds))
+        }
+        _ => Err(format!(
+            "expected a number of seconds above 0 and at most {MAX_TIMEOUT_SECONDS}"
+        )),
+    }
+}
+
+fn parse_byte_count(text: &str) -> Result<u64, String> {
+    text.parse::<ByteSize>()
+        .map(|size| size.as_u64())
+        .map_err(|_| "expected a byte count such as 500000, 500kB or 2GiB".to_owned())
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    text.to_socket_addrs()
+        .map_err(|error| format!("{error}; expected HOST:PORT, such as 0.0.0.0:7447"))?
+        .next()
+        .ok_or_else(|| "the host name has no address".to_owned())
+}

@@ -1,0 +1,75 @@
+//! Arguments of the commands that create repositories and manage their members.
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand, ValueEnum};
+
+#[derive(Debug, Args)]
+pub struct InitArguments {
+    /// The working directory [default: the current directory]
+    #[arg(value_name = "DIR", conflicts_with = "bare")]
+    pub directory: Option<PathBuf>,
+    /// The repository's name [default: the directory's name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// A relay to sync with, as printed by `gannet relay`; may be repeated
+    #[arg(long = "relay", value_name = "URL")]
+    pub relays: Vec<String>,
+    /// Create no working directory
+    #[arg(long)]
+    pub bare: bool,
+    /// A public key, from `gannet --home OFFLINE_DIR id`, that outranks every member
+    #[arg(long, value_name = "KEY")]
+    pub recovery_key: Option<String>,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum MemberCommand {
+    /// Grant a device access, offline; it takes effect elsewhere after a sync
+    Add {
+        /// The device's public key, as printed by `gannet id`
+        key: String,
+        /// What the device may do
+        #[arg(long, default_value = "writer")]
+        role: RoleArgument,
+        /// The name shown in `gannet log` and `gannet member list`
+        #[arg(long)]
+        name: Option<String>,
+    },
+    /// Revoke a device's access and rotate the content key
+    ///
+    /// The device's operations that this device holds now stay in effect. Its other operations stay
+    /// in the history and leave the tree.
+    Remove(RemoveMemberArguments),
+    /// List members and removed devices
+    List,
+}
+
+#[derive(Debug, Args)]
+pub struct RemoveMemberArguments {
+    /// The device's public key, a prefix of it, or its name
+    pub key: String,
+    /// For a device already removed: put its operations that arrived since then into effect
+    #[arg(long)]
+    pub widen_cutoff: bool,
+    /// Show the cutoff and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum RoleArgument {
+    /// Reads files and history
+    Reader,
+    /// Also changes files
+    Writer,
+    /// Also adds and removes members
+    Admin,
+}
+
+#[derive(Debug, Args)]
+pub struct VerifyArguments {
+    /// Drop what is damaged and fetch it again from the remotes
+    #[arg(long)]
+    pub repair: bool,
+}

@@ -1,0 +1,112 @@
+//! A progress bar on stderr that appears only for work that takes a noticeable time.
+
+use std::{
+    sync::mpsc::{self, RecvTimeoutError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+
+use super::escape_text;
+
+const INITIAL_DELAY: Duration = Duration::from_millis(250);
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+const SPINNER_TEMPLATE: &str = "{spinner} {wide_msg} {elapsed}";
+const BAR_TEMPLATE: &str =
+    "{msg} [{wide_bar}] {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} {eta} left";
+
+/// Shows progress until it is dropped.
+pub struct Progress {
+    handle: ProgressHandle,
+    renderer: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+/// Reports to a [`Progress`] from any thread.
+#[derive(Clone)]
+pub struct ProgressHandle(Option<ProgressBar>);
+
+impl Progress {
+    pub(super) fn start(is_visible: bool, label: &str) -> Self {
+        if !is_visible {
+            return Self {
+                handle: ProgressHandle(None),
+                renderer: None,
+            };
+        }
+        let bar = ProgressBar::hidden()
+            .with_style(build_style(SPINNER_TEMPLATE))
+            .with_message(escape_text(label).into_owned());
+        let handle = ProgressHandle(Some(bar.clone()));
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let renderer = thread::spawn(move || {
+            let is_running =
+                |timeout| stop_receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout);
+            if is_running(INITIAL_DELAY) {
+                bar.set_draw_target(ProgressDrawTarget::stderr());
+                while is_running(REDRAW_INTERVAL) {
+                    bar.tick();
+                }
+                bar.finish_and_clear();
+            }
+        });
+        Self {
+            handle,
+            renderer: Some((stop_sender, renderer)),
+        }
+    }
+
+    pub fn get_handle(&self) -> ProgressHandle {
+        self.handle.clone()
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        if let Some((stop_sender, renderer)) = self.renderer.take() {
+            drop(stop_sender);
+            // A panic in the renderer has been printed and must not hide the command's result.
+            let _ = renderer.join();
+        }
+    }
+}
+
+impl ProgressHandle {
+    /// Shows a bar, or a spinner while `total_bytes` is 0.
+    pub fn update(&self, label: &str, completed_bytes: u64, total_bytes: u64) {
+        let Some(bar) = &self.0 else { return };
+        if (total_bytes > 0) != bar.length().is_some_and(|length| length > 0) {
+            bar.set_style(build_style(if total_bytes > 0 {
+                BAR_TEMPLATE
+            } else {
+                SPINNER_TEMPLATE
+            }));
+        }
+        let has_restarted = completed_bytes < bar.position() || bar.position() == 0;
+        bar.update(|state| {
+            state.set_len(total_bytes.max(completed_bytes));
+            state.set_pos(completed_bytes);
+        });
+        if has_restarted {
+            bar.reset_eta();
+        }
+        bar.set_message(escape_text(label).into_owned());
+    }
+}
+
+fn build_style(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template)
+        .expect("the templates are valid")
+        .progress_chars("=> ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn templates_are_valid() {
+        build_style(SPINNER_TEMPLATE);
+        build_style(BAR_TEMPLATE);
+    }
+}

@@ -1,0 +1,160 @@
+//! Starts devices and relays in a temporary directory and checks what they report.
+//!
+//! ```ignore
+//! let environment = Environment::new();
+//! let relay = environment.start_relay("relay");
+//! let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+//! alice.write_file("notes.txt", "text");
+//! alice.run_ok(&["sync"]);
+//! assert_eq!(bob.run_json(&["sync"])["operations_received"], 1);
+//! assert_converged(&[&alice, &bob]);
+//! ```
+
+mod device;
+mod files;
+mod process;
+mod relay;
+
+use std::{
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
+
+pub use rustix::process::Signal;
+use tempfile::TempDir;
+
+pub use self::{
+    device::Device,
+    files::{copy_directory, generate_bytes, list_files, read_files},
+    process::{Output, Process},
+    relay::Relay,
+};
+
+/// The limit on any one command or wait. It is generous, since test machines may be loaded.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+/// The path of the binary under test.
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_gannet");
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The temporary directory of one test. Declare it first, so that it outlives the processes.
+pub struct Environment {
+    root: TempDir,
+}
+
+impl Environment {
+    /// Creates an empty environment.
+    pub fn new() -> Self {
+        Self {
+            root: tempfile::Builder::new()
+                .prefix("gannet-test-")
+                .tempdir()
+                .unwrap(),
+        }
+    }
+
+    /// Returns the path of `name` inside the environment.
+    pub fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    /// Creates a device with an empty home and an empty working directory.
+    pub fn create_device(&self, name: &str) -> Device {
+        Device::create(&self.get_path(name), name)
+    }
+
+    /// Starts a relay on a free loopback port.
+    pub fn start_relay(&self, name: &str) -> Relay {
+        self.start_relay_with(name, &[])
+    }
+
+    /// Starts a relay with additional command-line `arguments`, which also apply to restarts.
+    pub fn start_relay_with(&self, name: &str, arguments: &[&str]) -> Relay {
+        Relay::start(self.get_path(name), arguments)
+    }
+
+    /// Creates devices that share one repository on `relay`. The first is its creator; the others
+    /// are writers and have cloned it.
+    pub fn create_team<const N: usize>(&self, relay: &Relay, names: [&str; N]) -> [Device; N] {
+        let devices = names.map(|name| self.create_device(name));
+        let url = devices[0].init(relay);
+        for device in &devices[1..] {
+            devices[0].add_member(device, "writer");
+        }
+        devices[0].run_ok(&["sync"]);
+        for device in &devices[1..] {
+            device.run_ok(&["clone", &url, "."]);
+        }
+        devices
+    }
+}
+
+impl Default for Environment {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+/// Returns a command for the binary under test that inherits no Gannet or color setting.
+pub fn build_command() -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command
+        .env_remove("GANNET_HOME")
+        .env_remove("NO_COLOR")
+        .env("TZ", "UTC");
+    command
+}
+
+/// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out after {TIMEOUT:?} waiting until {description}"
+        );
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Syncs each device in turn, twice, which is what convergence through a relay takes.
+#[track_caller]
+pub fn sync_all(devices: &[&Device]) {
+    for device in devices.iter().chain(devices) {
+        device.run_ok(&["sync"]);
+    }
+}
+
+/// Asserts that all `devices` have byte-identical histories and working directories.
+#[track_caller]
+pub fn assert_converged(devices: &[&Device]) {
+    let expected_history = devices[0].export_history();
+    let expected_files = devices[0].read_files();
+    assert!(
+        !expected_history.is_empty(),
+        "the history of {} is empty",
+        devices[0].name
+    );
+    for device in &devices[1..] {
+        let names = format!("{} and {}", devices[0].name, device.name);
+        assert!(
+            device.export_history() == expected_history,
+            "the histories of {names} differ"
+        );
+        let files = device.read_files();
+        assert_eq!(
+            Vec::from_iter(files.keys()),
+            Vec::from_iter(expected_files.keys()),
+            "the paths of {names} differ"
+        );
+        for (path, content) in &files {
+            assert!(
+                *content == expected_files[path],
+                "{path} differs between {names}"
+            );
+        }
+    }
+}

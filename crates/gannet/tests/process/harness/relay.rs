@@ -1,0 +1,93 @@
+//! A relay process that can be killed and restarted at the same address.
+
+use std::path::PathBuf;
+
+use super::{Output, Process, Signal, build_command};
+
+/// A relay on loopback. Its identity file is beside `data_directory` and survives a wipe.
+pub struct Relay {
+    /// The URL that the relay printed, with its token.
+    pub url: String,
+    /// The value of `--data`.
+    pub data_directory: PathBuf,
+    /// Additional arguments for the next start.
+    pub arguments: Vec<String>,
+    process: Option<Process>,
+}
+
+impl Relay {
+    pub(super) fn start(data_directory: PathBuf, arguments: &[&str]) -> Self {
+        let arguments = arguments.iter().map(ToString::to_string).collect();
+        let mut relay = Self {
+            url: String::new(),
+            data_directory,
+            arguments,
+            process: None,
+        };
+        relay.spawn(&format!("{}:0", get_private_loopback_host()));
+        relay
+    }
+
+    /// Returns `HOST:PORT`.
+    pub fn get_address(&self) -> &str {
+        self.url
+            .trim_start_matches("gannet://")
+            .split(['?', '/'])
+            .next()
+            .unwrap()
+    }
+
+    /// Returns the URL with another `HOST:PORT`, such as a proxy's.
+    pub fn get_url_at(&self, address: &str) -> String {
+        self.url.replace(self.get_address(), address)
+    }
+
+    /// Returns the running process.
+    pub fn get_process(&mut self) -> &mut Process {
+        self.process.as_mut().expect("the relay is stopped")
+    }
+
+    /// Kills the relay with SIGKILL, if it is running.
+    pub fn kill(&mut self) {
+        self.process = None;
+    }
+
+    /// Shuts the relay down with SIGTERM.
+    pub fn stop(&mut self) -> Output {
+        self.process
+            .take()
+            .expect("the relay is stopped")
+            .stop(Signal::TERM)
+    }
+
+    /// Starts the relay again at the same address, killing it first if it is running.
+    #[track_caller]
+    pub fn restart(&mut self) {
+        self.kill();
+        let address = self.get_address().to_owned();
+        self.spawn(&address);
+    }
+
+    #[track_caller]
+    fn spawn(&mut self, address: &str) {
+        let mut command = build_command();
+        command
+            .args(["relay", "--listen", address, "--data"])
+            .arg(&self.data_directory);
+        self.url = self
+            .process
+            .insert(Process::spawn(command.args(&self.arguments)))
+            .read_url();
+    }
+}
+
+/// Returns a loopback address that only this test process uses, so that no parallel test takes the
+/// port of a stopped relay. Only Linux routes all of 127.0.0.0/8 by default.
+fn get_private_loopback_host() -> String {
+    if cfg!(target_os = "linux") {
+        let [_, high, middle, low] = std::process::id().to_be_bytes();
+        format!("127.{}.{middle}.{low}", high + 1)
+    } else {
+        "127.0.0.1".to_owned()
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests that run the `gannet` binary as real processes, with real sockets and disks.
+//!
+//! All modules share this one test binary, which keeps link time low, and the [`harness`].
+
+pub mod harness;
+
+mod reference;

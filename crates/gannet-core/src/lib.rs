@@ -1,5 +1,6 @@
 //! Identifiers, operations, segments, admission and membership, with no I/O.
 
+pub mod block;
 pub mod codec;
 mod id;
 

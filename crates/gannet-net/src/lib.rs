@@ -1,1 +1,4 @@
 //! Transports, and the driver that joins sockets, sessions and the store.
+
+pub mod transport;
+pub mod url;

@@ -1,0 +1,38 @@
+//! The private key with which a device or a relay authenticates its connections.
+
+use std::{fmt, sync::Arc};
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use gannet_core::PeerKey;
+
+/// An Ed25519 key pair that authenticates connections. It signs nothing else. Clones share the key.
+#[derive(Clone)]
+pub struct Identity {
+    pub(super) key_pair: Arc<Ed25519KeyPair>,
+    peer_key: PeerKey,
+}
+
+impl Identity {
+    /// Derives the key pair from an RFC 8032 private key.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(seed)
+            .expect("every 32-byte string is an Ed25519 seed");
+        let public_key = key_pair.public_key().as_ref();
+        let peer_key = PeerKey(std::array::from_fn(|index| public_key[index]));
+        Self {
+            key_pair: Arc::new(key_pair),
+            peer_key,
+        }
+    }
+
+    /// Returns the public key, which is the `pin` in this party's URL.
+    pub fn get_peer_key(&self) -> PeerKey {
+        self.peer_key
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Identity({:.12})", self.peer_key)
+    }
+}

@@ -1,0 +1,103 @@
+//! Accepting authenticated connections.
+
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+
+use gannet_core::PeerKey;
+use tokio::{
+    net::TcpListener,
+    sync::mpsc,
+    task::{AbortHandle, JoinSet},
+};
+
+use super::{ByteCounters, Connection, Identity, TransportError, tcp, tls};
+use crate::url::RemoteUrl;
+
+/// The most unauthenticated connections. One more closes the oldest, so silent sockets lock nobody out.
+pub const MAX_PENDING_HANDSHAKES: usize = 4096;
+/// The time in which an accepted socket must authenticate.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The most authenticated connections that wait for [`Listener::accept`].
+const MAX_UNACCEPTED_CONNECTIONS: usize = 1024;
+/// The wait after a failed `accept`, which usually means that no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// A listening socket. Handshakes run in background tasks, which end when it is dropped.
+#[derive(Debug)]
+pub struct Listener {
+    local_address: SocketAddr,
+    peer_key: PeerKey,
+    connections: mpsc::Receiver<Connection>,
+    _tasks: JoinSet<()>,
+}
+
+impl Listener {
+    /// Listens on `address` as `identity`. Port 0 picks a free port.
+    pub async fn bind(address: SocketAddr, identity: &Identity) -> Result<Self, TransportError> {
+        let to_bind_error = |cause| TransportError::Bind { address, cause };
+        let socket = tcp::bind_listener(address).map_err(to_bind_error)?;
+        let local_address = socket.local_addr().map_err(to_bind_error)?;
+        let (sender, connections) = mpsc::channel(MAX_UNACCEPTED_CONNECTIONS);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(accept_tcp(socket, identity.clone(), sender));
+        Ok(Self {
+            local_address,
+            peer_key: identity.get_peer_key(),
+            connections,
+            _tasks: tasks,
+        })
+    }
+
+    /// Returns the bound address, with the port that was picked.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Returns the URL of the bound address, without a token.
+    pub fn get_url(&self) -> RemoteUrl {
+        RemoteUrl::new(self.local_address, self.peer_key)
+    }
+
+    /// Waits for the next authenticated connection. Cancelling the wait loses none.
+    pub async fn accept(&mut self) -> Connection {
+        match self.connections.recv().await {
+            Some(connection) => connection,
+            // The accepting tasks end only when the runtime shuts down.
+            None => std::future::pending().await,
+        }
+    }
+}
+
+async fn accept_tcp(socket: TcpListener, identity: Identity, sender: mpsc::Sender<Connection>) {
+    let config = Arc::new(tls::build_server_config(&identity));
+    let mut handshakes = JoinSet::new();
+    let mut oldest_first = VecDeque::<AbortHandle>::new();
+    loop {
+        let accepted = socket.accept().await;
+        while handshakes.try_join_next().is_some() {}
+        if accepted.is_err() || oldest_first.len() >= MAX_PENDING_HANDSHAKES {
+            oldest_first.retain(|handshake| !handshake.is_finished());
+        }
+        if (accepted.is_err() || oldest_first.len() >= MAX_PENDING_HANDSHAKES)
+            && let Some(oldest) = oldest_first.pop_front()
+        {
+            oldest.abort();
+        }
+        let Ok((stream, remote_address)) = accepted else {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let stream = tcp::CountedStream {
+            stream,
+            counters: ByteCounters::default(),
+        };
+        let handshake = tls::accept(stream, config.clone());
+        let sender = sender.clone();
+        oldest_first.push_back(handshakes.spawn(async move {
+            match tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
+                Ok(Ok(connection)) => drop(sender.send(connection).await),
+                Ok(Err(error)) => tracing::debug!(%remote_address, %error, "handshake failed"),
+                Err(_) => tracing::debug!(%remote_address, "handshake timed out"),
+            }
+        }));
+    }
+}

@@ -1,0 +1,109 @@
+//! TCP sockets: options, dialling and byte counting.
+
+use std::{
+    io,
+    net::SocketAddr,
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::JoinSet,
+};
+
+use super::ByteCounters;
+
+/// The unsent bytes above which the kernel refuses a write.
+const MAX_UNSENT_BYTES: u32 = 16 * 1024;
+const LISTEN_BACKLOG: u32 = 4096;
+/// How long one address is tried before the next is tried beside it (RFC 8305).
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+
+/// A configured TCP stream that counts its bytes.
+pub(super) struct CountedStream {
+    pub stream: TcpStream,
+    pub counters: ByteCounters,
+}
+
+/// Listens on `address`, even if connections of a killed process linger on it.
+pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Returns the first connection that any of `addresses` accepts, or the last error.
+pub(super) async fn dial_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut remaining = addresses.iter().copied();
+    let mut attempts = JoinSet::new();
+    let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    loop {
+        if let Some(address) = remaining.next() {
+            attempts.spawn(async move { create_socket(address)?.connect(address).await });
+        }
+        tokio::select! {
+            attempt = attempts.join_next() => match attempt.transpose()? {
+                Some(Ok(stream)) => return Ok(stream),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if remaining.len() > 0 => {}
+        }
+    }
+}
+
+/// Creates a socket with the options that accepted sockets inherit from it.
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_nodelay(true)?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    {
+        let options = socket2::SockRef::from(&socket);
+        // Both options affect only speed, so a kernel that lacks them is still usable.
+        let _ = options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        #[cfg(target_os = "linux")]
+        let _ = options.set_tcp_congestion(b"bbr");
+    }
+    Ok(socket)
+}
+
+impl AsyncRead for CountedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let previous_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.counters
+            .add_received(buffer.filled().len() - previous_length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for CountedStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let byte_count = ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
+        self.counters.add_sent(byte_count);
+        Poll::Ready(Ok(byte_count))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

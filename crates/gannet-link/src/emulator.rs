@@ -1,0 +1,218 @@
+//! The emulator's public interface.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::{Arc, atomic::Ordering},
+    thread::JoinHandle,
+    time::Duration,
+};
+
+use rustix::thread::CpuSet;
+
+use crate::{
+    LinkCounters, LinkId, LinkParameters,
+    forwarder::{self, MAX_ROUTE_COUNT, Worker, WorkerStatus},
+    namespace,
+    proxy::{self, Proxy},
+    topology::Topology,
+};
+
+/// How to run an [`Emulator`].
+#[derive(Clone, Debug)]
+pub struct EmulatorConfig {
+    /// Determines, with a link's position, which of its packets are lost.
+    pub seed: u64,
+    /// The forwarding threads. Allow one per Gbit/s.
+    pub thread_count: usize,
+    /// The cores on which the forwarding threads run. If empty, they inherit the caller's.
+    pub cores: Vec<usize>,
+    /// Whether to use the byte proxy even where a namespace is permitted.
+    pub force_proxy: bool,
+}
+
+/// A set of links. It stops forwarding when dropped.
+pub struct Emulator {
+    topology: Arc<Topology>,
+    status: Arc<WorkerStatus>,
+    backend: Backend,
+}
+
+/// Whether the emulator kept up. Timings are suspect if packets were late or dropped by the kernel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EmulatorHealth {
+    /// Packets that crossed both of their links.
+    pub delivered_packet_count: u64,
+    /// Packets delivered more than 2 ms after their due time.
+    pub late_packet_count: u64,
+    /// The largest delay that the emulator added by mistake.
+    pub max_lateness: Duration,
+    /// Packets that the kernel dropped before the emulator read them.
+    pub kernel_drop_count: u64,
+}
+
+/// Why the emulator could not start or add a route.
+#[derive(Debug, thiserror::Error)]
+pub enum EmulatorError {
+    /// A forwarding thread could not be started.
+    #[error("cannot start the link emulator's threads: {0}")]
+    Start(io::Error),
+    /// The proxy could not listen for a route.
+    #[error("cannot open a proxy port for a route: {0}")]
+    ProxyPort(io::Error),
+    /// All route addresses are in use.
+    #[error("the link emulator supports at most {MAX_ROUTE_COUNT} routes")]
+    TooManyRoutes,
+}
+
+enum Backend {
+    Packets { workers: Vec<JoinHandle<()>> },
+    Proxy { proxy: Box<Proxy>, reason: String },
+}
+
+impl Default for EmulatorConfig {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            thread_count: 2,
+            cores: Vec::new(),
+            force_proxy: false,
+        }
+    }
+}
+
+impl Emulator {
+    /// Moves the calling thread into a new network namespace and starts forwarding its packets.
+    ///
+    /// Only that thread, and the threads and processes started from it afterwards, can use the
+    /// links, so call this before building a runtime or a thread pool. The namespace has its own
+    /// loopback interface and no way out. Where a namespace is not permitted, a byte proxy is used:
+    /// see [`Emulator::list_unenforced_properties`].
+    pub fn start(config: &EmulatorConfig) -> Result<Self, EmulatorError> {
+        let topology = Arc::new(Topology::new(config.seed));
+        let status = Arc::new(WorkerStatus::default());
+        let thread_count = config.thread_count.max(1);
+        let queues = if config.force_proxy {
+            Err("the proxy was requested".to_owned())
+        } else {
+            namespace::enter_namespace(thread_count)
+                .map_err(|error| format!("cannot create a network namespace with TUN: {error}"))
+        };
+        let backend = match queues {
+            Ok(queues) => queues
+                .into_iter()
+                .map(|queue| Worker::new(queue, topology.clone(), status.clone()))
+                .map(|worker| spawn_worker(worker, &config.cores))
+                .collect::<io::Result<_>>()
+                .map(|workers| Backend::Packets { workers }),
+            Err(reason) => Proxy::start(topology.clone(), thread_count)
+                .map(Box::new)
+                .map(|proxy| Backend::Proxy { proxy, reason }),
+        };
+        Ok(Self {
+            topology,
+            status,
+            backend: backend.map_err(EmulatorError::Start)?,
+        })
+    }
+
+    /// Returns the address on which servers listen. Traffic sent directly to it crosses no link.
+    pub fn get_listen_address(&self) -> IpAddr {
+        match self.backend {
+            Backend::Packets { .. } => namespace::HOST_ADDRESS.into(),
+            Backend::Proxy { .. } => Ipv4Addr::LOCALHOST.into(),
+        }
+    }
+
+    /// Adds the link of a site or a relay. It starts online.
+    pub fn add_link(&self, parameters: LinkParameters) -> LinkId {
+        self.topology.add_link(parameters)
+    }
+
+    /// Returns the address at which a client behind link `client` reaches the server that listens
+    /// on `server_port` behind link `server`. Repeating a call returns the same address.
+    ///
+    /// If both are the same link, the traffic stays inside the site and is not shaped.
+    pub fn add_route(
+        &self,
+        client: LinkId,
+        server: LinkId,
+        server_port: u16,
+    ) -> Result<SocketAddr, EmulatorError> {
+        match &self.backend {
+            Backend::Packets { .. } => match self.topology.add_route(client, server) {
+                MAX_ROUTE_COUNT.. => Err(EmulatorError::TooManyRoutes),
+                index => Ok((forwarder::get_route_address(index), server_port).into()),
+            },
+            Backend::Proxy { proxy, .. } => proxy
+                .add_route(client, server, server_port)
+                .map_err(EmulatorError::ProxyPort),
+        }
+    }
+
+    /// Makes `link` carry packets, or drop all of them without notice, including those in flight.
+    pub fn set_online(&self, link: LinkId, is_online: bool) {
+        self.topology
+            .with_link(link, |link| link.is_online = is_online);
+    }
+
+    /// With `false`, every route forwards at once, whether or not its links are online, and counts nothing.
+    pub fn set_shaping(&self, is_shaping: bool) {
+        self.topology
+            .is_shaping
+            .store(is_shaping, Ordering::Relaxed);
+    }
+
+    /// Returns what `link` has carried and dropped.
+    pub fn get_counters(&self, link: LinkId) -> LinkCounters {
+        self.topology.with_link(link, |link| link.get_counters())
+    }
+
+    /// Returns how well the emulator has kept up. Call it from a thread in the namespace.
+    pub fn get_health(&self) -> EmulatorHealth {
+        let status = &self.status;
+        EmulatorHealth {
+            delivered_packet_count: status.delivered_packet_count.load(Ordering::Relaxed),
+            late_packet_count: status.late_packet_count.load(Ordering::Relaxed),
+            max_lateness: Duration::from_micros(status.max_lateness_us.load(Ordering::Relaxed)),
+            kernel_drop_count: namespace::read_kernel_drop_count().unwrap_or(0),
+        }
+    }
+
+    /// Lists the link properties that are not enforced, with the reason. It is empty with a namespace.
+    pub fn list_unenforced_properties(&self) -> Vec<String> {
+        match &self.backend {
+            Backend::Packets { .. } => Vec::new(),
+            Backend::Proxy { reason, .. } => [format!("per-packet links ({reason})")]
+                .into_iter()
+                .chain(proxy::UNENFORCED_PROPERTIES.map(String::from))
+                .collect(),
+        }
+    }
+}
+
+impl Drop for Emulator {
+    fn drop(&mut self) {
+        self.status.is_stopping.store(true, Ordering::Relaxed);
+        if let Backend::Packets { workers } = &mut self.backend {
+            for worker in workers.drain(..) {
+                // A worker that panicked has already printed its message.
+                let _ = worker.join();
+            }
+        }
+    }
+}
+
+fn spawn_worker(worker: Worker, cores: &[usize]) -> io::Result<JoinHandle<()>> {
+    let mut core_set = CpuSet::new();
+    for &core in cores.iter().filter(|&&core| core < CpuSet::MAX_CPU) {
+        core_set.set(core);
+    }
+    std::thread::Builder::new()
+        .name("link-emulator".into())
+        .spawn(move || {
+            // The kernel refuses an empty set, which leaves the inherited one.
+            let _ = rustix::thread::sched_setaffinity(None, &core_set);
+            worker.run();
+        })
+}

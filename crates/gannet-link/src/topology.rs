@@ -1,0 +1,98 @@
+//! The links and routes that the emulator's threads share.
+
+use std::{
+    collections::HashMap,
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::{Direction, Link, LinkParameters};
+
+/// Names a link of one [`Emulator`](crate::Emulator).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(u32);
+
+/// The links that a packet crosses, in order.
+pub(crate) type Path = [(LinkId, Direction); 2];
+
+pub(crate) struct Topology {
+    seed: u64,
+    start_time: Instant,
+    links: RwLock<Vec<Mutex<Link>>>,
+    routes: RwLock<Routes>,
+    pub is_shaping: AtomicBool,
+}
+
+#[derive(Default)]
+struct Routes {
+    client_and_server: Vec<(LinkId, LinkId)>,
+    indexes: HashMap<(LinkId, LinkId), u32>,
+}
+
+impl Topology {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            start_time: Instant::now(),
+            links: RwLock::default(),
+            routes: RwLock::default(),
+            is_shaping: AtomicBool::new(true),
+        }
+    }
+
+    pub fn read_clock(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    pub fn add_link(&self, parameters: LinkParameters) -> LinkId {
+        let mut links = self.links.write();
+        let index = links.len() as u32;
+        let seed = self.seed.rotate_left(32) ^ u64::from(index);
+        links.push(Mutex::new(Link::new(parameters, seed)));
+        LinkId(index)
+    }
+
+    pub fn with_link<T>(&self, link: LinkId, action: impl FnOnce(&mut Link) -> T) -> T {
+        action(&mut self.links.read()[link.0 as usize].lock())
+    }
+
+    /// Returns the index of the route between two links, and adds the route if it is new.
+    pub fn add_route(&self, client: LinkId, server: LinkId) -> u32 {
+        let routes = &mut *self.routes.write();
+        *routes.indexes.entry((client, server)).or_insert_with(|| {
+            routes.client_and_server.push((client, server));
+            routes.client_and_server.len() as u32 - 1
+        })
+    }
+
+    pub fn find_path(&self, route_index: u32, is_reply: bool) -> Option<Path> {
+        let routes = self.routes.read();
+        let &(client, server) = routes.client_and_server.get(route_index as usize)?;
+        Some(if is_reply {
+            build_path(server, client)
+        } else {
+            build_path(client, server)
+        })
+    }
+
+    /// Returns whether traffic on `path` is shaped. Two hosts of one site are on an ideal local network.
+    pub fn is_shaped(&self, path: &Path) -> bool {
+        self.is_shaping.load(Ordering::Relaxed) && path[0].0 != path[1].0
+    }
+
+    pub fn is_online(&self, path: &Path) -> bool {
+        !self.is_shaped(path)
+            || path
+                .iter()
+                .all(|&(link, _)| self.with_link(link, |link| link.is_online))
+    }
+}
+
+pub(crate) fn build_path(source: LinkId, destination: LinkId) -> Path {
+    [
+        (source, Direction::Upload),
+        (destination, Direction::Download),
+    ]
+}

@@ -1,0 +1,5 @@
+//! Linux facilities: processes, cores, memory and the page cache.
+
+pub mod cores;
+pub mod files;
+pub mod process;

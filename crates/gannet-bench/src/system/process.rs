@@ -1,0 +1,122 @@
+//! Child processes that are pinned to cores, measured, and killed when dropped.
+
+use std::io;
+use std::process::{Child, Command, ExitStatus};
+
+use super::cores::run_on_cores;
+
+/// Resources that a process has used since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// User and system CPU time.
+    pub cpu_s: f64,
+    /// Highest resident set size.
+    pub peak_rss_bytes: u64,
+    /// Bytes that it read from storage, excluding page cache hits.
+    pub disk_read_bytes: u64,
+    /// Bytes that it wrote to storage.
+    pub disk_write_bytes: u64,
+}
+
+impl Usage {
+    /// Reads the usage of the process `process_id` from `/proc`. What cannot be read is zero.
+    pub fn read(process_id: u32) -> Self {
+        let read_file = |name| {
+            std::fs::read_to_string(format!("/proc/{process_id}/{name}")).unwrap_or_default()
+        };
+        let (stat, status, io) = (read_file("stat"), read_file("status"), read_file("io"));
+        // utime and stime are the 12th and 13th fields after the parenthesized command name.
+        let fields = stat
+            .rsplit(')')
+            .next()
+            .unwrap_or_default()
+            .split_whitespace();
+        let tick_count: u64 = fields
+            .skip(11)
+            .take(2)
+            .filter_map(|field| field.parse::<u64>().ok())
+            .sum();
+        Self {
+            cpu_s: tick_count as f64 / rustix::param::clock_ticks_per_second() as f64,
+            peak_rss_bytes: find_number(&status, "VmHWM:") * 1024,
+            disk_read_bytes: find_number(&io, "read_bytes:"),
+            disk_write_bytes: find_number(&io, "write_bytes:"),
+        }
+    }
+
+    /// Adds the usage of a process that ran after this one.
+    pub fn add_usage(&mut self, other: Self) {
+        self.cpu_s += other.cpu_s;
+        self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+        self.disk_read_bytes += other.disk_read_bytes;
+        self.disk_write_bytes += other.disk_write_bytes;
+    }
+}
+
+/// A child process that receives SIGKILL when dropped.
+pub struct Process {
+    /// The child, for its pipes.
+    pub child: Child,
+    usage: Usage,
+    is_reaped: bool,
+}
+
+impl Process {
+    /// Starts `command` restricted to `cores`.
+    pub fn spawn(command: &mut Command, cores: &[usize]) -> io::Result<Self> {
+        Ok(Self {
+            child: run_on_cores(cores, || command.spawn())??,
+            usage: Usage::default(),
+            is_reaped: false,
+        })
+    }
+
+    /// Returns the usage so far. The kernel discards peak RSS at exit, so it is as of the last call before that.
+    pub fn sample_usage(&mut self) -> Usage {
+        if !self.is_reaped {
+            let usage = Usage::read(self.child.id());
+            self.usage = Usage {
+                peak_rss_bytes: usage.peak_rss_bytes.max(self.usage.peak_rss_bytes),
+                ..usage
+            };
+        }
+        self.usage
+    }
+
+    /// Sends SIGKILL, if the process still runs, and returns its final usage and exit status.
+    pub fn kill_and_wait(&mut self) -> io::Result<(Usage, ExitStatus)> {
+        let usage = self.sample_usage();
+        self.child.kill()?;
+        self.is_reaped = true;
+        Ok((usage, self.child.wait()?))
+    }
+
+    /// Waits for a process that has closed its output, and returns its final usage and exit status.
+    pub fn wait_for_exit(&mut self) -> io::Result<(Usage, ExitStatus)> {
+        let usage = self.sample_usage();
+        self.is_reaped = true;
+        Ok((usage, self.child.wait()?))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // An error means that the process is already gone.
+        let _ = self.kill_and_wait();
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit; thousands of devices need a socket each.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    use rustix::process::{Resource, getrlimit, setrlimit};
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(setrlimit(Resource::Nofile, limit)?)
+}
+
+/// Returns the number after `label` at the start of a line of `text`, or 0.
+fn find_number(text: &str, label: &str) -> u64 {
+    let rest = text.lines().find_map(|line| line.strip_prefix(label));
+    rest.and_then(|rest| rest.split_whitespace().next()?.parse().ok())
+        .unwrap_or(0)
+}

@@ -3,6 +3,7 @@
 pub mod block;
 pub mod codec;
 mod id;
+pub mod transfer;
 
 pub use id::*;
 

@@ -1,0 +1,303 @@
+//! What block transfer keeps on disk, and the storage interface through which it does so.
+//!
+//! Blocks belong to one repository. A *root* is the top block of a file's content, and it is
+//! *complete* when every block below it is durable.
+
+use std::{collections::HashSet, time::Duration};
+
+use bytes::Bytes;
+
+use crate::{
+    BlockId, PeerKey, RepositoryId,
+    block::{BlockLink, VerifiedBlock},
+};
+
+/// The most partial blocks kept per repository. The oldest is dropped first.
+pub const MAX_PARTIAL_BLOCKS: usize = 64;
+
+/// A failed read or write of block storage.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct StorageError(pub String);
+
+/// Durable blocks and transfer state. Every method may block.
+pub trait BlockStorage: Send + Sync {
+    /// Returns, for each of `ids`, whether the block is held.
+    fn contains_blocks(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<bool>, StorageError>;
+
+    /// Reads a block and checks its hash. A damaged block is dropped, reported as absent, and makes
+    /// its repository damaged until [`Self::reconcile_damage`] has processed it.
+    fn read_block(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+    ) -> Result<Option<Bytes>, StorageError>;
+
+    /// Returns the stored prefixes of those of `ids` that have one.
+    fn read_partial_blocks(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<(BlockId, PartialBlock)>, StorageError>;
+
+    /// Returns the state of each of `ids`. A damaged repository reports complete roots as wanted.
+    fn get_root_states(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<RootState>, StorageError>;
+
+    /// Lists at most `limit` wanted roots in (size, id) order, starting after `after`.
+    fn list_wants(
+        &self,
+        repository: &RepositoryId,
+        after: Option<(u64, BlockId)>,
+        limit: usize,
+    ) -> Result<Vec<Want>, StorageError>;
+
+    /// Returns the total size of the wanted roots.
+    fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, StorageError>;
+
+    /// Lists at most `limit` complete roots that `remote` has neither acknowledged nor declined,
+    /// with their sequence numbers, in order of completion after `after_sequence`.
+    fn list_unacknowledged(
+        &self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+        after_sequence: u64,
+        limit: usize,
+    ) -> Result<Vec<(u64, Root)>, StorageError>;
+
+    /// Returns the bytes of blocks that are held.
+    fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError>;
+
+    /// Returns what is stored about `remote`.
+    fn load_remote(&self, remote: &PeerKey) -> Result<RemoteRecord, StorageError>;
+
+    /// Returns a durable stamp that covers every root completed and every loss recorded so far.
+    fn issue_stamp(&self) -> Result<Stamp, StorageError>;
+
+    /// Returns whether this storage descends from the state in which it issued `stamp`.
+    fn contains_stamp(&self, stamp: &Stamp) -> Result<bool, StorageError>;
+
+    /// Lists the repositories that lost a root after `loss_cursor` and have not regained every
+    /// lost root, and the damaged repositories. Also returns the cursor of the latest loss.
+    fn list_losses(&self, loss_cursor: u64) -> Result<(Vec<RepositoryId>, u64), StorageError>;
+
+    /// Takes one damaged repository, if there is one, and turns each of its complete roots that
+    /// lacks a block into a lost and wanted root.
+    fn reconcile_damage(&self) -> Result<Option<RepositoryId>, StorageError>;
+
+    /// Applies `batch` durably. After a failure, only some of its blocks may be stored.
+    fn write_batch(&self, batch: &TransferBatch) -> Result<(), StorageError>;
+}
+
+/// A complete root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Root {
+    /// The top block.
+    pub id: BlockId,
+    /// The total length of the blocks of the tree.
+    pub tree_bytes: u64,
+    /// The number of blocks in the tree.
+    pub block_count: u64,
+}
+
+/// What storage knows of a root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RootState {
+    /// Neither complete nor wanted.
+    Unknown,
+    /// To be fetched.
+    Wanted,
+    /// Every block is durable.
+    Complete,
+}
+
+/// A root to fetch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want {
+    /// The top block.
+    pub id: BlockId,
+    /// The approximate size of the content.
+    pub bytes: u64,
+    /// The remotes without a ban record that stated that they hold the root.
+    pub holders: Vec<PeerKey>,
+}
+
+/// The unverified leading bytes of a block.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PartialBlock {
+    /// The bytes received so far.
+    pub prefix: Vec<u8>,
+    /// The source of all those bytes, or `None` if there were several.
+    pub source: Option<PeerKey>,
+}
+
+/// Bytes of blocks held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// In one repository.
+    pub repository_bytes: u64,
+    /// In all repositories.
+    pub total_bytes: u64,
+}
+
+/// Names a state of a block store, so that a later state can prove that it was not rolled back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// A random number, new each time that the store is opened.
+    pub incarnation: u64,
+    /// The store's count of completed roots and recorded losses.
+    pub sequence: u64,
+}
+
+/// A source that sent a corrupt block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ban {
+    /// The number of separate occasions, at least 1.
+    pub strike_count: u32,
+    /// The latest occasion, since the Unix epoch.
+    pub struck_at: Duration,
+}
+
+impl Ban {
+    /// The length of a first ban. Each further strike multiplies it by 4.
+    pub const FIRST_DURATION: Duration = Duration::from_secs(15 * 60);
+    /// The longest ban.
+    pub const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+
+    /// Returns the end of the ban, since the Unix epoch.
+    pub fn get_expiry(&self) -> Duration {
+        let factor = 4u32.saturating_pow(self.strike_count.saturating_sub(1));
+        self.struck_at + (Self::FIRST_DURATION * factor).min(Self::MAX_DURATION)
+    }
+}
+
+/// What is stored about one remote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RemoteRecord {
+    /// The latest ban, which may have expired.
+    pub ban: Option<Ban>,
+    /// The remote's stamp that covers all its stored acknowledgements.
+    pub stamp: Option<Stamp>,
+    /// The remote's losses up to this cursor are reflected in its stored acknowledgements.
+    pub loss_cursor: u64,
+}
+
+/// Writes that share one fsync.
+#[derive(Clone, Debug, Default)]
+pub struct TransferBatch {
+    /// Blocks to store.
+    pub blocks: Vec<(RepositoryId, VerifiedBlock)>,
+    /// Roots that are complete once `blocks` are stored. They stop being wanted or lost.
+    pub roots: Vec<(RepositoryId, Root)>,
+    /// Changes to the other records, applied in order.
+    pub updates: Vec<TransferUpdate>,
+}
+
+/// A change to the transfer state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransferUpdate {
+    /// Stores or, with `None`, removes a partial block.
+    Partial {
+        repository: RepositoryId,
+        id: BlockId,
+        partial: Option<PartialBlock>,
+    },
+    /// Stores a ban.
+    Ban { remote: PeerKey, ban: Ban },
+    /// Records that `remote` holds `roots` durably or, if `is_held` is false, does not want them.
+    Acknowledge {
+        remote: PeerKey,
+        repository: RepositoryId,
+        roots: Vec<BlockId>,
+        is_held: bool,
+    },
+    /// Stores the stamp of `remote`, unless the stored one is later in the same incarnation.
+    Stamp { remote: PeerKey, stamp: Stamp },
+    /// Drops the acknowledgements of `remote` in the repositories whose [`compute_loss_tag`] is in
+    /// `tags`, or in all with `None`, and stores `loss_cursor` if there is one.
+    Lapse {
+        remote: PeerKey,
+        tags: Option<Vec<LossTag>>,
+        loss_cursor: Option<u64>,
+    },
+}
+
+/// Names a repository only to those who know its id.
+pub type LossTag = [u8; 4];
+
+/// Returns the tag under which a remote reports losses in `repository`.
+pub fn compute_loss_tag(repository: &RepositoryId) -> LossTag {
+    let hash = blake3::derive_key("gannet 1 loss tag", &repository.0);
+    std::array::from_fn(|index| hash[index])
+}
+
+/// Visits each distinct manifest below `root` once, and measures the tree if no block is missing.
+///
+/// `read` returns a block that may have children. `contains_all` receives the ids of data blocks,
+/// one manifest's at a time, and returns whether they are all held.
+pub fn measure_tree<E>(
+    root: BlockId,
+    mut read: impl FnMut(&BlockId) -> Result<Option<VerifiedBlock>, E>,
+    mut contains_all: impl FnMut(&[BlockId]) -> Result<bool, E>,
+) -> Result<Option<Root>, E> {
+    let mut measured = Root {
+        id: root,
+        tree_bytes: 0,
+        block_count: 0,
+    };
+    let mut visited = HashSet::new();
+    let mut stack = vec![BlockLink::for_root(root, 0)];
+    while let Some(link) = stack.pop() {
+        let Some(block) = read(&link.id)? else {
+            return Ok(None);
+        };
+        let (leaves, manifests): (Vec<_>, Vec<_>) = block
+            .list_links(link.level)
+            .into_iter()
+            .partition(BlockLink::is_leaf);
+        let leaf_ids: Vec<_> = leaves.iter().map(|leaf| leaf.id).collect();
+        if !leaves.is_empty() && !contains_all(&leaf_ids)? {
+            return Ok(None);
+        }
+        let leaf_bytes: u64 = leaves.iter().map(|leaf| leaf.tree_bytes).sum();
+        measured.tree_bytes = (measured.tree_bytes + leaf_bytes + block.as_bytes().len() as u64)
+            .min(crate::block::MAX_TREE_BYTES);
+        measured.block_count += 1 + leaves.len() as u64;
+        stack.extend(
+            manifests
+                .into_iter()
+                .filter(|link| visited.insert((link.id, link.level))),
+        );
+    }
+    Ok(Some(measured))
+}
+
+/// Reads a block that [`BlockStorage::read_block`] has checked, as a [`VerifiedBlock`].
+pub fn read_verified(
+    storage: &(impl BlockStorage + ?Sized),
+    repository: &RepositoryId,
+    id: &BlockId,
+) -> Result<Option<VerifiedBlock>, StorageError> {
+    let bytes = storage.read_block(repository, id)?;
+    Ok(bytes.and_then(|bytes| VerifiedBlock::verify(id, bytes).ok()))
+}
+
+/// Measures the tree of `root` if `storage` holds all its blocks.
+pub fn measure_stored_tree(
+    storage: &(impl BlockStorage + ?Sized),
+    repository: &RepositoryId,
+    root: BlockId,
+) -> Result<Option<Root>, StorageError> {
+    measure_tree(
+        root,
+        |id| read_verified(storage, repository, id),
+        |ids| Ok(!storage.contains_blocks(repository, ids)?.contains(&false)),
+    )
+}

@@ -1,4 +1,5 @@
 //! Transports, and the driver that joins sockets, sessions and the store.
 
+pub mod driver;
 pub mod transport;
 pub mod url;

@@ -1,0 +1,63 @@
+//! Bandwidth limits, and the size of one write.
+
+use std::{num::NonZeroU64, time::Duration};
+
+use tokio::time::{Instant, sleep_until};
+
+/// The unused time that a [`Throttle`] may make up for with a burst.
+const MAX_BURST: Duration = Duration::from_millis(100);
+const MIN_WRITE_BYTES: usize = 2 * 1024;
+const MAX_WRITE_BYTES: usize = 256 * 1024;
+/// The size of the first write, which holds a usual first flight or answer.
+pub(super) const INITIAL_WRITE_BYTES: usize = 32 * 1024;
+/// The time that one write should take. Urgent messages wait for about two writes.
+const TARGET_WRITE_TIME: Duration = Duration::from_millis(20);
+
+/// Delays a transfer so that its mean rate stays at a limit.
+#[derive(Debug)]
+pub(super) struct Throttle {
+    bytes_per_second: Option<NonZeroU64>,
+    next_transfer_time: Instant,
+}
+
+impl Throttle {
+    pub(super) fn new(bytes_per_second: Option<NonZeroU64>) -> Self {
+        Self {
+            bytes_per_second,
+            next_transfer_time: Instant::now(),
+        }
+    }
+
+    /// Returns the largest transfer that is followed by a wait of no more than [`MAX_BURST`].
+    pub(super) fn get_max_transfer_bytes(&self) -> usize {
+        self.bytes_per_second.map_or(usize::MAX, |rate| {
+            ((rate.get() as f64 * MAX_BURST.as_secs_f64()) as usize).max(64)
+        })
+    }
+
+    /// Waits for the time that `byte_count` takes at the limit.
+    pub(super) async fn wait_after_transfer(&mut self, byte_count: usize) {
+        let Some(rate) = self.bytes_per_second else {
+            return;
+        };
+        let now = Instant::now();
+        let earliest = now.checked_sub(MAX_BURST).unwrap_or(now);
+        self.next_transfer_time = self.next_transfer_time.max(earliest)
+            + Duration::from_secs_f64(byte_count as f64 / rate.get() as f64);
+        if self.next_transfer_time > now {
+            sleep_until(self.next_transfer_time).await;
+        }
+    }
+}
+
+/// Returns the next write size, given that a write of `written_bytes` took `elapsed`.
+pub(super) fn adapt_write_size(current: usize, written_bytes: usize, elapsed: Duration) -> usize {
+    let next = if elapsed > 2 * TARGET_WRITE_TIME {
+        current / 2
+    } else if elapsed < TARGET_WRITE_TIME / 2 && written_bytes >= current / 2 {
+        current * 2
+    } else {
+        current
+    };
+    next.clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES)
+}

@@ -1,0 +1,348 @@
+//! Operations, their bodies and their one canonical encoding.
+
+use std::{fmt, sync::LazyLock};
+
+use bytes::Bytes;
+
+use crate::{
+    BlockId, DeviceKey, EpochId, GrantId, Locator, LogId, OperationId, PeerKey, RepositoryId,
+    codec::{ByteCounter, DecodeError, Reader, Writer},
+};
+
+/// The first byte of every operation's canonical encoding.
+pub const OPERATION_FORMAT_VERSION: u8 = 1;
+/// The largest canonical encoding of one operation.
+pub const MAX_OPERATION_BYTES: usize = 64 * 1024;
+/// A body of this size fits in an operation with any result of
+/// [`select_dependencies`](crate::RepositoryState::select_dependencies).
+pub const MAX_BODY_BYTES: usize = 56 * 1024;
+/// The most dependencies of one operation.
+pub const MAX_DEPENDENCY_COUNT: usize = 512;
+/// The most tips in one revocation's cutoff, and the most revocations that it replaces.
+pub const MAX_CUTOFF_COUNT: usize = 256;
+
+/// What a grant permits. The order is that of increasing permission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    /// Reads files, and links further readers.
+    Reader = 0,
+    /// Also changes files.
+    Writer = 1,
+    /// Also revokes lower-ranked grants that others issued.
+    Admin = 2,
+}
+
+/// The payload of an operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    /// Creates the repository.
+    Genesis(Box<Genesis>),
+    /// Admits a device.
+    Grant(Box<Grant>),
+    /// Ends a grant.
+    Revoke(Revoke),
+    /// Starts or shares a key epoch.
+    Keys(Keys),
+    /// Changes files.
+    Changes(Changes),
+}
+
+/// The first operation of a repository. It grants the admin role to both keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Genesis {
+    /// Makes the repository id unique.
+    pub nonce: [u8; 32],
+    /// The device that signs this operation.
+    pub creator: DeviceKey,
+    /// An offline key that outranks the creator.
+    pub recovery: Option<DeviceKey>,
+    /// Opaque to admission.
+    pub label: Bytes,
+}
+
+/// Gives a device a role.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// The grantee.
+    pub key: DeviceKey,
+    /// At most the issuer's role.
+    pub role: Role,
+    /// Epoch keys, each sealed to the grantee.
+    pub seals: Vec<(EpochId, Bytes)>,
+    /// Opaque to admission.
+    pub label: Bytes,
+}
+
+/// Ends a grant. Every cutoff tip is also a dependency of the operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revoke {
+    /// The revoked grant.
+    pub grant: GrantId,
+    /// These operations and their same-log ancestors stay effective.
+    pub cutoff: Vec<Locator>,
+    /// Earlier revocations of the same grant whose cutoffs no longer apply.
+    pub replaces: Vec<OperationId>,
+}
+
+/// Starts a key epoch, or shares an existing one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Keys {
+    /// The commitment to the epoch's key.
+    pub epoch: EpochId,
+    /// Whether the author generated the key.
+    pub starts_epoch: bool,
+    /// The epoch's key, sealed to each recipient.
+    pub seals: Vec<(PeerKey, Bytes)>,
+}
+
+/// Encrypted file changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Changes {
+    /// The epoch whose key decrypts `ciphertext`.
+    pub epoch: EpochId,
+    /// The root blocks of the content that the changes refer to.
+    pub roots: Vec<BlockId>,
+    /// Opaque to admission.
+    pub ciphertext: Bytes,
+}
+
+/// Where an operation attaches to the history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// It is the repository's first operation, and opens the creator's first log.
+    Genesis,
+    /// It opens a log under this grant.
+    NewLog(GrantId),
+    /// It follows this operation in its log.
+    After(Locator),
+}
+
+/// A view of one operation.
+#[derive(Clone, Copy, Debug)]
+pub struct Operation<'a> {
+    /// The repository. The encoding of the genesis operation has zero instead.
+    pub repository: RepositoryId,
+    /// The previous operation or the grant.
+    pub origin: Origin,
+    /// Further predecessors, strictly ascending.
+    pub dependencies: &'a [Locator],
+    /// The payload.
+    pub body: &'a Body,
+}
+
+impl Origin {
+    /// Returns the sequence number of the operation that has this origin.
+    pub fn get_sequence(&self) -> u64 {
+        match self {
+            Self::After(previous) => previous.sequence + 1,
+            Self::Genesis | Self::NewLog(_) => 0,
+        }
+    }
+
+    /// Returns the locator of the operation `id` that has this origin.
+    pub fn locate(&self, id: OperationId) -> Locator {
+        let log = match self {
+            Self::After(previous) => previous.log,
+            Self::Genesis | Self::NewLog(_) => LogId(id.0),
+        };
+        Locator {
+            log,
+            sequence: self.get_sequence(),
+            id,
+        }
+    }
+}
+
+impl Operation<'_> {
+    /// Appends the canonical encoding.
+    pub fn encode(&self, writer: &mut impl Writer) {
+        let (repository, log, previous) = match self.origin {
+            Origin::Genesis => (RepositoryId::ZERO, LogId::ZERO, [0; 32]),
+            Origin::NewLog(grant) => (self.repository, LogId::ZERO, grant.0),
+            Origin::After(previous) => (self.repository, previous.log, previous.id.0),
+        };
+        writer.write_u8(OPERATION_FORMAT_VERSION);
+        writer.write_raw(&repository.0);
+        writer.write_raw(&log.0);
+        writer.write_varint(self.origin.get_sequence());
+        writer.write_raw(&previous);
+        writer.write_list(self.dependencies, Writer::write_locator);
+        self.body.encode(writer);
+    }
+
+    /// Returns the operation's id, and leaves its canonical encoding in `buffer`.
+    pub fn compute_id(&self, buffer: &mut Vec<u8>) -> OperationId {
+        static KEY: LazyLock<[u8; 32]> =
+            LazyLock::new(|| blake3::derive_key("gannet 1 operation id", &[]));
+        buffer.clear();
+        self.encode(buffer);
+        OperationId(*blake3::keyed_hash(&KEY, buffer).as_bytes())
+    }
+}
+
+pub(crate) const CHANGES_TAG: u8 = 4;
+
+impl Body {
+    /// Returns the length of the canonical encoding.
+    pub fn get_encoded_length(&self) -> usize {
+        let mut counter = ByteCounter::default();
+        self.encode(&mut counter);
+        counter.0
+    }
+
+    /// Returns the root blocks that the body refers to.
+    pub fn get_roots(&self) -> &[BlockId] {
+        match self {
+            Self::Changes(changes) => &changes.roots,
+            _ => &[],
+        }
+    }
+
+    /// Appends the canonical encoding.
+    pub fn encode<W: Writer>(&self, writer: &mut W) {
+        match self {
+            Self::Genesis(genesis) => {
+                writer.write_u8(0);
+                writer.write_raw(&genesis.nonce);
+                write_device_key(writer, &genesis.creator);
+                writer.write_option(genesis.recovery.as_ref(), write_device_key);
+                writer.write_bytes(&genesis.label);
+            }
+            Self::Grant(grant) => {
+                writer.write_u8(1);
+                write_device_key(writer, &grant.key);
+                writer.write_u8(grant.role as u8);
+                writer.write_list(&grant.seals, |writer, (epoch, seal)| {
+                    write_seal(writer, &epoch.0, seal)
+                });
+                writer.write_bytes(&grant.label);
+            }
+            Self::Revoke(revoke) => {
+                writer.write_u8(2);
+                writer.write_raw(&revoke.grant.0);
+                writer.write_list(&revoke.cutoff, Writer::write_locator);
+                writer.write_list(&revoke.replaces, |writer, id| writer.write_raw(&id.0));
+            }
+            Self::Keys(keys) => {
+                writer.write_u8(3);
+                writer.write_raw(&keys.epoch.0);
+                writer.write_u8(keys.starts_epoch.into());
+                writer.write_list(&keys.seals, |writer, (key, seal)| {
+                    write_seal(writer, &key.0, seal)
+                });
+            }
+            Self::Changes(changes) => {
+                writer.write_u8(CHANGES_TAG);
+                writer.write_raw(&changes.epoch.0);
+                changes.encode_after_epoch(writer);
+            }
+        }
+    }
+
+    /// Reads a canonical encoding.
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let tag = reader.read_u8()?;
+        Self::decode_after_tag(tag, reader)
+    }
+
+    pub(crate) fn decode_after_tag(tag: u8, reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match tag {
+            0 => Self::Genesis(Box::new(Genesis {
+                nonce: reader.read_array()?,
+                creator: read_device_key(reader)?,
+                recovery: reader.read_option("recovery key flag", read_device_key)?,
+                label: reader.read_bytes("label length", MAX_OPERATION_BYTES)?,
+            })),
+            1 => Self::Grant(Box::new(Grant {
+                key: read_device_key(reader)?,
+                role: [Role::Reader, Role::Writer, Role::Admin]
+                    [reader.read_bounded("role", 2)? as usize],
+                seals: read_seals(reader, EpochId)?,
+                label: reader.read_bytes("label length", MAX_OPERATION_BYTES)?,
+            })),
+            2 => Self::Revoke(Revoke {
+                grant: GrantId(reader.read_array()?),
+                cutoff: reader.read_list("cutoff count", MAX_CUTOFF_COUNT, Reader::read_locator)?,
+                replaces: reader.read_list(
+                    "replaced revocation count",
+                    MAX_CUTOFF_COUNT,
+                    |reader| reader.read_array().map(OperationId),
+                )?,
+            }),
+            3 => Self::Keys(Keys {
+                epoch: EpochId(reader.read_array()?),
+                starts_epoch: reader.read_bool("epoch start flag")?,
+                seals: read_seals(reader, PeerKey)?,
+            }),
+            CHANGES_TAG => Self::Changes(Changes::decode_after_epoch(
+                EpochId(reader.read_array()?),
+                reader,
+            )?),
+            _ => {
+                return Err(DecodeError::InvalidValue {
+                    field: "body tag",
+                    value: tag.into(),
+                });
+            }
+        })
+    }
+}
+
+impl Changes {
+    pub(crate) fn encode_after_epoch(&self, writer: &mut impl Writer) {
+        writer.write_list(&self.roots, |writer, root| writer.write_raw(&root.0));
+        writer.write_bytes(&self.ciphertext);
+    }
+
+    pub(crate) fn decode_after_epoch(
+        epoch: EpochId,
+        reader: &mut Reader,
+    ) -> Result<Self, DecodeError> {
+        Ok(Self {
+            epoch,
+            roots: reader.read_list("root count", MAX_OPERATION_BYTES / 32, |reader| {
+                reader.read_array().map(BlockId)
+            })?,
+            ciphertext: reader.read_bytes("ciphertext length", MAX_OPERATION_BYTES)?,
+        })
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Reader => "reader",
+            Self::Writer => "writer",
+            Self::Admin => "admin",
+        })
+    }
+}
+
+fn write_device_key(writer: &mut impl Writer, key: &DeviceKey) {
+    writer.write_raw(&key.signing.0);
+    writer.write_raw(&key.agreement);
+}
+
+fn read_device_key(reader: &mut Reader) -> Result<DeviceKey, DecodeError> {
+    Ok(DeviceKey {
+        signing: PeerKey(reader.read_array()?),
+        agreement: reader.read_array()?,
+    })
+}
+
+fn write_seal(writer: &mut impl Writer, name: &[u8; 32], seal: &[u8]) {
+    writer.write_raw(name);
+    writer.write_bytes(seal);
+}
+
+fn read_seals<T>(
+    reader: &mut Reader,
+    wrap_name: fn([u8; 32]) -> T,
+) -> Result<Vec<(T, Bytes)>, DecodeError> {
+    reader.read_list("seal count", MAX_OPERATION_BYTES / 32, |reader| {
+        Ok((
+            wrap_name(reader.read_array()?),
+            reader.read_bytes("seal length", MAX_OPERATION_BYTES)?,
+        ))
+    })
+}

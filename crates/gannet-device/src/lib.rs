@@ -15,3 +15,4 @@ pub use path::*;
 pub use payload::{
     MAX_CHANGES_PER_OPERATION, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, Payload, PayloadError,
 };
+pub mod content;

@@ -1,0 +1,81 @@
+//! File content as encrypted, content-addressed blocks. `docs/files.md` specifies the format.
+//!
+//! A file is cut into chunks, each chunk becomes a data block, and manifests join the blocks into
+//! a tree. Each block has its own key, which its parent carries, so reading needs only a
+//! [`BlockContent`]. Both directions stream, and spread their work over the rayon thread pool.
+
+mod block;
+mod chunker;
+mod manifest;
+mod reader;
+mod storage;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::io;
+
+use gannet_core::{BlockId, codec::DecodeError};
+
+use crate::BlockContent;
+pub use reader::read_blocks;
+pub use storage::{BlockSink, BlockSource, MemoryBlocks};
+pub use writer::{ContentWriter, PreviousVersion};
+
+/// The largest file that is stored as one block, without chunking.
+pub const MAX_UNCHUNKED_BYTES: usize = 256 << 10;
+/// The largest plaintext of one data block.
+pub const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// The plaintext that one pipeline stage holds. Two stages run at once.
+const WINDOW_BYTES: usize = 8 << 20;
+
+/// The BLAKE3 hash of a file's or a chunk's plaintext.
+pub type Digest = [u8; 32];
+
+/// A failure to write or read block content.
+#[derive(Debug, thiserror::Error)]
+pub enum ContentError {
+    /// The plaintext input failed.
+    #[error("cannot read the file's content: {0}")]
+    Input(io::Error),
+    /// The plaintext output failed.
+    #[error("cannot write the file's content: {0}")]
+    Output(io::Error),
+    /// The block storage failed.
+    #[error(transparent)]
+    Storage(Box<dyn std::error::Error + Send + Sync>),
+    /// A block is absent, or was damaged and has been dropped.
+    #[error("block {id} is not on this device")]
+    MissingBlock { id: BlockId },
+    /// A block has the right hash, but its author did not follow the format.
+    #[error("block {id} is invalid: {defect}")]
+    InvalidBlock { id: BlockId, defect: BlockDefect },
+    /// The blocks decode to other bytes than the operation states.
+    #[error("the content under block {root} does not match its stated digest")]
+    DigestMismatch { root: BlockId },
+}
+
+/// The way in which a block violates the content format.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockDefect {
+    /// The header or a manifest's payload is malformed.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// The key does not authenticate the block.
+    #[error("authentication with its key failed")]
+    Authentication,
+    /// The payload is not a zstd frame within the stated size.
+    #[error("decompression into {size} bytes failed")]
+    Decompression { size: u64 },
+    /// The block holds another amount of plaintext than its parent states.
+    #[error("it holds {actual} bytes of content, expected {expected}")]
+    WrongSize { expected: u64, actual: u64 },
+    /// The block is not one level below its parent.
+    #[error("its level is {actual}, expected {expected}")]
+    WrongLevel { expected: u8, actual: u8 },
+}
+
+/// Returns the digest of a file whose content is `bytes`.
+pub fn compute_digest(bytes: &[u8]) -> Digest {
+    blake3::hash(bytes).into()
+}

@@ -1,0 +1,58 @@
+//! Where blocks are written to and read from.
+
+use std::collections::HashMap;
+
+use gannet_core::{BlockId, block::VerifiedBlock};
+use parking_lot::Mutex;
+
+use super::ContentError;
+
+/// A destination for one repository's new blocks. Its owner makes them durable.
+pub trait BlockSink: Sync {
+    /// Stores `block` unless it is already held.
+    fn put_block(&self, block: &VerifiedBlock) -> Result<(), ContentError>;
+
+    /// Returns whether block `id` is held, so that new content may refer to it.
+    fn has_block(&self, id: &BlockId) -> Result<bool, ContentError>;
+}
+
+/// One repository's stored blocks.
+pub trait BlockSource: Sync {
+    /// Replaces `buffer` with the stored bytes of block `id` and returns whether it is held.
+    ///
+    /// The hash need not be checked: the reader authenticates the block and verifies the file's digest.
+    fn read_unverified(&self, id: &BlockId, buffer: &mut Vec<u8>) -> Result<bool, ContentError>;
+
+    /// Drops block `id`, whose stored bytes do not match it, so that it is fetched again.
+    fn discard_damaged(&self, id: &BlockId) -> Result<(), ContentError>;
+}
+
+/// Blocks in memory, for simulated devices and tests.
+#[derive(Default)]
+pub struct MemoryBlocks(pub Mutex<HashMap<BlockId, VerifiedBlock>>);
+
+impl BlockSink for MemoryBlocks {
+    fn put_block(&self, block: &VerifiedBlock) -> Result<(), ContentError> {
+        self.0.lock().insert(block.get_id(), block.clone());
+        Ok(())
+    }
+
+    fn has_block(&self, id: &BlockId) -> Result<bool, ContentError> {
+        Ok(self.0.lock().contains_key(id))
+    }
+}
+
+impl BlockSource for MemoryBlocks {
+    fn read_unverified(&self, id: &BlockId, buffer: &mut Vec<u8>) -> Result<bool, ContentError> {
+        let block = self.0.lock().get(id).cloned();
+        buffer.clear();
+        Ok(block
+            .map(|block| buffer.extend_from_slice(block.as_bytes()))
+            .is_some())
+    }
+
+    fn discard_damaged(&self, id: &BlockId) -> Result<(), ContentError> {
+        self.0.lock().remove(id);
+        Ok(())
+    }
+}

@@ -1,1 +1,14 @@
 //! The keyless relay server.
+//!
+//! A relay is a replica that stores and serves signed, encrypted operations and blocks. No crate that
+//! this one depends on can sign an operation or decrypt a body.
+
+mod config;
+mod error;
+mod identity;
+mod server;
+
+pub use config::{DEFAULT_MAX_CONNECTION_COUNT, DEFAULT_SCRUB_BYTES_PER_SECOND, RelayConfig};
+pub use error::RelayError;
+pub use identity::RelayIdentity;
+pub use server::Relay;

@@ -1,0 +1,84 @@
+//! A relay's settings.
+
+use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
+
+use gannet_net::{driver::DEFAULT_IDLE_TIMEOUT, url::RemoteUrl};
+
+/// The default of [`RelayConfig::max_connection_count`].
+pub const DEFAULT_MAX_CONNECTION_COUNT: usize = 20_000;
+/// The default of [`RelayConfig::scrub_bytes_per_second`], which covers 80 TB in 47 days.
+pub const DEFAULT_SCRUB_BYTES_PER_SECOND: u64 = 20_000_000;
+
+/// Everything that `gannet relay` takes as arguments.
+#[derive(Clone, Debug)]
+pub struct RelayConfig {
+    /// The directory of the store, created if absent.
+    pub data_directory: PathBuf,
+    /// The address to listen on. Port 0 picks a free port.
+    pub listen_address: SocketAddr,
+    /// The identity file. The default is `data_directory` with `.identity` appended.
+    pub identity_path: Option<PathBuf>,
+    /// The directories that hold blocks. The default is one inside `data_directory`.
+    pub volumes: Vec<PathBuf>,
+    /// The most bytes of blocks in total.
+    pub block_quota_bytes: Option<u64>,
+    /// The most bytes of blocks in one repository.
+    pub repository_quota_bytes: Option<u64>,
+    /// The relays to follow, each with its token.
+    pub mirrors: Vec<RemoteUrl>,
+    /// The address of the HTTP server for metrics and the health check.
+    pub metrics_address: Option<SocketAddr>,
+    /// The most connections served at once. Further ones are told to retry.
+    pub max_connection_count: usize,
+    /// The rate at which stored blocks are reread and verified. 0 disables the scrub.
+    pub scrub_bytes_per_second: u64,
+    /// The longest time for which a connection may be silent.
+    pub idle_timeout: Duration,
+}
+
+impl RelayConfig {
+    /// Returns the default settings for the two required ones.
+    pub fn new(data_directory: impl Into<PathBuf>, listen_address: SocketAddr) -> Self {
+        Self {
+            data_directory: data_directory.into(),
+            listen_address,
+            identity_path: None,
+            volumes: Vec::new(),
+            block_quota_bytes: None,
+            repository_quota_bytes: None,
+            mirrors: Vec::new(),
+            metrics_address: None,
+            max_connection_count: DEFAULT_MAX_CONNECTION_COUNT,
+            scrub_bytes_per_second: DEFAULT_SCRUB_BYTES_PER_SECOND,
+            idle_timeout: DEFAULT_IDLE_TIMEOUT,
+        }
+    }
+
+    /// Returns `identity_path`, or its default, which is beside `data_directory` and never inside it.
+    pub fn resolve_identity_path(&self) -> io::Result<PathBuf> {
+        if let Some(path) = &self.identity_path {
+            return Ok(path.clone());
+        }
+        let mut directory = std::path::absolute(&self.data_directory)?;
+        if directory.file_name().is_none() {
+            directory = directory.canonicalize()?;
+        }
+        let mut name = directory.file_name().unwrap_or_default().to_owned();
+        name.push(".identity");
+        Ok(directory.with_file_name(name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_identity_path_is_beside_the_data_directory() {
+        for directory in ["/srv/relay.1", "/srv/relay.1/", "/srv/relay.1/."] {
+            let config = RelayConfig::new(directory, ([127, 0, 0, 1], 0).into());
+            let expected = PathBuf::from("/srv/relay.1.identity");
+            assert_eq!(config.resolve_identity_path().unwrap(), expected);
+        }
+    }
+}

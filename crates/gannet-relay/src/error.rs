@@ -1,0 +1,74 @@
+//! Why a relay could not start.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+
+use gannet_net::transport::TransportError;
+
+/// Why a relay could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum RelayError {
+    /// The identity file cannot be read or created.
+    #[error(
+        "cannot read or create the identity file {path:?}: {cause}; choose another path with --identity"
+    )]
+    IdentityFile {
+        /// The file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The identity file is damaged or of another version.
+    #[error("the identity file {path:?} is invalid: {reason}; restore it from a backup")]
+    InvalidIdentity {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong.
+        reason: String,
+    },
+    /// The data directory cannot be created or locked.
+    #[error("cannot use the data directory {path:?}: {cause}")]
+    DataDirectory {
+        /// The directory.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// Another relay runs on the data directory.
+    #[error(
+        "another relay is using the data directory {path:?}; stop it, or choose another directory"
+    )]
+    DataDirectoryInUse {
+        /// The directory.
+        path: PathBuf,
+    },
+    /// A mirror URL names no repository and has no token.
+    #[error(
+        "the mirror URL for {authority} has no token; use the whole URL that the relay prints when it starts"
+    )]
+    MirrorWithoutToken {
+        /// The URL's host and port.
+        authority: String,
+    },
+    /// A mirror URL pins this relay's own key.
+    #[error(
+        "the mirror URL for {authority} has this relay's own pin; each relay needs its own identity file"
+    )]
+    MirrorOfItself {
+        /// The URL's host and port.
+        authority: String,
+    },
+    /// The listening address cannot be used.
+    #[error(transparent)]
+    Listen(#[from] TransportError),
+    /// The metrics address cannot be used.
+    #[error("cannot serve metrics on {address}: {cause}")]
+    MetricsListen {
+        /// The requested address.
+        address: SocketAddr,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// Threads or signal handlers cannot be created.
+    #[error("cannot start the relay's runtime: {0}")]
+    Runtime(io::Error),
+}

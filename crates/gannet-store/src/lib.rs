@@ -1,1 +1,10 @@
-//! Durable segments, checkpoints and blocks.
+//! Durable segments, checkpoints and blocks. `docs/storage.md` has the formats and the write ordering.
+
+pub mod blocks;
+mod error;
+pub mod filesystem;
+mod frame;
+pub mod sqlite;
+
+pub use blocks::{BlockCursor, BlockStore, BlockStoreOptions, BlockWriter};
+pub use error::StoreError;

@@ -1,0 +1,295 @@
+//! The block store: pack files on one or more volumes, and a SQLite index that names only durable bytes.
+
+pub(crate) mod index;
+mod maintenance;
+mod pack;
+mod volume;
+mod writer;
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock};
+pub use maintenance::{BlockRepairReport, ScrubReport};
+pub use volume::VolumeStatus;
+pub use writer::BlockWriter;
+
+use self::index::BlockLocation;
+use crate::{
+    StoreError,
+    error::IoContext,
+    filesystem::is_media_error,
+    sqlite::{Database, Schema},
+};
+
+/// The format version of the block index and the pack files.
+pub const BLOCK_FORMAT_VERSION: u32 = 1;
+/// The default of [`BlockStoreOptions::reserve_bytes`].
+pub const DEFAULT_RESERVE_BYTES: u64 = 256 << 20;
+
+const INDEX_FILE_NAME: &str = "blocks.sqlite";
+const SCHEMA: Schema = Schema {
+    version: BLOCK_FORMAT_VERSION,
+    statements: &[index::SCHEMA],
+    is_durable: true,
+};
+
+/// Where a [`BlockStore`] writes, and how much.
+#[derive(Clone, Debug)]
+pub struct BlockStoreOptions {
+    /// The directories that take new blocks. With none, `packs` in the store's directory does.
+    /// A volume that was used before stays readable when it is left out.
+    pub volumes: Vec<PathBuf>,
+    /// The most bytes of blocks in the store.
+    pub quota_bytes: Option<u64>,
+    /// The most bytes of blocks in one repository.
+    pub repository_quota_bytes: Option<u64>,
+    /// The free space that blocks never use, so that operations can still be saved.
+    pub reserve_bytes: u64,
+}
+
+impl Default for BlockStoreOptions {
+    fn default() -> Self {
+        Self {
+            volumes: Vec::new(),
+            quota_bytes: None,
+            repository_quota_bytes: None,
+            reserve_bytes: DEFAULT_RESERVE_BYTES,
+        }
+    }
+}
+
+/// Names a state of one repository's blocks. It stays valid for as long as no block of that state is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct BlockCursor {
+    /// The number of the commit, or 0 for the state with no blocks.
+    pub sequence: u64,
+    /// A random value that tells the commit from one with the same number after a rollback.
+    pub nonce: u64,
+}
+
+/// An amount of stored blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockUsage {
+    /// The number of blocks.
+    pub block_count: u64,
+    /// Their total length.
+    pub byte_count: u64,
+}
+
+/// A handle to the blocks in one directory. Threads and processes may use it at once, and all calls block.
+#[derive(Clone, Debug)]
+pub struct BlockStore(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    directory: PathBuf,
+    options: BlockStoreOptions,
+    index: Database,
+}
+
+impl BlockStore {
+    /// Opens the store in `directory`, and creates it if it is absent. It reads no block.
+    pub fn open(directory: &Path, options: BlockStoreOptions) -> Result<Self, StoreError> {
+        let store = Self(Arc::new(Shared {
+            directory: std::path::absolute(directory).with_path("resolve", directory)?,
+            options,
+            index: Database::open(&directory.join(INDEX_FILE_NAME), SCHEMA)?,
+        }));
+        store.register_volumes()?;
+        store.check_volumes()?;
+        Ok(store)
+    }
+
+    /// Starts a stream of blocks for `repository`.
+    pub fn create_writer(&self, repository: &RepositoryId) -> BlockWriter {
+        BlockWriter::new(self.clone(), *repository)
+    }
+
+    /// Stores `blocks` and returns once they are durable.
+    pub fn put_blocks(
+        &self,
+        repository: &RepositoryId,
+        blocks: &[VerifiedBlock],
+    ) -> Result<(), StoreError> {
+        let writer = self.create_writer(repository);
+        blocks.iter().try_for_each(|block| writer.put(block))?;
+        writer.flush()
+    }
+
+    /// Returns whether the block is durably stored on an online volume.
+    pub fn has_block(
+        &self,
+        repository: &RepositoryId,
+        block: &BlockId,
+    ) -> Result<bool, StoreError> {
+        self.get_index()
+            .read(|connection| index::has_block(connection, repository, block))
+    }
+
+    /// Returns [`Self::has_block`] for each of `blocks`, from one snapshot.
+    pub fn has_blocks(
+        &self,
+        repository: &RepositoryId,
+        blocks: &[BlockId],
+    ) -> Result<Vec<bool>, StoreError> {
+        self.get_index().read(|connection| {
+            blocks
+                .iter()
+                .map(|block| index::has_block(connection, repository, block))
+                .collect()
+        })
+    }
+
+    /// Reads and verifies a block. A damaged one is dropped and reported as [`StoreError::DamagedBlock`].
+    pub fn read_block(
+        &self,
+        repository: &RepositoryId,
+        block: &BlockId,
+    ) -> Result<Option<VerifiedBlock>, StoreError> {
+        self.read_checked(repository, block, &mut Vec::new(), |buffer| {
+            VerifiedBlock::verify(block, std::mem::take(buffer)).ok()
+        })
+    }
+
+    /// Replaces the contents of `buffer` with a block's bytes, unhashed, and returns whether the block is held.
+    ///
+    /// It is for a caller that authenticates the bytes itself. If that fails, [`Self::read_block`] drops the block.
+    pub fn read_unverified(
+        &self,
+        repository: &RepositoryId,
+        block: &BlockId,
+        buffer: &mut Vec<u8>,
+    ) -> Result<bool, StoreError> {
+        Ok(self
+            .read_checked(repository, block, buffer, |_| Some(()))?
+            .is_some())
+    }
+
+    /// Returns up to `limit` of the repository's block ids above `after`, in order, with their lengths.
+    pub fn list_blocks(
+        &self,
+        repository: &RepositoryId,
+        after: Option<&BlockId>,
+        limit: usize,
+    ) -> Result<Vec<(BlockId, u64)>, StoreError> {
+        self.get_index()
+            .read(|connection| index::list_blocks(connection, repository, after, limit))
+    }
+
+    /// Returns the repositories that have ever had a block here.
+    pub fn list_repositories(&self) -> Result<Vec<RepositoryId>, StoreError> {
+        self.get_index().read(index::list_repositories)
+    }
+
+    /// Returns the cursor of the repository's current blocks.
+    pub fn get_cursor(&self, repository: &RepositoryId) -> Result<BlockCursor, StoreError> {
+        self.get_index()
+            .read(|connection| index::get_cursor(connection, repository))
+    }
+
+    /// Returns whether every block that the repository had at `cursor` is still held, as far as is known.
+    /// It is false after a rollback, a wipe, a lost volume, a damaged block or a deletion.
+    pub fn is_cursor_valid(
+        &self,
+        repository: &RepositoryId,
+        cursor: &BlockCursor,
+    ) -> Result<bool, StoreError> {
+        self.get_index()
+            .read(|connection| index::is_cursor_valid(connection, repository, cursor))
+    }
+
+    /// Returns what the whole store holds on online volumes.
+    pub fn get_usage(&self) -> Result<BlockUsage, StoreError> {
+        self.get_index().read(index::get_usage)
+    }
+
+    /// Returns what one repository holds on online volumes.
+    pub fn get_repository_usage(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<BlockUsage, StoreError> {
+        self.get_index()
+            .read(|connection| index::get_repository_usage(connection, repository))
+    }
+
+    /// Returns the options that the store was opened with.
+    pub fn get_options(&self) -> &BlockStoreOptions {
+        &self.0.options
+    }
+
+    pub(crate) fn get_index(&self) -> &Database {
+        &self.0.index
+    }
+
+    /// Reads a block into `buffer` and passes it to `check`, which returns `None` for damaged bytes.
+    fn read_checked<T>(
+        &self,
+        repository: &RepositoryId,
+        block: &BlockId,
+        buffer: &mut Vec<u8>,
+        check: impl Fn(&mut Vec<u8>) -> Option<T>,
+    ) -> Result<Option<T>, StoreError> {
+        let mut failed_location = None;
+        // The first failure may be transient, or follow from a concurrent deletion or a lost volume.
+        for _ in 0..2 {
+            let location = self
+                .get_index()
+                .read(|connection| index::find_block(connection, repository, block))?;
+            let Some(location) = location else {
+                return Ok(None);
+            };
+            if self.read_location(&location, buffer)?
+                && let Some(value) = check(buffer)
+            {
+                return Ok(Some(value));
+            }
+            self.check_volumes()?;
+            failed_location = Some(location);
+        }
+        self.get_index().write(|connection| {
+            if index::find_block(connection, repository, block)? == failed_location {
+                // The bytes stay in the pack, where `repair` finds them if only the index row was wrong.
+                index::remove_block(connection, repository, block)?;
+                index::record_loss(connection, repository)?;
+            }
+            Ok::<_, StoreError>(())
+        })?;
+        tracing::warn!(%repository, %block, "dropped a damaged block");
+        Err(StoreError::DamagedBlock {
+            repository: *repository,
+            block: *block,
+        })
+    }
+
+    /// Returns false if the bytes are gone, and an error if the failure says nothing about them.
+    fn read_location(
+        &self,
+        location: &BlockLocation,
+        buffer: &mut Vec<u8>,
+    ) -> Result<bool, StoreError> {
+        let Some(range) = location.get_data_range() else {
+            return Ok(false);
+        };
+        let path = self.get_pack_path(&location.pack);
+        buffer.resize((range.end - range.start) as usize, 0);
+        match File::open(&path).and_then(|file| file.read_exact_at(buffer, range.start)) {
+            Ok(()) => Ok(true),
+            Err(error)
+                if is_media_error(&error)
+                    || matches!(
+                        error.kind(),
+                        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
+                    ) =>
+            {
+                Ok(false)
+            }
+            Err(error) => Err(error).with_path("read", &path),
+        }
+    }
+}

@@ -1,0 +1,338 @@
+//! Pack files: self-describing block records, appended by whichever writer holds the file's lock.
+//!
+//! A record is a frame whose body is the repository id, the block id and the block's length, then the block.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File, OpenOptions},
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
+
+use gannet_core::{
+    BlockId, RepositoryId,
+    block::{MAX_BLOCK_BYTES, compute_block_id},
+    codec::{DecodeError, Reader, Writer},
+};
+use rusqlite::{Connection, OptionalExtension, Row};
+
+use super::{
+    BlockStore,
+    index::{self, BlockRecord},
+    volume::Volume,
+};
+use crate::{
+    StoreError,
+    error::IoContext,
+    filesystem::{self, LockedFile, PAGE_BYTES},
+    frame::{self, FrameScanner},
+};
+
+/// The bytes of a record before the block.
+pub(super) const BLOCK_HEADER_BYTES: u64 = (frame::HEADER_BYTES + HEADER_BODY_BYTES) as u64;
+pub(super) const PACK_EXTENSION: &str = "pack";
+
+const HEADER_BODY_BYTES: usize = 32 + 32 + 4;
+/// A pack of this length takes no further commit.
+const FULL_PACK_BYTES: u64 = 1 << 30;
+/// How many recovered records one transaction indexes.
+const MAX_ADOPTED_RECORDS: usize = 1 << 16;
+
+/// A pack file, as the index names it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Pack {
+    pub number: i64,
+    pub volume: i64,
+    pub volume_path: String,
+    pub name: String,
+}
+
+impl Pack {
+    /// Reads the first four columns: pack number, volume number, volume path and pack name.
+    pub fn from_row(row: &Row) -> rusqlite::Result<Self> {
+        Ok(Self {
+            number: row.get(0)?,
+            volume: row.get(1)?,
+            volume_path: row.get(2)?,
+            name: row.get(3)?,
+        })
+    }
+}
+
+/// The exclusive right to append to a pack.
+#[derive(Debug)]
+pub(super) struct PackLease {
+    pub pack: Pack,
+    pub path: PathBuf,
+    pub file: LockedFile,
+    /// The length up to which the index has examined the file.
+    pub indexed_length: u64,
+}
+
+impl BlockStore {
+    pub(super) fn get_pack_path(&self, pack: &Pack) -> PathBuf {
+        self.0.directory.join(&pack.volume_path).join(&pack.name)
+    }
+
+    /// Leases a pack of `volume` that has room, and creates one if all are in use.
+    pub(super) fn lease_pack(&self, volume: &Volume) -> Result<PackLease, StoreError> {
+        let open_packs = self.get_index().read(|connection| {
+            let mut statement = connection.prepare_cached(
+                "SELECT number, volume, ?2, name FROM packs WHERE volume = ?1 AND is_full = 0",
+            )?;
+            let packs =
+                statement.query_map((volume.number, &volume.stored_path), Pack::from_row)?;
+            Ok::<_, StoreError>(packs.collect::<Result<Vec<_>, _>>()?)
+        })?;
+        let mut open_packs = open_packs.into_iter();
+        loop {
+            let pack = match open_packs.next() {
+                Some(pack) => pack,
+                None => self.register_pack(
+                    volume,
+                    &format!("{:016x}.{PACK_EXTENSION}", rand::random::<u64>()),
+                )?,
+            };
+            let Some(mut lease) = self.try_lease_pack(&pack)? else {
+                continue;
+            };
+            let file_length = lease
+                .file
+                .0
+                .metadata()
+                .with_path("measure", &lease.path)?
+                .len();
+            if file_length > lease.indexed_length {
+                // A writer died here. Its intact blocks are kept, since the index may be what lost them.
+                self.adopt_blocks(&lease, lease.indexed_length..file_length)?;
+                lease.indexed_length = file_length;
+            }
+            if lease.indexed_length < FULL_PACK_BYTES {
+                return Ok(lease);
+            }
+        }
+    }
+
+    /// Leases `pack` unless it is in use, deleted or lost.
+    pub(super) fn try_lease_pack(&self, pack: &Pack) -> Result<Option<PackLease>, StoreError> {
+        let get_length = || {
+            self.get_index().read(|connection| {
+                let mut statement = connection
+                    .prepare_cached("SELECT max(length, 0) FROM packs WHERE number = ?1")?;
+                Ok::<Option<u64>, StoreError>(
+                    statement
+                        .query_row([pack.number], |row| row.get(0))
+                        .optional()?,
+                )
+            })
+        };
+        let path = self.get_pack_path(pack);
+        let is_new = get_length()? == Some(0);
+        let file = match OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(is_new)
+            .open(&path)
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !is_new => return Ok(None),
+            file => file.with_path("open", &path)?,
+        };
+        if !filesystem::try_lock(&file).with_path("lock", &path)? {
+            return Ok(None);
+        }
+        let file = LockedFile(file);
+        let Some(indexed_length) = get_length()? else {
+            return Ok(None);
+        };
+        if indexed_length == 0 {
+            filesystem::sync_parent(&path).with_path("sync the directory of", &path)?;
+        }
+        Ok(Some(PackLease {
+            pack: pack.clone(),
+            path,
+            file,
+            indexed_length,
+        }))
+    }
+
+    /// Returns the pack of `volume` with the file name `name`, and adds its row if there is none.
+    pub(super) fn register_pack(&self, volume: &Volume, name: &str) -> Result<Pack, StoreError> {
+        self.get_index().write(|connection| {
+            let mut statement = connection.prepare_cached(
+                "INSERT INTO packs (volume, name) VALUES (?1, ?3) ON CONFLICT DO UPDATE SET name = name RETURNING number, volume, ?2, name",
+            )?;
+            Ok(statement.query_row((volume.number, &volume.stored_path, name), Pack::from_row)?)
+        })
+    }
+
+    /// Indexes the intact blocks in `range` of the leased pack that the store lacks, and returns their number.
+    pub(super) fn adopt_blocks(
+        &self,
+        lease: &PackLease,
+        range: Range<u64>,
+    ) -> Result<u64, StoreError> {
+        let (file, path) = (&lease.file.0, &lease.path);
+        file.sync_data().with_path("sync", path)?;
+        let mut scanner = FrameScanner::new(file, range.clone(), HEADER_BODY_BYTES, true);
+        let mut adopted_count = 0;
+        loop {
+            let mut records: BTreeMap<RepositoryId, Vec<BlockRecord>> = BTreeMap::new();
+            let mut record_count = 0;
+            while record_count < MAX_ADOPTED_RECORDS
+                && let Some((offset, body)) = scanner.read_frame().with_path("read", path)?
+            {
+                if let Ok((repository, record)) = decode_header(offset, body)
+                    && let Some(bytes) = scanner
+                        .read_raw(record.length as usize)
+                        .with_path("read", path)?
+                    && !self.has_block(&repository, &record.id)?
+                    && compute_block_id(&bytes) == record.id
+                {
+                    records.entry(repository).or_default().push(record);
+                    record_count += 1;
+                }
+            }
+            let is_last = record_count < MAX_ADOPTED_RECORDS;
+            self.get_index().write(|connection| {
+                for (repository, records) in &records {
+                    let duplicates =
+                        index::insert_blocks(connection, repository, &lease.pack, records)?;
+                    adopted_count += (records.len() - duplicates.len()) as u64;
+                }
+                if is_last {
+                    extend_pack(connection, &lease.pack, range.end)?;
+                }
+                Ok::<_, StoreError>(())
+            })?;
+            if is_last {
+                return Ok(adopted_count);
+            }
+        }
+    }
+
+    /// Frees the disk space of `records`, which the index no longer names.
+    pub(super) fn free_records(
+        &self,
+        repository: &RepositoryId,
+        pack: &Pack,
+        records: &[BlockRecord],
+    ) -> Result<(), StoreError> {
+        let path = self.get_pack_path(pack);
+        let indexed_length: Option<u64> = self.get_index().read(|connection| {
+            let length = connection.query_row(
+                "SELECT length FROM packs WHERE number = ?1",
+                [pack.number],
+                |row| row.get(0),
+            );
+            Ok::<_, StoreError>(length.optional()?)
+        })?;
+        let file = match OpenOptions::new().read(true).write(true).open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            file => file.with_path("open", &path)?,
+        };
+        let mut ranges: Vec<Range<u64>> = Vec::new();
+        let mut records = records.to_vec();
+        records.sort_unstable_by_key(|record| record.offset);
+        for record in &records {
+            // A damaged index row must not erase another block.
+            if !has_header(&file, repository, record) {
+                continue;
+            }
+            let end = record.offset + BLOCK_HEADER_BYTES + record.length;
+            match ranges.last_mut() {
+                Some(last) if last.end == record.offset => last.end = end,
+                _ => ranges.push(record.offset..end),
+            }
+        }
+        let result = ranges
+            .into_iter()
+            .try_for_each(|range| free_range(&file, range, indexed_length.unwrap_or(0)));
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                self.delete_pack_if_empty(pack)
+            }
+            result => result.with_path("deallocate space in", &path),
+        }
+    }
+
+    /// Deletes `pack` if the index names no block in it and no writer has it.
+    pub(super) fn delete_pack_if_empty(&self, pack: &Pack) -> Result<(), StoreError> {
+        let Some(lease) = self.try_lease_pack(pack)? else {
+            return Ok(());
+        };
+        let is_deleted = self.get_index().write(|connection| {
+            Ok::<_, StoreError>(
+                connection.execute(
+                    "DELETE FROM packs WHERE number = ?1 AND block_count = 0",
+                    [pack.number],
+                )? > 0,
+            )
+        })?;
+        if is_deleted {
+            fs::remove_file(&lease.path).with_path("delete", &lease.path)?;
+        }
+        Ok(())
+    }
+}
+
+/// Records that the index has examined `pack` up to `length`.
+pub(super) fn extend_pack(
+    connection: &Connection,
+    pack: &Pack,
+    length: u64,
+) -> Result<(), StoreError> {
+    connection
+        .prepare_cached(
+            "UPDATE packs SET length = max(length, ?2), is_full = ?3 WHERE number = ?1",
+        )?
+        .execute((pack.number, length, length >= FULL_PACK_BYTES))?;
+    Ok(())
+}
+
+pub(super) fn write_header(buffer: &mut Vec<u8>, repository: &RepositoryId, record: &BlockRecord) {
+    frame::write_frame(buffer, record.offset, |body| {
+        body.write_raw(&repository.0);
+        body.write_raw(&record.id.0);
+        body.write_raw(&(record.length as u32).to_le_bytes());
+    });
+}
+
+fn decode_header(offset: u64, body: Vec<u8>) -> Result<(RepositoryId, BlockRecord), DecodeError> {
+    let mut reader = Reader::new(body);
+    let repository = RepositoryId(reader.read_array()?);
+    let id = BlockId(reader.read_array()?);
+    match u64::from(u32::from_le_bytes(reader.read_array()?)) {
+        length if length <= MAX_BLOCK_BYTES as u64 => {
+            Ok((repository, BlockRecord { id, offset, length }))
+        }
+        value => Err(DecodeError::InvalidValue {
+            field: "block length",
+            value,
+        }),
+    }
+}
+
+fn has_header(file: &File, repository: &RepositoryId, record: &BlockRecord) -> bool {
+    let mut expected = Vec::new();
+    write_header(&mut expected, repository, record);
+    let mut actual = [0; BLOCK_HEADER_BYTES as usize];
+    file.read_exact_at(&mut actual, record.offset).is_ok() && expected == actual
+}
+
+/// Deallocates `range`, and each boundary page that is then all zeros and that no writer appends to.
+fn free_range(file: &File, range: Range<u64>, indexed_length: u64) -> io::Result<()> {
+    filesystem::punch_hole(file, range.clone())?;
+    for offset in [range.start, range.end] {
+        let start = offset - offset % PAGE_BYTES;
+        let mut page = [0; PAGE_BYTES as usize];
+        if start + PAGE_BYTES <= indexed_length
+            && file.read_exact_at(&mut page, start).is_ok()
+            && page.iter().all(|&byte| byte == 0)
+        {
+            filesystem::punch_hole(file, start..start + PAGE_BYTES)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! The error type of both stores.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use gannet_core::{BlockId, RepositoryId};
+use rusqlite::ErrorCode;
+
+/// A failed store call. It is `Clone` because one failed commit fails every batch that shared it.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    /// A system call failed.
+    #[error("cannot {action} {}: {cause}", path.display())]
+    Io {
+        action: &'static str,
+        path: PathBuf,
+        cause: Arc<io::Error>,
+    },
+    /// SQLite failed for a reason other than damage or a full disk.
+    #[error("index query failed: {0}")]
+    Sqlite(Arc<rusqlite::Error>),
+    /// The file was written in a format that this program does not know.
+    #[error("{} has format version {actual}, but this program reads version {expected}; use the gannet release that wrote it or a newer one", path.display())]
+    UnknownFormat {
+        path: PathBuf,
+        actual: u32,
+        expected: u32,
+    },
+    /// Stored data failed a checksum or a consistency check.
+    #[error("the store is damaged: {description}; run `gannet verify --repair`")]
+    Damaged { description: String },
+    /// A stored block was unreadable or did not match its id, and was removed from the index.
+    #[error(
+        "block {block} of repository {repository} is damaged on disk and was dropped; a sync fetches it again"
+    )]
+    DamagedBlock {
+        repository: RepositoryId,
+        block: BlockId,
+    },
+    /// A write failed for lack of space.
+    #[error("the disk that holds {} is full", path.display())]
+    DiskFull { path: PathBuf },
+    /// A block would take free space below the reserve on every volume.
+    #[error("the disk that holds {} has {free_bytes} bytes free, and {reserve_bytes} bytes are reserved; free some space or add a volume", path.display())]
+    ReserveReached {
+        path: PathBuf,
+        free_bytes: u64,
+        reserve_bytes: u64,
+    },
+    /// A block would exceed the quota of the whole store.
+    #[error("the block quota of {quota_bytes} bytes is exhausted")]
+    QuotaExceeded { quota_bytes: u64 },
+    /// A block would exceed its repository's quota.
+    #[error("the block quota of {quota_bytes} bytes for repository {repository} is exhausted")]
+    RepositoryQuotaExceeded {
+        repository: RepositoryId,
+        quota_bytes: u64,
+    },
+    /// Every volume that takes new blocks is offline.
+    #[error("no block volume of {} is online", path.display())]
+    NoVolume { path: PathBuf },
+}
+
+impl StoreError {
+    /// Returns whether the cause is a full disk, the free-space reserve or a quota.
+    pub fn is_out_of_space(&self) -> bool {
+        matches!(
+            self,
+            Self::DiskFull { .. }
+                | Self::ReserveReached { .. }
+                | Self::QuotaExceeded { .. }
+                | Self::RepositoryQuotaExceeded { .. }
+        )
+    }
+
+    /// Returns whether the cause is damage to stored data.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. } | Self::DamagedBlock { .. })
+    }
+
+    pub(crate) fn from_damage(description: impl Into<String>) -> Self {
+        Self::Damaged {
+            description: description.into(),
+        }
+    }
+}
+
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error::*;
+        match (&error, error.sqlite_error_code()) {
+            (_, Some(ErrorCode::DiskFull)) => Self::DiskFull {
+                path: PathBuf::new(),
+            },
+            (_, Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+            | (
+                FromSqlConversionFailure(..)
+                | IntegralValueOutOfRange(..)
+                | InvalidColumnType(..)
+                | Utf8Error(..),
+                _,
+            ) => Self::from_damage(format!("index: {error}")),
+            _ => Self::Sqlite(Arc::new(error)),
+        }
+    }
+}
+
+/// Adds the action and the path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn with_path(self, action: &'static str, path: &Path) -> Result<T, StoreError>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn with_path(self, action: &'static str, path: &Path) -> Result<T, StoreError> {
+        self.map_err(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                StoreError::DiskFull { path: path.into() }
+            }
+            _ => StoreError::Io {
+                action,
+                path: path.into(),
+                cause: Arc::new(cause),
+            },
+        })
+    }
+}

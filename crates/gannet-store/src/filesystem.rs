@@ -1,0 +1,145 @@
+//! File system calls that the standard library lacks. All of the store's platform-specific code is here.
+
+use std::{
+    fs::{self, File, OpenOptions, TryLockError},
+    io,
+    ops::Range,
+    path::Path,
+};
+
+/// The allocation unit that hole punching assumes.
+pub(crate) const PAGE_BYTES: u64 = 4096;
+
+/// Creates `directory` and its missing ancestors, and makes each new entry durable.
+pub fn create_directory(directory: &Path) -> io::Result<()> {
+    if directory.as_os_str().is_empty() || directory.is_dir() {
+        return Ok(());
+    }
+    if let Some(parent) = directory.parent() {
+        create_directory(parent)?;
+    }
+    match fs::create_dir(directory) {
+        Err(_) if directory.is_dir() => {}
+        result => result?,
+    }
+    sync_parent(directory)
+}
+
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| *parent != Path::new(""));
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Returns the bytes that an unprivileged process can still write on the file system of `path`.
+pub fn get_free_bytes(path: &Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
+/// Opens `path` for reading and writing, and creates it if it is absent.
+pub(crate) fn open_or_create(path: &Path) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).truncate(false);
+    options.open(path)
+}
+
+/// Takes the exclusive lock of `file` if it is free, and returns whether it was.
+pub(crate) fn try_lock(file: &File) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// An exclusive lock of a file. It unlocks explicitly, since a child process that is being spawned
+/// briefly shares the descriptor and would otherwise extend the lock.
+#[derive(Debug)]
+pub(crate) struct LockedFile(pub File);
+
+impl LockedFile {
+    /// Opens or creates `path`, and blocks until this handle has its lock.
+    pub fn acquire(path: &Path) -> io::Result<Self> {
+        let file = open_or_create(path)?;
+        file.lock()?;
+        Ok(Self(file))
+    }
+}
+
+impl Drop for LockedFile {
+    fn drop(&mut self) {
+        // Closing the descriptor also unlocks.
+        let _ = self.0.unlock();
+    }
+}
+
+/// Returns whether `error` is the device's report of an unreadable sector.
+pub(crate) fn is_media_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+}
+
+pub(crate) use platform::*;
+
+#[cfg(target_os = "linux")]
+mod platform {
+    use std::{num::NonZeroU64, os::fd::AsRawFd};
+
+    use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+
+    use super::*;
+
+    /// Deallocates `range`, which then reads as zeros.
+    pub fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(
+            file,
+            flags,
+            range.start,
+            range.end - range.start,
+        )?)
+    }
+
+    /// Starts writing `range` to the device without waiting, so that a later fsync has less to do.
+    #[allow(unsafe_code)]
+    pub fn start_writeback(file: &File, range: Range<u64>) {
+        let (offset, length) = (range.start as _, (range.end - range.start) as _);
+        // SAFETY: the call takes no pointer, and `file` keeps the descriptor open. Without a wait
+        // flag it does not consume a writeback error, which the later fsync reports.
+        unsafe {
+            libc::sync_file_range(
+                file.as_raw_fd(),
+                offset,
+                length,
+                libc::SYNC_FILE_RANGE_WRITE,
+            )
+        };
+    }
+
+    /// Starts reading `range` into the page cache without waiting.
+    pub fn start_prefetch(file: &File, range: Range<u64>) {
+        if let Some(length) = NonZeroU64::new(range.end - range.start) {
+            let _ = fadvise(file, range.start, Some(length), Advice::WillNeed);
+        }
+    }
+
+    /// Makes reads through `file` fetch only the pages that they name.
+    pub fn disable_readahead(file: &File) {
+        let _ = fadvise(file, 0, None, Advice::Random);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod platform {
+    use super::*;
+
+    pub fn punch_hole(_: &File, _: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn start_writeback(_: &File, _: Range<u64>) {}
+
+    pub fn start_prefetch(_: &File, _: Range<u64>) {}
+
+    pub fn disable_readahead(_: &File) {}
+}

@@ -1,0 +1,249 @@
+//! A SQLite database that threads and processes share, and that costs no checkpoint to open or close.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Once,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rusqlite::{Connection, TransactionBehavior, config::DbConfig};
+
+use crate::{
+    StoreError,
+    error::IoContext,
+    filesystem::{self, LockedFile},
+};
+
+/// How long a write waits for another process's transaction.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The read connections that stay open between reads.
+const MAX_IDLE_CONNECTIONS: usize = 32;
+/// Every new process reads the whole write-ahead log, so the last one to exit checkpoints a longer one.
+const MAX_WAL_BYTES_AT_CLOSE: u64 = 512 << 10;
+const READER_CACHE_KIB: i64 = 1 << 10;
+const WRITER_CACHE_KIB: i64 = 32 << 10;
+
+/// The tables of a [`Database`] and how it commits.
+#[derive(Clone, Copy, Debug)]
+pub struct Schema {
+    /// The format version, from 1. A file with another one is refused.
+    pub version: u32,
+    /// The statements that create the tables.
+    pub statements: &'static [&'static str],
+    /// Whether each commit is fsynced. Otherwise power loss can undo the latest commits, but never part of one.
+    pub is_durable: bool,
+}
+
+/// A database in WAL mode, with one write connection and a pool of read connections.
+#[derive(Debug)]
+pub struct Database {
+    path: PathBuf,
+    schema: Schema,
+    readers: Mutex<Vec<Connection>>,
+    writer: Mutex<Option<Connection>>,
+}
+
+impl Database {
+    /// Opens the database at `path`, and creates it and its directory if they are absent.
+    pub fn open(path: &Path, schema: Schema) -> Result<Self, StoreError> {
+        if let Some(directory) = path.parent() {
+            filesystem::create_directory(directory).with_path("create", directory)?;
+        }
+        let database = Self {
+            path: path.into(),
+            schema,
+            readers: Mutex::default(),
+            writer: Mutex::default(),
+        };
+        let version = match database.read(get_version)? {
+            0 => database.create_tables()?,
+            version => version,
+        };
+        if version != schema.version {
+            return Err(StoreError::UnknownFormat {
+                path: path.into(),
+                actual: version,
+                expected: schema.version,
+            });
+        }
+        if schema.is_durable {
+            database.sync_wal()?;
+        }
+        Ok(database)
+    }
+
+    /// Empties the database at `path` in place, even if it is corrupt. The next [`Self::open`] creates the tables.
+    pub fn reset(path: &Path) -> Result<(), StoreError> {
+        let connection = open_connection(path)?;
+        // Reading the schema keeps the file in WAL mode. It fails if the file is corrupt.
+        let _ = connection.execute_batch("SELECT count(*) FROM sqlite_schema");
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, true)?;
+        Ok(connection.execute_batch("VACUUM")?)
+    }
+
+    /// Runs `query` on one snapshot. Reads run in parallel with each other and with a write.
+    pub fn read<T, E: From<StoreError>>(
+        &self,
+        query: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let idle = self.readers.lock().pop();
+        let connection = idle.map_or_else(|| self.connect(READER_CACHE_KIB), Ok)?;
+        execute_cached(&connection, "BEGIN")?;
+        let result = query(&connection);
+        if execute_cached(&connection, "ROLLBACK").is_ok() {
+            let mut readers = self.readers.lock();
+            if readers.len() < MAX_IDLE_CONNECTIONS {
+                readers.push(connection);
+            }
+        }
+        result
+    }
+
+    /// Runs `update` in a transaction, which commits if it returns `Ok`. Calls must not nest.
+    pub fn write<T, E: From<StoreError>>(
+        &self,
+        update: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut slot = self.writer.lock();
+        let mut connection = slot
+            .take()
+            .map_or_else(|| self.connect(WRITER_CACHE_KIB), Ok)?;
+        let result = (|| {
+            let transaction = connection
+                .transaction_with_behavior(TransactionBehavior::Immediate)
+                .map_err(|error| self.convert_error(error))?;
+            let value = update(&transaction)?;
+            transaction
+                .commit()
+                .map_err(|error| self.convert_error(error))?;
+            Ok(value)
+        })();
+        if connection.is_autocommit() {
+            *slot = Some(connection);
+        }
+        result
+    }
+
+    /// Fails with [`StoreError::Damaged`] unless every page is well formed. It reads the whole file.
+    pub fn check_integrity(&self) -> Result<(), StoreError> {
+        self.read(|connection| {
+            let verdict: String =
+                connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+            match verdict.as_str() {
+                "ok" => Ok(()),
+                _ => Err(StoreError::from_damage(format!(
+                    "{}: {verdict}",
+                    self.path.display()
+                ))),
+            }
+        })
+    }
+
+    fn connect(&self, cache_kib: i64) -> Result<Connection, StoreError> {
+        let connection = open_connection(&self.path)?;
+        let synchronous = if self.schema.is_durable {
+            "FULL"
+        } else {
+            "NORMAL"
+        };
+        connection
+            .execute_batch(&format!(
+                "PRAGMA synchronous = {synchronous}; PRAGMA cache_size = -{cache_kib};
+                 PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 67108864"
+            ))
+            .map_err(|error| self.convert_error(error))?;
+        Ok(connection)
+    }
+
+    /// Creates the tables unless another process just did, and returns the file's version.
+    fn create_tables(&self) -> Result<u32, StoreError> {
+        // SQLite does not wait for a concurrent change of the journal mode.
+        let lock_path = self.get_sibling_path("-lock");
+        let _lock = LockedFile::acquire(&lock_path).with_path("lock", &lock_path)?;
+        self.connect(READER_CACHE_KIB)?
+            .execute_batch("PRAGMA journal_mode = WAL")
+            .map_err(|error| self.convert_error(error))?;
+        self.write(|connection| match get_version(connection)? {
+            0 => {
+                for statements in self.schema.statements {
+                    connection.execute_batch(statements)?;
+                }
+                connection.pragma_update(None, "user_version", self.schema.version)?;
+                Ok(self.schema.version)
+            }
+            version => Ok(version),
+        })
+    }
+
+    /// SQLite recovers a commit whose process was killed before its fsync. This makes that commit durable.
+    fn sync_wal(&self) -> Result<(), StoreError> {
+        // SQLite holds no lock on this file, so closing a second descriptor releases none.
+        let path = self.get_sibling_path("-wal");
+        match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            file => file
+                .and_then(|file| file.sync_data())
+                .with_path("sync", &path),
+        }
+    }
+
+    fn convert_error(&self, error: rusqlite::Error) -> StoreError {
+        match error.into() {
+            StoreError::DiskFull { .. } => StoreError::DiskFull {
+                path: self.path.clone(),
+            },
+            error => error,
+        }
+    }
+
+    fn get_sibling_path(&self, suffix: &str) -> PathBuf {
+        let mut path = self.path.clone().into_os_string();
+        path.push(suffix);
+        path.into()
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        let wal = fs::metadata(self.get_sibling_path("-wal"));
+        if wal.is_ok_and(|wal| wal.len() > MAX_WAL_BYTES_AT_CLOSE) {
+            for connection in self.readers.get_mut().iter().chain(&*self.writer.get_mut()) {
+                // On failure the log stays, and the next process tries again.
+                let _ = connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false);
+            }
+        }
+    }
+}
+
+fn open_connection(path: &Path) -> Result<Connection, StoreError> {
+    disable_memory_statistics();
+    // An absolute path cannot be mistaken for a `file:` URI.
+    let connection = Connection::open(std::path::absolute(path).with_path("resolve", path)?)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.set_prepared_statement_cache_capacity(64);
+    Ok(connection)
+}
+
+/// SQLite otherwise takes one global mutex for each allocation, which serializes parallel readers.
+#[allow(unsafe_code)]
+fn disable_memory_statistics() {
+    static ONCE: Once = Once::new();
+    // SAFETY: the option takes one `int`. Every connection is opened after this call, and SQLite
+    // refuses it with an error code if the library is already initialized.
+    ONCE.call_once(|| unsafe {
+        rusqlite::ffi::sqlite3_config(rusqlite::ffi::SQLITE_CONFIG_MEMSTATUS, 0);
+    });
+}
+
+fn execute_cached(connection: &Connection, statement: &str) -> Result<(), StoreError> {
+    connection.prepare_cached(statement)?.execute([])?;
+    Ok(())
+}
+
+fn get_version(connection: &Connection) -> Result<u32, StoreError> {
+    Ok(connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}

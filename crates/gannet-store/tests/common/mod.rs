@@ -1,0 +1,54 @@
+//! Seeded test data and file manipulation.
+#![allow(dead_code, reason = "each test binary uses a subset")]
+
+use std::{
+    fs::{self, OpenOptions},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use gannet_core::block::VerifiedBlock;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+pub fn create_blocks(seed: u64, count: usize, length: usize) -> Vec<VerifiedBlock> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let create_block = |_| {
+        let mut bytes = vec![0; length];
+        rng.fill_bytes(&mut bytes);
+        VerifiedBlock::new(bytes).unwrap()
+    };
+    (0..count).map(create_block).collect()
+}
+
+/// Returns the files below `directory` whose name contains `pattern`, sorted.
+pub fn list_files(directory: &Path, pattern: &str) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            files.extend(list_files(&entry.path(), pattern));
+        } else if entry.file_name().to_string_lossy().contains(pattern) {
+            files.push(entry.path());
+        }
+    }
+    files.sort();
+    files
+}
+
+pub fn copy_directory(source: &Path, destination: &Path) {
+    for path in list_files(source, "") {
+        let copy = destination.join(path.strip_prefix(source).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(path, copy).unwrap();
+    }
+}
+
+pub fn flip_bit(path: &Path, offset: u64, bit: u8) {
+    let file = OpenOptions::new()
+        .read(true)
+        .write(true)
+        .open(path)
+        .unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ (1 << bit)], offset).unwrap();
+}

@@ -72,6 +72,7 @@ impl SegmentEncoder {
 
     /// Adds `locator` to the dictionary. The decoder must do the same at the same point of the stream.
     pub fn remember(&mut self, locator: Locator) {
+        self.names.insert(locator.log.0);
         self.locators.insert(locator);
     }
 
@@ -93,7 +94,8 @@ impl SegmentEncoder {
         }
     }
 
-    fn write_locator(&mut self, locator: &Locator, writer: &mut impl Writer) {
+    /// Appends `locator`, as a reference if the dictionary has it.
+    pub fn write_locator(&mut self, locator: &Locator, writer: &mut impl Writer) {
         if !self.locators.write_reference(*locator, writer) {
             self.write_name(locator.log.0, writer);
             writer.write_varint(locator.sequence);
@@ -138,6 +140,7 @@ impl SegmentDecoder {
 
     /// Mirrors [`SegmentEncoder::remember`].
     pub fn remember(&mut self, locator: Locator) {
+        self.names.insert(locator.log.0);
         self.locators.insert(locator);
     }
 
@@ -160,7 +163,8 @@ impl SegmentDecoder {
         }
     }
 
-    fn read_locator(&mut self, reader: &mut Reader) -> Result<Locator, DecodeError> {
+    /// Reads what [`SegmentEncoder::write_locator`] wrote.
+    pub fn read_locator(&mut self, reader: &mut Reader) -> Result<Locator, DecodeError> {
         self.locators.read(reader, |reader| {
             Ok(Locator {
                 log: LogId(self.names.read(reader, Reader::read_array)?),

@@ -1,1 +1,3 @@
 //! The sync session and the block scheduler as state machines with no I/O.
+
+pub mod session;

@@ -1,0 +1,185 @@
+//! Who may sync a repository with a responder.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use gannet_core::{
+    Body, GrantId, History, PeerKey, Point, RepositoryId, RepositoryState, Segment, Standing,
+    StorageError, Ticket, list_entry_page,
+};
+
+use super::{MAX_FRAME_BYTES, Open, Refusal, message::MAX_GRANT_CHAIN_LENGTH};
+
+/// A revoked key may push its own logs until this many of its operations are behind its cutoff.
+pub const MAX_REVOKED_OPERATION_COUNT: u64 = 100_000;
+/// The most segment bytes that a revoked key may push in one exchange.
+pub(super) const MAX_REVOKED_PUSH_BYTES: usize = 32 * 1024 * 1024;
+/// A proof of membership is cut to this size, so that `Open` fits in a frame.
+const MAX_GRANT_CHAIN_BYTES: usize = MAX_FRAME_BYTES * 3 / 4;
+
+/// What a responder's owner allows the initiator of one connection, apart from membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// The repository is treated as absent.
+    Closed,
+    /// Current members may sync the repository if it exists.
+    Members,
+    /// As `Members`, and the initiator may create it.
+    Create,
+    /// The initiator is a keyless replica that may create and sync it without being a member.
+    Replicate,
+}
+
+/// The access rules of one connection.
+pub trait Policy: Send {
+    /// Returns what the initiator may do with `repository`, given the ticket that it presented.
+    fn get_access(&self, repository: &RepositoryId, ticket: Option<&Ticket>) -> Access;
+
+    /// Returns the ticket to give to a member of `repository`.
+    fn issue_ticket(&self, _repository: &RepositoryId) -> Option<Ticket> {
+        None
+    }
+
+    /// Returns whether the initiator may learn the id of every repository.
+    fn can_watch_all(&self) -> bool {
+        false
+    }
+}
+
+/// The same access to every repository, and no tickets.
+impl Policy for Access {
+    fn get_access(&self, _repository: &RepositoryId, _ticket: Option<&Ticket>) -> Access {
+        *self
+    }
+
+    fn can_watch_all(&self) -> bool {
+        *self == Self::Replicate
+    }
+}
+
+/// Decides whether `peer` may run the exchange `open` on `state`.
+pub(super) fn authorize(
+    state: &RepositoryState,
+    peer: &PeerKey,
+    access: Access,
+    open: &Open,
+) -> Result<(), Refusal> {
+    if access == Access::Closed || state.get_position() == 0 {
+        let can_create = matches!(access, Access::Create | Access::Replicate)
+            && open.has_tips
+            && !open.is_pull_only;
+        return if can_create {
+            Ok(())
+        } else {
+            Err(Refusal::UnknownRepository)
+        };
+    }
+    match state.get_membership().get_standing(peer) {
+        Standing::Member { .. } => Ok(()),
+        Standing::Unknown if access == Access::Replicate => Ok(()),
+        _ if is_grant_chain_valid(state, peer, &open.grant_chain) => Ok(()),
+        Standing::Revoked if open.is_own_logs_only && has_revoked_quota(state, peer) => Ok(()),
+        Standing::Revoked => Err(Refusal::Revoked),
+        Standing::Unknown => Err(Refusal::NotMember),
+    }
+}
+
+/// Returns the segments that issued the active grant of `key` and those of its issuers, oldest first.
+pub(super) fn build_grant_chain(
+    history: &dyn History,
+    state: &RepositoryState,
+    key: &PeerKey,
+) -> Result<Vec<(PeerKey, Bytes)>, StorageError> {
+    let Standing::Member { grant, .. } = state.get_membership().get_standing(key) else {
+        return Ok(Vec::new());
+    };
+    let repository = state.get_repository();
+    let mut chain = Vec::new();
+    let mut byte_count = 0;
+    let mut grantee = state.get_grant(&grant);
+    while let Some(grant) = grantee
+        && let Some(issuer) = grant.issuer.and_then(|id| state.get_grant(&id))
+    {
+        let position = state.get_membership_records()[grant.record_index].position;
+        let entries = list_entry_page(history, &repository, position - 1, position, 1)?;
+        let segment = history
+            .read_hashed(&repository, &entries[0])?
+            .get_segment()
+            .encode();
+        byte_count += segment.len();
+        if byte_count > MAX_GRANT_CHAIN_BYTES || chain.len() == MAX_GRANT_CHAIN_LENGTH {
+            break;
+        }
+        chain.push((issuer.key.signing, segment.into()));
+        grantee = Some(issuer);
+    }
+    chain.reverse();
+    Ok(chain)
+}
+
+/// Returns whether signed grants lead from a current member to `peer`. Only grants that `state` lacks
+/// count: its membership already decides the others, and a revoked key still has its old one.
+fn is_grant_chain_valid(
+    state: &RepositoryState,
+    peer: &PeerKey,
+    chain: &[(PeerKey, Bytes)],
+) -> bool {
+    let mut grantees = HashSet::new();
+    for (signer, payload) in chain {
+        if !state.get_membership().is_member(signer) && !grantees.contains(signer) {
+            continue;
+        }
+        let hashed = Segment::decode(payload.clone())
+            .ok()
+            .and_then(|segment| segment.hash(state.get_repository()).ok());
+        let Some(segment) = hashed.and_then(|hashed| hashed.verify(*signer).ok()) else {
+            return false;
+        };
+        for (id, body) in segment.get_ids().iter().zip(&segment.get_segment().bodies) {
+            if let Body::Grant(grant) = body
+                && state.get_grant(&GrantId(id.0)).is_none()
+                && grant.key.signing.is_valid()
+            {
+                grantees.insert(grant.key.signing);
+            }
+        }
+    }
+    grantees.contains(peer)
+}
+
+/// Keys that were granted behind a cutoff share one quota, since a revoked key can make any number of them.
+fn has_revoked_quota(state: &RepositoryState, peer: &PeerKey) -> bool {
+    let is_issued = |grant: &GrantId| {
+        state
+            .get_membership()
+            .get_status(grant)
+            .is_some_and(|status| status.is_issued)
+    };
+    let is_own = |grant: &GrantId| {
+        state
+            .get_grant(grant)
+            .is_some_and(|grant| grant.key.signing == *peer)
+    };
+    let has_own_quota = state
+        .get_membership()
+        .get_ranking()
+        .iter()
+        .any(|grant| is_own(grant) && is_issued(grant));
+    let mut excluded_count = 0;
+    for (index, branch) in state.iter_branches() {
+        if is_own(&branch.grant) || !(has_own_quota || is_issued(&branch.grant)) {
+            let sequences = (branch.get_first_sequence()..=branch.tip.sequence).rev();
+            let excluded = sequences.take_while(|&sequence| {
+                !state.is_effective(Point {
+                    branch: index,
+                    sequence,
+                })
+            });
+            excluded_count += excluded.take(MAX_REVOKED_OPERATION_COUNT as usize).count() as u64;
+        }
+        if excluded_count >= MAX_REVOKED_OPERATION_COUNT {
+            return false;
+        }
+    }
+    true
+}

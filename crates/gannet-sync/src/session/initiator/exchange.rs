@@ -1,0 +1,372 @@
+//! The initiator's side of one repository's exchange.
+
+use std::{collections::HashSet, sync::Arc};
+
+use gannet_core::{
+    BranchIndex, Checkpoint, Coverage, History, Locator, PeerKey, Point, RepositoryState,
+    SegmentEncoder, WriteOutcome,
+};
+
+use super::{
+    job::{Job, Stop},
+    ledger::Ledger,
+};
+use crate::session::{
+    Channel, ExchangeError, MAX_TIP_COUNT, Message, Open, RepositoryName, SessionError, Statistics,
+    access::build_grant_chain,
+    frontier::{Comparison, decode_locators, list_samples, send_tips},
+    outbox::Outbox,
+    receiver::Receiver,
+    sender::Sender,
+};
+
+/// The most bytes pushed before the responder's tips arrive.
+const FIRST_FLIGHT_BYTES: usize = 256 * 1024;
+/// The same without a cursor, when the responder may well hold them already.
+const FIRST_CONTACT_FLIGHT_BYTES: usize = 8 * 1024;
+
+pub(super) struct Exchange {
+    pub(super) job: Job,
+    pub(super) receiver: Receiver,
+    pub(super) is_push_report_due: bool,
+    local_key: PeerKey,
+    /// The responder held everything up to this local position before the exchange.
+    base_position: u64,
+    stated_tips: Vec<Locator>,
+    /// The tips, without the samples that follow them in `stated_tips`.
+    branch_count: usize,
+    encoder: SegmentEncoder,
+    sender: Sender,
+    first_flight_budget: usize,
+    /// The last operation of each segment of the first flight.
+    first_flight: Vec<Point>,
+    sent_segment_count: u64,
+    ack_count: u64,
+    has_ended: bool,
+    is_pushed: bool,
+    /// Received locators that are not compared yet.
+    remote_tips: Vec<Locator>,
+    tips_phase: TipsPhase,
+    ledger: Ledger,
+    /// The responder's last message, which waits for the segments before it to be stored.
+    closing_message: Option<Message>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TipsPhase {
+    Awaited,
+    Received,
+    Compared,
+}
+
+impl Exchange {
+    /// Takes a snapshot, and queues `Open` and the tips of the logs that changed since the checkpoint.
+    pub(super) fn open(
+        history: &dyn History,
+        local_key: PeerKey,
+        mut job: Job,
+        channel: Channel,
+        outbox: &mut Outbox,
+    ) -> Result<Self, ExchangeError> {
+        let state = history.get_state_or_empty(&job.repository)?;
+        if !state.has_cursor(history, &job.checkpoint.local_cursor)? {
+            job.reset_checkpoint();
+        }
+        let base = if job.is_own_logs_only {
+            &Checkpoint::default()
+        } else {
+            &job.checkpoint
+        };
+        let base_position = base.local_cursor.position;
+        let is_stated = |index: BranchIndex| {
+            !job.is_own_logs_only || state.get_branch_author(index) == Some(local_key)
+        };
+        let changed: Vec<_> = state
+            .iter_branches()
+            .filter(|(index, branch)| branch.last_position > base_position && is_stated(*index))
+            .collect();
+        if changed.len() > MAX_TIP_COUNT {
+            return Err(ExchangeError::TooManyTips {
+                actual: changed.len(),
+                limit: MAX_TIP_COUNT,
+            });
+        }
+        let mut stated_tips: Vec<_> = changed.iter().map(|(_, branch)| branch.tip).collect();
+        if job.is_proof_required {
+            for (index, _) in &changed {
+                stated_tips.extend(list_samples(history, &state, *index)?);
+            }
+            stated_tips.truncate(MAX_TIP_COUNT);
+        }
+
+        let has_cursor = base.remote_cursor.position > 0;
+        let open = Open {
+            name: if has_cursor {
+                RepositoryName::Prefix(job.repository.get_prefix(), base.remote_cursor)
+            } else {
+                RepositoryName::Id(job.repository)
+            },
+            has_tips: !stated_tips.is_empty(),
+            is_proof_required: job.is_proof_required,
+            is_pull_only: job.is_pull_only,
+            is_own_logs_only: job.is_own_logs_only,
+            ticket: job.checkpoint.ticket.filter(|_| !has_cursor),
+            grant_chain: if job.has_grant_chain {
+                build_grant_chain(history, &state, &local_key)?
+            } else {
+                Vec::new()
+            },
+        };
+        let mut exchange = Self {
+            receiver: Receiver::new(job.repository, None),
+            is_push_report_due: false,
+            local_key,
+            base_position,
+            branch_count: changed.len(),
+            encoder: SegmentEncoder::default(),
+            sender: Sender::new(Arc::clone(&state), base.get_held(history, &state)?),
+            first_flight_budget: match (job.is_proof_required, has_cursor) {
+                (true, _) => 0,
+                (false, true) => FIRST_FLIGHT_BYTES,
+                (false, false) => FIRST_CONTACT_FLIGHT_BYTES,
+            },
+            first_flight: Vec::new(),
+            sent_segment_count: 0,
+            ack_count: 0,
+            has_ended: stated_tips.is_empty() || job.is_pull_only,
+            is_pushed: false,
+            remote_tips: Vec::new(),
+            tips_phase: TipsPhase::Awaited,
+            ledger: Ledger::default(),
+            closing_message: None,
+            stated_tips,
+            job,
+        };
+        outbox.push(channel, &Message::Open(Box::new(open)));
+        if !exchange.stated_tips.is_empty() {
+            send_tips(
+                &exchange.stated_tips,
+                &mut exchange.encoder,
+                channel,
+                outbox,
+            );
+            exchange
+                .stated_tips
+                .iter()
+                .for_each(|tip| exchange.receiver.decoder.remember(*tip));
+            if exchange.has_ended {
+                outbox.push(channel, &Message::End);
+            }
+        }
+        Ok(exchange)
+    }
+
+    pub(super) fn count_tips(&self) -> usize {
+        self.stated_tips.len()
+    }
+
+    pub(super) fn count_remaining(&self) -> u64 {
+        self.sender.count_remaining()
+    }
+
+    pub(super) fn is_pushing(&self) -> bool {
+        !self.has_ended && !self.is_closed_by_remote()
+    }
+
+    pub(super) fn is_closed_by_remote(&self) -> bool {
+        self.closing_message.is_some()
+    }
+
+    /// Takes one message. Call [`Exchange::settle`] next.
+    pub(super) fn handle_message(
+        &mut self,
+        message: Message,
+        statistics: &mut Statistics,
+    ) -> Result<(), SessionError> {
+        match message {
+            _ if self.is_closed_by_remote() => return Err(message.reject()),
+            Message::Tips { locators, is_last } if self.tips_phase == TipsPhase::Awaited => {
+                decode_locators(
+                    locators,
+                    is_last,
+                    &mut self.receiver.decoder,
+                    &mut self.remote_tips,
+                )?;
+                if is_last {
+                    self.tips_phase = TipsPhase::Received;
+                }
+            }
+            Message::Ack { locators } if self.ack_count < self.sent_segment_count => {
+                self.ack_count += 1;
+                decode_locators(
+                    locators,
+                    true,
+                    &mut self.receiver.decoder,
+                    &mut self.remote_tips,
+                )?;
+                self.tips_phase = TipsPhase::Compared;
+            }
+            Message::Segment(payload) => {
+                let Some(segment) = self.receiver.receive(payload) else {
+                    return Ok(());
+                };
+                statistics.operations_delivered += segment.get_ids().len() as u64;
+                self.ledger.record_delivery(segment);
+            }
+            Message::Pushed if self.has_ended && !self.is_pushed && !self.job.is_pull_only => {
+                self.report_push();
+                self.job.checkpoint.acknowledged = self.stated_tips[..self.branch_count].to_vec();
+            }
+            Message::Done { .. } if self.has_ended && !self.job.is_own_logs_only => {
+                self.closing_message = Some(message)
+            }
+            Message::Reset | Message::Fork | Message::Refused(_) => {
+                self.closing_message = Some(message)
+            }
+            _ => return Err(message.reject()),
+        }
+        statistics.progress_count += 1;
+        Ok(())
+    }
+
+    pub(super) fn handle_outcome(&mut self, history: &dyn History, outcome: WriteOutcome) {
+        self.receiver.handle_outcome(history, &outcome);
+        self.job.summary.operations_received += outcome.operation_count;
+        self.ledger.record_positions(outcome.positions);
+    }
+
+    /// Draws the conclusions from what has arrived and what is durable.
+    pub(super) fn settle(&mut self, history: &dyn History) -> Result<(), Stop> {
+        if self.tips_phase == TipsPhase::Received
+            || (self.tips_phase == TipsPhase::Compared && !self.remote_tips.is_empty())
+        {
+            self.compare_tips(history)?;
+        }
+        match (self.receiver.is_settled(), self.closing_message.clone()) {
+            (Err(error), _) if error.is_missing_ancestor() => Err(Stop::Fork(Some(error))),
+            (Err(error), _) => Err(Stop::Failed(error)),
+            (
+                Ok(true),
+                Some(Message::Done {
+                    cursor,
+                    digest,
+                    ticket,
+                }),
+            ) => {
+                if self.job.is_pull_only {
+                    return Err(Stop::Done);
+                }
+                let (checksum, local_cursor) =
+                    self.ledger.summarize(history, self.sender.get_state())?;
+                if checksum.compute_digest() != digest {
+                    return Err(Stop::DigestMismatch);
+                }
+                self.report_push();
+                let old = &self.job.checkpoint;
+                self.job.checkpoint = Checkpoint {
+                    remote_cursor: cursor.unwrap_or(old.remote_cursor),
+                    local_cursor,
+                    acknowledged: Vec::new(),
+                    ticket: ticket.or(old.ticket),
+                };
+                Err(Stop::Done)
+            }
+            (Ok(true), Some(Message::Reset)) => Err(Stop::Reset),
+            (Ok(true), Some(Message::Fork)) => Err(Stop::Fork(None)),
+            (Ok(true), Some(Message::Refused(refusal))) => {
+                Err(Stop::Failed(ExchangeError::Refused(refusal)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Queues segments until the outbox has a frame or the push must wait, and `End` after the last one.
+    pub(super) fn send_segments(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        outbox: &mut Outbox,
+        statistics: &mut Statistics,
+    ) -> Result<(), Stop> {
+        let has_tips = self.tips_phase == TipsPhase::Compared;
+        while !outbox.has_full_frame() && (has_tips || self.first_flight_budget > 0) {
+            let Some(entry) = self.sender.peek(history)? else {
+                self.has_ended = true;
+                outbox.push(channel, &Message::End);
+                break;
+            };
+            // Devices that share a link hold each other's segments. By the time the first flight is
+            // acknowledged, their authors have usually pushed them, and `Ack` says so.
+            let is_foreign =
+                self.sender.get_state().get_branch_author(entry.branch) != Some(self.local_key);
+            if is_foreign && !(has_tips && (self.first_flight.is_empty() || self.ack_count > 0)) {
+                break;
+            }
+            let outgoing = self.sender.take(history, entry, &mut self.encoder)?;
+            if !has_tips {
+                self.first_flight_budget = self
+                    .first_flight_budget
+                    .saturating_sub(outgoing.body_length);
+                self.first_flight.push(outgoing.last_point);
+            }
+            self.sent_segment_count += 1;
+            self.job.summary.operations_sent += outgoing.operation_count;
+            statistics.operations_sent += outgoing.operation_count;
+            outbox.push(channel, &outgoing.message);
+        }
+        Ok(())
+    }
+
+    /// Applies `Tips` or an `Ack` to what is left to push and to what counts as held.
+    fn compare_tips(&mut self, history: &dyn History) -> Result<(), Stop> {
+        let state = Arc::clone(self.sender.get_state());
+        let comparison = Comparison::new(history, &state, &std::mem::take(&mut self.remote_tips))?;
+        if self.tips_phase == TipsPhase::Received {
+            self.tips_phase = TipsPhase::Compared;
+            // `Tips` overrides earlier acknowledgements, which a restored responder may have lost.
+            self.job.checkpoint.acknowledged.clear();
+            self.sender = Sender::new(Arc::clone(&state), self.create_base_coverage(&state));
+            if comparison.has_fork && !self.job.is_proof_required {
+                return Err(Stop::Fork(None));
+            }
+        }
+        comparison.extend_coverage(
+            &state,
+            self.job.is_proof_required,
+            self.sender.get_coverage_mut(),
+        );
+        let acknowledged = &mut self.job.checkpoint.acknowledged;
+        let logs: HashSet<_> = comparison
+            .proven
+            .iter()
+            .map(|(locator, _)| locator.log)
+            .collect();
+        acknowledged.retain(|locator| !logs.contains(&locator.log));
+        acknowledged.extend(comparison.proven.iter().map(|(locator, _)| *locator));
+        Ok(())
+    }
+
+    /// Returns what needs no push whatever the responder's tips are.
+    fn create_base_coverage(&self, state: &RepositoryState) -> Coverage {
+        let mut coverage = Coverage::new(self.base_position);
+        let is_excluded = |index: BranchIndex| {
+            self.job.is_own_logs_only && state.get_branch_author(index) != Some(self.local_key)
+        };
+        let excluded = state
+            .iter_branches()
+            .filter(|(index, _)| is_excluded(*index))
+            .map(|(index, branch)| Point {
+                branch: index,
+                sequence: branch.tip.sequence,
+            });
+        for point in excluded.chain(self.first_flight.iter().copied()) {
+            coverage.insert(state, point);
+        }
+        coverage
+    }
+
+    fn report_push(&mut self) {
+        self.is_push_report_due =
+            !std::mem::replace(&mut self.is_pushed, true) && !self.job.is_own_logs_only;
+    }
+}

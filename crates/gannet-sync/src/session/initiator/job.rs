@@ -1,0 +1,119 @@
+//! One repository's sync, across the exchanges that it takes.
+
+use gannet_core::{Checkpoint, RepositoryId, StorageError};
+
+use super::{RetryReason, Summary};
+use crate::session::{ExchangeError, Refusal};
+
+/// How an exchange ends.
+pub(super) enum Stop {
+    Done,
+    Reset,
+    /// Holds the local error, if this side found the missing predecessor.
+    Fork(Option<ExchangeError>),
+    DigestMismatch,
+    Failed(ExchangeError),
+}
+
+impl From<StorageError> for Stop {
+    fn from(error: StorageError) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+/// The settings of the next exchange. Each retry makes one of them stricter, so retries are bounded.
+#[derive(Clone, Debug)]
+pub(super) struct Job {
+    pub(super) repository: RepositoryId,
+    pub(super) checkpoint: Checkpoint,
+    saved_checkpoint: Checkpoint,
+    pub(super) is_pull_only: bool,
+    pub(super) is_proof_required: bool,
+    pub(super) is_own_logs_only: bool,
+    pub(super) has_grant_chain: bool,
+    pub(super) summary: Summary,
+}
+
+impl Job {
+    pub(super) fn new(
+        repository: RepositoryId,
+        checkpoint: Checkpoint,
+        is_pull_only: bool,
+    ) -> Self {
+        Self {
+            repository,
+            saved_checkpoint: checkpoint.clone(),
+            checkpoint,
+            is_pull_only,
+            is_proof_required: false,
+            is_own_logs_only: false,
+            has_grant_chain: false,
+            summary: Summary::default(),
+        }
+    }
+
+    /// Returns the checkpoint if it changed since the last call.
+    pub(super) fn take_changed_checkpoint(&mut self) -> Option<(RepositoryId, Checkpoint)> {
+        (self.checkpoint != self.saved_checkpoint).then(|| {
+            self.saved_checkpoint = self.checkpoint.clone();
+            (self.repository, self.checkpoint.clone())
+        })
+    }
+
+    /// Withdraws everything that the remote was known to hold. Returns whether there was a cursor.
+    pub(super) fn reset_checkpoint(&mut self) -> bool {
+        let had_cursor = self.checkpoint.remote_cursor.position > 0;
+        self.checkpoint = Checkpoint {
+            ticket: self.checkpoint.ticket,
+            ..Checkpoint::default()
+        };
+        had_cursor
+    }
+
+    /// Decides what follows `stop`: another exchange for the returned reason, success, or failure.
+    pub(super) fn escalate(&mut self, stop: Stop) -> Result<Option<RetryReason>, ExchangeError> {
+        use Refusal::{NotMember, Revoked, UnknownRepository};
+        let (can_retry, reason, error) = match stop {
+            Stop::Done => return Ok(None),
+            Stop::Failed(ExchangeError::Refused(NotMember | Revoked)) if !self.has_grant_chain => {
+                self.has_grant_chain = true;
+                return Ok(Some(RetryReason::UnknownGrant));
+            }
+            Stop::Failed(ExchangeError::Refused(Revoked))
+                if !self.is_own_logs_only && !self.is_pull_only =>
+            {
+                self.is_own_logs_only = true;
+                self.is_proof_required = true;
+                return Ok(Some(RetryReason::Revoked));
+            }
+            Stop::Failed(error) => {
+                if matches!(error, ExchangeError::Refused(UnknownRepository)) {
+                    self.reset_checkpoint();
+                }
+                return Err(error);
+            }
+            _ if self.is_own_logs_only => return Err(ExchangeError::Refused(Revoked)),
+            Stop::Reset => (self.reset_checkpoint(), RetryReason::CursorReset, None),
+            Stop::Fork(error) => (
+                self.require_proof() || self.reset_checkpoint(),
+                RetryReason::Fork,
+                error,
+            ),
+            Stop::DigestMismatch => (
+                self.require_proof() | self.reset_checkpoint(),
+                RetryReason::DigestMismatch,
+                None,
+            ),
+        };
+        if can_retry {
+            Ok(Some(reason))
+        } else {
+            Err(error.unwrap_or(ExchangeError::HistoryMismatch))
+        }
+    }
+
+    /// Returns whether proof was not required before.
+    fn require_proof(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_proof_required, true)
+    }
+}

@@ -1,0 +1,346 @@
+//! The connecting side of a session. It keeps one checkpoint per remote and repository.
+
+mod exchange;
+mod job;
+mod ledger;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use bytes::Bytes;
+use exchange::Exchange;
+use gannet_core::{Checkpoint, History, PeerKey, RepositoryId, Write, WriteOutcome};
+use job::{Job, Stop};
+
+use super::{
+    Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_TIP_COUNT, Message, Session, SessionError,
+    Statistics,
+    outbox::Outbox,
+    receiver::{Batch, BatchQueue},
+};
+
+/// What an [`Initiator`] reports.
+#[derive(Clone, Debug)]
+pub enum InitiatorEvent {
+    /// The remote durably holds every operation that this replica had when the exchange opened.
+    Pushed(RepositoryId),
+    /// The exchange starts again, at the cost of one round trip.
+    Retried(RepositoryId, RetryReason),
+    /// The sync of a repository ended, and its data and checkpoint are stored.
+    Finished(RepositoryId, Result<Summary, ExchangeError>),
+    /// The remote has new operations. Only sent after [`Initiator::watch`].
+    Changed(RepositoryId),
+}
+
+/// Why an exchange starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetryReason {
+    /// The remote no longer has the checkpoint's cursor: it was restored or wiped.
+    CursorReset,
+    /// A log is forked, or a predecessor is missing.
+    Fork,
+    /// The two sets differ although the exchange completed. An honest remote never causes this.
+    DigestMismatch,
+    /// The remote does not know this replica's grant, so it is proved.
+    UnknownGrant,
+    /// This replica is revoked, so it pushes only its own logs.
+    Revoked,
+}
+
+/// The result of one repository's sync.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// Operations that were sent.
+    pub operations_sent: u64,
+    /// Operations that were new.
+    pub operations_received: u64,
+}
+
+/// Syncs any number of repositories with one remote.
+pub struct Initiator {
+    local_key: PeerKey,
+    remote_key: PeerKey,
+    queued: VecDeque<Job>,
+    /// Has a key for each repository that is queued or open. The value is the job that follows.
+    active: HashMap<RepositoryId, Option<Job>>,
+    exchanges: BTreeMap<Channel, Exchange>,
+    last_channel: Channel,
+    is_watching: bool,
+    /// Checkpoints to write, and the events that wait for them.
+    unsaved: BTreeMap<RepositoryId, Checkpoint>,
+    unsaved_events: Vec<InitiatorEvent>,
+    /// For each batch in flight, the events that wait for it.
+    batch_events: VecDeque<Vec<InitiatorEvent>>,
+    outbox: Outbox,
+    batches: BatchQueue,
+    events: VecDeque<InitiatorEvent>,
+    statistics: Statistics,
+}
+
+impl Initiator {
+    /// Starts a session between this replica, which authenticates as `local_key`, and `remote_key`.
+    pub fn new(local_key: PeerKey, remote_key: PeerKey) -> Self {
+        Self {
+            local_key,
+            remote_key,
+            queued: VecDeque::new(),
+            active: HashMap::new(),
+            exchanges: BTreeMap::new(),
+            last_channel: 0,
+            is_watching: false,
+            unsaved: BTreeMap::new(),
+            unsaved_events: Vec::new(),
+            batch_events: VecDeque::new(),
+            outbox: Outbox::default(),
+            batches: BatchQueue::default(),
+            events: VecDeque::new(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Syncs `repository` in both directions, from its stored `checkpoint`.
+    ///
+    /// A later `Finished` event covers every operation that is stored now. Calls that find the
+    /// repository still queued share one event.
+    pub fn start(&mut self, repository: RepositoryId, checkpoint: Checkpoint) {
+        self.enqueue(Job::new(repository, checkpoint, false));
+    }
+
+    /// Fetches `repository` and pushes nothing, for a remote whose membership is not known yet.
+    /// It leaves the checkpoint's cursors unchanged and does not establish that the two sides match.
+    pub fn start_pull(&mut self, repository: RepositoryId, checkpoint: Checkpoint) {
+        self.enqueue(Job::new(repository, checkpoint, true));
+    }
+
+    /// Asks for `Changed` events: for the repositories synced on this connection or, with `is_all` and
+    /// the remote's permission, for every repository that it has or gains. Only the first call counts.
+    pub fn watch(&mut self, is_all: bool) {
+        if !std::mem::replace(&mut self.is_watching, true) {
+            self.outbox.push(0, &Message::Watch { is_all });
+        }
+    }
+
+    /// Returns whether a `Finished` event for `repository` is still to be produced by an exchange.
+    pub fn is_active(&self, repository: &RepositoryId) -> bool {
+        self.active.contains_key(repository)
+    }
+
+    fn enqueue(&mut self, job: Job) {
+        let Some(follower) = self.active.get_mut(&job.repository) else {
+            self.active.insert(job.repository, None);
+            return self.queued.push_back(job);
+        };
+        let waiting = self
+            .queued
+            .iter_mut()
+            .find(|queued| queued.repository == job.repository)
+            .or(follower.as_mut());
+        match waiting {
+            Some(waiting) => waiting.is_pull_only &= job.is_pull_only,
+            None => *follower = Some(job),
+        }
+    }
+
+    fn open_exchanges(&mut self, history: &dyn History) {
+        let mut tip_count: usize = self.exchanges.values().map(Exchange::count_tips).sum();
+        while self.exchanges.len() < MAX_OPEN_EXCHANGE_COUNT
+            && tip_count <= MAX_TIP_COUNT
+            && !self.outbox.has_full_frame()
+            && let Some(job) = self.queued.pop_front()
+        {
+            self.last_channel += 1;
+            match Exchange::open(
+                history,
+                self.local_key,
+                job.clone(),
+                self.last_channel,
+                &mut self.outbox,
+            ) {
+                Ok(exchange) => {
+                    tip_count += exchange.count_tips();
+                    self.exchanges.insert(self.last_channel, exchange);
+                }
+                Err(error) => self.finish_job(job, Err(error)),
+            }
+        }
+    }
+
+    /// Applies `step` to the exchange on `channel`, if it is still open, and ends it if the step says so.
+    fn step_exchange(
+        &mut self,
+        channel: Channel,
+        step: impl FnOnce(&mut Exchange, &mut Outbox, &mut Statistics) -> Result<(), Stop>,
+    ) {
+        let Some(exchange) = self.exchanges.get_mut(&channel) else {
+            return;
+        };
+        let result = step(exchange, &mut self.outbox, &mut self.statistics);
+        let repository = exchange.job.repository;
+        if std::mem::take(&mut exchange.is_push_report_due) {
+            self.events.push_back(InitiatorEvent::Pushed(repository));
+        }
+        let Err(stop) = result else { return };
+        let Some(exchange) = self.exchanges.remove(&channel) else {
+            return;
+        };
+        if !exchange.is_closed_by_remote() {
+            self.outbox.push(channel, &Message::Cancel);
+        }
+        let mut job = exchange.job;
+        match job.escalate(stop) {
+            Ok(Some(reason)) => {
+                self.events
+                    .push_back(InitiatorEvent::Retried(repository, reason));
+                self.unsaved.extend(job.take_changed_checkpoint());
+                self.queued.push_front(job);
+            }
+            Ok(None) => {
+                let summary = job.summary;
+                self.finish_job(job, Ok(summary));
+            }
+            Err(error) => self.finish_job(job, Err(error)),
+        }
+    }
+
+    fn finish_job(&mut self, mut job: Job, result: Result<Summary, ExchangeError>) {
+        let event = InitiatorEvent::Finished(job.repository, result);
+        self.unsaved.extend(job.take_changed_checkpoint());
+        if self.unsaved.contains_key(&job.repository) {
+            self.unsaved_events.push(event);
+        } else if let Some(events) = self.batch_events.back_mut() {
+            events.push(event);
+        } else {
+            self.events.push_back(event);
+        }
+        if let Some(Some(follower)) = self.active.remove(&job.repository) {
+            self.enqueue(Job::new(
+                job.repository,
+                job.checkpoint,
+                follower.is_pull_only,
+            ));
+        }
+    }
+
+    fn settle_exchanges(
+        &mut self,
+        history: &dyn History,
+        channels: impl IntoIterator<Item = Channel>,
+    ) {
+        for channel in channels {
+            self.step_exchange(channel, |exchange, _, _| exchange.settle(history));
+        }
+    }
+}
+
+impl Session for Initiator {
+    type Event = InitiatorEvent;
+
+    fn handle_frame(&mut self, history: &dyn History, frame: Bytes) -> Result<(), SessionError> {
+        for decoded in Message::decode_frame(frame) {
+            match decoded? {
+                (0, Message::Changed(repository)) if self.is_watching => {
+                    self.events.push_back(InitiatorEvent::Changed(repository))
+                }
+                (channel, message) if channel == 0 || channel > self.last_channel => {
+                    return Err(message.reject());
+                }
+                // The remote may not have seen `Cancel` yet.
+                (channel, _) if !self.exchanges.contains_key(&channel) => {}
+                (channel, message) => {
+                    let mut result = Ok(());
+                    self.step_exchange(channel, |exchange, _, statistics| {
+                        result = exchange.handle_message(message, statistics);
+                        if result.is_ok() {
+                            exchange.settle(history)
+                        } else {
+                            Ok(())
+                        }
+                    });
+                    result?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes> {
+        // Every `Open` goes first, so that all downloads start; then the shortest push.
+        self.open_exchanges(history);
+        let pushing = self
+            .exchanges
+            .iter()
+            .filter(|(_, exchange)| exchange.is_pushing());
+        let mut order: Vec<_> = pushing
+            .map(|(&channel, exchange)| (exchange.count_remaining(), channel))
+            .collect();
+        order.sort_unstable();
+        for (_, channel) in order {
+            self.step_exchange(channel, |exchange, outbox, statistics| {
+                exchange.send_segments(history, channel, outbox, statistics)
+            });
+        }
+        self.outbox.take_frame()
+    }
+
+    fn poll_writes(&mut self, history: &dyn History) -> Vec<Write> {
+        let mut batch = Batch::default();
+        let mut flushed = Vec::new();
+        for (&channel, exchange) in &mut self.exchanges {
+            if exchange.receiver.get_queued_bytes() > 0 {
+                exchange.receiver.flush(history, channel, &mut batch);
+                flushed.push(channel);
+            }
+            self.unsaved.extend(exchange.job.take_changed_checkpoint());
+        }
+        self.settle_exchanges(history, flushed);
+        for (repository, checkpoint) in std::mem::take(&mut self.unsaved) {
+            batch.push(
+                0,
+                Write::Checkpoint {
+                    remote: self.remote_key,
+                    repository,
+                    checkpoint,
+                },
+                0,
+            );
+        }
+        let writes = self.batches.submit(batch);
+        if !writes.is_empty() {
+            self.batch_events
+                .push_back(std::mem::take(&mut self.unsaved_events));
+        }
+        writes
+    }
+
+    fn handle_written(&mut self, history: &dyn History, outcomes: Vec<WriteOutcome>) {
+        self.events
+            .extend(self.batch_events.pop_front().unwrap_or_default());
+        for (channel, outcome) in self.batches.complete(outcomes) {
+            self.statistics.operations_received += outcome.operation_count;
+            self.step_exchange(channel, |exchange, _, _| {
+                exchange.handle_outcome(history, outcome);
+                exchange.settle(history)
+            });
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<InitiatorEvent> {
+        self.events.pop_front()
+    }
+
+    fn get_buffered_bytes(&self) -> usize {
+        self.batches.get_byte_count()
+            + self
+                .exchanges
+                .values()
+                .map(|exchange| exchange.receiver.get_queued_bytes())
+                .sum::<usize>()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.active.is_empty() && self.unsaved.is_empty() && self.batches.is_empty()
+    }
+
+    fn get_statistics(&self) -> Statistics {
+        self.statistics
+    }
+}

@@ -1,0 +1,44 @@
+//! The messages that wait for the next frame.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::{Channel, Message};
+
+/// A frame ends with the message that takes it past this size. A small frame bounds what a cut wastes
+/// and how long an urgent message waits.
+const TARGET_FRAME_BYTES: usize = 16 * 1024;
+
+/// A queue of encoded messages, already divided into frames.
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    full_frames: VecDeque<Vec<u8>>,
+    open_frame: Vec<u8>,
+}
+
+impl Outbox {
+    pub(super) fn push(&mut self, channel: Channel, message: &Message) {
+        message.encode(channel, &mut self.open_frame);
+        if self.open_frame.len() >= TARGET_FRAME_BYTES {
+            self.full_frames
+                .push_back(std::mem::take(&mut self.open_frame));
+        }
+    }
+
+    pub(super) fn has_full_frame(&self) -> bool {
+        !self.full_frames.is_empty()
+    }
+
+    pub(super) fn count_full_frames(&self) -> usize {
+        self.full_frames.len()
+    }
+
+    pub(super) fn take_frame(&mut self) -> Option<Bytes> {
+        let frame = self
+            .full_frames
+            .pop_front()
+            .unwrap_or_else(|| std::mem::take(&mut self.open_frame));
+        (!frame.is_empty()).then(|| frame.into())
+    }
+}

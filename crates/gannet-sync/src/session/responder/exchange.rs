@@ -1,0 +1,332 @@
+//! The responder's side of one repository's exchange.
+
+use std::{collections::HashSet, sync::Arc};
+
+use gannet_core::{
+    Coverage, Cursor, History, Locator, LogId, PeerKey, Point, RepositoryId, RepositoryState,
+    SegmentEncoder, Standing, StorageError, Ticket, WriteOutcome,
+};
+
+use crate::session::{
+    Channel, ExchangeError, MAX_TIP_COUNT, Message, Open, Refusal, SessionError, Statistics,
+    access::MAX_REVOKED_PUSH_BYTES,
+    frontier::{Comparison, TIP_PAGE_COUNT, decode_locators, encode_locators, send_tips},
+    outbox::Outbox,
+    receiver::Receiver,
+    sender::Sender,
+};
+
+/// How an exchange ends.
+pub(super) enum Stop {
+    Done {
+        repository: RepositoryId,
+        cursor: Cursor,
+        message: Message,
+    },
+    Reset,
+    Fork,
+    Failed(ExchangeError),
+}
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        Self::Failed(ExchangeError::Refused(refusal))
+    }
+}
+
+impl From<StorageError> for Stop {
+    fn from(error: StorageError) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The initiator's tips are still arriving.
+    ReceivingTips,
+    /// They have arrived, and are not compared yet.
+    Comparing,
+    /// The snapshot of `Open` is being sent, skipping what is presumed held, while the push arrives.
+    Streaming,
+    /// The push is durable. The rest of the final snapshot is being sent.
+    Finishing,
+}
+
+pub(super) struct Exchange {
+    peer: PeerKey,
+    open: Open,
+    cursor: Cursor,
+    ticket: Option<Ticket>,
+    phase: Phase,
+    stated_tips: Vec<Locator>,
+    stated_logs: HashSet<LogId>,
+    presumed: Vec<Point>,
+    has_ended: bool,
+    is_ack_due: bool,
+    /// The position of the state that the latest `Tips` or `Ack` described.
+    acknowledged_position: u64,
+    pushed_bytes: usize,
+    encoder: SegmentEncoder,
+    sender: Sender,
+    pub(super) receiver: Receiver,
+}
+
+impl Exchange {
+    pub(super) fn new(
+        peer: PeerKey,
+        mut open: Open,
+        cursor: Cursor,
+        state: Arc<RepositoryState>,
+        ticket: Option<Ticket>,
+    ) -> Self {
+        open.grant_chain = Vec::new();
+        Self {
+            peer,
+            cursor,
+            ticket,
+            phase: if open.has_tips {
+                Phase::ReceivingTips
+            } else {
+                Phase::Comparing
+            },
+            stated_tips: Vec::new(),
+            stated_logs: HashSet::new(),
+            presumed: Vec::new(),
+            has_ended: !open.has_tips,
+            is_ack_due: false,
+            acknowledged_position: state.get_position(),
+            pushed_bytes: 0,
+            encoder: SegmentEncoder::default(),
+            receiver: Receiver::new(
+                state.get_repository(),
+                open.is_own_logs_only.then_some(peer),
+            ),
+            sender: Sender::new(state, Coverage::new(cursor.position)),
+            open,
+        }
+    }
+
+    pub(super) fn get_repository(&self) -> RepositoryId {
+        self.sender.get_state().get_repository()
+    }
+
+    pub(super) fn count_tips(&self) -> usize {
+        self.stated_tips.len()
+    }
+
+    pub(super) fn count_remaining(&self) -> u64 {
+        self.sender.count_remaining()
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        message: Message,
+        statistics: &mut Statistics,
+    ) -> Result<(), SessionError> {
+        let is_pushing = self.phase != Phase::ReceivingTips && !self.has_ended;
+        match message {
+            Message::Tips { locators, is_last } if self.phase == Phase::ReceivingTips => {
+                decode_locators(
+                    locators,
+                    is_last,
+                    &mut self.receiver.decoder,
+                    &mut self.stated_tips,
+                )?;
+                if is_last {
+                    self.phase = Phase::Comparing;
+                }
+            }
+            Message::Segment(payload) if is_pushing => {
+                self.pushed_bytes += payload.len();
+                if self.is_over_quota() {
+                    return Ok(());
+                }
+                let Some(segment) = self.receiver.receive(payload) else {
+                    return Ok(());
+                };
+                statistics.operations_delivered += segment.get_ids().len() as u64;
+            }
+            Message::End if is_pushing => self.has_ended = true,
+            _ => return Err(message.reject()),
+        }
+        statistics.progress_count += 1;
+        Ok(())
+    }
+
+    pub(super) fn handle_outcome(&mut self, history: &dyn History, outcome: &WriteOutcome) {
+        self.receiver.handle_outcome(history, outcome);
+        self.is_ack_due = true;
+    }
+
+    /// Moves through the phases, and queues every message other than segments and `Done`.
+    pub(super) fn advance(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        outbox: &mut Outbox,
+    ) -> Result<(), Stop> {
+        if self.phase == Phase::Comparing {
+            self.compare_tips(history, channel, outbox)?;
+        }
+        if self.phase != Phase::Streaming {
+            return Ok(());
+        }
+        let is_settled = self.receiver.is_settled();
+        if matches!(is_settled, Ok(true)) && self.has_ended && !self.is_over_quota() {
+            return self.take_final_snapshot(history, channel, outbox);
+        }
+        if std::mem::take(&mut self.is_ack_due) {
+            let mut tips = self.list_tips(
+                &*history.get_state_or_empty(&self.get_repository())?,
+                self.acknowledged_position,
+            );
+            tips.truncate(TIP_PAGE_COUNT);
+            outbox.push(
+                channel,
+                &Message::Ack {
+                    locators: encode_locators(&tips, &mut self.encoder),
+                },
+            );
+        }
+        match is_settled {
+            Ok(true) if self.is_over_quota() => Err(Refusal::Revoked.into()),
+            Ok(_) => Ok(()),
+            Err(error) if error.is_missing_ancestor() => Err(Stop::Fork),
+            Err(error) => Err(Stop::Failed(error)),
+        }
+    }
+
+    /// Queues segments until the outbox has a frame. Ends the exchange after the last one.
+    pub(super) fn send_segments(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        outbox: &mut Outbox,
+        statistics: &mut Statistics,
+    ) -> Result<(), Stop> {
+        if self.open.is_own_logs_only || !matches!(self.phase, Phase::Streaming | Phase::Finishing)
+        {
+            return Ok(());
+        }
+        while !outbox.has_full_frame() {
+            let Some(entry) = self.sender.peek(history)? else {
+                break;
+            };
+            let outgoing = self.sender.take(history, entry, &mut self.encoder)?;
+            statistics.operations_sent += outgoing.operation_count;
+            outbox.push(channel, &outgoing.message);
+        }
+        if self.phase == Phase::Streaming || self.sender.count_remaining() > 0 {
+            return Ok(());
+        }
+        let totals = self.sender.get_state().get_totals();
+        let message = Message::Done {
+            cursor: (totals.cursor != self.cursor).then_some(totals.cursor),
+            digest: totals.checksum.compute_digest(),
+            ticket: self.ticket,
+        };
+        Err(Stop::Done {
+            repository: self.get_repository(),
+            cursor: totals.cursor,
+            message,
+        })
+    }
+
+    fn compare_tips(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        outbox: &mut Outbox,
+    ) -> Result<(), Stop> {
+        let state = Arc::clone(self.sender.get_state());
+        let comparison = Comparison::new(history, &state, &self.stated_tips)?;
+        if comparison.has_fork && !self.open.is_proof_required {
+            return Err(Stop::Fork);
+        }
+        comparison.extend_coverage(
+            &state,
+            self.open.is_proof_required,
+            self.sender.get_coverage_mut(),
+        );
+        for tip in &self.stated_tips {
+            self.encoder.remember(*tip);
+            self.stated_logs.insert(tip.log);
+        }
+        // After `End` the initiator has no use for tips.
+        if !self.has_ended {
+            let mut tips = self.list_tips(&state, 0);
+            if self.open.is_proof_required {
+                tips.extend(
+                    comparison
+                        .proven
+                        .iter()
+                        .map(|(locator, _)| *locator)
+                        .filter(|locator| self.can_disclose(&state, &locator.log)),
+                );
+            }
+            tips.truncate(MAX_TIP_COUNT);
+            send_tips(&tips, &mut self.encoder, channel, outbox);
+        }
+        if !self.open.is_proof_required {
+            self.presumed = comparison.presumed;
+        }
+        self.phase = Phase::Streaming;
+        Ok(())
+    }
+
+    /// Takes the snapshot that `Done` describes. It is past the push, and no later write postpones it.
+    fn take_final_snapshot(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        outbox: &mut Outbox,
+    ) -> Result<(), Stop> {
+        let state = history.get_state_or_empty(&self.get_repository())?;
+        let comparison = Comparison::new(history, &state, &self.stated_tips)?;
+        if !self.open.is_pull_only {
+            let mut proven = Coverage::default();
+            comparison.extend_coverage(&state, true, &mut proven);
+            let holds_stated_tips = comparison.proven.len() == self.stated_tips.len();
+            let is_presumption_confirmed = self
+                .presumed
+                .iter()
+                .all(|point| proven.get_limit(point.branch) > point.sequence);
+            if !holds_stated_tips || !is_presumption_confirmed {
+                return Err(Stop::Fork);
+            }
+            if self.open.has_tips {
+                outbox.push(channel, &Message::Pushed);
+            }
+        }
+        if self.open.is_own_logs_only
+            || state.get_membership().get_standing(&self.peer) == Standing::Revoked
+        {
+            return Err(Refusal::Revoked.into());
+        }
+        comparison.extend_coverage(&state, true, self.sender.get_coverage_mut());
+        self.sender.extend(state);
+        self.phase = Phase::Finishing;
+        Ok(())
+    }
+
+    /// Returns the tips of the stated logs that changed after `position`.
+    fn list_tips(&mut self, state: &RepositoryState, position: u64) -> Vec<Locator> {
+        self.acknowledged_position = state.get_position();
+        let changed = state
+            .get_branches()
+            .iter()
+            .filter(|branch| branch.last_position > position);
+        changed
+            .map(|branch| branch.tip)
+            .filter(|tip| self.stated_logs.contains(&tip.log) && self.can_disclose(state, &tip.log))
+            .collect()
+    }
+
+    fn can_disclose(&self, state: &RepositoryState, log: &LogId) -> bool {
+        !self.open.is_own_logs_only || state.get_log_author(log) == Some(self.peer)
+    }
+
+    fn is_over_quota(&self) -> bool {
+        self.open.is_own_logs_only && self.pushed_bytes > MAX_REVOKED_PUSH_BYTES
+    }
+}

@@ -1,0 +1,355 @@
+//! The answering side of a session. It stores nothing about the initiator.
+
+mod exchange;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use bytes::Bytes;
+use exchange::{Exchange, Stop};
+use gannet_core::{
+    Cursor, History, PeerKey, RepositoryId, Standing, StorageError, Write, WriteOutcome,
+};
+
+use super::{
+    Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_TIP_COUNT, Message, Open, Policy, Refusal,
+    RepositoryName, Session, SessionError, Statistics,
+    access::authorize,
+    outbox::Outbox,
+    receiver::{Batch, BatchQueue},
+};
+
+/// The most unsent frames, which bounds the memory that an initiator can bind by not reading.
+const MAX_QUEUED_FRAME_COUNT: usize = 1024;
+
+/// What a [`Responder`] reports.
+#[derive(Clone, Debug)]
+pub enum ResponderEvent {
+    /// The initiator may now have the repository's blocks. It precedes the exchange's frames.
+    Authorized(RepositoryId),
+    /// The initiator may no longer have them.
+    Deauthorized(RepositoryId),
+    /// The initiator watches every repository: call [`Responder::notify_changed`] for each that is stored.
+    WatchAll,
+    /// An exchange ended with `Done`.
+    Completed(RepositoryId),
+    /// An exchange was refused or failed.
+    Failed(ExchangeError),
+}
+
+/// Serves the exchanges that one initiator opens.
+pub struct Responder {
+    peer: PeerKey,
+    policy: Box<dyn Policy>,
+    exchanges: BTreeMap<Channel, Exchange>,
+    last_channel: Channel,
+    /// The tips that the open exchanges hold.
+    tip_count: usize,
+    /// The repositories that the initiator is authorized for, with the cursor of the latest `Done`.
+    authorized: HashMap<RepositoryId, Cursor>,
+    /// `Some(is_all)` after a `Watch`.
+    watch: Option<bool>,
+    changed: BTreeSet<RepositoryId>,
+    outbox: Outbox,
+    batches: BatchQueue,
+    events: VecDeque<ResponderEvent>,
+    statistics: Statistics,
+}
+
+impl Responder {
+    /// Starts a session with the initiator that authenticated as `peer`.
+    pub fn new(peer: PeerKey, policy: impl Policy + 'static) -> Self {
+        Self {
+            peer,
+            policy: Box::new(policy),
+            exchanges: BTreeMap::new(),
+            last_channel: 0,
+            tip_count: 0,
+            authorized: HashMap::new(),
+            watch: None,
+            changed: BTreeSet::new(),
+            outbox: Outbox::default(),
+            batches: BatchQueue::default(),
+            events: VecDeque::new(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Returns whether the initiator asked for `Changed` notices.
+    pub fn is_watching(&self) -> bool {
+        self.watch.is_some()
+    }
+
+    /// Returns whether [`Responder::notify_changed`] has any effect for `repository`.
+    pub fn is_interested(&self, repository: &RepositoryId) -> bool {
+        self.watch == Some(true) || self.authorized.contains_key(repository)
+    }
+
+    /// Records that `repository` gained operations. The next `poll_frame` rechecks the initiator's
+    /// membership, and tells it of the change if it watches.
+    pub fn notify_changed(&mut self, repository: RepositoryId) {
+        if self.is_interested(&repository) {
+            self.changed.insert(repository);
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        message: Message,
+    ) -> Result<(), SessionError> {
+        match message {
+            Message::Open(open) if channel > self.last_channel => {
+                self.last_channel = channel;
+                SessionError::check_limit(
+                    "open exchange count",
+                    self.exchanges.len() + 1,
+                    MAX_OPEN_EXCHANGE_COUNT,
+                )?;
+                if let Err(stop) = self.open_exchange(history, channel, *open) {
+                    self.stop_exchange(channel, stop);
+                }
+            }
+            Message::Watch { is_all } if self.watch.is_none() => {
+                let is_all = is_all && self.policy.can_watch_all();
+                self.watch = Some(is_all);
+                self.changed.extend(self.authorized.keys());
+                if is_all {
+                    self.events.push_back(ResponderEvent::WatchAll);
+                }
+            }
+            Message::Cancel => self.remove_exchange(channel),
+            Message::Tips { .. } | Message::Segment(_) | Message::End
+                if channel <= self.last_channel =>
+            {
+                // The initiator may not have seen yet that the exchange has ended.
+                let Some(exchange) = self.exchanges.get_mut(&channel) else {
+                    return Ok(());
+                };
+                self.tip_count -= exchange.count_tips();
+                let result = exchange.handle_message(message, &mut self.statistics);
+                self.tip_count += exchange.count_tips();
+                result?;
+                SessionError::check_limit(
+                    "tip count of all open exchanges",
+                    self.tip_count,
+                    2 * MAX_TIP_COUNT,
+                )?;
+            }
+            _ => return Err(message.reject()),
+        }
+        SessionError::check_limit(
+            "unsent frame count",
+            self.outbox.count_full_frames(),
+            MAX_QUEUED_FRAME_COUNT,
+        )
+    }
+
+    fn open_exchange(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        open: Open,
+    ) -> Result<(), Stop> {
+        let (repository, cursor) = match open.name {
+            RepositoryName::Id(repository) => (repository, Cursor::default()),
+            RepositoryName::Prefix(prefix, cursor) => (
+                history.find_repository(&prefix)?.ok_or(Stop::Reset)?,
+                cursor,
+            ),
+        };
+        let state = history.get_state_or_empty(&repository)?;
+        if !state.has_cursor(history, &cursor)? {
+            return Err(Stop::Reset);
+        }
+        let access = self.policy.get_access(&repository, open.ticket.as_ref());
+        if let Err(refusal) = authorize(&state, &self.peer, access, &open) {
+            self.deauthorize(repository);
+            return Err(refusal.into());
+        }
+        if !open.is_own_logs_only && !self.authorized.contains_key(&repository) {
+            self.authorized.insert(repository, Cursor::default());
+            self.events
+                .push_back(ResponderEvent::Authorized(repository));
+        }
+        self.statistics.progress_count += 1;
+        let ticket = if cursor.position == 0 {
+            self.policy.issue_ticket(&repository)
+        } else {
+            None
+        };
+        self.exchanges.insert(
+            channel,
+            Exchange::new(self.peer, open, cursor, state, ticket),
+        );
+        Ok(())
+    }
+
+    fn stop_exchange(&mut self, channel: Channel, stop: Stop) {
+        let repository = self.exchanges.get(&channel).map(Exchange::get_repository);
+        self.remove_exchange(channel);
+        let message = match stop {
+            Stop::Done {
+                repository,
+                cursor,
+                message,
+            } => {
+                self.authorized
+                    .entry(repository)
+                    .and_modify(|served| *served = cursor);
+                self.events.push_back(ResponderEvent::Completed(repository));
+                message
+            }
+            Stop::Reset => Message::Reset,
+            Stop::Fork => Message::Fork,
+            Stop::Failed(error) => {
+                let refusal = match &error {
+                    ExchangeError::Refused(refusal) => *refusal,
+                    ExchangeError::Storage(_) | ExchangeError::TooManyTips { .. } => {
+                        Refusal::Unavailable
+                    }
+                    _ => Refusal::InvalidSegment,
+                };
+                if let (Refusal::Revoked, Some(repository)) = (refusal, repository) {
+                    self.deauthorize(repository);
+                }
+                self.events.push_back(ResponderEvent::Failed(error));
+                Message::Refused(refusal)
+            }
+        };
+        self.outbox.push(channel, &message);
+    }
+
+    fn remove_exchange(&mut self, channel: Channel) {
+        self.tip_count -= self
+            .exchanges
+            .remove(&channel)
+            .map_or(0, |exchange| exchange.count_tips());
+    }
+
+    fn deauthorize(&mut self, repository: RepositoryId) {
+        if self.authorized.remove(&repository).is_some() {
+            self.events
+                .push_back(ResponderEvent::Deauthorized(repository));
+        }
+    }
+
+    /// Handles the changed repositories that have no open exchange. The others wait for theirs to end.
+    fn send_notices(&mut self, history: &dyn History) {
+        if self.changed.is_empty() {
+            return;
+        }
+        let open: BTreeSet<_> = self
+            .exchanges
+            .values()
+            .map(Exchange::get_repository)
+            .collect();
+        let ready: Vec<_> = self
+            .changed
+            .difference(&open)
+            .take(MAX_OPEN_EXCHANGE_COUNT)
+            .copied()
+            .collect();
+        for repository in ready {
+            self.changed.remove(&repository);
+            if let Err(error) = self.send_notice(history, repository) {
+                self.events.push_back(ResponderEvent::Failed(error.into()));
+            }
+        }
+    }
+
+    fn send_notice(
+        &mut self,
+        history: &dyn History,
+        repository: RepositoryId,
+    ) -> Result<(), StorageError> {
+        let state = history.get_state_or_empty(&repository)?;
+        if self.is_watching()
+            && self.is_interested(&repository)
+            && self.authorized.get(&repository) != Some(&state.get_totals().cursor)
+        {
+            self.outbox.push(0, &Message::Changed(repository));
+        }
+        if state.get_membership().get_standing(&self.peer) == Standing::Revoked {
+            self.deauthorize(repository);
+        }
+        Ok(())
+    }
+}
+
+impl Session for Responder {
+    type Event = ResponderEvent;
+
+    fn handle_frame(&mut self, history: &dyn History, frame: Bytes) -> Result<(), SessionError> {
+        Message::decode_frame(frame).try_for_each(|decoded| {
+            let (channel, message) = decoded?;
+            self.handle_message(history, channel, message)
+        })
+    }
+
+    fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes> {
+        // Acknowledgements go first, then the segments of the repository with the least left to send.
+        let mut order = Vec::with_capacity(self.exchanges.len());
+        let mut stops = Vec::new();
+        for (&channel, exchange) in &mut self.exchanges {
+            match exchange.advance(history, channel, &mut self.outbox) {
+                Ok(()) => order.push((exchange.count_remaining(), channel)),
+                Err(stop) => stops.push((channel, stop)),
+            }
+        }
+        for (channel, stop) in stops {
+            self.stop_exchange(channel, stop);
+        }
+        order.sort_unstable();
+        for (_, channel) in order {
+            if let Some(exchange) = self.exchanges.get_mut(&channel)
+                && let Err(stop) =
+                    exchange.send_segments(history, channel, &mut self.outbox, &mut self.statistics)
+            {
+                self.stop_exchange(channel, stop);
+            }
+        }
+        if !self.outbox.has_full_frame() {
+            self.send_notices(history);
+        }
+        self.outbox.take_frame()
+    }
+
+    fn poll_writes(&mut self, history: &dyn History) -> Vec<Write> {
+        let mut batch = Batch::default();
+        for (&channel, exchange) in &mut self.exchanges {
+            exchange.receiver.flush(history, channel, &mut batch);
+        }
+        self.batches.submit(batch)
+    }
+
+    fn handle_written(&mut self, history: &dyn History, outcomes: Vec<WriteOutcome>) {
+        for (channel, outcome) in self.batches.complete(outcomes) {
+            self.statistics.operations_received += outcome.operation_count;
+            if let Some(exchange) = self.exchanges.get_mut(&channel) {
+                exchange.handle_outcome(history, &outcome);
+            }
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<ResponderEvent> {
+        self.events.pop_front()
+    }
+
+    fn get_buffered_bytes(&self) -> usize {
+        self.batches.get_byte_count()
+            + self
+                .exchanges
+                .values()
+                .map(|exchange| exchange.receiver.get_queued_bytes())
+                .sum::<usize>()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.exchanges.is_empty() && self.batches.is_empty()
+    }
+
+    fn get_statistics(&self) -> Statistics {
+        self.statistics
+    }
+}

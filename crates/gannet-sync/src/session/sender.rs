@@ -1,0 +1,213 @@
+//! Streams the segments that the remote lacks, in admission order, reading nothing else.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
+
+use gannet_core::{
+    BranchIndex, Coverage, History, Locator, MAX_SEGMENT_BODY_BYTES, Point, RepositoryState,
+    Segment, SegmentEncoder, SegmentEntry, StorageError, hash_stored, list_entry_page,
+};
+
+use super::Message;
+
+/// The index entries that one read returns.
+const ENTRY_PAGE_COUNT: u64 = 128;
+/// The segment bytes that are read ahead of the socket.
+const READ_AHEAD_BYTES: usize = 64 * 1024;
+
+/// A segment that is ready to send.
+pub(super) struct Outgoing {
+    pub(super) message: Message,
+    pub(super) operation_count: u64,
+    pub(super) body_length: usize,
+    pub(super) last_point: Point,
+}
+
+#[derive(Debug)]
+pub(super) struct Sender {
+    /// The snapshot whose segments are sent.
+    state: Arc<RepositoryState>,
+    /// What the remote holds or was sent.
+    coverage: Coverage,
+    /// The position up to which entries were listed or skipped.
+    listed_position: u64,
+    listed: VecDeque<SegmentEntry>,
+    /// The segments of the first entries of `listed`.
+    loaded: VecDeque<Segment>,
+    /// By branch, a lower bound on the position of its first uncovered segment.
+    next_positions: HashMap<BranchIndex, u64>,
+}
+
+impl Sender {
+    pub(super) fn new(state: Arc<RepositoryState>, coverage: Coverage) -> Self {
+        Self {
+            state,
+            listed_position: coverage.get_position(),
+            coverage,
+            listed: VecDeque::new(),
+            loaded: VecDeque::new(),
+            next_positions: HashMap::new(),
+        }
+    }
+
+    pub(super) fn get_state(&self) -> &Arc<RepositoryState> {
+        &self.state
+    }
+
+    pub(super) fn get_coverage_mut(&mut self) -> &mut Coverage {
+        &mut self.coverage
+    }
+
+    /// Continues into the later snapshot `state`.
+    pub(super) fn extend(&mut self, state: Arc<RepositoryState>) {
+        self.state = state;
+    }
+
+    /// Returns an upper bound on the segments left.
+    pub(super) fn count_remaining(&self) -> u64 {
+        self.state
+            .get_position()
+            .saturating_sub(self.listed_position)
+            + self.listed.len() as u64
+    }
+
+    /// Returns the entry of the next segment to send, or `None` at the end of the snapshot.
+    pub(super) fn peek(
+        &mut self,
+        history: &dyn History,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        loop {
+            match self.listed.front() {
+                Some(entry) if self.coverage.covers(entry) => {
+                    self.listed.pop_front();
+                    self.loaded.pop_front();
+                }
+                Some(entry) => return Ok(Some(*entry)),
+                None if self.listed_position >= self.state.get_position() => return Ok(None),
+                None => self.list_page(history)?,
+            }
+        }
+    }
+
+    /// Takes the segment of `first`, which [`Sender::peek`] returned, joined with the following ones that
+    /// continue it without dependencies. Only the last signature is then needed.
+    pub(super) fn take(
+        &mut self,
+        history: &dyn History,
+        first: SegmentEntry,
+        encoder: &mut SegmentEncoder,
+    ) -> Result<Outgoing, StorageError> {
+        self.load(history)?;
+        let covered_count = self.coverage.count_covered(&first) as usize;
+        let mut segment = self.pop_loaded();
+        if covered_count > 0 {
+            let mut hashed = hash_stored(&self.state.get_repository(), &first, segment)?;
+            hashed.drop_leading(covered_count);
+            segment = hashed.into_segment();
+        }
+        let (mut last, mut body_length) = (first, first.body_length as usize);
+        while let Some(next) = self.peek(history)? {
+            if next.branch != last.branch
+                || next.first_sequence != last.last_sequence + 1
+                || body_length + next.body_length as usize > MAX_SEGMENT_BODY_BYTES
+            {
+                break;
+            }
+            self.load(history)?;
+            if !self.loaded[0].dependencies.is_empty() {
+                break;
+            }
+            let continuation = self.pop_loaded();
+            segment.bodies.extend(continuation.bodies);
+            segment.signature = continuation.signature;
+            body_length += next.body_length as usize;
+            last = next;
+        }
+
+        let mut payload = Vec::with_capacity(body_length + 256);
+        encoder.encode(&segment, &mut payload);
+        encoder.remember(Locator {
+            log: self.state.get_branch(last.branch).tip.log,
+            sequence: last.last_sequence,
+            id: last.last_id,
+        });
+        let last_point = Point {
+            branch: last.branch,
+            sequence: last.last_sequence,
+        };
+        self.coverage.insert(&self.state, last_point);
+        Ok(Outgoing {
+            message: Message::Segment(payload.into()),
+            operation_count: segment.bodies.len() as u64,
+            body_length,
+            last_point,
+        })
+    }
+
+    fn list_page(&mut self, history: &dyn History) -> Result<(), StorageError> {
+        let page = list_entry_page(
+            history,
+            &self.state.get_repository(),
+            self.listed_position,
+            self.state.get_position(),
+            ENTRY_PAGE_COUNT,
+        )?;
+        self.listed_position += page.len() as u64;
+        self.listed.extend(
+            page.into_iter()
+                .filter(|entry| !self.coverage.covers(entry)),
+        );
+        if self.listed.is_empty() {
+            self.listed_position = self.find_next_position(history)? - 1;
+        }
+        Ok(())
+    }
+
+    /// Uses the per-branch index to return a position before which every unlisted segment is covered.
+    fn find_next_position(&mut self, history: &dyn History) -> Result<u64, StorageError> {
+        let mut lowest = self.state.get_position() + 1;
+        for (index, branch) in self.state.iter_branches() {
+            let limit = self.coverage.get_limit(index);
+            if branch.last_position <= self.listed_position || limit > branch.tip.sequence {
+                continue;
+            }
+            let position = self.next_positions.entry(index).or_default();
+            if *position <= self.listed_position {
+                *position = history
+                    .find_entry(&self.state.get_repository(), index, limit)?
+                    .map_or(0, |entry| entry.position);
+            }
+            if *position <= self.listed_position {
+                return Ok(self.listed_position + 1);
+            }
+            lowest = lowest.min(*position);
+        }
+        Ok(lowest)
+    }
+
+    /// Makes `loaded` non-empty. `listed` must not be empty.
+    fn load(&mut self, history: &dyn History) -> Result<(), StorageError> {
+        if self.loaded.is_empty() {
+            let mut byte_count = 0;
+            let has_room = |entry: &&SegmentEntry| {
+                let has_room = byte_count < READ_AHEAD_BYTES;
+                byte_count += entry.body_length as usize;
+                has_room
+            };
+            let entries: Vec<_> = self.listed.iter().take_while(has_room).copied().collect();
+            self.loaded = history
+                .read_segments(&self.state.get_repository(), &entries)?
+                .into();
+        }
+        Ok(())
+    }
+
+    fn pop_loaded(&mut self) -> Segment {
+        self.listed.pop_front();
+        self.loaded
+            .pop_front()
+            .expect("read_segments returns one segment per entry")
+    }
+}

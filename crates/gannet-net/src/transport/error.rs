@@ -1,6 +1,6 @@
 //! Why a connection could not be opened, or ended.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use gannet_core::PeerKey;
 
@@ -8,7 +8,7 @@ use gannet_core::PeerKey;
 ///
 /// Reads and writes return it inside an [`io::Error`]; `TransportError::from` recovers it.
 /// Messages omit the remote's address, which the caller knows.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum TransportError {
     /// The listening address is in use or is not local.
     #[error("cannot listen on {address}: {cause}")]
@@ -16,7 +16,7 @@ pub enum TransportError {
         /// The requested address.
         address: SocketAddr,
         /// The operating system's error.
-        cause: io::Error,
+        cause: Arc<io::Error>,
     },
     /// The host name has no address.
     #[error("cannot resolve host {host:?}: {cause}")]
@@ -24,7 +24,7 @@ pub enum TransportError {
         /// The host name.
         host: String,
         /// The resolver's error.
-        cause: io::Error,
+        cause: Arc<io::Error>,
     },
     /// The host answered that no server listens on the port.
     #[error("connection refused: no server listens on that port")]
@@ -43,6 +43,9 @@ pub enum TransportError {
         /// The time waited.
         timeout: Duration,
     },
+    /// The other side closed the connection before the handshake completed.
+    #[error("the connection was closed during the handshake")]
+    ClosedDuringHandshake,
     /// A web server answered.
     #[error(
         "received an HTTP response instead of a Gannet handshake; a captive portal intercepts the connection, or the port belongs to a web server"
@@ -56,6 +59,18 @@ pub enum TransportError {
         /// The key that the server stated. It is not authenticated.
         actual: PeerKey,
     },
+    /// No server can have the URL's pin as its key.
+    #[error("the URL's pin {pin} does not match any server's key: it is not an Ed25519 public key")]
+    InvalidPin {
+        /// The URL's pin.
+        pin: PeerKey,
+    },
+    /// The environment variable `GANNET_TRANSPORT` names no protocol.
+    #[error("GANNET_TRANSPORT is {value:?}; expected auto, udp, tcp or tls")]
+    UnknownProtocol {
+        /// The variable's value.
+        value: String,
+    },
     /// The remote speaks another protocol or version, or sent bytes that fail authentication.
     #[error("the remote does not follow Gannet's transport protocol: {reason}")]
     Protocol {
@@ -64,13 +79,34 @@ pub enum TransportError {
     },
     /// The network or the operating system failed.
     #[error("connection failed: {0}")]
-    Io(io::Error),
+    Io(Arc<io::Error>),
 }
 
 impl TransportError {
     /// Returns whether the same attempt can succeed later without a change of configuration.
     pub fn is_retryable(&self) -> bool {
-        !matches!(self, Self::Bind { .. } | Self::WrongPin { .. })
+        !matches!(
+            self,
+            Self::Bind { .. }
+                | Self::WrongPin { .. }
+                | Self::InvalidPin { .. }
+                | Self::UnknownProtocol { .. }
+        )
+    }
+
+    pub(super) fn create_protocol_error(reason: &(impl ToString + ?Sized)) -> Self {
+        Self::Protocol {
+            reason: reason.to_string(),
+        }
+    }
+
+    /// Returns the error for a server that could not decrypt the handshake and stated the key `actual`.
+    pub(super) fn create_key_error(expected: PeerKey, actual: PeerKey) -> Self {
+        if expected == actual {
+            Self::create_protocol_error("the handshake was damaged in transit")
+        } else {
+            Self::WrongPin { expected, actual }
+        }
     }
 }
 
@@ -79,16 +115,16 @@ impl From<io::Error> for TransportError {
         match error.downcast::<Self>() {
             Ok(error) => error,
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => Self::Refused,
-            Err(error) => Self::Io(error),
+            Err(error) => Self::Io(Arc::new(error)),
         }
     }
 }
 
 impl From<TransportError> for io::Error {
     fn from(error: TransportError) -> Self {
-        match error {
-            TransportError::Io(error) => error,
-            error => Self::other(error),
+        match &error {
+            TransportError::Io(cause) => Self::new(cause.kind(), error),
+            _ => Self::other(error),
         }
     }
 }

@@ -2,13 +2,17 @@
 
 use std::{fmt, sync::Arc};
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use aws_lc_rs::{
+    digest,
+    signature::{Ed25519KeyPair, KeyPair},
+};
 use gannet_core::PeerKey;
 
 /// An Ed25519 key pair that authenticates connections. It signs nothing else. Clones share the key.
 #[derive(Clone)]
 pub struct Identity {
     pub(super) key_pair: Arc<Ed25519KeyPair>,
+    agreement_secret: [u8; 32],
     peer_key: PeerKey,
 }
 
@@ -19,8 +23,10 @@ impl Identity {
             .expect("every 32-byte string is an Ed25519 seed");
         let public_key = key_pair.public_key().as_ref();
         let peer_key = PeerKey(std::array::from_fn(|index| public_key[index]));
+        let expanded_seed = digest::digest(&digest::SHA512, seed);
         Self {
             key_pair: Arc::new(key_pair),
+            agreement_secret: std::array::from_fn(|index| expanded_seed.as_ref()[index]),
             peer_key,
         }
     }
@@ -28,6 +34,11 @@ impl Identity {
     /// Returns the public key, which is the `pin` in this party's URL.
     pub fn get_peer_key(&self) -> PeerKey {
         self.peer_key
+    }
+
+    /// Returns the Ed25519 secret scalar, which is also the X25519 private key of the same point.
+    pub(super) fn get_agreement_secret(&self) -> &[u8; 32] {
+        &self.agreement_secret
     }
 }
 

@@ -3,13 +3,14 @@
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
 
 use gannet_core::PeerKey;
+use rustls::ServerConfig;
 use tokio::{
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     sync::mpsc,
     task::{AbortHandle, JoinSet},
 };
 
-use super::{ByteCounters, Connection, Identity, TransportError, tcp, tls};
+use super::{Connection, Identity, TransportError, noise::Responder, noise_tcp, tcp, tls};
 use crate::url::RemoteUrl;
 
 /// The most unauthenticated connections. One more closes the oldest, so silent sockets lock nobody out.
@@ -33,12 +34,17 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address` as `identity`. Port 0 picks a free port.
     pub async fn bind(address: SocketAddr, identity: &Identity) -> Result<Self, TransportError> {
-        let to_bind_error = |cause| TransportError::Bind { address, cause };
+        let to_bind_error = |cause| TransportError::Bind {
+            address,
+            cause: Arc::new(cause),
+        };
         let socket = tcp::bind_listener(address).map_err(to_bind_error)?;
         let local_address = socket.local_addr().map_err(to_bind_error)?;
         let (sender, connections) = mpsc::channel(MAX_UNACCEPTED_CONNECTIONS);
         let mut tasks = JoinSet::new();
-        tasks.spawn(accept_tcp(socket, identity.clone(), sender));
+        let responder = Arc::new(Responder::new(identity.clone()));
+        let tls_config = Arc::new(tls::build_server_config(identity));
+        tasks.spawn(accept_tcp(socket, responder, tls_config, sender));
         Ok(Self {
             local_address,
             peer_key: identity.get_peer_key(),
@@ -67,8 +73,12 @@ impl Listener {
     }
 }
 
-async fn accept_tcp(socket: TcpListener, identity: Identity, sender: mpsc::Sender<Connection>) {
-    let config = Arc::new(tls::build_server_config(&identity));
+async fn accept_tcp(
+    socket: TcpListener,
+    responder: Arc<Responder>,
+    config: Arc<ServerConfig>,
+    sender: mpsc::Sender<Connection>,
+) {
     let mut handshakes = JoinSet::new();
     let mut oldest_first = VecDeque::<AbortHandle>::new();
     loop {
@@ -86,11 +96,7 @@ async fn accept_tcp(socket: TcpListener, identity: Identity, sender: mpsc::Sende
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        let stream = tcp::CountedStream {
-            stream,
-            counters: ByteCounters::default(),
-        };
-        let handshake = tls::accept(stream, config.clone());
+        let handshake = run_handshake(stream, responder.clone(), config.clone());
         let sender = sender.clone();
         oldest_first.push_back(handshakes.spawn(async move {
             match tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
@@ -99,5 +105,20 @@ async fn accept_tcp(socket: TcpListener, identity: Identity, sender: mpsc::Sende
                 Err(_) => tracing::debug!(%remote_address, "handshake timed out"),
             }
         }));
+    }
+}
+
+async fn run_handshake(
+    stream: TcpStream,
+    responder: Arc<Responder>,
+    tls_config: Arc<ServerConfig>,
+) -> Result<Connection, TransportError> {
+    let mut first_byte = [0];
+    if stream.peek(&mut first_byte).await? == 0 {
+        return Err(TransportError::ClosedDuringHandshake);
+    }
+    match first_byte {
+        [tls::HANDSHAKE_RECORD_TYPE] => Box::pin(tls::accept(stream, tls_config)).await,
+        _ => Box::pin(noise_tcp::accept(stream, &responder)).await,
     }
 }

@@ -2,14 +2,19 @@
 
 mod connect;
 mod connection;
+mod early_data;
 mod error;
 mod identity;
 mod listener;
+mod noise;
+mod noise_tcp;
+mod record;
 mod tcp;
-mod tls;
+pub mod tls;
 
-pub use connect::connect;
+pub use connect::{Protocol, connect, connect_with_protocol};
 pub use connection::{ByteCounters, Connection, ConnectionReader, ConnectionWriter};
+pub use early_data::MAX_EARLY_BYTES;
 pub use error::TransportError;
 pub use identity::Identity;
 pub use listener::{HANDSHAKE_TIMEOUT, Listener, MAX_PENDING_HANDSHAKES};

@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
-    task::JoinSet,
 };
 
 use super::ByteCounters;
@@ -22,9 +22,9 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// How long one address is tried before the next is tried beside it (RFC 8305).
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
-/// A configured TCP stream that counts its bytes.
-pub(super) struct CountedStream {
-    pub stream: TcpStream,
+/// A stream, or a half of one, that counts its bytes.
+pub(super) struct Counted<S> {
+    pub stream: S,
     pub counters: ByteCounters,
 }
 
@@ -37,16 +37,16 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Returns the first connection that any of `addresses` accepts, or the last error.
-pub(super) async fn dial_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
-    let mut remaining = addresses.iter().copied();
-    let mut attempts = JoinSet::new();
+pub(super) async fn dial_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let mut remaining = addresses.into_iter();
+    let mut attempts = FuturesUnordered::new();
     let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable);
     loop {
         if let Some(address) = remaining.next() {
-            attempts.spawn(async move { create_socket(address)?.connect(address).await });
+            attempts.push(async move { create_socket(address)?.connect(address).await });
         }
         tokio::select! {
-            attempt = attempts.join_next() => match attempt.transpose()? {
+            attempt = attempts.next() => match attempt {
                 Some(Ok(stream)) => return Ok(stream),
                 Some(Err(error)) => last_error = error,
                 None => return Err(last_error),
@@ -74,7 +74,16 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-impl AsyncRead for CountedStream {
+impl<S> Counted<S> {
+    pub fn new(stream: S, counters: &ByteCounters) -> Self {
+        Self {
+            stream,
+            counters: counters.clone(),
+        }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Counted<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -88,7 +97,7 @@ impl AsyncRead for CountedStream {
     }
 }
 
-impl AsyncWrite for CountedStream {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Counted<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

@@ -18,10 +18,13 @@ use rustls::{
     },
     sign::{CertifiedKey, Signer, SigningKey},
 };
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{Connection, Identity, TransportError, tcp::CountedStream};
+use super::{ByteCounters, Connection, Identity, TransportError, tcp::Counted};
 
+/// The first byte that a TLS client sends.
+pub(super) const HANDSHAKE_RECORD_TYPE: u8 = 22;
 const APPLICATION_PROTOCOL: &[u8] = b"gannet/1";
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo, up to the key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -30,11 +33,12 @@ const MAX_BUFFERED_BYTES: usize = 32 * 1024;
 
 /// Runs the client's handshake with the server that must hold `pin`.
 pub(super) async fn connect(
-    stream: CountedStream,
+    stream: TcpStream,
     identity: &Identity,
     pin: PeerKey,
 ) -> Result<Connection, TransportError> {
-    let name = ServerName::from(stream.stream.peer_addr()?.ip());
+    let name = ServerName::from(stream.peer_addr()?.ip());
+    let stream = Counted::new(stream, &ByteCounters::default());
     let connector = TlsConnector::from(Arc::new(build_client_config(identity, pin)));
     let stream = connector
         .connect(name, stream)
@@ -45,14 +49,15 @@ pub(super) async fn connect(
 
 /// Runs the server's handshake with a client that may hold any key.
 pub(super) async fn accept(
-    stream: CountedStream,
+    stream: TcpStream,
     config: Arc<ServerConfig>,
 ) -> Result<Connection, TransportError> {
+    let stream = Counted::new(stream, &ByteCounters::default());
     create_connection(TlsAcceptor::from(config).accept(stream).await?.into())
 }
 
 /// Builds the configuration of a server that requires a client key.
-pub(super) fn build_server_config(identity: &Identity) -> ServerConfig {
+pub fn build_server_config(identity: &Identity) -> ServerConfig {
     let keys = AlwaysResolvesServerRawPublicKeys::new(certify_key(identity));
     let mut config = ServerConfig::builder_with_provider(build_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -65,7 +70,7 @@ pub(super) fn build_server_config(identity: &Identity) -> ServerConfig {
 }
 
 /// Builds the configuration of a client that accepts only the server with key `pin`.
-pub(super) fn build_client_config(identity: &Identity, pin: PeerKey) -> ClientConfig {
+pub fn build_client_config(identity: &Identity, pin: PeerKey) -> ClientConfig {
     let keys = AlwaysResolvesClientRawPublicKeys::new(certify_key(identity));
     let mut config = ClientConfig::builder_with_provider(build_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -79,7 +84,7 @@ pub(super) fn build_client_config(identity: &Identity, pin: PeerKey) -> ClientCo
 }
 
 /// Returns the Ed25519 key in a raw public key `certificate`.
-pub(super) fn parse_key(certificate: &CertificateDer<'_>) -> Result<PeerKey, rustls::Error> {
+fn parse_key(certificate: &CertificateDer<'_>) -> Result<PeerKey, rustls::Error> {
     certificate
         .strip_prefix(PUBLIC_KEY_PREFIX)
         .and_then(|key| key.try_into().ok())
@@ -87,7 +92,9 @@ pub(super) fn parse_key(certificate: &CertificateDer<'_>) -> Result<PeerKey, rus
         .ok_or(CertificateError::BadEncoding.into())
 }
 
-fn create_connection(mut stream: TlsStream<CountedStream>) -> Result<Connection, TransportError> {
+fn create_connection(
+    mut stream: TlsStream<Counted<TcpStream>>,
+) -> Result<Connection, TransportError> {
     match &mut stream {
         TlsStream::Client(stream) => stream
             .get_mut()
@@ -135,7 +142,6 @@ fn classify_handshake_error(error: io::Error, pin: PeerKey) -> TransportError {
 
 fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
-        cipher_suites: vec![provider::cipher_suite::TLS13_AES_256_GCM_SHA384],
         kx_groups: vec![provider::kx_group::X25519],
         ..provider::default_provider()
     })

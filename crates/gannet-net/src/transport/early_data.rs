@@ -1,0 +1,213 @@
+//! Lets a client write before any handshake has completed.
+//!
+//! The first bytes are buffered, and each connection attempt sends its own copy of them. The attempt
+//! whose handshake completes first becomes the connection.
+
+use std::{
+    future::pending,
+    io,
+    pin::{Pin, pin},
+    task::{Context, Poll, ready},
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    sync::{oneshot, watch},
+};
+
+use super::{ConnectionReader, ConnectionWriter, TransportError};
+
+/// The bytes that a client can write before the handshake completes.
+pub const MAX_EARLY_BYTES: usize = 256 * 1024;
+
+/// A handshake in progress. `writer` already takes bytes; `handshake` yields the reader.
+pub(super) struct Attempt {
+    pub writer: ConnectionWriter,
+    pub handshake: Pin<Box<dyn Future<Output = Result<ConnectionReader, TransportError>> + Send>>,
+}
+
+/// An attempt whose handshake has completed.
+pub(super) struct Established {
+    reader: ConnectionReader,
+    writer: ConnectionWriter,
+    /// The early bytes that `writer` has accepted.
+    written_byte_count: usize,
+}
+
+/// The bytes written so far. Each attempt has a clone.
+#[derive(Clone)]
+pub(super) struct EarlyData(watch::Receiver<EarlyBuffer>);
+
+#[derive(Default)]
+struct EarlyBuffer {
+    bytes: Vec<u8>,
+    /// Set once an attempt has won. Further writes wait for its writer.
+    is_closed: bool,
+}
+
+/// A half of a connection that a background task may not have delivered yet.
+enum Deferred<T> {
+    Waiting(oneshot::Receiver<Result<T, TransportError>>),
+    Ready(T),
+    Failed(TransportError),
+}
+
+struct DeferredWriter {
+    writer: Deferred<ConnectionWriter>,
+    early_buffer: Option<watch::Sender<EarlyBuffer>>,
+}
+
+/// Runs `establish` in a task, and returns the halves of the connection that it will produce.
+/// The task ends early if both halves are dropped.
+pub(super) fn spawn_connection<F>(
+    establish: impl FnOnce(EarlyData) -> F,
+) -> (ConnectionReader, ConnectionWriter)
+where
+    F: Future<Output = Result<Established, TransportError>> + Send + 'static,
+{
+    let (early_buffer, early_data) = watch::channel(EarlyBuffer::default());
+    let (mut reader_sender, reader) = oneshot::channel();
+    let (mut writer_sender, writer) = oneshot::channel();
+    let establishment = establish(EarlyData(early_data));
+    let writer = DeferredWriter {
+        writer: Deferred::Waiting(writer),
+        early_buffer: Some(early_buffer.clone()),
+    };
+    tokio::spawn(async move {
+        let outcome = tokio::select! {
+            outcome = establishment => outcome,
+            _ = async { tokio::join!(reader_sender.closed(), writer_sender.closed()) } => return,
+        };
+        early_buffer.send_modify(|buffer| buffer.is_closed = true);
+        // A send fails only if that half was dropped.
+        let mut established = match outcome {
+            Ok(established) => established,
+            Err(error) => {
+                let _ = reader_sender.send(Err(error.clone()));
+                let _ = writer_sender.send(Err(error));
+                return;
+            }
+        };
+        let _ = reader_sender.send(Ok(established.reader));
+        let remainder = early_buffer.borrow().bytes[established.written_byte_count..].to_vec();
+        let write_remainder = async move {
+            established.writer.write_all(&remainder).await?;
+            established.writer.flush().await?;
+            Ok(established.writer)
+        };
+        tokio::select! {
+            biased;
+            outcome = write_remainder => drop(writer_sender.send(outcome)),
+            () = writer_sender.closed() => {}
+        }
+    });
+    (Box::new(Deferred::Waiting(reader)), Box::new(writer))
+}
+
+impl EarlyData {
+    /// Sends the early bytes on `attempt`, as they are written, until its handshake ends.
+    pub async fn run_attempt(mut self, attempt: Attempt) -> Result<Established, TransportError> {
+        let mut writer = attempt.writer;
+        let mut written_byte_count = 0;
+        let forward = async {
+            // After a failed write, the reply to the handshake tells the cause best.
+            let _ = self.forward(&mut writer, &mut written_byte_count).await;
+            pending().await
+        };
+        let reader = tokio::select! {
+            biased;
+            outcome = forward => outcome,
+            outcome = attempt.handshake => outcome,
+        }?;
+        Ok(Established {
+            reader,
+            writer,
+            written_byte_count,
+        })
+    }
+
+    async fn forward(
+        &mut self,
+        writer: &mut ConnectionWriter,
+        written_byte_count: &mut usize,
+    ) -> io::Result<()> {
+        loop {
+            let unwritten = self.0.borrow_and_update().bytes[*written_byte_count..].to_vec();
+            let mut unwritten = unwritten.as_slice();
+            while !unwritten.is_empty() {
+                let byte_count = writer.write(unwritten).await?;
+                *written_byte_count += byte_count;
+                unwritten = &unwritten[byte_count..];
+            }
+            writer.flush().await?;
+            self.0.changed().await.map_err(io::Error::other)?;
+        }
+    }
+}
+
+impl<T: Unpin> Deferred<T> {
+    fn poll_half(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut T>>> {
+        if let Self::Waiting(receiver) = self {
+            *self = match ready!(pin!(receiver).poll(context)) {
+                Ok(Ok(half)) => Self::Ready(half),
+                Ok(Err(error)) => Self::Failed(error),
+                Err(_) => Self::Failed(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+            };
+        }
+        match self {
+            Self::Waiting(_) => Poll::Pending,
+            Self::Ready(half) => Poll::Ready(Ok(Pin::new(half))),
+            Self::Failed(error) => Poll::Ready(Err(error.clone().into())),
+        }
+    }
+}
+
+impl AsyncRead for Deferred<ConnectionReader> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.poll_half(context))?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for DeferredWriter {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let this = self.get_mut();
+        if let Poll::Ready(writer) = this.writer.poll_half(context) {
+            this.early_buffer = None;
+            return writer?.poll_write(context, bytes);
+        }
+        let mut byte_count = 0;
+        if let Some(early_buffer) = &this.early_buffer {
+            early_buffer.send_if_modified(|buffer| {
+                if !buffer.is_closed {
+                    byte_count = bytes.len().min(MAX_EARLY_BYTES - buffer.bytes.len());
+                    buffer.bytes.extend_from_slice(&bytes[..byte_count]);
+                }
+                byte_count > 0
+            });
+        }
+        if byte_count == 0 && !bytes.is_empty() {
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(byte_count))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        match self.writer.poll_half(context) {
+            Poll::Ready(writer) => writer?.poll_flush(context),
+            // The task sends and flushes early bytes by itself.
+            Poll::Pending => Poll::Ready(Ok(())),
+        }
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.writer.poll_half(context))?.poll_shutdown(context)
+    }
+}

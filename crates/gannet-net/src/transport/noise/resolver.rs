@@ -1,0 +1,90 @@
+//! Gives snow AWS-LC's X25519, which is faster than its default and rejects small-order keys.
+
+use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use snow::{
+    params::{CipherChoice, DHChoice, HashChoice},
+    resolvers::{BoxedCryptoResolver, CryptoResolver, DefaultResolver},
+    types::{Cipher, Dh, Hash, Random},
+};
+
+const KEY_BYTES: usize = 32;
+
+pub(super) fn create_resolver() -> BoxedCryptoResolver {
+    Box::new(Resolver)
+}
+
+struct Resolver;
+
+#[derive(Default)]
+struct KeyPair {
+    secret: [u8; KEY_BYTES],
+    public: [u8; KEY_BYTES],
+    key: Option<PrivateKey>,
+}
+
+impl CryptoResolver for Resolver {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        DefaultResolver.resolve_rng()
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        (*choice == DHChoice::Curve25519).then(|| Box::<KeyPair>::default() as _)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}
+
+impl Dh for KeyPair {
+    fn name(&self) -> &'static str {
+        "25519"
+    }
+
+    fn pub_len(&self) -> usize {
+        KEY_BYTES
+    }
+
+    fn priv_len(&self) -> usize {
+        KEY_BYTES
+    }
+
+    fn set(&mut self, secret: &[u8]) {
+        self.secret.copy_from_slice(secret);
+        let key = PrivateKey::from_private_key(&X25519, secret)
+            .expect("every 32-byte string is an X25519 private key");
+        let public = key
+            .compute_public_key()
+            .expect("every X25519 private key has a public key");
+        self.public.copy_from_slice(public.as_ref());
+        self.key = Some(key);
+    }
+
+    fn generate(&mut self, random: &mut dyn Random) -> Result<(), snow::Error> {
+        let mut secret = [0; KEY_BYTES];
+        random.try_fill_bytes(&mut secret)?;
+        self.set(&secret);
+        Ok(())
+    }
+
+    fn pubkey(&self) -> &[u8] {
+        &self.public
+    }
+
+    fn privkey(&self) -> &[u8] {
+        &self.secret
+    }
+
+    fn dh(&self, public: &[u8], output: &mut [u8]) -> Result<(), snow::Error> {
+        let key = self.key.as_ref().ok_or(snow::Error::Dh)?;
+        let public = UnparsedPublicKey::new(&X25519, &public[..KEY_BYTES]);
+        agreement::agree(key, public, snow::Error::Dh, |shared_secret| {
+            output[..KEY_BYTES].copy_from_slice(shared_secret);
+            Ok(())
+        })
+    }
+}

@@ -57,6 +57,9 @@ pub enum EmulatorError {
     /// A forwarding thread could not be started.
     #[error("cannot start the link emulator's threads: {0}")]
     Start(io::Error),
+    /// The new namespace's interfaces could not be configured.
+    #[error("cannot configure the link emulator's network interfaces: {0}")]
+    Interface(io::Error),
     /// The proxy could not listen for a route.
     #[error("cannot open a proxy port for a route: {0}")]
     ProxyPort(io::Error),
@@ -92,14 +95,15 @@ impl Emulator {
         let topology = Arc::new(Topology::new(config.seed));
         let status = Arc::new(WorkerStatus::default());
         let thread_count = config.thread_count.max(1);
-        let queues = if config.force_proxy {
+        let isolation = if config.force_proxy {
             Err("the proxy was requested".to_owned())
         } else {
-            namespace::enter_namespace(thread_count)
+            namespace::enter_namespace()
                 .map_err(|error| format!("cannot create a network namespace with TUN: {error}"))
         };
-        let backend = match queues {
-            Ok(queues) => queues
+        let backend = match isolation {
+            Ok(()) => namespace::create_interfaces(thread_count)
+                .map_err(EmulatorError::Interface)?
                 .into_iter()
                 .map(|queue| Worker::new(queue, topology.clone(), status.clone()))
                 .map(|worker| spawn_worker(worker, &config.cores))

@@ -21,15 +21,19 @@ use rustix::{
 /// The address of every socket in the namespace. The rest of 10.0.0.0/8 is routed to the TUN interface.
 pub(crate) const HOST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const INTERFACE_NAME: &str = "emulated0";
-/// The packets that the kernel holds per TUN queue until a worker reads them.
-const KERNEL_QUEUE_PACKETS: i32 = 65_536;
+/// The packets that the kernel holds per TUN queue until a worker reads them. It refuses more.
+const KERNEL_QUEUE_PACKETS: i32 = 32_767;
 
-/// Moves the calling thread into a new network namespace and returns the TUN interface's queues.
-pub(crate) fn enter_namespace(queue_count: usize) -> io::Result<Vec<File>> {
+/// Moves the calling thread into a new network namespace. An error leaves it where it was.
+pub(crate) fn enter_namespace() -> io::Result<()> {
     // Without the device the caller stays in its namespace and uses loopback.
     drop(open_tun_device()?);
     // SAFETY: of the flags, only FILES can invalidate another thread's file descriptors.
-    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET) }?;
+    Ok(unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET) }?)
+}
+
+/// Configures the new namespace's interfaces and returns the TUN interface's queues.
+pub(crate) fn create_interfaces(queue_count: usize) -> io::Result<Vec<File>> {
     let socket = rustix::net::socket(AddressFamily::INET, SocketType::DGRAM, None)?;
     let set_up = |request: &mut libc::ifreq| {
         request.ifr_ifru.ifru_flags = (libc::IFF_UP | libc::IFF_RUNNING) as i16;

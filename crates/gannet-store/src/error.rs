@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use gannet_core::{BlockId, RepositoryId};
+use gannet_core::{AdmissionError, BlockId, RepositoryId, StorageError};
 use rusqlite::ErrorCode;
 
 /// A failed store call. It is `Clone` because one failed commit fails every batch that shared it.
@@ -62,6 +62,15 @@ pub enum StoreError {
     /// Every volume that takes new blocks is offline.
     #[error("no block volume of {} is online", path.display())]
     NoVolume { path: PathBuf },
+    /// Too many writes wait for the disk.
+    #[error("more than {limit_bytes} bytes of writes are queued; try again later")]
+    Overloaded { limit_bytes: usize },
+    /// A bulk load contained a segment that is not admissible.
+    #[error("segment was rejected")]
+    Rejected(#[from] AdmissionError),
+    /// The writer thread panicked while it held the batch.
+    #[error("the store's writer panicked, and the batch may not be saved")]
+    WriterPanicked,
 }
 
 impl StoreError {
@@ -95,16 +104,35 @@ impl From<rusqlite::Error> for StoreError {
             (_, Some(ErrorCode::DiskFull)) => Self::DiskFull {
                 path: PathBuf::new(),
             },
-            (_, Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+            // The statements are fixed, so `Unknown` (no such table or column) means a changed schema.
+            (
+                _,
+                Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown),
+            )
             | (
                 FromSqlConversionFailure(..)
                 | IntegralValueOutOfRange(..)
                 | InvalidColumnType(..)
-                | Utf8Error(..),
+                | Utf8Error(..)
+                | SqlInputError { .. },
                 _,
             ) => Self::from_damage(format!("index: {error}")),
             _ => Self::Sqlite(Arc::new(error)),
         }
+    }
+}
+
+impl From<StoreError> for StorageError {
+    fn from(error: StoreError) -> Self {
+        Self::new(error)
+    }
+}
+
+impl From<StorageError> for StoreError {
+    /// Unwraps an error of the store. `gannet_core` raises others only for inconsistent stored data.
+    fn from(error: StorageError) -> Self {
+        let wrapped = error.0.downcast_ref().cloned();
+        wrapped.unwrap_or_else(|| Self::from_damage(error.to_string()))
     }
 }
 

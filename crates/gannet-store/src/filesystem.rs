@@ -5,10 +5,17 @@ use std::{
     io,
     ops::Range,
     path::Path,
+    thread,
+    time::{Duration, Instant},
 };
 
 /// The allocation unit that hole punching assumes.
 pub(crate) const PAGE_BYTES: u64 = 4096;
+/// How long a write waits for another process's write.
+pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
+
+const MIN_LOCK_POLL_INTERVAL: Duration = Duration::from_micros(100);
+const MAX_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Creates `directory` and its missing ancestors, and makes each new entry durable.
 pub fn create_directory(directory: &Path) -> io::Result<()> {
@@ -59,10 +66,19 @@ pub(crate) fn try_lock(file: &File) -> io::Result<bool> {
 pub(crate) struct LockedFile(pub File);
 
 impl LockedFile {
-    /// Opens or creates `path`, and blocks until this handle has its lock.
+    /// Opens or creates `path`, and waits up to [`LOCK_TIMEOUT`] for its lock.
     pub fn acquire(path: &Path) -> io::Result<Self> {
         let file = open_or_create(path)?;
-        file.lock()?;
+        let start = Instant::now();
+        while !try_lock(&file)? {
+            if start.elapsed() > LOCK_TIMEOUT {
+                let message = format!("another process has held the lock for {LOCK_TIMEOUT:?}");
+                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            }
+            thread::sleep(
+                (start.elapsed() / 8).clamp(MIN_LOCK_POLL_INTERVAL, MAX_LOCK_POLL_INTERVAL),
+            );
+        }
         Ok(Self(file))
     }
 }

@@ -4,7 +4,9 @@ pub mod blocks;
 mod error;
 pub mod filesystem;
 mod frame;
+pub mod history;
 pub mod sqlite;
 
 pub use blocks::{BlockCursor, BlockStore, BlockStoreOptions, BlockWriter};
 pub use error::StoreError;
+pub use history::{BatchResult, Store, Subscription};

@@ -5,7 +5,6 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Once,
-    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -17,8 +16,6 @@ use crate::{
     filesystem::{self, LockedFile},
 };
 
-/// How long a write waits for another process's transaction.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The read connections that stay open between reads.
 const MAX_IDLE_CONNECTIONS: usize = 32;
 /// Every new process reads the whole write-ahead log, so the last one to exit checkpoints a longer one.
@@ -127,6 +124,11 @@ impl Database {
         result
     }
 
+    /// Frees the page cache of the write connection.
+    pub fn release_memory(&self) {
+        self.writer.lock().take();
+    }
+
     /// Fails with [`StoreError::Damaged`] unless every page is well formed. It reads the whole file.
     pub fn check_integrity(&self) -> Result<(), StoreError> {
         self.read(|connection| {
@@ -223,7 +225,7 @@ fn open_connection(path: &Path) -> Result<Connection, StoreError> {
     // An absolute path cannot be mistaken for a `file:` URI.
     let connection = Connection::open(std::path::absolute(path).with_path("resolve", path)?)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.busy_timeout(filesystem::LOCK_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(64);
     Ok(connection)
 }

@@ -1,13 +1,18 @@
 //! Seeded test data and file manipulation.
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
+pub mod generator;
+
 use std::{
     fs::{self, OpenOptions},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-use gannet_core::block::VerifiedBlock;
+use gannet_core::{
+    HashedSegment, History, RepositoryId, SegmentEntry, StorageError, block::VerifiedBlock,
+    scan_segments,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 pub fn create_blocks(seed: u64, count: usize, length: usize) -> Vec<VerifiedBlock> {
@@ -51,4 +56,13 @@ pub fn flip_bit(path: &Path, offset: u64, bit: u8) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ (1 << bit)], offset).unwrap();
+}
+
+/// Returns every entry and segment of `repository`.
+pub fn read_history(
+    history: &impl History,
+    repository: &RepositoryId,
+) -> Result<Vec<(SegmentEntry, HashedSegment)>, StorageError> {
+    let position = history.get_state_or_empty(repository)?.get_position();
+    scan_segments(history, *repository, 0, position).collect()
 }

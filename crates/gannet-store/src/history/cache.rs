@@ -1,0 +1,127 @@
+//! A bounded cache of repository states. Each use is checked against the index, so other processes may write.
+
+use std::{collections::HashMap, sync::Arc};
+
+use gannet_core::{RepositoryId, RepositoryState};
+use parking_lot::Mutex;
+use rusqlite::Connection;
+
+use super::index::{self, Summary};
+use crate::StoreError;
+
+/// The estimated memory of all cached states.
+const MAX_CACHE_BYTES: usize = 256 << 20;
+const ESTIMATED_STATE_BYTES: usize = 1024;
+const ESTIMATED_BRANCH_BYTES: usize = 256;
+/// The memory of a membership operation, with its grant, beyond its encoding.
+const ESTIMATED_RECORD_OVERHEAD_BYTES: usize = 768;
+
+#[derive(Default)]
+pub(super) struct StateCache(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    by_repository: HashMap<RepositoryId, Entry>,
+    total_bytes: usize,
+    clock: u64,
+}
+
+struct Entry {
+    state: Arc<RepositoryState>,
+    byte_count: usize,
+    last_use: u64,
+}
+
+impl StateCache {
+    /// Returns the state that `summary` describes, and loads it through `connection` unless it is cached.
+    pub fn get_or_load(
+        &self,
+        connection: &Connection,
+        repository: &RepositoryId,
+        summary: &Summary,
+    ) -> Result<Arc<RepositoryState>, StoreError> {
+        {
+            let entries = &mut *self.0.lock();
+            // The cursor's digest covers the whole admission order, so equal totals mean an equal state.
+            if let Some(entry) = entries.by_repository.get_mut(repository)
+                && *entry.state.get_totals() == summary.totals
+            {
+                entries.clock += 1;
+                entry.last_use = entries.clock;
+                return Ok(entry.state.clone());
+            }
+        }
+        let state = Arc::new(index::load_state(connection, repository, summary)?);
+        self.insert(state.clone());
+        Ok(state)
+    }
+
+    pub fn insert(&self, state: Arc<RepositoryState>) {
+        let records = state.get_membership_records().iter();
+        let byte_count = ESTIMATED_STATE_BYTES
+            + state.get_branches().len() * ESTIMATED_BRANCH_BYTES
+            + records
+                .map(|record| ESTIMATED_RECORD_OVERHEAD_BYTES + record.body.get_encoded_length())
+                .sum::<usize>();
+        let entries = &mut *self.0.lock();
+        entries.clock += 1;
+        let repository = state.get_repository();
+        let replaced = entries.by_repository.insert(
+            repository,
+            Entry {
+                state,
+                byte_count,
+                last_use: entries.clock,
+            },
+        );
+        entries.total_bytes =
+            entries.total_bytes + byte_count - replaced.map_or(0, |entry| entry.byte_count);
+        if entries.total_bytes > MAX_CACHE_BYTES {
+            entries.evict_until(MAX_CACHE_BYTES / 4 * 3);
+        }
+    }
+}
+
+impl Entries {
+    /// Evicts the least recently used states, but never the latest one.
+    fn evict_until(&mut self, target_bytes: usize) {
+        let mut candidates: Vec<_> = self
+            .by_repository
+            .iter()
+            .map(|(id, entry)| (entry.last_use, *id))
+            .collect();
+        candidates.sort_unstable();
+        candidates.pop();
+        for (_, repository) in candidates {
+            if self.total_bytes <= target_bytes {
+                break;
+            }
+            self.total_bytes -= self
+                .by_repository
+                .remove(&repository)
+                .map_or(0, |entry| entry.byte_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_states_are_evicted_at_the_bound() {
+        let cache = StateCache::default();
+        let create_id = |index: usize| {
+            RepositoryId(std::array::from_fn(|byte| {
+                (index >> (8 * byte.min(7))) as u8
+            }))
+        };
+        let capacity = MAX_CACHE_BYTES / ESTIMATED_STATE_BYTES;
+        (0..=capacity)
+            .for_each(|index| cache.insert(Arc::new(RepositoryState::new(create_id(index)))));
+        let entries = cache.0.lock();
+        assert_eq!(entries.by_repository.len(), capacity / 4 * 3);
+        assert!(entries.by_repository.contains_key(&create_id(capacity)));
+        assert!(!entries.by_repository.contains_key(&create_id(0)));
+    }
+}

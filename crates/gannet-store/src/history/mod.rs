@@ -1,0 +1,338 @@
+//! The history store: one append-only log of segments, and a SQLite index that is derived from it.
+//!
+//! A commit appends to the log, fsyncs it, and only then updates the index, which readers go through.
+
+mod cache;
+mod index;
+mod log;
+mod queue;
+mod repair;
+mod replay;
+mod transaction;
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    sync::{Arc, Weak, mpsc},
+};
+
+use gannet_core::{
+    BlockId, BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix,
+    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, VerifiedSegment, Write,
+    WriteOutcome,
+};
+use parking_lot::Mutex;
+pub use repair::{RepairReport, VerifyReport};
+use rusqlite::Connection;
+
+use self::{cache::StateCache, queue::WriteQueue, replay::ReplayMode};
+use crate::{
+    StoreError,
+    error::IoContext,
+    filesystem,
+    sqlite::{Database, Schema},
+};
+
+/// The format version of the log and its index.
+pub const HISTORY_FORMAT_VERSION: u32 = 1;
+
+const LOG_FILE_NAME: &str = "history.log";
+const INDEX_FILE_NAME: &str = "history.sqlite";
+const SCHEMA: Schema = Schema {
+    version: HISTORY_FORMAT_VERSION,
+    statements: &[index::SCHEMA],
+    is_durable: false,
+};
+/// [`Store::load`] fsyncs the log after this many bytes.
+const LOAD_GROUP_BYTES: u64 = 64 << 20;
+/// The index pages that [`Store::load`] keeps in memory.
+const LOAD_CACHE_KIB: i64 = 1 << 20;
+
+/// The result of a batch: one outcome per write, all of them durable.
+///
+/// After an error the batch is not acknowledged, but it may still appear later, whole.
+pub type BatchResult = Result<Vec<WriteOutcome>, StoreError>;
+
+type Listener = dyn Fn(&Arc<RepositoryState>) + Send + Sync;
+
+/// A handle to the histories in one directory. Clones, other handles and other processes may use it at once.
+#[derive(Clone)]
+pub struct Store {
+    // Declared first: dropping the last handle waits for the queued batches.
+    queue: Arc<WriteQueue>,
+    shared: Arc<Shared>,
+}
+
+/// Keeps a listener of [`Store::subscribe`] registered until it is dropped.
+#[must_use = "dropping a subscription ends it"]
+pub struct Subscription {
+    _listener: Arc<Listener>,
+}
+
+struct Shared {
+    log_path: PathBuf,
+    log: File,
+    index: Database,
+    cache: StateCache,
+    listeners: Mutex<Vec<Weak<Listener>>>,
+}
+
+impl Store {
+    /// Opens the store in `directory`, and creates it if it is absent.
+    ///
+    /// It reads no history, except commits that a crash left out of the index.
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let store = Self::open_without_recovery(directory)?;
+        if store.get_change_counter()? != store.shared.get_log_length()? {
+            match store.shared.run_transaction(ReplayMode::Strict, |_| Ok(())) {
+                // What is indexed stays readable, and the next write tries again.
+                Err(error) if error.is_out_of_space() => {
+                    tracing::warn!(%error, "cannot index the latest commits")
+                }
+                result => result?,
+            }
+        }
+        Ok(store)
+    }
+
+    /// Queues `writes` and returns at once. `on_complete` gets the result, usually on the writer thread, and must not block.
+    ///
+    /// Batches that wait together share one fsync. A batch overtakes only larger batches, and only
+    /// if it has no repository in common with them.
+    pub fn submit(
+        &self,
+        writes: Vec<Write>,
+        on_complete: impl FnOnce(BatchResult) + Send + 'static,
+    ) {
+        self.queue.submit(writes, Box::new(on_complete));
+    }
+
+    /// Applies `writes` and blocks until they are durable.
+    pub fn write(&self, writes: Vec<Write>) -> BatchResult {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.submit(writes, move |result| drop(sender.send(result)));
+        receiver.recv().unwrap_or(Err(StoreError::WriterPanicked))
+    }
+
+    /// Applies one [`Write::Append`] and blocks until it is durable.
+    pub fn append(
+        &self,
+        repository: RepositoryId,
+        segments: Vec<VerifiedSegment>,
+    ) -> Result<WriteOutcome, StoreError> {
+        let outcomes = self.write(vec![Write::Append {
+            repository,
+            segments,
+        }])?;
+        Ok(outcomes.into_iter().next().unwrap_or_default())
+    }
+
+    /// Applies a stream of any length in one index transaction, on this thread, and returns the number of new operations.
+    ///
+    /// It uses up to 1 GiB of memory, and other writers wait. A rejected segment is an error, and a
+    /// prefix of the stream may remain after an error.
+    pub fn load(&self, writes: impl IntoIterator<Item = Write>) -> Result<u64, StoreError> {
+        let result = self
+            .shared
+            .run_transaction(ReplayMode::Strict, |transaction| {
+                transaction
+                    .connection
+                    .pragma_update(None, "cache_size", -LOAD_CACHE_KIB)?;
+                let mut operation_count = 0;
+                for write in writes {
+                    let outcome = transaction.apply(write)?;
+                    operation_count += outcome.operation_count;
+                    outcome.rejection.map_or(Ok(()), Err)?;
+                    if transaction.log.get_group_bytes() >= LOAD_GROUP_BYTES {
+                        transaction.log.commit_group()?;
+                    }
+                }
+                Ok(operation_count)
+            });
+        self.shared.index.release_memory();
+        result
+    }
+
+    /// Calls `listener` with each repository's new state after this handle or a clone makes it durable.
+    /// It runs on the writer thread before the batch completes, and must not block.
+    pub fn subscribe(
+        &self,
+        listener: impl Fn(&Arc<RepositoryState>) + Send + Sync + 'static,
+    ) -> Subscription {
+        let listener: Arc<Listener> = Arc::new(listener);
+        let mut listeners = self.shared.listeners.lock();
+        listeners.retain(|listener| listener.strong_count() > 0);
+        listeners.push(Arc::downgrade(&listener));
+        Subscription {
+            _listener: listener,
+        }
+    }
+
+    /// Returns a number that changes whenever any process stores a segment. It is the indexed length of the log.
+    pub fn get_change_counter(&self) -> Result<u64, StoreError> {
+        self.read(index::get_log_length)
+    }
+
+    /// Returns the bytes of the batches that wait for the writer.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.get_queued_bytes()
+    }
+
+    /// Returns the ids of the stored repositories, ascending.
+    pub fn list_repositories(&self) -> Result<Vec<RepositoryId>, StoreError> {
+        self.read(|connection| index::list_repositories(connection, &[], usize::MAX))
+    }
+
+    /// Returns the checkpoint for `remote`, which is zero before first contact and after damage.
+    pub fn get_checkpoint(
+        &self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+    ) -> Result<Checkpoint, StoreError> {
+        match self.read(|connection| index::get_checkpoint(connection, remote, repository)) {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%error, "ignored a damaged checkpoint");
+                Ok(Checkpoint::default())
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the root blocks that segments above `after_position` named first, with those positions, ascending.
+    ///
+    /// It stops after `limit` roots, but completes the last position, so that position continues the list.
+    pub fn list_roots(
+        &self,
+        repository: &RepositoryId,
+        after_position: u64,
+        limit: usize,
+    ) -> Result<Vec<(u64, BlockId)>, StoreError> {
+        self.read(|connection| index::list_roots(connection, repository, after_position, limit))
+    }
+
+    /// Returns whether a stored operation of `repository` names `root`.
+    pub fn has_root(&self, repository: &RepositoryId, root: &BlockId) -> Result<bool, StoreError> {
+        self.read(|connection| index::has_root(connection, repository, root))
+    }
+
+    fn open_without_recovery(directory: &Path) -> Result<Self, StoreError> {
+        let index = Database::open(&directory.join(INDEX_FILE_NAME), SCHEMA)?;
+        let log_path =
+            std::path::absolute(directory.join(LOG_FILE_NAME)).with_path("resolve", directory)?;
+        let log = filesystem::open_or_create(&log_path).with_path("open", &log_path)?;
+        // Neighboring segments belong to other repositories.
+        filesystem::disable_readahead(&log);
+        let shared = Arc::new(Shared {
+            log_path,
+            log,
+            index,
+            cache: StateCache::default(),
+            listeners: Mutex::default(),
+        });
+        Ok(Self {
+            queue: Arc::new(WriteQueue::new(shared.clone())),
+            shared,
+        })
+    }
+
+    fn read<T>(
+        &self,
+        query: impl FnOnce(&Connection) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.shared.index.read(query)
+    }
+}
+
+impl SegmentSource for Store {
+    fn find_entry(
+        &self,
+        repository: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        Ok(self.read(|connection| index::find_entry(connection, repository, branch, sequence))?)
+    }
+
+    fn read_segments(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<Segment>, StorageError> {
+        let ranges =
+            self.read(|connection| index::locate_entries(connection, repository, entries))?;
+        let records =
+            log::read_records(&self.shared.log, &self.shared.log_path, repository, &ranges)?;
+        Ok(records.into_iter().map(|record| record.segment).collect())
+    }
+}
+
+impl History for Store {
+    fn get_state(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
+        Ok(self.read(|connection| {
+            let summary = index::get_summary(connection, repository)?;
+            summary
+                .map(|summary| {
+                    self.shared
+                        .cache
+                        .get_or_load(connection, repository, &summary)
+                })
+                .transpose()
+        })?)
+    }
+
+    fn find_repository(
+        &self,
+        prefix: &RepositoryPrefix,
+    ) -> Result<Option<RepositoryId>, StorageError> {
+        let mut candidates =
+            self.read(|connection| index::list_repositories(connection, prefix, 1))?;
+        Ok(candidates.pop().filter(|id| id.get_prefix() == *prefix))
+    }
+
+    fn list_entries(
+        &self,
+        repository: &RepositoryId,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<SegmentEntry>, StorageError> {
+        let rows =
+            self.read(|connection| index::list_rows(connection, repository, after, limit))?;
+        Ok(rows.into_iter().map(|row| row.entry).collect())
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_tuple("Store")
+            .field(&self.shared.log_path)
+            .finish()
+    }
+}
+
+impl Shared {
+    fn get_log_length(&self) -> Result<u64, StoreError> {
+        Ok(self
+            .log
+            .metadata()
+            .with_path("measure", &self.log_path)?
+            .len())
+    }
+
+    /// Caches and announces states that just became visible.
+    fn publish(&self, states: Vec<Arc<RepositoryState>>) {
+        let listeners: Vec<_> = self
+            .listeners
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .collect();
+        for state in states {
+            self.cache.insert(state.clone());
+            listeners.iter().for_each(|listener| listener(&state));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Recovery: indexes the part of the log that the index lacks.
+
+use std::{ops::Range, os::unix::fs::FileExt};
+
+use gannet_core::{HashedSegment, PeerKey, verify_batch};
+
+use super::{
+    HISTORY_FORMAT_VERSION,
+    log::{Frame, FrameContent, LogWriter, MAX_BODY_BYTES},
+    transaction::Transaction,
+};
+use crate::{
+    StoreError,
+    error::IoContext,
+    frame::{FrameScanner, HEADER_BYTES},
+};
+
+/// How many signatures one batch verifies.
+const VERIFY_BATCH_SEGMENTS: usize = 256;
+const REWRITE_CHUNK_BYTES: u64 = 1 << 20;
+
+/// What a replay does with a page that the device cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReplayMode {
+    /// It fails, since the error may be transient.
+    Strict,
+    /// It skips the page like other damage.
+    Salvage,
+}
+
+/// The frames of one group that the scan has found.
+#[derive(Default)]
+struct Group {
+    offset: u64,
+    /// The end of the frames that follow `offset` with no gap.
+    contiguous_end: u64,
+    is_complete: bool,
+}
+
+type FoundSegment = (Range<u64>, (HashedSegment, PeerKey));
+
+impl Transaction<'_> {
+    /// Indexes `range`, from the indexed length to the file's length, and leaves all of the file durable.
+    ///
+    /// A last group that is not intact was never acknowledged, and is truncated, which keeps each batch
+    /// atomic. A gap in an earlier group is damage, and the intact segments around it are kept.
+    pub fn replay(&mut self, range: Range<u64>, mode: ReplayMode) -> Result<(), StoreError> {
+        let (file, path) = (self.log.file, self.log.path);
+        if range.start > range.end {
+            return Err(StoreError::from_damage(format!(
+                "{} has {} bytes, but its index covers {}",
+                path.display(),
+                range.end,
+                range.start
+            )));
+        }
+        // The first pass finds where the log ends, so that the second may append to it.
+        let last_group = self.find_last_group(range.clone(), mode)?;
+        let end = if last_group.is_complete {
+            last_group.contiguous_end
+        } else {
+            last_group.offset
+        };
+        if end < range.end {
+            file.set_len(end).with_path("truncate", path)?;
+        }
+        if last_group.is_complete {
+            // Its writer may have died before or after a failed fsync, which leaves pages marked clean
+            // that the disk lacks. Every earlier group was durable before this one was written.
+            for start in
+                (last_group.offset..last_group.contiguous_end).step_by(REWRITE_CHUNK_BYTES as usize)
+            {
+                let mut chunk =
+                    vec![0; REWRITE_CHUNK_BYTES.min(last_group.contiguous_end - start) as usize];
+                file.read_exact_at(&mut chunk, start)
+                    .with_path("read", path)?;
+                file.write_all_at(&chunk, start).with_path("write", path)?;
+            }
+        }
+        file.sync_data().with_path("sync", path)?;
+        self.log = LogWriter::new(file, path, end);
+
+        let mut segments = Vec::new();
+        let mut scanner = FrameScanner::new(
+            file,
+            range.start..end,
+            MAX_BODY_BYTES,
+            mode == ReplayMode::Salvage,
+        );
+        while let Some((range, frame)) = self.read_frame(&mut scanner)? {
+            if let FrameContent::Segment(record) = frame.content
+                && let Ok(hashed) = record.segment.hash(record.repository)
+            {
+                segments.push((range, (hashed, record.author)));
+            }
+            if segments.len() == VERIFY_BATCH_SEGMENTS {
+                self.readmit_all(std::mem::take(&mut segments))?;
+            }
+        }
+        self.readmit_all(segments)
+    }
+
+    fn find_last_group(&self, range: Range<u64>, mode: ReplayMode) -> Result<Group, StoreError> {
+        let start_group = |offset| Group {
+            offset,
+            contiguous_end: offset,
+            is_complete: false,
+        };
+        let mut group = start_group(range.start);
+        let mut scanner = FrameScanner::new(
+            self.log.file,
+            range,
+            MAX_BODY_BYTES,
+            mode == ReplayMode::Salvage,
+        );
+        while let Some((range, frame)) = self.read_frame(&mut scanner)? {
+            if frame.group_offset > group.offset {
+                group = start_group(frame.group_offset);
+            }
+            if frame.group_offset == group.offset && range.start == group.contiguous_end {
+                group.contiguous_end = range.end;
+                group.is_complete = matches!(frame.content, FrameContent::Commit);
+            }
+        }
+        Ok(group)
+    }
+
+    fn read_frame(
+        &self,
+        scanner: &mut FrameScanner,
+    ) -> Result<Option<(Range<u64>, Frame)>, StoreError> {
+        while let Some((offset, body)) = scanner.read_frame().with_path("read", self.log.path)? {
+            let range = offset..offset + (HEADER_BYTES + body.len()) as u64;
+            match Frame::decode(offset, body) {
+                Ok(Frame {
+                    content: FrameContent::Format { version },
+                    ..
+                }) if offset == 0 && version != HISTORY_FORMAT_VERSION => {
+                    return Err(StoreError::UnknownFormat {
+                        path: self.log.path.into(),
+                        actual: version,
+                        expected: HISTORY_FORMAT_VERSION,
+                    });
+                }
+                Ok(frame) => return Ok(Some((range, frame))),
+                Err(error) => tracing::warn!(%error, offset, "skipped a malformed frame"),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Verifies and admits `segments`. One with a bad signature is skipped, like other damage.
+    fn readmit_all(&mut self, mut segments: Vec<FoundSegment>) -> Result<(), StoreError> {
+        while !segments.is_empty() {
+            let (verified, _) =
+                verify_batch(segments.iter().map(|(_, signed)| signed.clone()).collect());
+            let consumed_count = segments.len().min(verified.len() + 1);
+            for ((range, _), segment) in segments.drain(..consumed_count).zip(verified) {
+                self.readmit(segment, &range, false)?;
+            }
+        }
+        Ok(())
+    }
+}

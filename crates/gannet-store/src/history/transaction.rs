@@ -1,0 +1,373 @@
+//! A write transaction: admission into the log and the index.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+    sync::Arc,
+};
+
+use gannet_core::{
+    Admission, AdmissionError, BlockId, Body, BranchIndex, GrantId, OperationId, PeerKey,
+    RepositoryId, RepositoryState, Segment, SegmentEntry, SegmentSink, SegmentSource, StorageError,
+    VerifiedSegment, Write, WriteOutcome,
+};
+use rusqlite::Connection;
+
+use super::{
+    Shared,
+    cache::StateCache,
+    index::{self, SegmentRow, Summary},
+    log::{LogWriter, SegmentRecord},
+    replay::ReplayMode,
+};
+use crate::{StoreError, error::IoContext, filesystem::LockedFile};
+
+pub(super) struct Transaction<'a> {
+    pub connection: &'a Connection,
+    pub log: LogWriter<'a>,
+    cache: &'a StateCache,
+    repositories: HashMap<RepositoryId, OpenRepository>,
+    /// By log offset, the orphans whose missing operation has arrived: repository and end offset.
+    ready_orphans: BTreeMap<u64, (RepositoryId, u64)>,
+}
+
+/// A repository that the transaction has written to.
+struct OpenRepository {
+    state: Arc<RepositoryState>,
+    rows: RepositoryRows,
+}
+
+/// What the index has of a repository, and what it lacks until the commit.
+struct RepositoryRows {
+    stored: Summary,
+    changed_branches: BTreeSet<BranchIndex>,
+    has_orphans: bool,
+}
+
+/// Stores one segment if it is admitted.
+struct Sink<'a, 'b> {
+    transaction: &'b mut Transaction<'a>,
+    rows: &'b mut RepositoryRows,
+    author: PeerKey,
+    /// The segment's length before admission trims it.
+    operation_count: usize,
+    /// Where the segment already is in the log, during a replay.
+    stored_range: Option<&'b Range<u64>>,
+}
+
+impl Shared {
+    /// Takes the writer lock, indexes what the index lacks, runs `update`, and commits the log and then the index.
+    pub(super) fn run_transaction<T>(
+        &self,
+        mode: ReplayMode,
+        update: impl FnOnce(&mut Transaction) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let lock = LockedFile::acquire(&self.log_path).with_path("lock", &self.log_path)?;
+        self.run_locked_transaction(&lock, mode, update)
+    }
+
+    pub(super) fn run_locked_transaction<T>(
+        &self,
+        lock: &LockedFile,
+        mode: ReplayMode,
+        update: impl FnOnce(&mut Transaction) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let (value, states) = self.index.write(|connection| {
+            let indexed_length = index::get_log_length(connection)?;
+            let file_length = self.get_log_length()?;
+            let mut transaction = Transaction {
+                connection,
+                log: LogWriter::new(&lock.0, &self.log_path, file_length),
+                cache: &self.cache,
+                repositories: HashMap::new(),
+                ready_orphans: BTreeMap::new(),
+            };
+            if file_length != indexed_length {
+                transaction.replay(indexed_length..file_length, mode)?;
+                transaction.admit_orphans()?;
+            }
+            let value = update(&mut transaction)?;
+            Ok::<_, StoreError>((value, transaction.commit(indexed_length)?))
+        })?;
+        self.publish(states);
+        Ok(value)
+    }
+}
+
+impl Transaction<'_> {
+    pub fn apply(&mut self, write: Write) -> Result<WriteOutcome, StoreError> {
+        match write {
+            Write::Append {
+                repository,
+                segments,
+            } => {
+                let outcome = self.append(repository, segments, None)?;
+                self.admit_orphans()?;
+                Ok(outcome)
+            }
+            Write::Checkpoint {
+                remote,
+                repository,
+                checkpoint,
+            } => {
+                index::put_checkpoint(self.connection, &remote, &repository, &checkpoint)?;
+                Ok(WriteOutcome::default())
+            }
+        }
+    }
+
+    /// Admits the segment that the log has at `range`, or keeps it as an orphan if damage took one of its ancestors.
+    ///
+    /// With `is_copied`, it is appended again, so that the log's order stays the admission order.
+    pub fn readmit(
+        &mut self,
+        segment: VerifiedSegment,
+        range: &Range<u64>,
+        is_copied: bool,
+    ) -> Result<(), StoreError> {
+        let repository = segment.get_repository();
+        let missing = match self
+            .append(repository, vec![segment], (!is_copied).then_some(range))?
+            .rejection
+        {
+            Some(AdmissionError::MissingPredecessor(locator)) => locator.id,
+            Some(AdmissionError::MissingGrant(grant))
+                if grant == GrantId::for_recovery_key(&repository) =>
+            {
+                OperationId(repository.0)
+            }
+            Some(AdmissionError::MissingGrant(grant)) => OperationId(grant.0),
+            _ => return Ok(()),
+        };
+        if let Some(open) = self.repositories.get_mut(&repository) {
+            open.rows.has_orphans = true;
+        }
+        index::insert_orphan(self.connection, &repository, &missing, range)
+    }
+
+    /// Returns the repository's state within this transaction.
+    pub fn get_state(
+        &mut self,
+        repository: &RepositoryId,
+    ) -> Result<Arc<RepositoryState>, StoreError> {
+        match self.repositories.get(repository) {
+            Some(open) => Ok(open.state.clone()),
+            None => Ok(self.open_repository(repository)?.state),
+        }
+    }
+
+    fn append(
+        &mut self,
+        repository: RepositoryId,
+        segments: Vec<VerifiedSegment>,
+        stored_range: Option<&Range<u64>>,
+    ) -> Result<WriteOutcome, StoreError> {
+        let mut open = self
+            .repositories
+            .remove(&repository)
+            .map_or_else(|| self.open_repository(&repository), Ok)?;
+        let start = open.state.get_position() + 1;
+        let mut outcome = WriteOutcome {
+            positions: start..start,
+            ..WriteOutcome::default()
+        };
+        for segment in segments {
+            let mut sink = Sink {
+                transaction: self,
+                rows: &mut open.rows,
+                author: segment.get_author(),
+                operation_count: segment.get_ids().len(),
+                stored_range,
+            };
+            let step = Arc::make_mut(&mut open.state).append(&mut sink, vec![segment])?;
+            outcome.positions.end = step.positions.end;
+            outcome.operation_count += step.operation_count;
+            outcome.rejection = step.rejection;
+            if outcome.rejection.is_some() {
+                break;
+            }
+        }
+        self.repositories.insert(repository, open);
+        Ok(outcome)
+    }
+
+    fn open_repository(&self, repository: &RepositoryId) -> Result<OpenRepository, StoreError> {
+        let (state, stored) = match index::get_summary(self.connection, repository)? {
+            Some(summary) => (
+                self.cache
+                    .get_or_load(self.connection, repository, &summary)?,
+                summary,
+            ),
+            None => (
+                Arc::new(RepositoryState::new(*repository)),
+                Summary::default(),
+            ),
+        };
+        let has_orphans = index::has_orphans(self.connection, repository)?;
+        Ok(OpenRepository {
+            state,
+            rows: RepositoryRows {
+                stored,
+                changed_branches: BTreeSet::new(),
+                has_orphans,
+            },
+        })
+    }
+
+    fn admit_orphans(&mut self) -> Result<(), StoreError> {
+        while let Some((start, (repository, end))) = self.ready_orphans.pop_first() {
+            let record = match self.log.read_record(&repository, &(start..end)) {
+                Err(error) if error.is_damage() => None,
+                record => Some(record?),
+            };
+            match record.and_then(verify_record) {
+                Some(segment) => self.readmit(segment, &(start..end), true)?,
+                None => {
+                    tracing::warn!(%repository, offset = start, "dropped a damaged orphan segment")
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the remaining rows, makes the log durable, and returns the changed states.
+    fn commit(mut self, indexed_length: u64) -> Result<Vec<Arc<RepositoryState>>, StoreError> {
+        let mut states = Vec::new();
+        for (repository, OpenRepository { state, rows }) in self.repositories {
+            if rows.changed_branches.is_empty() {
+                continue;
+            }
+            let number = rows.stored.number;
+            for branch in rows.changed_branches {
+                index::put_branch(
+                    self.connection,
+                    &repository,
+                    number,
+                    branch,
+                    state.get_branch(branch),
+                )?;
+            }
+            let records = state.get_membership_records();
+            for ordinal in rows.stored.record_count..records.len() as u64 {
+                index::insert_record(
+                    self.connection,
+                    &repository,
+                    number,
+                    ordinal,
+                    &records[ordinal as usize],
+                )?;
+            }
+            let summary = Summary {
+                number,
+                totals: *state.get_totals(),
+                branch_count: state.get_branches().len() as u64,
+                record_count: records.len() as u64,
+            };
+            index::put_summary(self.connection, &repository, &summary)?;
+            states.push(state);
+        }
+        self.log.commit_group()?;
+        if self.log.get_length() != indexed_length {
+            index::set_log_length(self.connection, self.log.get_length())?;
+        }
+        Ok(states)
+    }
+}
+
+impl Sink<'_, '_> {
+    fn store(&mut self, repository: &RepositoryId, admission: Admission) -> Result<(), StoreError> {
+        let Admission {
+            entry,
+            segment,
+            update,
+        } = admission;
+        let connection = self.transaction.connection;
+        if self.rows.stored.number == 0 {
+            self.rows.stored.number = index::find_unused_number(connection)?;
+            index::put_summary(connection, repository, &self.rows.stored)?;
+        }
+        let range = match self.stored_range {
+            // A replay that follows a repair can trim a segment further, which then needs a new frame.
+            Some(range) if segment.get_ids().len() == self.operation_count => range.clone(),
+            _ => self.transaction.log.append_segment(
+                repository,
+                &self.author,
+                segment.get_segment(),
+            )?,
+        };
+        let number = self.rows.stored.number;
+        index::insert_segment(connection, repository, number, &SegmentRow { entry, range })?;
+        for root in iter_roots(segment.get_segment()) {
+            index::insert_root(connection, number, root, entry.position)?;
+        }
+        self.rows
+            .changed_branches
+            .extend(update.branches.iter().map(|(index, _)| *index));
+        if self.rows.has_orphans {
+            for id in segment.get_ids() {
+                let orphans = index::take_orphans(connection, repository, id)?;
+                self.transaction.ready_orphans.extend(
+                    orphans
+                        .into_iter()
+                        .map(|range| (range.start, (*repository, range.end))),
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SegmentSource for Sink<'_, '_> {
+    fn find_entry(
+        &self,
+        repository: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        Ok(index::find_entry(
+            self.transaction.connection,
+            repository,
+            branch,
+            sequence,
+        )?)
+    }
+
+    fn read_segments(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<Segment>, StorageError> {
+        let ranges = index::locate_entries(self.transaction.connection, repository, entries)?;
+        ranges
+            .iter()
+            .map(|range| Ok(self.transaction.log.read_record(repository, range)?.segment))
+            .collect()
+    }
+}
+
+impl SegmentSink for Sink<'_, '_> {
+    fn insert(
+        &mut self,
+        repository: &RepositoryId,
+        admission: Admission,
+    ) -> Result<(), StorageError> {
+        Ok(self.store(repository, admission)?)
+    }
+}
+
+/// Iterates over the root blocks that `segment` names.
+pub(super) fn iter_roots(segment: &Segment) -> impl Iterator<Item = &BlockId> {
+    segment.bodies.iter().flat_map(|body| match body {
+        Body::Changes(changes) => changes.roots.as_slice(),
+        _ => &[],
+    })
+}
+
+fn verify_record(record: SegmentRecord) -> Option<VerifiedSegment> {
+    record
+        .segment
+        .hash(record.repository)
+        .ok()?
+        .verify(record.author)
+        .ok()
+}

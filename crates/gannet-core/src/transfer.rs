@@ -156,6 +156,22 @@ pub struct Stamp {
     pub sequence: u64,
 }
 
+impl Stamp {
+    /// Returns the stamp to store in place of `stored`, and whether all acknowledgements lapse.
+    ///
+    /// They lapse when another connection stored a stamp of another incarnation, because nothing
+    /// shows that this incarnation descends from that state.
+    pub fn merge(self, stored: Option<Stamp>, checked: Option<Stamp>) -> (Stamp, bool) {
+        match stored {
+            Some(stored) if stored.incarnation == self.incarnation => {
+                let sequence = stored.sequence.max(self.sequence);
+                (Stamp { sequence, ..self }, false)
+            }
+            _ => (self, stored.is_some() && stored != checked),
+        }
+    }
+}
+
 /// A source that sent a corrupt block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ban {
@@ -218,8 +234,9 @@ pub enum TransferUpdate {
         roots: Vec<BlockId>,
         is_held: bool,
     },
-    /// Stores the stamp of `remote`, unless the stored one is later in the same incarnation.
-    Stamp { remote: PeerKey, stamp: Stamp },
+    /// Stores the stamp of `remote` as [`Stamp::merge`] decides. `checked` is the stamp that this
+    /// connection loaded or stored last.
+    Stamp { remote: PeerKey, stamp: Stamp, checked: Option<Stamp> },
     /// Drops the acknowledgements of `remote` in the repositories whose [`compute_loss_tag`] is in
     /// `tags`, or in all with `None`, and stores `loss_cursor` if there is one.
     Lapse {

@@ -1,0 +1,391 @@
+//! Routes messages, job outcomes and timeouts to the links and the scheduler.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use gannet_core::{BlockId, PeerKey, RepositoryId, transfer::{Stamp, StorageError}};
+
+use super::{
+    Job, LinkError, LinkId, LinkReport, Mode, Outcome, PeerKind, Progress, Verdict,
+    job::Completion,
+    limits::RETRY_INTERVAL,
+    link::{Link, Shared},
+    message::Message,
+    scheduler::Scheduler,
+    writer::WriteResult,
+};
+
+/// An upload to one relay holds back the same upload to another only while that connection has
+/// been active within this time.
+const UPLOAD_FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often offers that are held back are considered again.
+const PARKED_OFFER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Block transfer over all connections of one replica.
+///
+/// Call [`Self::set_time`] before the other methods. After each input, run the jobs of
+/// [`Self::poll_job`], and call [`Self::poll_message`] for each link of [`Self::take_woken_links`]
+/// whenever its socket can take more. Methods ignore a link that is detached.
+pub struct Engine {
+    shared: Shared,
+    links: BTreeMap<LinkId, Link>,
+    next_link_id: u64,
+    grants: BTreeSet<(RepositoryId, LinkId)>,
+    timers: BTreeSet<(Duration, Timer)>,
+    /// The repositories whose fetch has failed within the last [`RETRY_INTERVAL`].
+    failed_repositories: BTreeSet<RepositoryId>,
+    links_awaiting_write: BTreeSet<LinkId>,
+    woken: BTreeSet<LinkId>,
+    completed: BTreeSet<RepositoryId>,
+    detached_sent_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Link(LinkId),
+    Retry(RepositoryId),
+}
+
+impl Engine {
+    /// Creates an engine with no links. `seed` decides only the order of requests.
+    pub fn new(mode: Mode, seed: u64) -> Self {
+        Self {
+            shared: Shared { mode, scheduler: Scheduler::new(mode, seed), jobs: VecDeque::new() },
+            links: BTreeMap::new(),
+            next_link_id: 0,
+            grants: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            failed_repositories: BTreeSet::new(),
+            links_awaiting_write: BTreeSet::new(),
+            woken: BTreeSet::new(),
+            completed: BTreeSet::new(),
+            detached_sent_bytes: 0,
+        }
+    }
+
+    /// Advances the clock to `now`, since the Unix epoch, and handles the timeouts that are due.
+    pub fn set_time(&mut self, now: Duration) {
+        let now = now.max(self.shared.scheduler.now);
+        self.shared.scheduler.now = now;
+        while let Some(&(time, timer)) = self.timers.first().filter(|(time, _)| *time <= now) {
+            self.timers.remove(&(time, timer));
+            match timer {
+                Timer::Link(id) => self.update_link(id, |link, shared| {
+                    link.timer = None;
+                    link.offerer.handle_timeout(now);
+                    shared.scheduler.handle_timeout(id);
+                }),
+                Timer::Retry(repository) => {
+                    self.failed_repositories.remove(&repository);
+                    self.shared.scheduler.restart_wants(repository);
+                }
+            }
+        }
+    }
+
+    /// Returns when [`Self::set_time`] must be called next.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.timers.first().map(|(time, _)| *time)
+    }
+
+    /// Adds a connection to `peer`. It has access to no repository yet.
+    pub fn attach(&mut self, peer: PeerKey, kind: PeerKind) -> LinkId {
+        let id = LinkId(self.next_link_id);
+        self.next_link_id += 1;
+        self.links.insert(id, Link::new(id, peer, kind, &mut self.shared));
+        self.update_link(id, |_, _| {});
+        id
+    }
+
+    /// Removes a connection. Its requests go to other sources, and its partial block is stored.
+    pub fn detach(&mut self, id: LinkId) {
+        let Some(link) = self.links.remove(&id) else {
+            return;
+        };
+        for repository in link.granted {
+            self.grants.remove(&(repository, id));
+        }
+        link.timer.map(|time| self.timers.remove(&(time, Timer::Link(id))));
+        self.detached_sent_bytes += link.server.sent_bytes;
+        self.shared.scheduler.remove_source(id);
+        self.apply_effects();
+    }
+
+    /// Exchanges the blocks of `repository` with a peer that the session has authorised. A repeated
+    /// call looks for new wants and new roots to offer.
+    pub fn grant(&mut self, id: LinkId, repository: RepositoryId) {
+        if self.links.contains_key(&id) {
+            self.grants.insert((repository, id));
+            self.update_link(id, |link, shared| link.grant(repository, shared));
+        }
+    }
+
+    /// Ends a peer's access to `repository`, including its unanswered requests.
+    pub fn revoke(&mut self, id: LinkId, repository: RepositoryId) {
+        if self.grants.remove(&(repository, id)) {
+            self.update_link(id, |link, shared| link.revoke(repository, shared));
+        }
+    }
+
+    /// Picks up the wants and complete roots that others have written to storage.
+    pub fn refresh(&mut self, repository: RepositoryId) {
+        self.shared.scheduler.restart_wants(repository);
+        self.announce_change(repository, true);
+    }
+
+    /// Picks up damage that others have found in storage, and has the lost roots fetched again.
+    pub fn check_damage(&mut self) {
+        self.shared.scheduler.writer.check_damage();
+    }
+
+    /// Handles one message of a peer. After an error, the caller detaches the link.
+    pub fn handle_message(&mut self, id: LinkId, message: Message) -> Result<(), LinkError> {
+        let mut result = Ok(());
+        self.update_link(id, |link, shared| {
+            link.active_at = shared.scheduler.now;
+            result = link.handle_message(message, shared);
+        });
+        result
+    }
+
+    /// Returns the next message for a peer. After an error, the caller detaches the link.
+    pub fn poll_message(&mut self, id: LinkId) -> Result<Option<Message>, LinkError> {
+        let Some(link) = self.links.get_mut(&id) else {
+            return Ok(None);
+        };
+        if let Some(error) = &link.error {
+            return Err(error.clone());
+        }
+        let scheduler = &mut self.shared.scheduler;
+        let message = (link.poll_answer())
+            .or_else(|| scheduler.poll_request(id))
+            .or_else(|| scheduler.poll_query(id))
+            .or_else(|| self.poll_offer(id))
+            .or_else(|| self.links.get_mut(&id)?.server.poll_message());
+        self.update_link(id, |link, shared| {
+            if message.is_some() {
+                link.active_at = shared.scheduler.now;
+            }
+        });
+        self.woken.remove(&id);
+        Ok(message)
+    }
+
+    /// Returns the links for which [`Self::poll_message`] may have something new.
+    pub fn take_woken_links(&mut self) -> BTreeSet<LinkId> {
+        std::mem::take(&mut self.woken)
+    }
+
+    /// Returns the repositories that have gained a complete root since the last call.
+    pub fn take_completed_repositories(&mut self) -> BTreeSet<RepositoryId> {
+        std::mem::take(&mut self.completed)
+    }
+
+    /// Returns the next storage job. Its outcome must be handled even if its link is detached.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.shared.scheduler.poll_job().or_else(|| self.shared.jobs.pop_front())
+    }
+
+    /// Handles the result of a job.
+    pub fn handle_outcome(&mut self, outcome: Outcome) {
+        match outcome.0 {
+            Completion::Link(id, completion) => self.update_link(id, |link, shared| link.handle_completion(completion, shared)),
+            Completion::Wants(repository, page) => {
+                let page = page.map_err(|error| self.fail_repository(repository, Verdict::StorageFailed, Some(&error)));
+                self.shared.scheduler.handle_want_page(repository, page.ok());
+            }
+            Completion::Inspected(repository, results) => {
+                let results = results.map_err(|error| self.fail_repository(repository, Verdict::StorageFailed, Some(&error)));
+                self.shared.scheduler.handle_inspection(repository, results.unwrap_or_default());
+            }
+            Completion::Written(result) => self.handle_written(result),
+        }
+        self.apply_effects();
+    }
+
+    /// Returns whether the caller should stop reading from a link until a write has finished.
+    pub fn is_congested(&self, id: LinkId) -> bool {
+        self.links.contains_key(&id) && self.shared.scheduler.is_congested(id)
+    }
+
+    /// Returns whether everything received is durable, or has failed to be.
+    pub fn is_flushed(&self) -> bool {
+        self.shared.scheduler.writer.is_idle()
+    }
+
+    /// Returns whether closing a link now would delay no transfer, and all results are durable.
+    pub fn is_settled(&self, id: LinkId) -> bool {
+        self.is_flushed() && (self.links.get(&id)).is_none_or(|link| link.is_idle() && !self.shared.scheduler.is_busy(id))
+    }
+
+    /// Returns when a link last sent or received a message.
+    pub fn get_last_activity(&self, id: LinkId) -> Option<Duration> {
+        self.links.get(&id).map(|link| link.active_at)
+    }
+
+    /// Returns what happened on a link so far.
+    pub fn get_report(&self, id: LinkId) -> Option<LinkReport> {
+        let link = self.links.get(&id)?;
+        let (refused_root_count, refusal) = link.offerer.summarize_refusals();
+        let mut report = LinkReport {
+            sent_bytes: link.server.sent_bytes,
+            refused_root_count,
+            refusal,
+            storage_error: link.storage_error.clone(),
+            ..LinkReport::default()
+        };
+        self.shared.scheduler.fill_report(id, &mut report);
+        Some(report)
+    }
+
+    /// Returns the state of all transfers.
+    pub fn get_progress(&self) -> Progress {
+        let links = self.links.values();
+        Progress {
+            sent_bytes: self.detached_sent_bytes + links.clone().map(|link| link.server.sent_bytes).sum::<u64>(),
+            offered_bytes: links.map(|link| link.offerer.sum_offered_bytes()).fold(0, u64::saturating_add),
+            ..self.shared.scheduler.get_progress()
+        }
+    }
+
+    /// Changes one link, then starts its jobs and sets its timer.
+    fn update_link(&mut self, id: LinkId, change: impl FnOnce(&mut Link, &mut Shared)) {
+        let Some(link) = self.links.get_mut(&id) else {
+            return;
+        };
+        change(link, &mut self.shared);
+        link.start_jobs(&mut self.shared);
+        if link.awaits_write(&self.shared) {
+            self.links_awaiting_write.insert(id);
+        }
+        let scheduler = &self.shared.scheduler;
+        let parked_timeout = link.offerer.has_parked().then_some(scheduler.now + PARKED_OFFER_INTERVAL);
+        let timeouts = [scheduler.get_next_timeout(id), link.offerer.get_retry_time(), parked_timeout, link.timer];
+        let timer = timeouts.into_iter().flatten().min();
+        if timer != link.timer {
+            link.timer.map(|time| self.timers.remove(&(time, Timer::Link(id))));
+            timer.map(|time| self.timers.insert((time, Timer::Link(id))));
+            link.timer = timer;
+        }
+        self.woken.insert(id);
+        self.apply_effects();
+    }
+
+    /// Delivers what the scheduler has produced for other links.
+    fn apply_effects(&mut self) {
+        let refusals = std::mem::take(&mut self.shared.scheduler.refusals);
+        self.send_receipts(refusals, None);
+        let woken = std::mem::take(&mut self.shared.scheduler.woken);
+        self.woken.extend(woken);
+    }
+
+    fn send_receipts(&mut self, receipts: Vec<(LinkId, RepositoryId, Verdict, BlockId)>, stamp: Option<Stamp>) {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (id, repository, verdict, root) in receipts {
+            groups.entry((id, repository, verdict)).or_default().push(root);
+        }
+        for ((id, repository, verdict), roots) in groups {
+            self.shared.scheduler.count_refusals(verdict, roots.len());
+            if let Some(link) = self.links.get_mut(&id) {
+                link.send_receipts(repository, verdict, stamp, &roots);
+                self.woken.insert(id);
+            }
+        }
+    }
+
+    /// Returns the next offer of a link. A device offers a root to one relay at a time, so that a
+    /// mirror of that relay can fetch it from there instead.
+    fn poll_offer(&mut self, id: LinkId) -> Option<Message> {
+        let link = self.links.get_mut(&id).filter(|link| link.offerer.has_queued())?;
+        if self.shared.mode == Mode::Relay || link.kind != PeerKind::Relay {
+            return link.offerer.poll_message(|_, _| false);
+        }
+        let now = self.shared.scheduler.now;
+        let mut offerer = std::mem::take(&mut link.offerer);
+        let message = offerer.poll_message(|repository, root| {
+            self.links.values().any(|other| {
+                other.kind == PeerKind::Relay
+                    && now < other.active_at + UPLOAD_FAILOVER_TIMEOUT
+                    && other.offerer.is_outstanding(repository, root)
+            })
+        });
+        self.links.get_mut(&id)?.offerer = offerer;
+        message
+    }
+
+    fn list_granted_links(&self, repository: RepositoryId) -> Vec<LinkId> {
+        let range = (repository, LinkId(0))..=(repository, LinkId(u64::MAX));
+        self.grants.range(range).map(|(_, id)| *id).collect()
+    }
+
+    fn announce_change(&mut self, repository: RepositoryId, has_new_roots: bool) {
+        for id in self.list_granted_links(repository) {
+            if self.links[&id].follows_changes(repository, has_new_roots) {
+                self.update_link(id, |link, _| {
+                    link.notify_change(repository);
+                    if has_new_roots {
+                        link.notify_roots(repository);
+                    }
+                });
+            }
+        }
+    }
+
+    fn handle_written(&mut self, result: WriteResult) {
+        self.shared.scheduler.finish_write();
+        let mut changed: BTreeMap<_, _> = result.repositories.keys().map(|repository| (*repository, false)).collect();
+        let mut failures: BTreeMap<_, _> = (result.repositories.into_iter())
+            .filter_map(|(repository, verdict)| Some((repository, verdict?)))
+            .collect();
+        let mut receipts = Vec::new();
+        for (root, verdict) in result.roots {
+            receipts.extend(root.offerers.iter().map(|id| (*id, root.repository, verdict, root.id)));
+            if verdict == Verdict::Held {
+                changed.insert(root.repository, true);
+                self.completed.insert(root.repository);
+            } else {
+                failures.entry(root.repository).or_insert(verdict);
+            }
+        }
+        self.send_receipts(receipts, result.stamp);
+        if let Some(error) = &result.error {
+            // The write may have held acknowledgements of any link.
+            self.links.values_mut().for_each(|link| link.storage_error = Some(error.clone()));
+        }
+        for (repository, verdict) in failures {
+            self.fail_repository(repository, verdict, None);
+        }
+        for (repository, has_new_roots) in changed {
+            self.announce_change(repository, has_new_roots);
+        }
+        if let Some(repository) = result.reconciled {
+            self.check_damage();
+            self.shared.scheduler.restart_wants(repository);
+            for id in self.list_granted_links(repository) {
+                self.update_link(id, |link, _| link.notify_loss(repository));
+            }
+        }
+        for id in std::mem::take(&mut self.links_awaiting_write) {
+            self.update_link(id, |_, _| {});
+        }
+    }
+
+    /// Fetches the wants of `repository` again after [`RETRY_INTERVAL`]. `Deferred` means that a
+    /// block was lost during the fetch: then the other roots continue, and the first retry is immediate.
+    fn fail_repository(&mut self, repository: RepositoryId, verdict: Verdict, error: Option<&StorageError>) {
+        let is_first = self.failed_repositories.insert(repository);
+        if is_first {
+            self.timers.insert((self.shared.scheduler.now + RETRY_INTERVAL, Timer::Retry(repository)));
+        }
+        if verdict != Verdict::Deferred {
+            self.shared.scheduler.abandon_repository(repository, verdict);
+        } else if is_first {
+            self.shared.scheduler.restart_wants(repository);
+        }
+        for id in self.list_granted_links(repository).into_iter().filter(|_| error.is_some()) {
+            self.update_link(id, |link, _| link.storage_error = error.cloned());
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Storage work that the engine hands to its caller.
+
+use std::collections::{BTreeMap, HashMap};
+
+use bytes::Bytes;
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    block::BlockLink,
+    transfer::{
+        BlockStorage, PartialBlock, RemoteRecord, Root, RootState, Stamp, StorageError, Usage, Want,
+        compute_loss_tag, read_verified,
+    },
+};
+
+use super::{
+    LinkId, Mode,
+    limits::MAX_MESSAGE_ENTRIES,
+    message::{Holding, Message, Verdict},
+    writer::WriteResult,
+};
+
+/// Bounds on the bytes of blocks that a replica accepts from others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Quota {
+    /// For each repository.
+    pub repository_bytes: Option<u64>,
+    /// For all repositories together.
+    pub total_bytes: Option<u64>,
+}
+
+impl Quota {
+    /// Returns how many more bytes fit on top of `usage`.
+    pub fn get_free_bytes(&self, usage: Usage) -> u64 {
+        let get_free = |limit: Option<u64>, used| limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
+        get_free(self.repository_bytes, usage.repository_bytes).min(get_free(self.total_bytes, usage.total_bytes))
+    }
+}
+
+/// What a [`Job`] runs against.
+#[derive(Clone, Copy)]
+pub struct JobContext<'a> {
+    /// The replica's blocks.
+    pub storage: &'a dyn BlockStorage,
+    /// The bounds on accepted blocks.
+    pub quota: Quota,
+    /// Brings a device's wants for a repository up to date before it answers offers.
+    pub update_wants: &'a dyn Fn(&RepositoryId) -> Result<(), StorageError>,
+}
+
+impl JobContext<'_> {
+    /// Returns how many more bytes `repository` may store.
+    pub(super) fn get_free_bytes(&self, repository: &RepositoryId) -> Result<u64, StorageError> {
+        if self.quota == Quota::default() {
+            return Ok(u64::MAX);
+        }
+        Ok(self.quota.get_free_bytes(self.storage.get_usage(repository)?))
+    }
+}
+
+/// Blocking storage work. Jobs may run concurrently and finish in any order.
+pub struct Job(Box<dyn FnOnce(JobContext<'_>) -> Completion + Send>);
+
+impl Job {
+    /// Does the work. The result goes to [`super::Engine::handle_outcome`].
+    pub fn run(self, context: JobContext<'_>) -> Outcome {
+        Outcome((self.0)(context))
+    }
+
+    pub(super) fn new(work: impl FnOnce(JobContext<'_>) -> Completion + Send + 'static) -> Self {
+        Self(Box::new(work))
+    }
+
+    pub(super) fn for_link(
+        link: LinkId,
+        work: impl FnOnce(JobContext<'_>) -> Result<LinkCompletion, StorageError> + Send + 'static,
+    ) -> Self {
+        Self::new(move |context| Completion::Link(link, work(context)))
+    }
+}
+
+/// The result of a [`Job`].
+pub struct Outcome(pub(super) Completion);
+
+pub(super) enum Completion {
+    Link(LinkId, Result<LinkCompletion, StorageError>),
+    Wants(RepositoryId, Result<WantPage, StorageError>),
+    Inspected(RepositoryId, Result<Vec<Inspection>, StorageError>),
+    Written(WriteResult),
+}
+
+pub(super) enum LinkCompletion {
+    Remote(RemoteRecord),
+    Answer(Message),
+    Judged(Judgement),
+    Listed(Vec<OfferPage>),
+    /// The blocks of the oldest unread requests, and the first failure if a read failed.
+    Read(Vec<Option<Bytes>>, Option<StorageError>),
+}
+
+pub(super) struct WantPage {
+    pub wants: Vec<Want>,
+    /// The size of all wants, on the first page of a pass.
+    pub total_bytes: Option<u64>,
+}
+
+pub(super) enum Inspection {
+    Missing(Option<PartialBlock>),
+    /// The block is held, with these children.
+    Held(Vec<BlockLink>),
+}
+
+pub(super) struct Judgement {
+    pub repository: RepositoryId,
+    pub accepted: Vec<(BlockId, u64)>,
+    pub answered: BTreeMap<Verdict, Vec<BlockId>>,
+    pub stamp: Option<Stamp>,
+}
+
+pub(super) struct OfferPage {
+    pub repository: RepositoryId,
+    pub roots: Vec<(u64, Root)>,
+    pub is_last: bool,
+}
+
+/// Answers `Check`.
+pub(super) fn check_stamp(storage: &dyn BlockStorage, stamp: Stamp, loss_cursor: u64) -> Result<Message, StorageError> {
+    let is_valid = storage.contains_stamp(&stamp)?;
+    let (repositories, latest_cursor) = storage.list_losses(loss_cursor)?;
+    let tags = (is_valid && repositories.len() <= MAX_MESSAGE_ENTRIES)
+        .then(|| repositories.iter().map(compute_loss_tag).collect());
+    // The new stamp covers the new cursor, so a rollback to before that loss is detected too.
+    let update = (tags.is_none() || latest_cursor != loss_cursor)
+        .then(|| Ok((storage.issue_stamp()?, latest_cursor)))
+        .transpose()?;
+    Ok(Message::Checked { tags, update })
+}
+
+/// Answers `Query`.
+pub(super) fn answer_query(
+    storage: &dyn BlockStorage,
+    query_number: u64,
+    repository: &RepositoryId,
+    ids: &[BlockId],
+) -> Result<Message, StorageError> {
+    let states = storage.get_root_states(repository, ids)?;
+    let other_ids: Vec<_> = (ids.iter().zip(&states))
+        .filter_map(|(id, state)| (*state != RootState::Complete).then_some(*id))
+        .collect();
+    let mut presence = storage.contains_blocks(repository, &other_ids)?.into_iter();
+    let holdings: Vec<_> = states
+        .iter()
+        .map(|state| match state {
+            RootState::Complete => Holding::Complete,
+            _ if presence.next() == Some(true) => Holding::Present,
+            _ => Holding::Absent,
+        })
+        .collect();
+    let stamp = (other_ids.len() < ids.len()).then(|| storage.issue_stamp()).transpose()?;
+    Ok(Message::Holdings { query_number, stamp, holdings })
+}
+
+/// Decides which offered roots to fetch, and answers for the others.
+pub(super) fn judge_offers(
+    context: JobContext<'_>,
+    mode: Mode,
+    repository: RepositoryId,
+    offers: Vec<(BlockId, u64)>,
+) -> Result<Judgement, StorageError> {
+    let ids: Vec<_> = offers.iter().map(|(id, _)| *id).collect();
+    let mut states = context.storage.get_root_states(&repository, &ids)?;
+    if mode == Mode::Device && states.contains(&RootState::Unknown) {
+        (context.update_wants)(&repository)?;
+        states = context.storage.get_root_states(&repository, &ids)?;
+    }
+    // A root may share most of its blocks with held ones, so its size is compared only with the
+    // whole quota. The writer enforces the rest.
+    let size_limit = match context.get_free_bytes(&repository)? {
+        0 => 0,
+        _ => context.quota.get_free_bytes(Usage::default()),
+    };
+    let mut judgement = Judgement { repository, accepted: Vec::new(), answered: BTreeMap::new(), stamp: None };
+    for ((id, bytes), state) in offers.into_iter().zip(states) {
+        let verdict = match state {
+            RootState::Complete => Verdict::Held,
+            RootState::Unknown if mode == Mode::Device => Verdict::Declined,
+            _ if bytes > size_limit => Verdict::QuotaExceeded,
+            _ => {
+                judgement.accepted.push((id, bytes));
+                continue;
+            }
+        };
+        judgement.answered.entry(verdict).or_default().push(id);
+    }
+    if judgement.answered.contains_key(&Verdict::Held) {
+        judgement.stamp = Some(context.storage.issue_stamp()?);
+    }
+    Ok(judgement)
+}
+
+/// Lists about `limit` roots to offer. Repositories that it does not reach get no page.
+pub(super) fn list_offers(
+    storage: &dyn BlockStorage,
+    remote: &PeerKey,
+    cursors: &[(RepositoryId, u64)],
+    mut limit: usize,
+) -> Result<Vec<OfferPage>, StorageError> {
+    let mut pages = Vec::new();
+    for &(repository, after_sequence) in cursors {
+        if limit == 0 {
+            break;
+        }
+        let roots = storage.list_unacknowledged(remote, &repository, after_sequence, limit)?;
+        limit -= roots.len();
+        pages.push(OfferPage { repository, roots, is_last: limit > 0 });
+    }
+    Ok(pages)
+}
+
+/// Reads blocks in order until `byte_budget` is reached. A `None` key is answered without a read.
+pub(super) fn read_blocks(
+    storage: &dyn BlockStorage,
+    keys: &[Option<(RepositoryId, BlockId)>],
+    byte_budget: usize,
+) -> LinkCompletion {
+    let (mut blocks, mut read_bytes, mut failure) = (Vec::new(), 0, None);
+    for key in keys {
+        let block = key.and_then(|(repository, id)| {
+            storage.read_block(&repository, &id).unwrap_or_else(|error| {
+                failure.get_or_insert(error);
+                None
+            })
+        });
+        read_bytes += block.as_ref().map_or(0, Bytes::len);
+        blocks.push(block);
+        if read_bytes >= byte_budget {
+            break;
+        }
+    }
+    LinkCompletion::Read(blocks, failure)
+}
+
+/// Finds out which of `links` are held, and reads the children of those that are.
+pub(super) fn inspect_blocks(
+    storage: &dyn BlockStorage,
+    repository: &RepositoryId,
+    links: &[BlockLink],
+) -> Result<Vec<Inspection>, StorageError> {
+    let ids: Vec<_> = links.iter().map(|link| link.id).collect();
+    let presence = storage.contains_blocks(repository, &ids)?;
+    let mut partials: HashMap<_, _> = storage.read_partial_blocks(repository, &ids)?.into_iter().collect();
+    (links.iter().zip(presence))
+        .map(|(link, is_held)| {
+            Ok(match is_held {
+                false => Inspection::Missing(partials.remove(&link.id)),
+                true if link.is_leaf() => Inspection::Held(Vec::new()),
+                true => read_verified(storage, repository, &link.id)?
+                    .map_or(Inspection::Missing(None), |block| Inspection::Held(block.list_links(link.level))),
+            })
+        })
+        .collect()
+}

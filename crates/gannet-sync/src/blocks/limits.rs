@@ -1,0 +1,32 @@
+//! The bounds of block transfer. `docs/limits.md` lists them.
+
+use std::time::Duration;
+
+/// The longest message.
+pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
+/// The most block bytes in one `Data` message.
+pub const MAX_PIECE_BYTES: usize = MAX_MESSAGE_BYTES - 16;
+/// The smallest piece that a request may ask for. A cut wastes less than one piece.
+pub const MIN_PIECE_BYTES: usize = 2048;
+/// The most entries in one message.
+pub const MAX_MESSAGE_ENTRIES: usize = 1024;
+/// The most unanswered requests on one connection.
+pub const MAX_OUTSTANDING_REQUESTS: usize = 4096;
+/// The most unanswered query entries on one connection.
+pub const MAX_OUTSTANDING_QUERIES: usize = 4096;
+/// The most unanswered offers on one connection.
+pub const MAX_OUTSTANDING_OFFERS: usize = 8192;
+/// The most repositories per connection whose peer waits for a `Changed` message.
+pub const MAX_INTERESTS: usize = 16_384;
+/// The most roots that an engine fetches at once. Further offers are deferred.
+pub const MAX_ACTIVE_ROOTS: usize = 131_072;
+/// Above this many missing blocks in memory, each root opens one manifest at a time.
+pub const MAX_MISSING_BLOCKS: usize = 131_072;
+/// The most bytes requested from one source and not received yet.
+pub const MAX_WINDOW_BYTES: u64 = 64 << 20;
+/// Above this many received bytes that wait for a write, reading from sources pauses.
+pub const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+/// The most bytes read ahead of the socket per connection, apart from one block.
+pub const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
+/// The wait before a refused offer or a failed fetch is tried again on the same connection.
+pub const RETRY_INTERVAL: Duration = Duration::from_secs(30);

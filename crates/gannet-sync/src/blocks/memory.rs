@@ -1,0 +1,281 @@
+//! Block storage in memory, for simulations and simulated devices.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use bytes::Bytes;
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    block::VerifiedBlock,
+    transfer::{
+        BlockStorage, PartialBlock, RemoteRecord, Root, RootState, Stamp, StorageError, TransferBatch,
+        TransferUpdate, Usage, Want, compute_loss_tag, measure_stored_tree,
+    },
+};
+
+type Key = (RepositoryId, BlockId);
+
+/// A [`BlockStorage`] that behaves like the one on disk.
+#[derive(Default)]
+pub struct MemoryStorage(Mutex<State>);
+
+#[derive(Clone, Default)]
+struct State {
+    incarnation: u64,
+    sequence: u64,
+    incarnations: HashMap<u64, u64>,
+    blocks: HashMap<Key, Bytes>,
+    usage: HashMap<RepositoryId, u64>,
+    partials: HashMap<Key, PartialBlock>,
+    roots: HashMap<Key, u64>,
+    roots_by_sequence: BTreeMap<(RepositoryId, u64), Root>,
+    wants: HashMap<Key, u64>,
+    wants_by_size: BTreeSet<(RepositoryId, u64, BlockId)>,
+    lost_roots: BTreeMap<Key, u64>,
+    loss_cursor: u64,
+    damaged: BTreeSet<RepositoryId>,
+    remotes: BTreeMap<PeerKey, RemoteRecord>,
+    acknowledgements: HashMap<(PeerKey, Key), bool>,
+    is_full: bool,
+}
+
+impl MemoryStorage {
+    /// Creates empty storage that issues stamps under `incarnation`.
+    pub fn new(incarnation: u64) -> Self {
+        Self::default().fork(incarnation)
+    }
+
+    /// Returns a copy as a restart or a restored backup would find it.
+    pub fn fork(&self, incarnation: u64) -> Self {
+        Self(Mutex::new(State { incarnation, ..self.lock().clone() }))
+    }
+
+    /// Stores `block`.
+    pub fn add_block(&self, repository: RepositoryId, block: &VerifiedBlock) {
+        self.lock().add_block(repository, block);
+    }
+
+    /// Marks `root` complete if all its blocks are stored, and returns whether they are.
+    pub fn add_root(&self, repository: RepositoryId, root: BlockId) -> bool {
+        let measured = measure_stored_tree(self, &repository, root).ok().flatten();
+        measured.map(|root| self.lock().add_root(repository, root)).is_some()
+    }
+
+    /// Wants `root`, of about `bytes`, unless it is complete.
+    pub fn add_want(&self, repository: RepositoryId, root: BlockId, bytes: u64) {
+        self.lock().add_want((repository, root), bytes);
+    }
+
+    /// Drops a block as a scrub does when it finds damage.
+    pub fn lose_block(&self, repository: RepositoryId, id: BlockId) {
+        let mut state = self.lock();
+        if let Some(bytes) = state.blocks.remove(&(repository, id)) {
+            *state.usage.entry(repository).or_default() -= bytes.len() as u64;
+            state.damaged.insert(repository);
+        }
+    }
+
+    /// Makes every write that has a block fail, as on a full disk.
+    pub fn set_full(&self, is_full: bool) {
+        self.lock().is_full = is_full;
+    }
+
+    /// Returns whether `remote` has acknowledged `root` as durable.
+    pub fn is_acknowledged(&self, remote: PeerKey, repository: RepositoryId, root: BlockId) -> bool {
+        self.lock().acknowledgements.get(&(remote, (repository, root))) == Some(&true)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn add_block(&mut self, repository: RepositoryId, block: &VerifiedBlock) {
+        let bytes = block.as_bytes();
+        if self.blocks.insert((repository, block.get_id()), bytes.clone()).is_none() {
+            *self.usage.entry(repository).or_default() += bytes.len() as u64;
+        }
+    }
+
+    fn add_root(&mut self, repository: RepositoryId, root: Root) {
+        let key = (repository, root.id);
+        if !self.roots.contains_key(&key) {
+            self.sequence += 1;
+            self.roots.insert(key, self.sequence);
+            self.roots_by_sequence.insert((repository, self.sequence), root);
+        }
+        self.lost_roots.remove(&key);
+        if let Some(bytes) = self.wants.remove(&key) {
+            self.wants_by_size.remove(&(repository, bytes, root.id));
+        }
+    }
+
+    fn add_want(&mut self, key: Key, bytes: u64) {
+        if !self.roots.contains_key(&key) && !self.wants.contains_key(&key) {
+            self.wants.insert(key, bytes);
+            self.wants_by_size.insert((key.0, bytes, key.1));
+        }
+    }
+
+    fn iterate_wants(&self, repository: RepositoryId, after: Option<(u64, BlockId)>) -> impl Iterator<Item = (u64, BlockId)> {
+        let (bytes, id) = after.unwrap_or_default();
+        (self.wants_by_size.range((repository, bytes, id)..))
+            .take_while(move |want| want.0 == repository)
+            .map(|want| (want.1, want.2))
+            .filter(move |want| Some(*want) != after)
+    }
+
+    fn apply_update(&mut self, update: TransferUpdate) {
+        match update {
+            TransferUpdate::Partial { repository, id, partial } => {
+                match partial {
+                    Some(partial) => self.partials.insert((repository, id), partial),
+                    None => self.partials.remove(&(repository, id)),
+                };
+            }
+            TransferUpdate::Ban { remote, ban } => self.remotes.entry(remote).or_default().ban = Some(ban),
+            TransferUpdate::Acknowledge { remote, repository, roots, is_held } => {
+                self.acknowledgements.extend(roots.into_iter().map(|root| ((remote, (repository, root)), is_held)));
+            }
+            TransferUpdate::Stamp { remote, stamp, checked } => {
+                let stored = &mut self.remotes.entry(remote).or_default().stamp;
+                let (stamp, has_lapsed) = stamp.merge(*stored, checked);
+                *stored = Some(stamp);
+                if has_lapsed {
+                    self.acknowledgements.retain(|(other, _), _| *other != remote);
+                }
+            }
+            TransferUpdate::Lapse { remote, tags, loss_cursor } => {
+                self.acknowledgements.retain(|(other, (repository, _)), _| {
+                    *other != remote || tags.as_ref().is_some_and(|tags| !tags.contains(&compute_loss_tag(repository)))
+                });
+                let record = self.remotes.entry(remote).or_default();
+                record.loss_cursor = loss_cursor.unwrap_or(record.loss_cursor);
+                record.stamp.take_if(|_| tags.is_none());
+            }
+        }
+    }
+}
+
+impl BlockStorage for MemoryStorage {
+    fn contains_blocks(&self, repository: &RepositoryId, ids: &[BlockId]) -> Result<Vec<bool>, StorageError> {
+        let state = self.lock();
+        Ok(ids.iter().map(|id| state.blocks.contains_key(&(*repository, *id))).collect())
+    }
+
+    fn read_block(&self, repository: &RepositoryId, id: &BlockId) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.lock().blocks.get(&(*repository, *id)).cloned())
+    }
+
+    fn read_partial_blocks(&self, repository: &RepositoryId, ids: &[BlockId]) -> Result<Vec<(BlockId, PartialBlock)>, StorageError> {
+        let state = self.lock();
+        Ok(ids.iter().filter_map(|id| Some((*id, state.partials.get(&(*repository, *id))?.clone()))).collect())
+    }
+
+    fn get_root_states(&self, repository: &RepositoryId, ids: &[BlockId]) -> Result<Vec<RootState>, StorageError> {
+        let state = self.lock();
+        let get_state = |key: Key| match state.roots.contains_key(&key) {
+            true if !state.damaged.contains(repository) => RootState::Complete,
+            false if !state.wants.contains_key(&key) => RootState::Unknown,
+            _ => RootState::Wanted,
+        };
+        Ok(ids.iter().map(|id| get_state((*repository, *id))).collect())
+    }
+
+    fn list_wants(&self, repository: &RepositoryId, after: Option<(u64, BlockId)>, limit: usize) -> Result<Vec<Want>, StorageError> {
+        let state = self.lock();
+        let list_holders = |id| {
+            (state.remotes.iter())
+                .filter(|(remote, record)| {
+                    record.ban.is_none() && state.acknowledgements.get(&(**remote, (*repository, id))) == Some(&true)
+                })
+                .map(|(remote, _)| *remote)
+                .collect()
+        };
+        let wants = state.iterate_wants(*repository, after).take(limit);
+        Ok(wants.map(|(bytes, id)| Want { id, bytes, holders: list_holders(id) }).collect())
+    }
+
+    fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, StorageError> {
+        Ok(self.lock().iterate_wants(*repository, None).map(|(bytes, _)| bytes).sum())
+    }
+
+    fn list_unacknowledged(
+        &self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+        after_sequence: u64,
+        limit: usize,
+    ) -> Result<Vec<(u64, Root)>, StorageError> {
+        let state = self.lock();
+        Ok((state.roots_by_sequence.range((*repository, after_sequence + 1)..(*repository, u64::MAX)))
+            .filter(|(_, root)| !state.acknowledgements.contains_key(&(*remote, (*repository, root.id))))
+            .take(limit)
+            .map(|((_, sequence), root)| (*sequence, *root))
+            .collect())
+    }
+
+    fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError> {
+        let state = self.lock();
+        Ok(Usage {
+            repository_bytes: state.usage.get(repository).copied().unwrap_or(0),
+            total_bytes: state.usage.values().sum(),
+        })
+    }
+
+    fn load_remote(&self, remote: &PeerKey) -> Result<RemoteRecord, StorageError> {
+        Ok(self.lock().remotes.get(remote).copied().unwrap_or_default())
+    }
+
+    fn issue_stamp(&self) -> Result<Stamp, StorageError> {
+        let mut state = self.lock();
+        let (incarnation, sequence) = (state.incarnation, state.sequence);
+        state.incarnations.insert(incarnation, sequence);
+        Ok(Stamp { incarnation, sequence })
+    }
+
+    fn contains_stamp(&self, stamp: &Stamp) -> Result<bool, StorageError> {
+        Ok(self.lock().incarnations.get(&stamp.incarnation) >= Some(&stamp.sequence))
+    }
+
+    fn list_losses(&self, loss_cursor: u64) -> Result<(Vec<RepositoryId>, u64), StorageError> {
+        let state = self.lock();
+        let mut repositories = state.damaged.clone();
+        repositories.extend(state.lost_roots.iter().filter_map(|(key, sequence)| (*sequence > loss_cursor).then_some(key.0)));
+        Ok((repositories.into_iter().collect(), state.loss_cursor))
+    }
+
+    fn reconcile_damage(&self) -> Result<Option<RepositoryId>, StorageError> {
+        let Some(repository) = self.lock().damaged.pop_first() else {
+            return Ok(None);
+        };
+        // No remote has the zero key, so this lists every root.
+        for (sequence, root) in self.list_unacknowledged(&PeerKey::ZERO, &repository, 0, usize::MAX)? {
+            if measure_stored_tree(self, &repository, root.id)?.is_none() {
+                let (mut state, key) = (self.lock(), (repository, root.id));
+                state.sequence += 1;
+                state.loss_cursor = state.sequence;
+                let loss_cursor = state.loss_cursor;
+                state.roots.remove(&key);
+                state.roots_by_sequence.remove(&(repository, sequence));
+                state.lost_roots.insert(key, loss_cursor);
+                state.add_want(key, root.tree_bytes);
+            }
+        }
+        Ok(Some(repository))
+    }
+
+    fn write_batch(&self, batch: &TransferBatch) -> Result<(), StorageError> {
+        let mut state = self.lock();
+        if state.is_full && !batch.blocks.is_empty() {
+            return Err(StorageError("no space left on device".into()));
+        }
+        batch.blocks.iter().for_each(|(repository, block)| state.add_block(*repository, block));
+        batch.roots.iter().for_each(|(repository, root)| state.add_root(*repository, *root));
+        batch.updates.iter().for_each(|update| state.apply_update(update.clone()));
+        Ok(())
+    }
+}

@@ -1,0 +1,368 @@
+//! The messages of the blocks lane. Both ends may send each of them.
+
+use bytes::Bytes;
+use gannet_core::{
+    BlockId, RepositoryId,
+    block::{MAX_BLOCK_BYTES, MAX_TREE_BYTES},
+    codec::{DecodeError, Reader, Writer},
+    transfer::{LossTag, Stamp},
+};
+
+use super::limits::{MAX_MESSAGE_ENTRIES, MAX_PIECE_BYTES};
+
+/// A message of the blocks lane.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// Asks whether the acknowledgements that the sender has stored still stand.
+    Check { stamp: Stamp, loss_cursor: u64 },
+    /// Answers `Check` with the repositories whose acknowledgements lapse (`None`: all) and, if the
+    /// stored values must change, their replacements.
+    Checked {
+        tags: Option<Vec<LossTag>>,
+        update: Option<(Stamp, u64)>,
+    },
+    /// The sender has just lost a root of `repository`.
+    Lapse { repository: RepositoryId },
+    /// The sender is a mirror and wants offers.
+    Subscribe,
+    /// Asks which of these roots or blocks the receiver holds. Queries are numbered from 0.
+    Query {
+        repository: RepositoryId,
+        ids: Vec<BlockId>,
+    },
+    /// Answers a query. `stamp` is present if a root is complete, which acknowledges it.
+    Holdings {
+        query_number: u64,
+        stamp: Option<Stamp>,
+        holdings: Vec<Holding>,
+    },
+    /// An earlier answer about `repository` may be out of date.
+    Changed { repository: RepositoryId },
+    /// The sender holds these roots, with their sizes, completely.
+    Offer {
+        repository: RepositoryId,
+        roots: Vec<(BlockId, u64)>,
+    },
+    /// Answers offers. `stamp` is present if `verdict` is [`Verdict::Held`].
+    Receipt {
+        repository: RepositoryId,
+        verdict: Verdict,
+        stamp: Option<Stamp>,
+        roots: Vec<BlockId>,
+    },
+    /// Asks for blocks, each from an offset. Entries are numbered from 0 and answered in order.
+    Request {
+        repository: RepositoryId,
+        piece_bytes: usize,
+        blocks: Vec<(BlockId, usize)>,
+    },
+    /// Withdraws request entries. Each is still answered, usually with `Absent`.
+    Cancel { request_numbers: Vec<u64> },
+    /// The next bytes of the oldest unanswered request entry, which ends at `block_bytes`.
+    Data { block_bytes: usize, piece: Bytes },
+    /// Ends the oldest unanswered request entry without its remaining bytes.
+    Absent,
+}
+
+/// What a replica holds under one id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    /// Nothing, or the asker has no access.
+    Absent,
+    /// The block, but perhaps not its descendants.
+    Present,
+    /// A complete root, durably.
+    Complete,
+}
+
+/// The answer to an offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// Every block of the root is durable.
+    Held,
+    /// The device does not want the root.
+    Declined,
+    /// The session has not granted the repository. `Changed` follows if it does.
+    NotGranted,
+    /// The receiver is busy, or the sender did not deliver a block.
+    Deferred,
+    /// The sender is banned as a source.
+    Banned,
+    /// A block quota is reached.
+    QuotaExceeded,
+    /// The receiver's storage failed or is full.
+    StorageFailed,
+}
+
+impl std::fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Held => "the remote holds the content",
+            Self::Declined => "the remote does not want the content",
+            Self::NotGranted => "the remote does not accept content from this device",
+            Self::Deferred => "the remote is busy or did not receive every block",
+            Self::Banned => "the remote has banned this device for a corrupt block",
+            Self::QuotaExceeded => "the remote's block quota is reached",
+            Self::StorageFailed => "the remote's block storage is full or has failed",
+        })
+    }
+}
+
+const HOLDINGS: [Holding; 3] = [Holding::Absent, Holding::Present, Holding::Complete];
+const VERDICTS: [Verdict; 7] = [
+    Verdict::Held,
+    Verdict::Declined,
+    Verdict::NotGranted,
+    Verdict::Deferred,
+    Verdict::Banned,
+    Verdict::QuotaExceeded,
+    Verdict::StorageFailed,
+];
+
+impl Message {
+    /// Returns the message's encoding.
+    pub fn encode(&self) -> Bytes {
+        let mut output = Vec::new();
+        let write_id = |output: &mut Vec<u8>, id: &BlockId| output.write_raw(&id.0);
+        match self {
+            Self::Check { stamp, loss_cursor } => {
+                output.write_u8(0);
+                write_stamp(&mut output, stamp);
+                output.write_varint(*loss_cursor);
+            }
+            Self::Checked { tags, update } => {
+                output.write_u8(1);
+                output.write_option(tags.as_ref(), |output, tags| {
+                    output.write_list(tags, |output, tag| output.write_raw(tag));
+                });
+                output.write_option(update.as_ref(), |output, (stamp, loss_cursor)| {
+                    write_stamp(output, stamp);
+                    output.write_varint(*loss_cursor);
+                });
+            }
+            Self::Lapse { repository } => write_head(&mut output, 2, repository),
+            Self::Subscribe => output.write_u8(3),
+            Self::Query { repository, ids } => {
+                write_head(&mut output, 4, repository);
+                output.write_list(ids, write_id);
+            }
+            Self::Holdings {
+                query_number,
+                stamp,
+                holdings,
+            } => {
+                output.write_u8(5);
+                output.write_varint(*query_number);
+                output.write_option(stamp.as_ref(), write_stamp);
+                output.write_list(holdings, |output, holding| output.write_u8(*holding as u8));
+            }
+            Self::Changed { repository } => write_head(&mut output, 6, repository),
+            Self::Offer { repository, roots } => {
+                write_head(&mut output, 7, repository);
+                output.write_list(roots, |output, (id, bytes)| {
+                    write_id(output, id);
+                    output.write_varint(*bytes);
+                });
+            }
+            Self::Receipt {
+                repository,
+                verdict,
+                stamp,
+                roots,
+            } => {
+                write_head(&mut output, 8, repository);
+                output.write_u8(*verdict as u8);
+                output.write_option(stamp.as_ref(), write_stamp);
+                output.write_list(roots, write_id);
+            }
+            Self::Request {
+                repository,
+                piece_bytes,
+                blocks,
+            } => {
+                write_head(&mut output, 9, repository);
+                output.write_varint(*piece_bytes as u64);
+                output.write_list(blocks, |output, (id, offset)| {
+                    write_id(output, id);
+                    output.write_varint(*offset as u64);
+                });
+            }
+            Self::Cancel { request_numbers } => {
+                output.write_u8(10);
+                output.write_list(request_numbers, |output, number| output.write_varint(*number));
+            }
+            Self::Data { block_bytes, piece } => {
+                output.reserve_exact(4 + piece.len());
+                output.write_u8(11);
+                output.write_varint(*block_bytes as u64);
+                output.write_raw(piece);
+            }
+            Self::Absent => output.write_u8(12),
+        }
+        output.into()
+    }
+
+    /// Decodes one whole message.
+    pub fn decode(input: Bytes) -> Result<Self, DecodeError> {
+        let mut input = Reader::new(input);
+        let reader = &mut input;
+        let message = match reader.read_u8()? {
+            0 => Self::Check {
+                stamp: read_stamp(reader)?,
+                loss_cursor: reader.read_sequence()?,
+            },
+            1 => Self::Checked {
+                tags: reader.read_option("loss tags", |reader| {
+                    reader.read_list("loss tag count", MAX_MESSAGE_ENTRIES, Reader::read_array)
+                })?,
+                update: reader.read_option("stamp update", |reader| {
+                    Ok((read_stamp(reader)?, reader.read_sequence()?))
+                })?,
+            },
+            2 => Self::Lapse {
+                repository: read_repository(reader)?,
+            },
+            3 => Self::Subscribe,
+            4 => Self::Query {
+                repository: read_repository(reader)?,
+                ids: read_entries(reader, read_id)?,
+            },
+            5 => Self::Holdings {
+                query_number: reader.read_varint()?,
+                stamp: reader.read_option("stamp", read_stamp)?,
+                holdings: read_entries(reader, |reader| read_variant(reader, "holding", &HOLDINGS))?,
+            },
+            6 => Self::Changed {
+                repository: read_repository(reader)?,
+            },
+            7 => Self::Offer {
+                repository: read_repository(reader)?,
+                roots: read_entries(reader, |reader| {
+                    Ok((read_id(reader)?, reader.read_bounded("root size", MAX_TREE_BYTES)?))
+                })?,
+            },
+            8 => Self::Receipt {
+                repository: read_repository(reader)?,
+                verdict: read_variant(reader, "verdict", &VERDICTS)?,
+                stamp: reader.read_option("stamp", read_stamp)?,
+                roots: read_entries(reader, read_id)?,
+            },
+            9 => Self::Request {
+                repository: read_repository(reader)?,
+                piece_bytes: read_length(reader, "piece length", MAX_PIECE_BYTES)?,
+                blocks: read_entries(reader, |reader| {
+                    Ok((read_id(reader)?, read_length(reader, "offset", MAX_BLOCK_BYTES)?))
+                })?,
+            },
+            10 => Self::Cancel {
+                request_numbers: read_entries(reader, Reader::read_varint)?,
+            },
+            11 => Self::Data {
+                block_bytes: read_length(reader, "block length", MAX_BLOCK_BYTES)?,
+                piece: reader.read_raw(reader.len().min(MAX_PIECE_BYTES))?,
+            },
+            12 => Self::Absent,
+            value => {
+                return Err(DecodeError::InvalidValue {
+                    field: "block message type",
+                    value: value.into(),
+                });
+            }
+        };
+        input.finish()?;
+        Ok(message)
+    }
+}
+
+fn write_head(output: &mut Vec<u8>, tag: u8, repository: &RepositoryId) {
+    output.write_u8(tag);
+    output.write_raw(&repository.0);
+}
+
+fn write_stamp(output: &mut Vec<u8>, stamp: &Stamp) {
+    output.write_raw(&stamp.incarnation.to_le_bytes());
+    output.write_varint(stamp.sequence);
+}
+
+fn read_stamp(reader: &mut Reader) -> Result<Stamp, DecodeError> {
+    Ok(Stamp {
+        incarnation: u64::from_le_bytes(reader.read_array()?),
+        sequence: reader.read_sequence()?,
+    })
+}
+
+fn read_repository(reader: &mut Reader) -> Result<RepositoryId, DecodeError> {
+    reader.read_array().map(RepositoryId)
+}
+
+fn read_id(reader: &mut Reader) -> Result<BlockId, DecodeError> {
+    reader.read_array().map(BlockId)
+}
+
+fn read_length(reader: &mut Reader, field: &'static str, limit: usize) -> Result<usize, DecodeError> {
+    Ok(reader.read_bounded(field, limit as u64)? as usize)
+}
+
+fn read_variant<T: Copy>(reader: &mut Reader, field: &'static str, variants: &[T]) -> Result<T, DecodeError> {
+    Ok(variants[read_length(reader, field, variants.len() - 1)?])
+}
+
+/// Reads a list that must not be empty, so that counting entries also bounds the messages.
+fn read_entries<T>(
+    reader: &mut Reader,
+    read_entry: impl FnMut(&mut Reader) -> Result<T, DecodeError>,
+) -> Result<Vec<T>, DecodeError> {
+    let field = "entry count";
+    match reader.read_list(field, MAX_MESSAGE_ENTRIES, read_entry)? {
+        entries if entries.is_empty() => Err(DecodeError::InvalidValue { field, value: 0 }),
+        entries => Ok(entries),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_examples() -> Vec<Message> {
+        let repository = RepositoryId([1; 32]);
+        let id = BlockId([2; 32]);
+        let stamp = Stamp { incarnation: u64::MAX, sequence: 300 };
+        vec![
+            Message::Check { stamp, loss_cursor: 7 },
+            Message::Checked { tags: None, update: None },
+            Message::Checked { tags: Some(vec![[3; 4]]), update: Some((stamp, 9)) },
+            Message::Lapse { repository },
+            Message::Subscribe,
+            Message::Query { repository, ids: vec![id] },
+            Message::Holdings { query_number: 4, stamp: Some(stamp), holdings: HOLDINGS.into() },
+            Message::Changed { repository },
+            Message::Offer { repository, roots: vec![(id, 1 << 40)] },
+            Message::Request { repository, piece_bytes: 4096, blocks: vec![(id, 5)] },
+            Message::Cancel { request_numbers: vec![0, 200] },
+            Message::Data { block_bytes: 9, piece: Bytes::new() },
+            Message::Absent,
+        ]
+        .into_iter()
+        .chain(VERDICTS.map(|verdict| Message::Receipt { repository, verdict, stamp: None, roots: vec![id] }))
+        .collect()
+    }
+
+    #[test]
+    fn each_message_round_trips_and_no_prefix_decodes() {
+        for message in list_examples() {
+            let encoding = message.encode();
+            assert_eq!(Message::decode(encoding.clone()), Ok(message));
+            for length in 0..encoding.len() {
+                assert!(Message::decode(encoding.slice(..length)).is_err());
+            }
+        }
+    }
+
+    #[test]
+    fn empty_and_oversized_lists_are_rejected() {
+        for count in [0, MAX_MESSAGE_ENTRIES + 1] {
+            let message = Message::Cancel { request_numbers: vec![0; count] };
+            assert!(Message::decode(message.encode()).is_err());
+        }
+    }
+}

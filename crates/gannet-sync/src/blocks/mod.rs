@@ -1,0 +1,112 @@
+//! Block transfer as a state machine with no I/O.
+//!
+//! One [`Engine`] serves all connections of a process. It fetches wanted and offered roots from
+//! every connected holder, serves requests, and offers complete roots to remotes that have not
+//! acknowledged them. Time is passed in as the duration since the Unix epoch. Storage is reached
+//! only through [`Job`]s, which the caller runs on any thread. `docs/blocks.md` has the protocol.
+
+mod engine;
+mod job;
+pub mod limits;
+mod link;
+mod memory;
+pub mod message;
+mod offers;
+mod scheduler;
+mod server;
+mod writer;
+
+use gannet_core::{PeerKey, codec::DecodeError, transfer::StorageError};
+
+pub use engine::Engine;
+pub use job::{Job, JobContext, Outcome, Quota};
+pub use memory::MemoryStorage;
+pub use message::Verdict;
+
+/// Names one connection of an [`Engine`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(u64);
+
+/// The role of the local replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Fetches the roots that its storage lists as wanted.
+    Device,
+    /// Fetches every root that is offered, within its quota.
+    Relay,
+}
+
+/// What the other end of a connection is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerKind {
+    /// A relay that this replica dialled.
+    Relay,
+    /// A device that this replica dialled.
+    Device,
+    /// Anything that dialled this replica. With the relay's token it may subscribe as a mirror.
+    Inbound { has_token: bool },
+}
+
+/// A reason to close a connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    /// A message does not decode.
+    #[error("invalid block message: {0}")]
+    Decode(#[from] DecodeError),
+    /// An answer matches no question.
+    #[error("unexpected block message {message}")]
+    UnexpectedMessage { message: &'static str },
+    /// The peer has more unanswered entries than the protocol allows.
+    #[error("peer has more than {limit} unanswered {entries}")]
+    TooManyOutstanding { entries: &'static str, limit: usize },
+    /// Local storage failed to answer for this connection.
+    #[error("block storage failed: {0}")]
+    Storage(#[from] StorageError),
+}
+
+/// What happened on one connection so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LinkReport {
+    /// Bytes of blocks sent.
+    pub sent_bytes: u64,
+    /// Bytes of blocks received.
+    pub received_bytes: u64,
+    /// Received blocks that failed their hash check with this peer as their only source.
+    pub corrupt_block_count: u64,
+    /// Whether the peer is banned as a source.
+    pub is_banned: bool,
+    /// Offered roots that the peer has neither acknowledged nor declined.
+    pub refused_root_count: u64,
+    /// The gravest of the peer's answers for those.
+    pub refusal: Option<Verdict>,
+    /// The latest failure of local storage while this connection was open.
+    pub storage_error: Option<StorageError>,
+}
+
+/// The state of all transfers of an [`Engine`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Bytes of blocks received and verified.
+    pub received_bytes: u64,
+    /// Bytes received and discarded: corrupt, or sent after their request was reassigned.
+    pub wasted_bytes: u64,
+    /// An estimate of the bytes still to fetch for the connected repositories.
+    pub remaining_download_bytes: u64,
+    /// Bytes of blocks sent.
+    pub sent_bytes: u64,
+    /// The size of the roots that are offered and not answered yet.
+    pub offered_bytes: u64,
+    /// The peers with outstanding requests, and each one's rate in bytes per second.
+    pub sources: Vec<(PeerKey, u64)>,
+    /// Blocks that failed their hash check.
+    pub corrupt_block_count: u64,
+    /// Offered roots refused because a quota is reached or storage failed.
+    pub refused_root_count: u64,
+}
+
+impl Progress {
+    /// Returns the total download rate in bytes per second.
+    pub fn get_download_rate(&self) -> u64 {
+        self.sources.iter().map(|(_, rate)| rate).sum()
+    }
+}

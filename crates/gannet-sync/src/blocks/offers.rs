@@ -1,0 +1,208 @@
+//! The offering side of one connection: offers the roots that the remote has not acknowledged.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use gannet_core::{BlockId, RepositoryId};
+
+use super::{
+    Verdict,
+    job::OfferPage,
+    limits::{MAX_MESSAGE_ENTRIES, MAX_OUTSTANDING_OFFERS, RETRY_INTERVAL},
+    message::Message,
+};
+
+/// The offers sent before the first receipt. Each answered root allows one more, so that on a thin
+/// link offers never take more than a small share of the bytes.
+const INITIAL_WINDOW: usize = 256;
+/// The roots that one job lists.
+pub(super) const PAGE_LENGTH: usize = 2048;
+
+struct Offer {
+    repository: RepositoryId,
+    id: BlockId,
+    bytes: u64,
+}
+
+/// The offers to one remote.
+#[derive(Default)]
+pub(super) struct Offerer {
+    /// Per repository, the sequence number of the last root listed.
+    cursors: BTreeMap<RepositoryId, u64>,
+    /// The repositories that may have roots after their cursor.
+    unlisted: BTreeSet<RepositoryId>,
+    /// The repositories of the running job whose cursor has not been reset since it started.
+    listing: Option<BTreeSet<RepositoryId>>,
+    queue: VecDeque<Offer>,
+    /// Offers that wait for their outcome on another connection.
+    parked: Vec<Offer>,
+    outstanding: BTreeMap<(RepositoryId, BlockId), u64>,
+    answered_count: usize,
+    /// The repositories to list again at `retry_at`, with the number of refused roots and the
+    /// latest verdict of each.
+    refusals: BTreeMap<RepositoryId, (u64, Verdict)>,
+    retry_at: Option<Duration>,
+}
+
+impl Offerer {
+    /// Notes that `repository` may have new complete roots.
+    pub fn mark_changed(&mut self, repository: RepositoryId) {
+        self.cursors.entry(repository).or_insert(0);
+        if !self.is_ungranted(repository) {
+            self.unlisted.insert(repository);
+        }
+    }
+
+    /// Lists `repository` from its first unacknowledged root again.
+    pub fn restart(&mut self, repository: RepositoryId) {
+        self.remove_repository(repository);
+        self.mark_changed(repository);
+    }
+
+    /// Restarts `repository` if some of its offers were refused for lack of access.
+    pub fn retry_ungranted(&mut self, repository: RepositoryId) {
+        if self.is_ungranted(repository) {
+            self.restart(repository);
+        }
+    }
+
+    /// Restarts `repository` if some of its offers were refused.
+    pub fn retry_refused(&mut self, repository: RepositoryId) {
+        if self.refusals.contains_key(&repository) {
+            self.restart(repository);
+        }
+    }
+
+    pub fn remove_repository(&mut self, repository: RepositoryId) {
+        self.cursors.remove(&repository);
+        self.refusals.remove(&repository);
+        self.stop_repository(repository);
+    }
+
+    /// Returns the cursors of the next listing job.
+    pub fn poll_listing(&mut self) -> Option<Vec<(RepositoryId, u64)>> {
+        if self.listing.is_some() || self.unlisted.is_empty() || self.queue.len() + self.parked.len() >= PAGE_LENGTH {
+            return None;
+        }
+        let repositories = std::mem::take(&mut self.unlisted);
+        let cursors = repositories.iter().map(|repository| (*repository, self.cursors[repository])).collect();
+        self.listing = Some(repositories);
+        Some(cursors)
+    }
+
+    pub fn handle_pages(&mut self, pages: Vec<OfferPage>) {
+        let mut listing = self.listing.take().unwrap_or_default();
+        for OfferPage { repository, roots, is_last } in pages {
+            if !listing.contains(&repository) {
+                continue;
+            }
+            if is_last {
+                listing.remove(&repository);
+            }
+            if let Some((sequence, _)) = roots.last() {
+                self.cursors.insert(repository, *sequence);
+            }
+            let mut offers: Vec<_> = (roots.into_iter())
+                .map(|(_, root)| Offer { repository, id: root.id, bytes: root.tree_bytes })
+                .collect();
+            offers.sort_by_key(|offer| offer.bytes);
+            self.queue.extend(offers);
+        }
+        self.unlisted.append(&mut listing);
+    }
+
+    /// Returns the next `Offer`. Roots for which `is_parked` holds wait for the next timeout.
+    pub fn poll_message(&mut self, is_parked: impl Fn(RepositoryId, BlockId) -> bool) -> Option<Message> {
+        let window = (INITIAL_WINDOW + self.answered_count).min(MAX_OUTSTANDING_OFFERS);
+        let (mut roots, mut message_repository) = (Vec::new(), None);
+        while self.outstanding.len() < window && roots.len() < MAX_MESSAGE_ENTRIES {
+            let is_next = |offer: &mut Offer| message_repository.is_none_or(|other| other == offer.repository);
+            let Some(offer) = self.queue.pop_front_if(is_next) else {
+                break;
+            };
+            if is_parked(offer.repository, offer.id) {
+                self.parked.push(offer);
+            } else if self.outstanding.insert((offer.repository, offer.id), offer.bytes).is_none() {
+                message_repository = Some(offer.repository);
+                roots.push((offer.id, offer.bytes));
+            }
+        }
+        message_repository.map(|repository| Message::Offer { repository, roots })
+    }
+
+    /// Applies a receipt. Returns `false` if one of `roots` was not offered.
+    pub fn handle_receipt(&mut self, repository: RepositoryId, verdict: Verdict, roots: &[BlockId], now: Duration) -> bool {
+        if !roots.iter().all(|id| self.outstanding.remove(&(repository, *id)).is_some()) {
+            return false;
+        }
+        if matches!(verdict, Verdict::Held | Verdict::Declined) {
+            self.answered_count += roots.len();
+        } else if self.cursors.contains_key(&repository) {
+            let refusal = self.refusals.entry(repository).or_insert((0, verdict));
+            *refusal = (refusal.0 + roots.len() as u64, verdict);
+            self.retry_at.get_or_insert(now + RETRY_INTERVAL);
+            // These two hold for every root, so the remaining offers would only cost bytes.
+            if matches!(verdict, Verdict::NotGranted | Verdict::Banned) {
+                self.stop_repository(repository);
+            }
+        }
+        true
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    pub fn get_retry_time(&self) -> Option<Duration> {
+        self.retry_at
+    }
+
+    pub fn handle_timeout(&mut self, now: Duration) {
+        self.queue.extend(self.parked.drain(..));
+        if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            for repository in std::mem::take(&mut self.refusals).into_keys() {
+                self.restart(repository);
+            }
+        }
+    }
+
+    pub fn is_outstanding(&self, repository: RepositoryId, id: BlockId) -> bool {
+        self.outstanding.contains_key(&(repository, id))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.listing.is_none()
+            && self.unlisted.is_empty()
+            && self.queue.is_empty()
+            && self.parked.is_empty()
+            && self.outstanding.is_empty()
+    }
+
+    /// Returns the number of refused roots, and the gravest verdict.
+    pub fn summarize_refusals(&self) -> (u64, Option<Verdict>) {
+        let refusals = self.refusals.values();
+        (refusals.clone().map(|(count, _)| count).sum(), refusals.map(|(_, verdict)| *verdict).max())
+    }
+
+    pub fn sum_offered_bytes(&self) -> u64 {
+        let queued = self.queue.iter().chain(&self.parked).map(|offer| offer.bytes);
+        queued.chain(self.outstanding.values().copied()).fold(0, u64::saturating_add)
+    }
+
+    fn is_ungranted(&self, repository: RepositoryId) -> bool {
+        (self.refusals.get(&repository)).is_some_and(|(_, verdict)| *verdict == Verdict::NotGranted)
+    }
+
+    fn stop_repository(&mut self, repository: RepositoryId) {
+        self.unlisted.remove(&repository);
+        self.listing.as_mut().map(|listing| listing.remove(&repository));
+        self.queue.retain(|offer| offer.repository != repository);
+        self.parked.retain(|offer| offer.repository != repository);
+    }
+}

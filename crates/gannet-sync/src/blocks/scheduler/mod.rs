@@ -1,0 +1,403 @@
+//! The fetching side: decides which block to request from which source, and verifies what arrives.
+//!
+//! Each missing block is assigned to at most one source at a time. Nothing here is persistent:
+//! after a restart, the state is rebuilt from the stored wants, manifests and partial blocks.
+
+mod ban;
+mod holders;
+mod meter;
+mod requests;
+mod tree;
+mod wants;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, VecDeque},
+    time::Duration,
+};
+
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    block::{BlockLink, VerifiedBlock},
+    transfer::{Ban, PartialBlock},
+};
+
+use self::{ban::Standing, meter::Meter, wants::WantPass};
+use super::{LinkId, LinkReport, Mode, Progress, Verdict, job::Job, writer::Writer};
+
+type BlockKey = (RepositoryId, BlockId);
+
+/// Names an active root. Values are never reused, so queues may keep stale ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct RootIndex(u64);
+
+/// The order in which a source takes roots: small before large, then rare before common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Priority {
+    size_class: u32,
+    holder_count: usize,
+    bytes: u64,
+}
+
+/// Fetches the active roots from all sources.
+pub(super) struct Scheduler {
+    mode: Mode,
+    pub now: Duration,
+    pub writer: Writer,
+    /// The links that may have something new to send.
+    pub woken: BTreeSet<LinkId>,
+    /// Offers to answer with a refusal.
+    pub refusals: Vec<(LinkId, RepositoryId, Verdict, BlockId)>,
+    sources: BTreeMap<LinkId, Source>,
+    repositories: BTreeMap<RepositoryId, Repository>,
+    roots: BTreeMap<RootIndex, Root>,
+    next_root_index: u64,
+    blocks: HashMap<BlockKey, Block>,
+    /// The repositories whose next page of wants is due, and those whose page is being read.
+    listable: BTreeSet<RepositoryId>,
+    listing: BTreeSet<RepositoryId>,
+    /// The roots with links to inspect, by size, and the entries of the running inspection.
+    inspectable: BTreeSet<(u64, RootIndex)>,
+    inspection: Option<Vec<(RootIndex, BlockLink)>>,
+    /// Blocks written since the running inspection started, which it may have missed.
+    recently_written: HashMap<BlockKey, VerifiedBlock>,
+    recent_bans: BTreeMap<PeerKey, Ban>,
+    random_state: u64,
+    totals: Progress,
+}
+
+#[derive(Default)]
+struct Repository {
+    roots: BTreeMap<BlockId, RootIndex>,
+    /// The sources that are queried for every root.
+    sources: BTreeSet<LinkId>,
+    pass: WantPass,
+}
+
+/// A root that is being fetched.
+#[derive(Default)]
+struct Root {
+    repository: RepositoryId,
+    id: BlockId,
+    bytes: u64,
+    held_bytes: u64,
+    /// The pass over the stored wants that last listed this root, or `None` if it is only offered.
+    pass_number: Option<u64>,
+    holders: Vec<Holder>,
+    /// The unbanned remotes that stated that they hold the root, connected or not.
+    known_holders: Vec<PeerKey>,
+    /// Manifests whose children are not in memory yet, last first.
+    closed_manifests: Vec<BlockLink>,
+    open_manifest_count: usize,
+    visited_manifests: HashSet<(BlockId, Option<u8>)>,
+    uninspected: Vec<BlockLink>,
+    inspecting_count: usize,
+    missing: BTreeSet<BlockId>,
+    /// Candidates for complete holders. `common` has those that a partial holder can supply too.
+    queue: VecDeque<BlockId>,
+    common: VecDeque<BlockId>,
+}
+
+/// What one source is known to hold of one root.
+struct Holder {
+    link: LinkId,
+    state: HolderState,
+    awaits_receipt: bool,
+    /// Query entries that are queued or unanswered.
+    pending_count: usize,
+    /// For a partial holder: the missing blocks that it has, and the candidates by number of copies.
+    blocks: HashSet<BlockId>,
+    candidates: BinaryHeap<Reverse<(usize, BlockId)>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HolderState {
+    Unknown,
+    /// A relay that is asked for blocks before it has answered the query, to save a round trip.
+    Presumed,
+    Complete,
+    Partial,
+    Absent,
+}
+
+/// A missing block.
+#[derive(Default)]
+struct Block {
+    estimated_bytes: u64,
+    waiters: Vec<(RootIndex, BlockLink)>,
+    assignee: Option<LinkId>,
+    partial: Option<PartialBlock>,
+    /// The length of the prefix in storage.
+    saved_bytes: usize,
+    /// Set once bytes from several sources failed the hash check, so that the next failure has one source.
+    forbids_mixing: bool,
+}
+
+/// A connection, as a source of blocks.
+#[derive(Default)]
+struct Source {
+    peer: PeerKey,
+    is_relay: bool,
+    standing: Standing,
+    meter: Meter,
+    /// The repositories for which it is queried, and the roots that have a [`Holder`] for it.
+    repositories: BTreeSet<RepositoryId>,
+    roots: BTreeSet<(RepositoryId, RootIndex)>,
+    /// The roots that may have a block for it.
+    ready: BTreeSet<(Priority, RootIndex)>,
+    flights: VecDeque<Flight>,
+    flight_bytes: u64,
+    first_request_number: u64,
+    unsent_cancels: Vec<u64>,
+    /// After losing requests to a faster source, it takes no new ones until this time.
+    paused_until: Duration,
+    saved_at: Duration,
+    unsent_queries: VecDeque<QueryEntry>,
+    queries: BTreeMap<u64, (RepositoryId, Vec<QueryEntry>)>,
+    query_entry_count: usize,
+    next_query_number: u64,
+    /// The repositories to query again, not before `requery_at`.
+    changed: BTreeSet<RepositoryId>,
+    requery_at: Duration,
+    received_bytes: u64,
+}
+
+/// A request that has not been answered in full.
+struct Flight {
+    key: BlockKey,
+    offset: usize,
+    estimated_bytes: u64,
+    is_cancelled: bool,
+}
+
+#[derive(Clone, Copy)]
+struct QueryEntry {
+    root: RootIndex,
+    id: BlockId,
+    is_root: bool,
+}
+
+impl Scheduler {
+    pub fn new(mode: Mode, seed: u64) -> Self {
+        Self {
+            mode,
+            now: Duration::ZERO,
+            writer: Writer::default(),
+            woken: BTreeSet::new(),
+            refusals: Vec::new(),
+            sources: BTreeMap::new(),
+            repositories: BTreeMap::new(),
+            roots: BTreeMap::new(),
+            next_root_index: 0,
+            blocks: HashMap::new(),
+            listable: BTreeSet::new(),
+            listing: BTreeSet::new(),
+            inspectable: BTreeSet::new(),
+            inspection: None,
+            recently_written: HashMap::new(),
+            recent_bans: BTreeMap::new(),
+            random_state: seed,
+            totals: Progress::default(),
+        }
+    }
+
+    /// Adds a source. It gets no request before [`Self::load_ban`].
+    pub fn add_source(&mut self, link: LinkId, peer: PeerKey, is_relay: bool) {
+        self.sources.insert(link, Source { peer, is_relay, ..Source::default() });
+    }
+
+    /// Treats a source as a relay from now on.
+    pub fn promote_source(&mut self, link: LinkId) {
+        self.get_source(link).is_relay = true;
+    }
+
+    pub fn remove_source(&mut self, link: LinkId) {
+        self.release_flights(link, |_, _| true);
+        let source = self.get_source(link);
+        let mut repositories = source.repositories.clone();
+        repositories.extend(source.roots.iter().map(|(repository, _)| repository));
+        for repository in repositories {
+            self.remove_repository_source(link, repository);
+        }
+        self.sources.remove(&link);
+    }
+
+    /// Queries `link` for every root of `repository`, now and later.
+    pub fn add_repository_source(&mut self, link: LinkId, repository: RepositoryId) {
+        self.get_source(link).repositories.insert(repository);
+        let entry = self.repositories.entry(repository).or_default();
+        entry.sources.insert(link);
+        let mut indexes: Vec<_> = entry.roots.values().copied().collect();
+        indexes.sort_by_key(|index| self.roots[index].bytes);
+        for index in indexes {
+            self.query_root(link, index);
+        }
+        self.restart_wants(repository);
+    }
+
+    /// Stops using `link` for `repository`.
+    pub fn remove_repository_source(&mut self, link: LinkId, repository: RepositoryId) {
+        self.release_flights(link, |_, key| key.0 == repository);
+        self.get_source(link).repositories.remove(&repository);
+        if let Some(entry) = self.repositories.get_mut(&repository) {
+            entry.sources.remove(&link);
+        }
+        for index in self.list_source_roots(link, repository) {
+            self.answer_offer(link, index, Verdict::NotGranted);
+            self.get_source(link).roots.remove(&(repository, index));
+            let root = self.get_root(index);
+            root.holders.retain(|holder| holder.link != link);
+            if root.holders.is_empty() {
+                self.remove_root(index, Verdict::Deferred);
+            } else {
+                self.wake_root(index);
+                self.skip_if_unavailable(index);
+            }
+        }
+        self.prune_repository(repository);
+    }
+
+    /// Returns whether `link` has fetching to do or to wait for.
+    pub fn is_busy(&self, link: LinkId) -> bool {
+        let source = &self.sources[&link];
+        source.flights.iter().any(|flight| !flight.is_cancelled)
+            || !source.repositories.is_disjoint(&self.listable)
+            || !source.repositories.is_disjoint(&self.listing)
+            || (source.roots.iter()).any(|(_, index)| self.is_root_pending(&self.roots[index], link))
+    }
+
+    /// Returns whether `link` should not be read until the writer has caught up.
+    pub fn is_congested(&self, link: LinkId) -> bool {
+        self.writer.is_congested() && !self.sources[&link].flights.is_empty()
+    }
+
+    pub fn poll_job(&mut self) -> Option<Job> {
+        (self.writer.poll_job()).or_else(|| self.poll_inspection()).or_else(|| self.poll_want_listing())
+    }
+
+    /// Ends the running write.
+    pub fn finish_write(&mut self) {
+        let blocks = self.writer.finish_write();
+        if self.inspection.is_some() {
+            self.recently_written.extend(blocks);
+        }
+    }
+
+    /// Adds to the count of offers refused for lack of storage.
+    pub fn count_refusals(&mut self, verdict: Verdict, count: usize) {
+        if matches!(verdict, Verdict::QuotaExceeded | Verdict::StorageFailed) {
+            self.totals.refused_root_count += count as u64;
+        }
+    }
+
+    pub fn fill_report(&self, link: LinkId, report: &mut LinkReport) {
+        let source = &self.sources[&link];
+        report.received_bytes = source.received_bytes;
+        report.corrupt_block_count = source.standing.corrupt_block_count;
+        report.is_banned = source.standing.is_banned(self.now);
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        let active = self.roots.values().map(|root| root.bytes.saturating_sub(root.held_bytes));
+        let unlisted = self.repositories.values().map(|entry| entry.pass.unlisted_bytes);
+        Progress {
+            remaining_download_bytes: active.chain(unlisted).fold(0, u64::saturating_add),
+            sources: (self.sources.values())
+                .filter(|source| !source.flights.is_empty() && !source.meter.is_stalled())
+                .map(|source| (source.peer, source.meter.estimate_rate(self.now)))
+                .collect(),
+            ..self.totals.clone()
+        }
+    }
+
+    fn get_source(&mut self, link: LinkId) -> &mut Source {
+        self.sources.get_mut(&link).expect("every link has a source until its holders are removed")
+    }
+
+    fn get_root(&mut self, index: RootIndex) -> &mut Root {
+        self.roots.get_mut(&index).expect("callers check stale indexes from queues")
+    }
+
+    fn list_source_roots(&self, link: LinkId, repository: RepositoryId) -> Vec<RootIndex> {
+        let range = (repository, RootIndex(0))..=(repository, RootIndex(u64::MAX));
+        self.sources[&link].roots.range(range).map(|(_, index)| *index).collect()
+    }
+
+    fn prune_repository(&mut self, repository: RepositoryId) {
+        if (self.repositories.get(&repository)).is_some_and(|entry| entry.roots.is_empty() && entry.sources.is_empty()) {
+            self.repositories.remove(&repository);
+            self.listable.remove(&repository);
+        }
+    }
+
+    /// Makes every holder of a root consider it again.
+    fn wake_root(&mut self, index: RootIndex) {
+        let root = &self.roots[&index];
+        let priority = root.get_priority();
+        for holder in &root.holders {
+            let has_candidates = match holder.state {
+                HolderState::Complete | HolderState::Presumed => !root.queue.is_empty() || !root.common.is_empty(),
+                _ => !holder.candidates.is_empty(),
+            };
+            if let Some(source) = self.sources.get_mut(&holder.link).filter(|_| has_candidates) {
+                source.ready.insert((priority, index));
+                self.woken.insert(holder.link);
+            }
+        }
+    }
+
+    /// Wakes each root of `link`, after a change in whether that source can be used.
+    fn wake_source_roots(&mut self, link: LinkId) {
+        for (_, index) in self.sources[&link].roots.clone() {
+            self.wake_root(index);
+        }
+    }
+}
+
+impl Root {
+    fn find_holder(&self, link: LinkId) -> Option<&Holder> {
+        self.holders.iter().find(|holder| holder.link == link)
+    }
+
+    fn find_holder_mut(&mut self, link: LinkId) -> Option<&mut Holder> {
+        self.holders.iter_mut().find(|holder| holder.link == link)
+    }
+
+    fn get_priority(&self) -> Priority {
+        Priority {
+            // Class 0 is everything below 1 MiB, and each further class is 4 times as large.
+            size_class: (self.bytes >> 18).max(1).ilog2() / 2,
+            holder_count: self.holders.iter().filter(|holder| holder.state == HolderState::Complete).count().max(1),
+            bytes: self.bytes,
+        }
+    }
+
+    /// Returns the number of partial holders of a block.
+    fn count_copies(&self, id: &BlockId) -> usize {
+        self.holders.iter().filter(|holder| holder.blocks.contains(id)).count()
+    }
+}
+
+impl Holder {
+    fn new(link: LinkId) -> Self {
+        Self {
+            link,
+            state: HolderState::Unknown,
+            awaits_receipt: false,
+            pending_count: 0,
+            blocks: HashSet::new(),
+            candidates: BinaryHeap::new(),
+        }
+    }
+
+    fn set_state(&mut self, state: HolderState) {
+        self.state = state;
+        if state != HolderState::Partial {
+            (self.blocks, self.candidates) = Default::default();
+        }
+    }
+
+    fn has_block(&self, id: &BlockId) -> bool {
+        matches!(self.state, HolderState::Complete | HolderState::Presumed) || self.blocks.contains(id)
+    }
+}

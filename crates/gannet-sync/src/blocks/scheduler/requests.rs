@@ -1,0 +1,333 @@
+//! Assigns blocks to sources, assembles and verifies the answers, and reassigns slow requests.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock, transfer::PartialBlock};
+
+use super::{BlockKey, Flight, HolderState, RootIndex, Scheduler, meter::estimate_duration};
+use crate::blocks::{
+    LinkError, LinkId,
+    limits::{MAX_MESSAGE_ENTRIES, MAX_OUTSTANDING_REQUESTS},
+    message::Message,
+};
+
+/// How often a source with unanswered requests is examined, and a stalled one.
+const EXAMINATION_INTERVAL: Duration = Duration::from_millis(100);
+const STALLED_EXAMINATION_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a block that is still arriving is stored.
+const PARTIAL_SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A request moves to an idle source that would answer it in half the time, less this margin.
+const REASSIGNMENT_MARGIN: Duration = Duration::from_millis(200);
+/// The most requests of a slow source that one examination considers.
+const MAX_EXAMINED_FLIGHTS: usize = 256;
+/// With partial holders, a complete holder picks at random among this many blocks, so that devices
+/// that fetch together get different blocks and can exchange them.
+const RANDOM_CHOICE_COUNT: usize = 1024;
+
+impl Scheduler {
+    /// Returns the next `Cancel` or `Request` for `link`.
+    pub fn poll_request(&mut self, link: LinkId) -> Option<Message> {
+        let now = self.now;
+        let source = self.get_source(link);
+        if !source.unsent_cancels.is_empty() {
+            let count = source.unsent_cancels.len().min(MAX_MESSAGE_ENTRIES);
+            return Some(Message::Cancel { request_numbers: source.unsent_cancels.drain(..count).collect() });
+        }
+        let window_bytes = source.meter.get_window_bytes(now);
+        let request_limit = source.standing.get_request_limit(now).min(MAX_OUTSTANDING_REQUESTS);
+        // Refill a quarter of the window at a time, so that requests share messages.
+        let is_full = source.flight_bytes > window_bytes / 4 * 3 || source.flights.len() > request_limit / 4 * 3;
+        if source.ready.is_empty() || is_full || source.meter.is_stalled() || now < source.paused_until {
+            return None;
+        }
+        let (piece_bytes, was_waiting) = (source.meter.get_piece_bytes(), source.is_waiting());
+        let count_limit = (request_limit - source.flights.len()).min(MAX_MESSAGE_ENTRIES);
+        let (mut blocks, mut repository) = (Vec::new(), None);
+        while blocks.len() < count_limit
+            && self.sources[&link].flight_bytes < window_bytes
+            && let Some(key) = self.select_block(link, repository)
+        {
+            repository = Some(key.0);
+            blocks.push((key.1, self.assign_block(link, key)));
+        }
+        let repository = repository?;
+        if !was_waiting {
+            let source = self.get_source(link);
+            source.meter.start_waiting(now);
+            source.saved_at = now;
+        }
+        Some(Message::Request { repository, piece_bytes, blocks })
+    }
+
+    pub fn handle_data(&mut self, link: LinkId, block_bytes: usize, piece: Bytes) -> Result<(), LinkError> {
+        let unexpected = LinkError::UnexpectedMessage { message: "Data" };
+        self.note_answer(link, piece.len() as u64);
+        let source = self.get_source(link);
+        source.received_bytes += piece.len() as u64;
+        let (peer, Some(flight)) = (source.peer, source.flights.front_mut()) else {
+            return Err(unexpected);
+        };
+        // An empty piece is valid only to report that the requested offset is past the block's end.
+        let remaining_bytes = block_bytes.saturating_sub(flight.offset);
+        if piece.len() > remaining_bytes || (piece.is_empty() && remaining_bytes > 0) {
+            return Err(unexpected);
+        }
+        flight.offset += piece.len();
+        let (key, is_cancelled, is_last) = (flight.key, flight.is_cancelled, piece.len() == remaining_bytes);
+        let consumed = flight.estimated_bytes.min(piece.len() as u64);
+        flight.estimated_bytes -= consumed;
+        source.flight_bytes -= consumed;
+        if is_last {
+            self.pop_flight(link);
+        }
+        if is_cancelled {
+            self.totals.wasted_bytes += piece.len() as u64;
+            return Ok(());
+        }
+        let block = self.get_block(&key);
+        if is_last && block.partial.is_none() {
+            self.verify_block(link, key, piece, true);
+            return Ok(());
+        }
+        let partial = block.partial.get_or_insert(PartialBlock { prefix: Vec::new(), source: Some(peer) });
+        partial.source.take_if(|source| *source != peer);
+        partial.prefix.reserve_exact(remaining_bytes);
+        partial.prefix.extend_from_slice(&piece);
+        if is_last {
+            let PartialBlock { prefix, source } = std::mem::take(partial);
+            self.verify_block(link, key, prefix.into(), source.is_some());
+        }
+        Ok(())
+    }
+
+    pub fn handle_absent(&mut self, link: LinkId) -> Result<(), LinkError> {
+        self.note_answer(link, 0);
+        let flight = self.pop_flight(link).ok_or(LinkError::UnexpectedMessage { message: "Absent" })?;
+        if !flight.is_cancelled {
+            self.handle_absent_block(link, &flight.key);
+            self.requeue_block(&flight.key);
+        }
+        Ok(())
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due for `link`.
+    pub fn get_next_timeout(&self, link: LinkId) -> Option<Duration> {
+        let source = &self.sources[&link];
+        let interval = if source.meter.is_stalled() { STALLED_EXAMINATION_INTERVAL } else { EXAMINATION_INTERVAL };
+        [
+            source.is_waiting().then_some(self.now + interval),
+            source.can_requery().then_some(source.requery_at),
+            Some(source.paused_until),
+            source.standing.get_next_change(self.now),
+        ]
+        .into_iter()
+        .flatten()
+        .filter(|time| *time > self.now)
+        .min()
+    }
+
+    /// Examines a source: stores its partial block, and moves requests that others answer sooner.
+    pub fn handle_timeout(&mut self, link: LinkId) {
+        let (now, is_congested) = (self.now, self.is_congested(link));
+        let source = self.get_source(link);
+        if is_congested {
+            return source.meter.excuse_silence(now);
+        }
+        let has_stalled = source.is_waiting() && source.meter.detect_stall(now);
+        if has_stalled || source.standing.note_timeout(now) {
+            self.wake_source_roots(link);
+        }
+        let source = self.get_source(link);
+        if let Some(flight) = source.flights.front().filter(|flight| !flight.is_cancelled)
+            && now >= source.saved_at + PARTIAL_SAVE_INTERVAL
+        {
+            let key = flight.key;
+            source.saved_at = now;
+            self.save_partial(&key);
+        }
+        if self.sources[&link].meter.is_stalled() {
+            self.release_flights(link, |scheduler, key| scheduler.list_alternatives(link, key).next().is_some());
+        } else {
+            self.reassign_slow_flights(link);
+        }
+    }
+
+    pub(super) fn note_answer(&mut self, link: LinkId, data_bytes: u64) {
+        let now = self.now;
+        self.get_source(link).meter.note_answer(now, data_bytes);
+    }
+
+    /// Cancels the requests of `link` that `is_selected` accepts, and keeps what they have delivered.
+    pub(super) fn release_flights(&mut self, link: LinkId, is_selected: impl Fn(&Self, &BlockKey) -> bool) {
+        let indexes: Vec<_> = (self.sources[&link].flights.iter().enumerate().rev())
+            .filter_map(|(index, flight)| (!flight.is_cancelled && is_selected(self, &flight.key)).then_some(index))
+            .collect();
+        for index in indexes {
+            self.release_flight(link, index);
+        }
+    }
+
+    fn release_flight(&mut self, link: LinkId, index: usize) {
+        let source = self.get_source(link);
+        let flight = &mut source.flights[index];
+        flight.is_cancelled = true;
+        source.flight_bytes -= std::mem::take(&mut flight.estimated_bytes);
+        source.unsent_cancels.push(source.first_request_number + index as u64);
+        let key = flight.key;
+        self.woken.insert(link);
+        if self.blocks.contains_key(&key) {
+            self.save_partial(&key);
+            self.requeue_block(&key);
+        }
+    }
+
+    fn pop_flight(&mut self, link: LinkId) -> Option<Flight> {
+        let now = self.now;
+        let source = self.get_source(link);
+        let flight = source.flights.pop_front()?;
+        source.flight_bytes -= flight.estimated_bytes;
+        source.first_request_number += 1;
+        source.saved_at = now;
+        Some(flight)
+    }
+
+    fn verify_block(&mut self, link: LinkId, key: BlockKey, bytes: Bytes, has_one_source: bool) {
+        let length = bytes.len() as u64;
+        if let Ok(block) = VerifiedBlock::verify(&key.1, bytes) {
+            self.get_source(link).standing.note_intact_block();
+            return self.accept_block(key.0, block);
+        }
+        self.totals.wasted_bytes += length;
+        self.totals.corrupt_block_count += 1;
+        self.discard_partial(&key);
+        self.get_block(&key).forbids_mixing = true;
+        self.requeue_block(&key);
+        if has_one_source {
+            self.strike_source(link);
+        }
+    }
+
+    /// Takes the best block for `link`, unless it is in another repository than `repository`.
+    fn select_block(&mut self, link: LinkId, repository: Option<RepositoryId>) -> Option<BlockKey> {
+        loop {
+            let &(priority, index) = self.sources[&link].ready.first()?;
+            let root = self.roots.get(&index).filter(|root| self.may_supply(root, link));
+            let Some((current_priority, root_repository)) = root.map(|root| (root.get_priority(), root.repository)) else {
+                self.get_source(link).ready.pop_first();
+                continue;
+            };
+            if current_priority != priority {
+                let ready = &mut self.get_source(link).ready;
+                ready.pop_first();
+                ready.insert((current_priority, index));
+            } else if repository.is_some_and(|repository| repository != root_repository) {
+                return None;
+            } else if let Some(id) = self.take_candidate(link, index) {
+                return Some((root_repository, id));
+            } else {
+                self.get_source(link).ready.pop_first();
+            }
+        }
+    }
+
+    /// Takes the rarest unassigned block of a root that `link` holds.
+    fn take_candidate(&mut self, link: LinkId, index: RootIndex) -> Option<BlockId> {
+        let root = self.roots.get_mut(&index)?;
+        let repository = root.repository;
+        let is_free = |id: &BlockId| self.blocks.get(&(repository, *id)).is_some_and(|block| block.assignee.is_none());
+        if root.find_holder(link)?.state == HolderState::Partial {
+            loop {
+                let Reverse((copy_count, id)) = root.find_holder_mut(link)?.candidates.pop()?;
+                let current_count = root.count_copies(&id);
+                let holder = root.find_holder_mut(link).filter(|holder| holder.blocks.contains(&id) && is_free(&id));
+                match holder {
+                    Some(holder) if copy_count > 0 && current_count > copy_count => holder.candidates.push(Reverse((current_count, id))),
+                    Some(_) => return Some(id),
+                    None => {}
+                }
+            }
+        }
+        if !matches!(root.find_holder(link)?.state, HolderState::Complete | HolderState::Presumed) {
+            return None;
+        }
+        let has_partial_holder = root.holders.iter().any(|holder| holder.state == HolderState::Partial);
+        while !root.queue.is_empty() {
+            self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let choice_count = if has_partial_holder { root.queue.len().min(RANDOM_CHOICE_COUNT) } else { 1 };
+            match root.queue.swap_remove_front((self.random_state >> 33) as usize % choice_count).filter(is_free) {
+                Some(id) if root.count_copies(&id) > 0 => root.common.push_back(id),
+                Some(id) => return Some(id),
+                None => {}
+            }
+        }
+        std::iter::from_fn(|| root.common.pop_front()).find(is_free)
+    }
+
+    /// Adds a request to the pipeline of `link`, and returns its offset.
+    fn assign_block(&mut self, link: LinkId, key: BlockKey) -> usize {
+        let peer = self.sources[&link].peer;
+        let block = self.get_block(&key);
+        if block.forbids_mixing && block.partial.as_ref().is_some_and(|partial| partial.source != Some(peer)) {
+            self.discard_partial(&key);
+        }
+        let block = self.get_block(&key);
+        block.assignee = Some(link);
+        let offset = block.partial.as_ref().map_or(0, |partial| partial.prefix.len());
+        let estimated_bytes = block.estimated_bytes.saturating_sub(offset as u64);
+        let source = self.get_source(link);
+        source.flight_bytes += estimated_bytes;
+        source.flights.push_back(Flight { key, offset, estimated_bytes, is_cancelled: false });
+        offset
+    }
+
+    /// Lists the other sources that could take a request for a block now.
+    fn list_alternatives(&self, link: LinkId, key: &BlockKey) -> impl Iterator<Item = LinkId> {
+        let id = key.1;
+        self.blocks[key].waiters.iter().flat_map(move |(index, _)| {
+            let root = &self.roots[index];
+            (root.holders.iter())
+                .filter(move |holder| holder.link != link && holder.has_block(&id))
+                .map(|holder| holder.link)
+                .filter(move |other| {
+                    let source = &self.sources[other];
+                    !source.meter.is_stalled() && source.standing.get_request_limit(self.now) > 0 && self.may_supply(root, *other)
+                })
+        })
+    }
+
+    /// Releases the last requests of `link` while a source with nothing else to do is much faster.
+    fn reassign_slow_flights(&mut self, link: LinkId) {
+        let source = &self.sources[&link];
+        let rate = source.meter.estimate_rate(self.now);
+        let mut backlog_bytes = source.flight_bytes;
+        let mut added_bytes = BTreeMap::<LinkId, u64>::new();
+        let mut indexes = Vec::new();
+        for (index, flight) in source.flights.iter().enumerate().rev().take(MAX_EXAMINED_FLIGHTS) {
+            let own_time = estimate_duration(backlog_bytes, rate);
+            backlog_bytes -= flight.estimated_bytes;
+            if flight.is_cancelled || own_time < REASSIGNMENT_MARGIN {
+                continue;
+            }
+            let fastest = (self.list_alternatives(link, &flight.key))
+                .map(|other| (other, &self.sources[&other]))
+                .filter(|(_, other)| other.ready.is_empty() && other.paused_until <= self.now)
+                .map(|(other_link, other)| {
+                    let bytes = other.flight_bytes + added_bytes.get(&other_link).unwrap_or(&0) + flight.estimated_bytes;
+                    let rate = if other.flights.is_empty() { other.meter.predict_rate() } else { other.meter.estimate_rate(self.now) };
+                    (other.meter.get_round_trip() + estimate_duration(bytes, rate), other_link)
+                })
+                .min();
+            if let Some((_, other)) = fastest.filter(|(time, _)| 2 * *time + REASSIGNMENT_MARGIN < own_time) {
+                *added_bytes.entry(other).or_default() += flight.estimated_bytes;
+                indexes.push(index);
+            }
+        }
+        if !indexes.is_empty() {
+            self.get_source(link).paused_until = self.now + 2 * REASSIGNMENT_MARGIN;
+        }
+        for index in indexes {
+            self.release_flight(link, index);
+        }
+    }
+}

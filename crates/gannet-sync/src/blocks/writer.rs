@@ -1,0 +1,204 @@
+//! Group commit: everything that arrives during one write goes into the next.
+
+use std::collections::{BTreeMap, HashMap};
+
+use gannet_core::{
+    BlockId, RepositoryId,
+    block::VerifiedBlock,
+    transfer::{Root, Stamp, StorageError, TransferBatch, TransferUpdate, measure_tree, read_verified},
+};
+
+use super::{
+    LinkId, Verdict,
+    job::{Completion, Job, JobContext},
+    limits::MAX_UNWRITTEN_BYTES,
+};
+
+type BlockMap = HashMap<(RepositoryId, BlockId), VerifiedBlock>;
+
+/// A root whose blocks have all been received or found in storage.
+pub(super) struct FinishedRoot {
+    pub repository: RepositoryId,
+    pub id: BlockId,
+    /// The links that wait for a receipt.
+    pub offerers: Vec<LinkId>,
+}
+
+/// What one write did.
+#[derive(Default)]
+pub(super) struct WriteResult {
+    /// The repositories that gained blocks, or with a verdict, that failed to.
+    pub repositories: BTreeMap<RepositoryId, Option<Verdict>>,
+    pub roots: Vec<(FinishedRoot, Verdict)>,
+    pub stamp: Option<Stamp>,
+    /// A repository whose damage was reconciled.
+    pub reconciled: Option<RepositoryId>,
+    pub error: Option<StorageError>,
+}
+
+/// Collects writes and runs one write job at a time.
+#[derive(Default)]
+pub(super) struct Writer {
+    batch: TransferBatch,
+    roots: Vec<FinishedRoot>,
+    batch_bytes: usize,
+    checks_damage: bool,
+    is_writing: bool,
+    finished_count: u64,
+    /// The blocks of the next write and of the running one, which storage does not show yet.
+    next_blocks: BlockMap,
+    running_blocks: BlockMap,
+}
+
+impl Writer {
+    pub fn add_block(&mut self, repository: RepositoryId, block: VerifiedBlock) {
+        self.batch_bytes += block.as_bytes().len();
+        self.next_blocks.insert((repository, block.get_id()), block.clone());
+        self.batch.blocks.push((repository, block));
+    }
+
+    pub fn add_root(&mut self, root: FinishedRoot) {
+        self.roots.push(root);
+    }
+
+    pub fn add_update(&mut self, update: TransferUpdate) {
+        self.batch.updates.push(update);
+    }
+
+    /// Schedules a write even if there is nothing to store, since each write reconciles damage.
+    pub fn check_damage(&mut self) {
+        self.checks_damage = true;
+    }
+
+    pub fn find_unwritten(&self, repository: RepositoryId, id: BlockId) -> Option<&VerifiedBlock> {
+        let key = (repository, id);
+        self.next_blocks.get(&key).or_else(|| self.running_blocks.get(&key))
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.batch_bytes > MAX_UNWRITTEN_BYTES
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_writing && !self.has_work()
+    }
+
+    /// Returns the number of finished writes.
+    pub fn get_finished_count(&self) -> u64 {
+        self.finished_count
+    }
+
+    /// Returns the finished count at which everything added so far is written.
+    pub fn get_target_count(&self) -> u64 {
+        self.finished_count + u64::from(self.is_writing) + u64::from(self.has_work())
+    }
+
+    pub fn poll_job(&mut self) -> Option<Job> {
+        if self.is_writing || !self.has_work() {
+            return None;
+        }
+        (self.is_writing, self.checks_damage, self.batch_bytes) = (true, false, 0);
+        self.running_blocks = std::mem::take(&mut self.next_blocks);
+        let batch = std::mem::take(&mut self.batch);
+        let roots = std::mem::take(&mut self.roots);
+        Some(Job::new(move |context| Completion::Written(run_write(context, batch, roots))))
+    }
+
+    /// Ends the running write and returns its blocks.
+    pub fn finish_write(&mut self) -> impl Iterator<Item = ((RepositoryId, BlockId), VerifiedBlock)> + use<> {
+        self.is_writing = false;
+        self.finished_count += 1;
+        std::mem::take(&mut self.running_blocks).into_iter()
+    }
+
+    fn has_work(&self) -> bool {
+        self.checks_damage || !self.batch.blocks.is_empty() || !self.batch.updates.is_empty() || !self.roots.is_empty()
+    }
+}
+
+fn run_write(context: JobContext<'_>, mut batch: TransferBatch, roots: Vec<FinishedRoot>) -> WriteResult {
+    let mut result = WriteResult {
+        repositories: batch.blocks.iter().map(|(repository, _)| (*repository, None)).collect(),
+        roots: roots.into_iter().map(|root| (root, Verdict::Held)).collect(),
+        ..WriteResult::default()
+    };
+    if let Err(error) = try_write(context, &mut batch, &mut result) {
+        result.repositories.values_mut().for_each(|verdict| *verdict = Some(Verdict::StorageFailed));
+        result.roots.iter_mut().for_each(|(_, verdict)| *verdict = Verdict::StorageFailed);
+        result.error = Some(error);
+    }
+    result
+}
+
+fn try_write(context: JobContext<'_>, batch: &mut TransferBatch, result: &mut WriteResult) -> Result<(), StorageError> {
+    // Reconciling runs here so that it never falls between a tree's check and its commit.
+    result.reconciled = context.storage.reconcile_damage()?;
+    enforce_quota(context, batch, result)?;
+    let blocks: HashMap<_, _> = (batch.blocks.iter())
+        .map(|(repository, block)| ((*repository, block.get_id()), block))
+        .collect();
+    for (root, verdict) in &mut result.roots {
+        match measure_finished_root(context, &blocks, root)? {
+            Some(measured) => batch.roots.push((root.repository, measured)),
+            None => {
+                let refusal = result.repositories.get(&root.repository).copied().flatten();
+                *verdict = refusal.unwrap_or(Verdict::Deferred);
+            }
+        }
+    }
+    if !batch.blocks.is_empty() || !batch.roots.is_empty() || !batch.updates.is_empty() {
+        context.storage.write_batch(batch)?;
+    }
+    if result.roots.iter().any(|(root, _)| !root.offerers.is_empty()) {
+        result.stamp = Some(context.storage.issue_stamp()?);
+    }
+    Ok(())
+}
+
+/// Drops the blocks that do not fit, and marks their repositories.
+fn enforce_quota(context: JobContext<'_>, batch: &mut TransferBatch, result: &mut WriteResult) -> Result<(), StorageError> {
+    if context.quota == super::Quota::default() {
+        return Ok(());
+    }
+    let mut usages = HashMap::new();
+    for repository in result.repositories.keys() {
+        usages.insert(*repository, context.storage.get_usage(repository)?);
+    }
+    let mut total_bytes = usages.values().map(|usage| usage.total_bytes).max().unwrap_or(0);
+    batch.blocks.retain(|(repository, block)| {
+        let (usage, length) = (usages.entry(*repository).or_default(), block.as_bytes().len() as u64);
+        usage.total_bytes = total_bytes;
+        let fits = length <= context.quota.get_free_bytes(*usage);
+        if fits {
+            usage.repository_bytes += length;
+            total_bytes += length;
+        } else {
+            result.repositories.insert(*repository, Some(Verdict::QuotaExceeded));
+        }
+        fits
+    });
+    Ok(())
+}
+
+/// Checks a root against storage instead of trusting the scheduler, because a block that the
+/// scheduler saw may have been lost or refused since.
+fn measure_finished_root(
+    context: JobContext<'_>,
+    unwritten: &HashMap<(RepositoryId, BlockId), &VerifiedBlock>,
+    root: &FinishedRoot,
+) -> Result<Option<Root>, StorageError> {
+    let repository = root.repository;
+    measure_tree(
+        root.id,
+        |id| match unwritten.get(&(repository, *id)) {
+            Some(&block) => Ok(Some(block.clone())),
+            None => read_verified(context.storage, &repository, id),
+        },
+        |ids| {
+            let stored_ids: Vec<_> = (ids.iter().copied())
+                .filter(|id| !unwritten.contains_key(&(repository, *id)))
+                .collect();
+            Ok(!context.storage.contains_blocks(&repository, &stored_ids)?.contains(&false))
+        },
+    )
+}

@@ -75,6 +75,9 @@ pub trait BlockStorage: Send + Sync {
     /// Returns the bytes of blocks that are held.
     fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError>;
 
+    /// Returns the bounds on the bytes of blocks.
+    fn get_quota(&self) -> Quota;
+
     /// Returns what is stored about `remote`.
     fn load_remote(&self, remote: &PeerKey) -> Result<RemoteRecord, StorageError>;
 
@@ -145,6 +148,25 @@ pub struct Usage {
     pub repository_bytes: u64,
     /// In all repositories.
     pub total_bytes: u64,
+}
+
+/// Bounds on the bytes of blocks that a replica accepts from others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Quota {
+    /// For each repository.
+    pub repository_bytes: Option<u64>,
+    /// For all repositories together.
+    pub total_bytes: Option<u64>,
+}
+
+impl Quota {
+    /// Returns how many more bytes fit on top of `usage`.
+    pub fn get_free_bytes(&self, usage: Usage) -> u64 {
+        let get_free =
+            |limit: Option<u64>, used| limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
+        get_free(self.repository_bytes, usage.repository_bytes)
+            .min(get_free(self.total_bytes, usage.total_bytes))
+    }
 }
 
 /// Names a state of a block store, so that a later state can prove that it was not rolled back.
@@ -236,7 +258,11 @@ pub enum TransferUpdate {
     },
     /// Stores the stamp of `remote` as [`Stamp::merge`] decides. `checked` is the stamp that this
     /// connection loaded or stored last.
-    Stamp { remote: PeerKey, stamp: Stamp, checked: Option<Stamp> },
+    Stamp {
+        remote: PeerKey,
+        stamp: Stamp,
+        checked: Option<Stamp>,
+    },
     /// Drops the acknowledgements of `remote` in the repositories whose [`compute_loss_tag`] is in
     /// `tags`, or in all with `None`, and stores `loss_cursor` if there is one.
     Lapse {

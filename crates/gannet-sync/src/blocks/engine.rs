@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use gannet_core::{BlockId, PeerKey, RepositoryId, transfer::{Stamp, StorageError}};
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    transfer::{Stamp, StorageError},
+};
 
 use super::{
     Job, LinkError, LinkId, LinkReport, Mode, Outcome, PeerKind, Progress, Verdict,
@@ -52,7 +55,11 @@ impl Engine {
     /// Creates an engine with no links. `seed` decides only the order of requests.
     pub fn new(mode: Mode, seed: u64) -> Self {
         Self {
-            shared: Shared { mode, scheduler: Scheduler::new(mode, seed), jobs: VecDeque::new() },
+            shared: Shared {
+                mode,
+                scheduler: Scheduler::new(mode, seed),
+                jobs: VecDeque::new(),
+            },
             links: BTreeMap::new(),
             next_link_id: 0,
             grants: BTreeSet::new(),
@@ -94,7 +101,8 @@ impl Engine {
     pub fn attach(&mut self, peer: PeerKey, kind: PeerKind) -> LinkId {
         let id = LinkId(self.next_link_id);
         self.next_link_id += 1;
-        self.links.insert(id, Link::new(id, peer, kind, &mut self.shared));
+        self.links
+            .insert(id, Link::new(id, peer, kind, &mut self.shared));
         self.update_link(id, |_, _| {});
         id
     }
@@ -107,7 +115,8 @@ impl Engine {
         for repository in link.granted {
             self.grants.remove(&(repository, id));
         }
-        link.timer.map(|time| self.timers.remove(&(time, Timer::Link(id))));
+        link.timer
+            .map(|time| self.timers.remove(&(time, Timer::Link(id))));
         self.detached_sent_bytes += link.server.sent_bytes;
         self.shared.scheduler.remove_source(id);
         self.apply_effects();
@@ -185,20 +194,33 @@ impl Engine {
 
     /// Returns the next storage job. Its outcome must be handled even if its link is detached.
     pub fn poll_job(&mut self) -> Option<Job> {
-        self.shared.scheduler.poll_job().or_else(|| self.shared.jobs.pop_front())
+        self.shared
+            .scheduler
+            .poll_job()
+            .or_else(|| self.shared.jobs.pop_front())
     }
 
     /// Handles the result of a job.
     pub fn handle_outcome(&mut self, outcome: Outcome) {
         match outcome.0 {
-            Completion::Link(id, completion) => self.update_link(id, |link, shared| link.handle_completion(completion, shared)),
+            Completion::Link(id, completion) => self.update_link(id, |link, shared| {
+                link.handle_completion(completion, shared)
+            }),
             Completion::Wants(repository, page) => {
-                let page = page.map_err(|error| self.fail_repository(repository, Verdict::StorageFailed, Some(&error)));
-                self.shared.scheduler.handle_want_page(repository, page.ok());
+                let page = page.map_err(|error| {
+                    self.fail_repository(repository, Verdict::StorageFailed, Some(&error))
+                });
+                self.shared
+                    .scheduler
+                    .handle_want_page(repository, page.ok());
             }
             Completion::Inspected(repository, results) => {
-                let results = results.map_err(|error| self.fail_repository(repository, Verdict::StorageFailed, Some(&error)));
-                self.shared.scheduler.handle_inspection(repository, results.unwrap_or_default());
+                let results = results.map_err(|error| {
+                    self.fail_repository(repository, Verdict::StorageFailed, Some(&error))
+                });
+                self.shared
+                    .scheduler
+                    .handle_inspection(repository, results.unwrap_or_default());
             }
             Completion::Written(result) => self.handle_written(result),
         }
@@ -217,7 +239,9 @@ impl Engine {
 
     /// Returns whether closing a link now would delay no transfer, and all results are durable.
     pub fn is_settled(&self, id: LinkId) -> bool {
-        self.is_flushed() && (self.links.get(&id)).is_none_or(|link| link.is_idle() && !self.shared.scheduler.is_busy(id))
+        self.is_flushed()
+            && (self.links.get(&id))
+                .is_none_or(|link| link.is_idle() && !self.shared.scheduler.is_busy(id))
     }
 
     /// Returns when a link last sent or received a message.
@@ -244,8 +268,14 @@ impl Engine {
     pub fn get_progress(&self) -> Progress {
         let links = self.links.values();
         Progress {
-            sent_bytes: self.detached_sent_bytes + links.clone().map(|link| link.server.sent_bytes).sum::<u64>(),
-            offered_bytes: links.map(|link| link.offerer.sum_offered_bytes()).fold(0, u64::saturating_add),
+            sent_bytes: self.detached_sent_bytes
+                + links
+                    .clone()
+                    .map(|link| link.server.sent_bytes)
+                    .sum::<u64>(),
+            offered_bytes: links
+                .map(|link| link.offerer.sum_offered_bytes())
+                .fold(0, u64::saturating_add),
             ..self.shared.scheduler.get_progress()
         }
     }
@@ -261,11 +291,20 @@ impl Engine {
             self.links_awaiting_write.insert(id);
         }
         let scheduler = &self.shared.scheduler;
-        let parked_timeout = link.offerer.has_parked().then_some(scheduler.now + PARKED_OFFER_INTERVAL);
-        let timeouts = [scheduler.get_next_timeout(id), link.offerer.get_retry_time(), parked_timeout, link.timer];
+        let parked_timeout = link
+            .offerer
+            .has_parked()
+            .then_some(scheduler.now + PARKED_OFFER_INTERVAL);
+        let timeouts = [
+            scheduler.get_next_timeout(id),
+            link.offerer.get_retry_time(),
+            parked_timeout,
+            link.timer,
+        ];
         let timer = timeouts.into_iter().flatten().min();
         if timer != link.timer {
-            link.timer.map(|time| self.timers.remove(&(time, Timer::Link(id))));
+            link.timer
+                .map(|time| self.timers.remove(&(time, Timer::Link(id))));
             timer.map(|time| self.timers.insert((time, Timer::Link(id))));
             link.timer = timer;
         }
@@ -281,10 +320,17 @@ impl Engine {
         self.woken.extend(woken);
     }
 
-    fn send_receipts(&mut self, receipts: Vec<(LinkId, RepositoryId, Verdict, BlockId)>, stamp: Option<Stamp>) {
+    fn send_receipts(
+        &mut self,
+        receipts: Vec<(LinkId, RepositoryId, Verdict, BlockId)>,
+        stamp: Option<Stamp>,
+    ) {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (id, repository, verdict, root) in receipts {
-            groups.entry((id, repository, verdict)).or_default().push(root);
+            groups
+                .entry((id, repository, verdict))
+                .or_default()
+                .push(root);
         }
         for ((id, repository, verdict), roots) in groups {
             self.shared.scheduler.count_refusals(verdict, roots.len());
@@ -298,7 +344,10 @@ impl Engine {
     /// Returns the next offer of a link. A device offers a root to one relay at a time, so that a
     /// mirror of that relay can fetch it from there instead.
     fn poll_offer(&mut self, id: LinkId) -> Option<Message> {
-        let link = self.links.get_mut(&id).filter(|link| link.offerer.has_queued())?;
+        let link = self
+            .links
+            .get_mut(&id)
+            .filter(|link| link.offerer.has_queued())?;
         if self.shared.mode == Mode::Relay || link.kind != PeerKind::Relay {
             return link.offerer.poll_message(|_, _| false);
         }
@@ -335,13 +384,21 @@ impl Engine {
 
     fn handle_written(&mut self, result: WriteResult) {
         self.shared.scheduler.finish_write();
-        let mut changed: BTreeMap<_, _> = result.repositories.keys().map(|repository| (*repository, false)).collect();
+        let mut changed: BTreeMap<_, _> = result
+            .repositories
+            .keys()
+            .map(|repository| (*repository, false))
+            .collect();
         let mut failures: BTreeMap<_, _> = (result.repositories.into_iter())
             .filter_map(|(repository, verdict)| Some((repository, verdict?)))
             .collect();
         let mut receipts = Vec::new();
         for (root, verdict) in result.roots {
-            receipts.extend(root.offerers.iter().map(|id| (*id, root.repository, verdict, root.id)));
+            receipts.extend(
+                root.offerers
+                    .iter()
+                    .map(|id| (*id, root.repository, verdict, root.id)),
+            );
             if verdict == Verdict::Held {
                 changed.insert(root.repository, true);
                 self.completed.insert(root.repository);
@@ -352,7 +409,9 @@ impl Engine {
         self.send_receipts(receipts, result.stamp);
         if let Some(error) = &result.error {
             // The write may have held acknowledgements of any link.
-            self.links.values_mut().for_each(|link| link.storage_error = Some(error.clone()));
+            self.links
+                .values_mut()
+                .for_each(|link| link.storage_error = Some(error.clone()));
         }
         for (repository, verdict) in failures {
             self.fail_repository(repository, verdict, None);
@@ -374,17 +433,31 @@ impl Engine {
 
     /// Fetches the wants of `repository` again after [`RETRY_INTERVAL`]. `Deferred` means that a
     /// block was lost during the fetch: then the other roots continue, and the first retry is immediate.
-    fn fail_repository(&mut self, repository: RepositoryId, verdict: Verdict, error: Option<&StorageError>) {
+    fn fail_repository(
+        &mut self,
+        repository: RepositoryId,
+        verdict: Verdict,
+        error: Option<&StorageError>,
+    ) {
         let is_first = self.failed_repositories.insert(repository);
         if is_first {
-            self.timers.insert((self.shared.scheduler.now + RETRY_INTERVAL, Timer::Retry(repository)));
+            self.timers.insert((
+                self.shared.scheduler.now + RETRY_INTERVAL,
+                Timer::Retry(repository),
+            ));
         }
         if verdict != Verdict::Deferred {
-            self.shared.scheduler.abandon_repository(repository, verdict);
+            self.shared
+                .scheduler
+                .abandon_repository(repository, verdict);
         } else if is_first {
             self.shared.scheduler.restart_wants(repository);
         }
-        for id in self.list_granted_links(repository).into_iter().filter(|_| error.is_some()) {
+        for id in self
+            .list_granted_links(repository)
+            .into_iter()
+            .filter(|_| error.is_some())
+        {
             self.update_link(id, |link, _| link.storage_error = error.cloned());
         }
     }

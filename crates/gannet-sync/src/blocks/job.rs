@@ -7,8 +7,8 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     block::BlockLink,
     transfer::{
-        BlockStorage, PartialBlock, RemoteRecord, Root, RootState, Stamp, StorageError, Usage, Want,
-        compute_loss_tag, read_verified,
+        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError, Usage,
+        Want, compute_loss_tag, read_verified,
     },
 };
 
@@ -19,42 +19,13 @@ use super::{
     writer::WriteResult,
 };
 
-/// Bounds on the bytes of blocks that a replica accepts from others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Quota {
-    /// For each repository.
-    pub repository_bytes: Option<u64>,
-    /// For all repositories together.
-    pub total_bytes: Option<u64>,
-}
-
-impl Quota {
-    /// Returns how many more bytes fit on top of `usage`.
-    pub fn get_free_bytes(&self, usage: Usage) -> u64 {
-        let get_free = |limit: Option<u64>, used| limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
-        get_free(self.repository_bytes, usage.repository_bytes).min(get_free(self.total_bytes, usage.total_bytes))
-    }
-}
-
 /// What a [`Job`] runs against.
 #[derive(Clone, Copy)]
 pub struct JobContext<'a> {
     /// The replica's blocks.
     pub storage: &'a dyn BlockStorage,
-    /// The bounds on accepted blocks.
-    pub quota: Quota,
     /// Brings a device's wants for a repository up to date before it answers offers.
     pub update_wants: &'a dyn Fn(&RepositoryId) -> Result<(), StorageError>,
-}
-
-impl JobContext<'_> {
-    /// Returns how many more bytes `repository` may store.
-    pub(super) fn get_free_bytes(&self, repository: &RepositoryId) -> Result<u64, StorageError> {
-        if self.quota == Quota::default() {
-            return Ok(u64::MAX);
-        }
-        Ok(self.quota.get_free_bytes(self.storage.get_usage(repository)?))
-    }
 }
 
 /// Blocking storage work. Jobs may run concurrently and finish in any order.
@@ -123,7 +94,11 @@ pub(super) struct OfferPage {
 }
 
 /// Answers `Check`.
-pub(super) fn check_stamp(storage: &dyn BlockStorage, stamp: Stamp, loss_cursor: u64) -> Result<Message, StorageError> {
+pub(super) fn check_stamp(
+    storage: &dyn BlockStorage,
+    stamp: Stamp,
+    loss_cursor: u64,
+) -> Result<Message, StorageError> {
     let is_valid = storage.contains_stamp(&stamp)?;
     let (repositories, latest_cursor) = storage.list_losses(loss_cursor)?;
     let tags = (is_valid && repositories.len() <= MAX_MESSAGE_ENTRIES)
@@ -155,8 +130,14 @@ pub(super) fn answer_query(
             _ => Holding::Absent,
         })
         .collect();
-    let stamp = (other_ids.len() < ids.len()).then(|| storage.issue_stamp()).transpose()?;
-    Ok(Message::Holdings { query_number, stamp, holdings })
+    let stamp = (other_ids.len() < ids.len())
+        .then(|| storage.issue_stamp())
+        .transpose()?;
+    Ok(Message::Holdings {
+        query_number,
+        stamp,
+        holdings,
+    })
 }
 
 /// Decides which offered roots to fetch, and answers for the others.
@@ -174,11 +155,15 @@ pub(super) fn judge_offers(
     }
     // A root may share most of its blocks with held ones, so its size is compared only with the
     // whole quota. The writer enforces the rest.
-    let size_limit = match context.get_free_bytes(&repository)? {
-        0 => 0,
-        _ => context.quota.get_free_bytes(Usage::default()),
+    let quota = context.storage.get_quota();
+    let is_full = quota != Quota::default() && quota.get_free_bytes(context.storage.get_usage(&repository)?) == 0;
+    let size_limit = if is_full { 0 } else { quota.get_free_bytes(Usage::default()) };
+    let mut judgement = Judgement {
+        repository,
+        accepted: Vec::new(),
+        answered: BTreeMap::new(),
+        stamp: None,
     };
-    let mut judgement = Judgement { repository, accepted: Vec::new(), answered: BTreeMap::new(), stamp: None };
     for ((id, bytes), state) in offers.into_iter().zip(states) {
         let verdict = match state {
             RootState::Complete => Verdict::Held,
@@ -211,7 +196,11 @@ pub(super) fn list_offers(
         }
         let roots = storage.list_unacknowledged(remote, &repository, after_sequence, limit)?;
         limit -= roots.len();
-        pages.push(OfferPage { repository, roots, is_last: limit > 0 });
+        pages.push(OfferPage {
+            repository,
+            roots,
+            is_last: limit > 0,
+        });
     }
     Ok(pages)
 }
@@ -225,10 +214,12 @@ pub(super) fn read_blocks(
     let (mut blocks, mut read_bytes, mut failure) = (Vec::new(), 0, None);
     for key in keys {
         let block = key.and_then(|(repository, id)| {
-            storage.read_block(&repository, &id).unwrap_or_else(|error| {
-                failure.get_or_insert(error);
-                None
-            })
+            storage
+                .read_block(&repository, &id)
+                .unwrap_or_else(|error| {
+                    failure.get_or_insert(error);
+                    None
+                })
         });
         read_bytes += block.as_ref().map_or(0, Bytes::len);
         blocks.push(block);
@@ -247,14 +238,19 @@ pub(super) fn inspect_blocks(
 ) -> Result<Vec<Inspection>, StorageError> {
     let ids: Vec<_> = links.iter().map(|link| link.id).collect();
     let presence = storage.contains_blocks(repository, &ids)?;
-    let mut partials: HashMap<_, _> = storage.read_partial_blocks(repository, &ids)?.into_iter().collect();
+    let mut partials: HashMap<_, _> = storage
+        .read_partial_blocks(repository, &ids)?
+        .into_iter()
+        .collect();
     (links.iter().zip(presence))
         .map(|(link, is_held)| {
             Ok(match is_held {
                 false => Inspection::Missing(partials.remove(&link.id)),
                 true if link.is_leaf() => Inspection::Held(Vec::new()),
                 true => read_verified(storage, repository, &link.id)?
-                    .map_or(Inspection::Missing(None), |block| Inspection::Held(block.list_links(link.level))),
+                    .map_or(Inspection::Missing(None), |block| {
+                        Inspection::Held(block.list_links(link.level))
+                    }),
             })
         })
         .collect()

@@ -64,7 +64,9 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(id: LinkId, peer: PeerKey, kind: PeerKind, shared: &mut Shared) -> Self {
-        shared.scheduler.add_source(id, peer, kind == PeerKind::Relay);
+        shared
+            .scheduler
+            .add_source(id, peer, kind == PeerKind::Relay);
         let mut link = Self {
             id,
             peer,
@@ -108,7 +110,9 @@ impl Link {
         self.granted.remove(&repository);
         self.server.cancel_repository(&repository);
         self.offerer.remove_repository(repository);
-        shared.scheduler.remove_repository_source(self.id, repository);
+        shared
+            .scheduler
+            .remove_repository_source(self.id, repository);
     }
 
     /// Returns whether a change of `repository` gives this link something to do.
@@ -134,10 +138,21 @@ impl Link {
         self.outbox.push_back(Message::Lapse { repository });
     }
 
-    pub fn send_receipts(&mut self, repository: RepositoryId, verdict: Verdict, stamp: Option<Stamp>, roots: &[BlockId]) {
+    pub fn send_receipts(
+        &mut self,
+        repository: RepositoryId,
+        verdict: Verdict,
+        stamp: Option<Stamp>,
+        roots: &[BlockId],
+    ) {
         let stamp = stamp.filter(|_| verdict == Verdict::Held);
         for roots in roots.chunks(MAX_MESSAGE_ENTRIES) {
-            self.outbox.push_back(Message::Receipt { repository, verdict, stamp, roots: roots.to_vec() });
+            self.outbox.push_back(Message::Receipt {
+                repository,
+                verdict,
+                stamp,
+                roots: roots.to_vec(),
+            });
         }
     }
 
@@ -155,14 +170,17 @@ impl Link {
     /// Starts the read and listing jobs that are due.
     pub fn start_jobs(&mut self, shared: &mut Shared) {
         if let Some((keys, byte_budget)) = self.server.poll_read() {
-            self.start_job(shared, move |context| Ok(job::read_blocks(context.storage, &keys, byte_budget)));
+            self.start_job(shared, move |context| {
+                Ok(job::read_blocks(context.storage, &keys, byte_budget))
+            });
         }
         if !self.awaits_write(shared)
             && let Some(cursors) = self.offerer.poll_listing()
         {
             let peer = self.peer;
             self.start_job(shared, move |context| {
-                job::list_offers(context.storage, &peer, &cursors, offers::PAGE_LENGTH).map(LinkCompletion::Listed)
+                job::list_offers(context.storage, &peer, &cursors, offers::PAGE_LENGTH)
+                    .map(LinkCompletion::Listed)
             });
         }
     }
@@ -180,41 +198,66 @@ impl Link {
             && self.offerer.is_idle()
     }
 
-    pub fn handle_message(&mut self, message: Message, shared: &mut Shared) -> Result<(), LinkError> {
+    pub fn handle_message(
+        &mut self,
+        message: Message,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
         match message {
             Message::Check { stamp, loss_cursor } if !self.has_checked => {
                 self.has_checked = true;
                 self.start_job(shared, move |context| {
-                    job::check_stamp(context.storage, stamp, loss_cursor).map(LinkCompletion::Answer)
+                    job::check_stamp(context.storage, stamp, loss_cursor)
+                        .map(LinkCompletion::Answer)
                 });
             }
             Message::Check { .. } => return Err(LinkError::UnexpectedMessage { message: "Check" }),
             Message::Checked { tags, update } if self.phase == Phase::Checking => {
                 if update.is_some() || tags.as_ref().is_none_or(|tags| !tags.is_empty()) {
-                    self.drop_acknowledgements(tags, update.map(|(_, loss_cursor)| loss_cursor), shared);
+                    self.drop_acknowledgements(
+                        tags,
+                        update.map(|(_, loss_cursor)| loss_cursor),
+                        shared,
+                    );
                 }
                 update.inspect(|(stamp, _)| self.store_stamp(*stamp, shared));
                 self.become_ready(shared);
             }
-            Message::Checked { .. } => return Err(LinkError::UnexpectedMessage { message: "Checked" }),
+            Message::Checked { .. } => {
+                return Err(LinkError::UnexpectedMessage { message: "Checked" });
+            }
             Message::Lapse { repository } => {
                 if self.makes_offers() && self.granted.contains(&repository) {
-                    self.drop_acknowledgements(Some(vec![compute_loss_tag(&repository)]), None, shared);
+                    self.drop_acknowledgements(
+                        Some(vec![compute_loss_tag(&repository)]),
+                        None,
+                        shared,
+                    );
                     if self.phase == Phase::Ready {
                         self.offerer.restart(repository);
                     }
                 }
             }
             Message::Subscribe => {
-                if shared.mode == Mode::Relay && self.kind == (PeerKind::Inbound { has_token: true }) && self.phase == Phase::Dormant {
+                if shared.mode == Mode::Relay
+                    && self.kind == (PeerKind::Inbound { has_token: true })
+                    && self.phase == Phase::Dormant
+                {
                     self.kind = PeerKind::Relay;
                     shared.scheduler.promote_source(self.id);
                     self.load_remote(shared);
                 }
             }
             Message::Query { repository, ids } => self.handle_query(repository, ids, shared)?,
-            Message::Holdings { query_number, stamp, holdings } => {
-                let (repository, roots) = shared.scheduler.handle_holdings(self.id, query_number, holdings)?;
+            Message::Holdings {
+                query_number,
+                stamp,
+                holdings,
+            } => {
+                let (repository, roots) =
+                    shared
+                        .scheduler
+                        .handle_holdings(self.id, query_number, holdings)?;
                 self.store_acknowledgements(repository, roots, stamp, true, shared)?;
             }
             Message::Changed { repository } => {
@@ -224,27 +267,58 @@ impl Link {
                 }
             }
             Message::Offer { repository, roots } => self.handle_offer(repository, roots, shared)?,
-            Message::Receipt { repository, verdict, stamp, roots } => {
-                if !self.offerer.handle_receipt(repository, verdict, &roots, shared.scheduler.now) {
+            Message::Receipt {
+                repository,
+                verdict,
+                stamp,
+                roots,
+            } => {
+                if !self
+                    .offerer
+                    .handle_receipt(repository, verdict, &roots, shared.scheduler.now)
+                {
                     return Err(LinkError::UnexpectedMessage { message: "Receipt" });
                 }
                 if matches!(verdict, Verdict::Held | Verdict::Declined) {
-                    self.store_acknowledgements(repository, roots, stamp, verdict == Verdict::Held, shared)?;
+                    self.store_acknowledgements(
+                        repository,
+                        roots,
+                        stamp,
+                        verdict == Verdict::Held,
+                        shared,
+                    )?;
                 }
             }
-            Message::Request { repository, piece_bytes, blocks } => {
-                self.server.add_requests(repository, piece_bytes, blocks, self.granted.contains(&repository))?;
+            Message::Request {
+                repository,
+                piece_bytes,
+                blocks,
+            } => {
+                self.server.add_requests(
+                    repository,
+                    piece_bytes,
+                    blocks,
+                    self.granted.contains(&repository),
+                )?;
             }
             Message::Cancel { request_numbers } => {
-                request_numbers.into_iter().for_each(|number| self.server.cancel_request(number));
+                request_numbers
+                    .into_iter()
+                    .for_each(|number| self.server.cancel_request(number));
             }
-            Message::Data { block_bytes, piece } => shared.scheduler.handle_data(self.id, block_bytes, piece)?,
+            Message::Data { block_bytes, piece } => {
+                shared.scheduler.handle_data(self.id, block_bytes, piece)?
+            }
             Message::Absent => shared.scheduler.handle_absent(self.id)?,
         }
         Ok(())
     }
 
-    pub fn handle_completion(&mut self, completion: Result<LinkCompletion, StorageError>, shared: &mut Shared) {
+    pub fn handle_completion(
+        &mut self,
+        completion: Result<LinkCompletion, StorageError>,
+        shared: &mut Shared,
+    ) {
         self.running_job_count -= 1;
         match completion {
             Err(error) => self.error = Some(error.into()),
@@ -277,7 +351,12 @@ impl Link {
     fn load_remote(&mut self, shared: &mut Shared) {
         self.phase = Phase::Loading;
         let peer = self.peer;
-        self.start_job(shared, move |context| context.storage.load_remote(&peer).map(LinkCompletion::Remote));
+        self.start_job(shared, move |context| {
+            context
+                .storage
+                .load_remote(&peer)
+                .map(LinkCompletion::Remote)
+        });
     }
 
     fn handle_remote(&mut self, record: RemoteRecord, shared: &mut Shared) {
@@ -286,7 +365,10 @@ impl Link {
         match record.stamp.filter(|_| self.makes_offers()) {
             Some(stamp) => {
                 self.phase = Phase::Checking;
-                self.outbox.push_back(Message::Check { stamp, loss_cursor: record.loss_cursor });
+                self.outbox.push_back(Message::Check {
+                    stamp,
+                    loss_cursor: record.loss_cursor,
+                });
             }
             None => self.become_ready(shared),
         }
@@ -315,10 +397,18 @@ impl Link {
         }
     }
 
-    fn handle_query(&mut self, repository: RepositoryId, ids: Vec<BlockId>, shared: &mut Shared) -> Result<(), LinkError> {
+    fn handle_query(
+        &mut self,
+        repository: RepositoryId,
+        ids: Vec<BlockId>,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
         self.unanswered_query_count += ids.len();
         if self.unanswered_query_count > MAX_OUTSTANDING_QUERIES {
-            return Err(LinkError::TooManyOutstanding { entries: "query entries", limit: MAX_OUTSTANDING_QUERIES });
+            return Err(LinkError::TooManyOutstanding {
+                entries: "query entries",
+                limit: MAX_OUTSTANDING_QUERIES,
+            });
         }
         let query_number = self.next_query_number;
         self.next_query_number += 1;
@@ -326,19 +416,32 @@ impl Link {
         self.add_interest(repository);
         if self.granted.contains(&repository) {
             self.start_job(shared, move |context| {
-                job::answer_query(context.storage, query_number, &repository, &ids).map(LinkCompletion::Answer)
+                job::answer_query(context.storage, query_number, &repository, &ids)
+                    .map(LinkCompletion::Answer)
             });
         } else {
             let holdings = vec![Holding::Absent; ids.len()];
-            self.outbox.push_back(Message::Holdings { query_number, stamp: None, holdings });
+            self.outbox.push_back(Message::Holdings {
+                query_number,
+                stamp: None,
+                holdings,
+            });
         }
         Ok(())
     }
 
-    fn handle_offer(&mut self, repository: RepositoryId, roots: Vec<(BlockId, u64)>, shared: &mut Shared) -> Result<(), LinkError> {
+    fn handle_offer(
+        &mut self,
+        repository: RepositoryId,
+        roots: Vec<(BlockId, u64)>,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
         self.unanswered_offer_count += roots.len();
         if self.unanswered_offer_count > MAX_OUTSTANDING_OFFERS {
-            return Err(LinkError::TooManyOutstanding { entries: "offers", limit: MAX_OUTSTANDING_OFFERS });
+            return Err(LinkError::TooManyOutstanding {
+                entries: "offers",
+                limit: MAX_OUTSTANDING_OFFERS,
+            });
         }
         if !self.granted.contains(&repository) {
             self.refuse_ungranted(repository, &roots);
@@ -348,7 +451,9 @@ impl Link {
             self.load_remote(shared);
         }
         let mode = shared.mode;
-        self.start_job(shared, move |context| job::judge_offers(context, mode, repository, roots).map(LinkCompletion::Judged));
+        self.start_job(shared, move |context| {
+            job::judge_offers(context, mode, repository, roots).map(LinkCompletion::Judged)
+        });
         Ok(())
     }
 
@@ -359,13 +464,20 @@ impl Link {
     }
 
     fn handle_judgement(&mut self, judgement: Judgement, shared: &mut Shared) {
-        let Judgement { repository, accepted, answered, stamp } = judgement;
+        let Judgement {
+            repository,
+            accepted,
+            answered,
+            stamp,
+        } = judgement;
         for (verdict, roots) in answered {
             shared.scheduler.count_refusals(verdict, roots.len());
             self.send_receipts(repository, verdict, stamp, &roots);
         }
         if self.granted.contains(&repository) {
-            shared.scheduler.accept_offers(self.id, repository, accepted);
+            shared
+                .scheduler
+                .accept_offers(self.id, repository, accepted);
         } else {
             self.refuse_ungranted(repository, &accepted);
         }
@@ -384,22 +496,42 @@ impl Link {
             return Ok(());
         }
         if is_held {
-            let stamp = stamp.ok_or(LinkError::UnexpectedMessage { message: "acknowledgement without a stamp" })?;
+            let stamp = stamp.ok_or(LinkError::UnexpectedMessage {
+                message: "acknowledgement without a stamp",
+            })?;
             self.store_stamp(stamp, shared);
         }
-        let update = TransferUpdate::Acknowledge { remote: self.peer, repository, roots, is_held };
+        let update = TransferUpdate::Acknowledge {
+            remote: self.peer,
+            repository,
+            roots,
+            is_held,
+        };
         shared.scheduler.writer.add_update(update);
         Ok(())
     }
 
     fn store_stamp(&mut self, stamp: Stamp, shared: &mut Shared) {
         let checked = self.stamp.replace(stamp);
-        shared.scheduler.writer.add_update(TransferUpdate::Stamp { remote: self.peer, stamp, checked });
+        shared.scheduler.writer.add_update(TransferUpdate::Stamp {
+            remote: self.peer,
+            stamp,
+            checked,
+        });
     }
 
-    fn drop_acknowledgements(&mut self, tags: Option<Vec<LossTag>>, loss_cursor: Option<u64>, shared: &mut Shared) {
+    fn drop_acknowledgements(
+        &mut self,
+        tags: Option<Vec<LossTag>>,
+        loss_cursor: Option<u64>,
+        shared: &mut Shared,
+    ) {
         let writer = &mut shared.scheduler.writer;
-        writer.add_update(TransferUpdate::Lapse { remote: self.peer, tags, loss_cursor });
+        writer.add_update(TransferUpdate::Lapse {
+            remote: self.peer,
+            tags,
+            loss_cursor,
+        });
         self.awaited_write_count = writer.get_target_count();
     }
 }

@@ -10,12 +10,12 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     block::VerifiedBlock,
     transfer::{
-        BlockStorage, PartialBlock, RemoteRecord, Root, RootState, Stamp, StorageError, TransferBatch,
-        TransferUpdate, Usage, Want, compute_loss_tag, measure_stored_tree,
+        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError,
+        TransferBatch, TransferUpdate, Usage, Want, compute_loss_tag, measure_stored_tree,
     },
 };
 
-type Key = (RepositoryId, BlockId);
+use super::BlockKey;
 
 /// A [`BlockStorage`] that behaves like the one on disk.
 #[derive(Default)]
@@ -26,19 +26,20 @@ struct State {
     incarnation: u64,
     sequence: u64,
     incarnations: HashMap<u64, u64>,
-    blocks: HashMap<Key, Bytes>,
+    blocks: HashMap<BlockKey, Bytes>,
     usage: HashMap<RepositoryId, u64>,
-    partials: HashMap<Key, PartialBlock>,
-    roots: HashMap<Key, u64>,
+    partials: HashMap<BlockKey, PartialBlock>,
+    roots: HashMap<BlockKey, u64>,
     roots_by_sequence: BTreeMap<(RepositoryId, u64), Root>,
-    wants: HashMap<Key, u64>,
+    wants: HashMap<BlockKey, u64>,
     wants_by_size: BTreeSet<(RepositoryId, u64, BlockId)>,
-    lost_roots: BTreeMap<Key, u64>,
+    lost_roots: BTreeMap<BlockKey, u64>,
     loss_cursor: u64,
     damaged: BTreeSet<RepositoryId>,
     remotes: BTreeMap<PeerKey, RemoteRecord>,
-    acknowledgements: HashMap<(PeerKey, Key), bool>,
+    acknowledgements: HashMap<(PeerKey, BlockKey), bool>,
     is_full: bool,
+    quota: Quota,
 }
 
 impl MemoryStorage {
@@ -49,7 +50,10 @@ impl MemoryStorage {
 
     /// Returns a copy as a restart or a restored backup would find it.
     pub fn fork(&self, incarnation: u64) -> Self {
-        Self(Mutex::new(State { incarnation, ..self.lock().clone() }))
+        Self(Mutex::new(State {
+            incarnation,
+            ..self.lock().clone()
+        }))
     }
 
     /// Stores `block`.
@@ -60,7 +64,9 @@ impl MemoryStorage {
     /// Marks `root` complete if all its blocks are stored, and returns whether they are.
     pub fn add_root(&self, repository: RepositoryId, root: BlockId) -> bool {
         let measured = measure_stored_tree(self, &repository, root).ok().flatten();
-        measured.map(|root| self.lock().add_root(repository, root)).is_some()
+        measured
+            .map(|root| self.lock().add_root(repository, root))
+            .is_some()
     }
 
     /// Wants `root`, of about `bytes`, unless it is complete.
@@ -82,9 +88,22 @@ impl MemoryStorage {
         self.lock().is_full = is_full;
     }
 
+    /// Bounds the blocks that transfers may add.
+    pub fn set_quota(&self, quota: Quota) {
+        self.lock().quota = quota;
+    }
+
     /// Returns whether `remote` has acknowledged `root` as durable.
-    pub fn is_acknowledged(&self, remote: PeerKey, repository: RepositoryId, root: BlockId) -> bool {
-        self.lock().acknowledgements.get(&(remote, (repository, root))) == Some(&true)
+    pub fn is_acknowledged(
+        &self,
+        remote: PeerKey,
+        repository: RepositoryId,
+        root: BlockId,
+    ) -> bool {
+        self.lock()
+            .acknowledgements
+            .get(&(remote, (repository, root)))
+            == Some(&true)
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -95,7 +114,11 @@ impl MemoryStorage {
 impl State {
     fn add_block(&mut self, repository: RepositoryId, block: &VerifiedBlock) {
         let bytes = block.as_bytes();
-        if self.blocks.insert((repository, block.get_id()), bytes.clone()).is_none() {
+        if self
+            .blocks
+            .insert((repository, block.get_id()), bytes.clone())
+            .is_none()
+        {
             *self.usage.entry(repository).or_default() += bytes.len() as u64;
         }
     }
@@ -105,7 +128,8 @@ impl State {
         if !self.roots.contains_key(&key) {
             self.sequence += 1;
             self.roots.insert(key, self.sequence);
-            self.roots_by_sequence.insert((repository, self.sequence), root);
+            self.roots_by_sequence
+                .insert((repository, self.sequence), root);
         }
         self.lost_roots.remove(&key);
         if let Some(bytes) = self.wants.remove(&key) {
@@ -113,14 +137,18 @@ impl State {
         }
     }
 
-    fn add_want(&mut self, key: Key, bytes: u64) {
+    fn add_want(&mut self, key: BlockKey, bytes: u64) {
         if !self.roots.contains_key(&key) && !self.wants.contains_key(&key) {
             self.wants.insert(key, bytes);
             self.wants_by_size.insert((key.0, bytes, key.1));
         }
     }
 
-    fn iterate_wants(&self, repository: RepositoryId, after: Option<(u64, BlockId)>) -> impl Iterator<Item = (u64, BlockId)> {
+    fn iterate_wants(
+        &self,
+        repository: RepositoryId,
+        after: Option<(u64, BlockId)>,
+    ) -> impl Iterator<Item = (u64, BlockId)> {
         let (bytes, id) = after.unwrap_or_default();
         (self.wants_by_size.range((repository, bytes, id)..))
             .take_while(move |want| want.0 == repository)
@@ -130,27 +158,54 @@ impl State {
 
     fn apply_update(&mut self, update: TransferUpdate) {
         match update {
-            TransferUpdate::Partial { repository, id, partial } => {
+            TransferUpdate::Partial {
+                repository,
+                id,
+                partial,
+            } => {
                 match partial {
                     Some(partial) => self.partials.insert((repository, id), partial),
                     None => self.partials.remove(&(repository, id)),
                 };
             }
-            TransferUpdate::Ban { remote, ban } => self.remotes.entry(remote).or_default().ban = Some(ban),
-            TransferUpdate::Acknowledge { remote, repository, roots, is_held } => {
-                self.acknowledgements.extend(roots.into_iter().map(|root| ((remote, (repository, root)), is_held)));
+            TransferUpdate::Ban { remote, ban } => {
+                self.remotes.entry(remote).or_default().ban = Some(ban)
             }
-            TransferUpdate::Stamp { remote, stamp, checked } => {
+            TransferUpdate::Acknowledge {
+                remote,
+                repository,
+                roots,
+                is_held,
+            } => {
+                self.acknowledgements.extend(
+                    roots
+                        .into_iter()
+                        .map(|root| ((remote, (repository, root)), is_held)),
+                );
+            }
+            TransferUpdate::Stamp {
+                remote,
+                stamp,
+                checked,
+            } => {
                 let stored = &mut self.remotes.entry(remote).or_default().stamp;
                 let (stamp, has_lapsed) = stamp.merge(*stored, checked);
                 *stored = Some(stamp);
                 if has_lapsed {
-                    self.acknowledgements.retain(|(other, _), _| *other != remote);
+                    self.acknowledgements
+                        .retain(|(other, _), _| *other != remote);
                 }
             }
-            TransferUpdate::Lapse { remote, tags, loss_cursor } => {
+            TransferUpdate::Lapse {
+                remote,
+                tags,
+                loss_cursor,
+            } => {
                 self.acknowledgements.retain(|(other, (repository, _)), _| {
-                    *other != remote || tags.as_ref().is_some_and(|tags| !tags.contains(&compute_loss_tag(repository)))
+                    *other != remote
+                        || tags
+                            .as_ref()
+                            .is_some_and(|tags| !tags.contains(&compute_loss_tag(repository)))
                 });
                 let record = self.remotes.entry(remote).or_default();
                 record.loss_cursor = loss_cursor.unwrap_or(record.loss_cursor);
@@ -161,23 +216,45 @@ impl State {
 }
 
 impl BlockStorage for MemoryStorage {
-    fn contains_blocks(&self, repository: &RepositoryId, ids: &[BlockId]) -> Result<Vec<bool>, StorageError> {
+    fn contains_blocks(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<bool>, StorageError> {
         let state = self.lock();
-        Ok(ids.iter().map(|id| state.blocks.contains_key(&(*repository, *id))).collect())
+        Ok(ids
+            .iter()
+            .map(|id| state.blocks.contains_key(&(*repository, *id)))
+            .collect())
     }
 
-    fn read_block(&self, repository: &RepositoryId, id: &BlockId) -> Result<Option<Bytes>, StorageError> {
+    fn read_block(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+    ) -> Result<Option<Bytes>, StorageError> {
         Ok(self.lock().blocks.get(&(*repository, *id)).cloned())
     }
 
-    fn read_partial_blocks(&self, repository: &RepositoryId, ids: &[BlockId]) -> Result<Vec<(BlockId, PartialBlock)>, StorageError> {
+    fn read_partial_blocks(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<(BlockId, PartialBlock)>, StorageError> {
         let state = self.lock();
-        Ok(ids.iter().filter_map(|id| Some((*id, state.partials.get(&(*repository, *id))?.clone()))).collect())
+        Ok(ids
+            .iter()
+            .filter_map(|id| Some((*id, state.partials.get(&(*repository, *id))?.clone())))
+            .collect())
     }
 
-    fn get_root_states(&self, repository: &RepositoryId, ids: &[BlockId]) -> Result<Vec<RootState>, StorageError> {
+    fn get_root_states(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<RootState>, StorageError> {
         let state = self.lock();
-        let get_state = |key: Key| match state.roots.contains_key(&key) {
+        let get_state = |key: BlockKey| match state.roots.contains_key(&key) {
             true if !state.damaged.contains(repository) => RootState::Complete,
             false if !state.wants.contains_key(&key) => RootState::Unknown,
             _ => RootState::Wanted,
@@ -185,22 +262,38 @@ impl BlockStorage for MemoryStorage {
         Ok(ids.iter().map(|id| get_state((*repository, *id))).collect())
     }
 
-    fn list_wants(&self, repository: &RepositoryId, after: Option<(u64, BlockId)>, limit: usize) -> Result<Vec<Want>, StorageError> {
+    fn list_wants(
+        &self,
+        repository: &RepositoryId,
+        after: Option<(u64, BlockId)>,
+        limit: usize,
+    ) -> Result<Vec<Want>, StorageError> {
         let state = self.lock();
         let list_holders = |id| {
             (state.remotes.iter())
                 .filter(|(remote, record)| {
-                    record.ban.is_none() && state.acknowledgements.get(&(**remote, (*repository, id))) == Some(&true)
+                    record.ban.is_none()
+                        && state.acknowledgements.get(&(**remote, (*repository, id))) == Some(&true)
                 })
                 .map(|(remote, _)| *remote)
                 .collect()
         };
         let wants = state.iterate_wants(*repository, after).take(limit);
-        Ok(wants.map(|(bytes, id)| Want { id, bytes, holders: list_holders(id) }).collect())
+        Ok(wants
+            .map(|(bytes, id)| Want {
+                id,
+                bytes,
+                holders: list_holders(id),
+            })
+            .collect())
     }
 
     fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, StorageError> {
-        Ok(self.lock().iterate_wants(*repository, None).map(|(bytes, _)| bytes).sum())
+        Ok(self
+            .lock()
+            .iterate_wants(*repository, None)
+            .map(|(bytes, _)| bytes)
+            .sum())
     }
 
     fn list_unacknowledged(
@@ -211,11 +304,17 @@ impl BlockStorage for MemoryStorage {
         limit: usize,
     ) -> Result<Vec<(u64, Root)>, StorageError> {
         let state = self.lock();
-        Ok((state.roots_by_sequence.range((*repository, after_sequence + 1)..(*repository, u64::MAX)))
-            .filter(|(_, root)| !state.acknowledgements.contains_key(&(*remote, (*repository, root.id))))
-            .take(limit)
-            .map(|((_, sequence), root)| (*sequence, *root))
-            .collect())
+        Ok((state
+            .roots_by_sequence
+            .range((*repository, after_sequence + 1)..(*repository, u64::MAX)))
+        .filter(|(_, root)| {
+            !state
+                .acknowledgements
+                .contains_key(&(*remote, (*repository, root.id)))
+        })
+        .take(limit)
+        .map(|((_, sequence), root)| (*sequence, *root))
+        .collect())
     }
 
     fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError> {
@@ -226,6 +325,10 @@ impl BlockStorage for MemoryStorage {
         })
     }
 
+    fn get_quota(&self) -> Quota {
+        self.lock().quota
+    }
+
     fn load_remote(&self, remote: &PeerKey) -> Result<RemoteRecord, StorageError> {
         Ok(self.lock().remotes.get(remote).copied().unwrap_or_default())
     }
@@ -234,7 +337,10 @@ impl BlockStorage for MemoryStorage {
         let mut state = self.lock();
         let (incarnation, sequence) = (state.incarnation, state.sequence);
         state.incarnations.insert(incarnation, sequence);
-        Ok(Stamp { incarnation, sequence })
+        Ok(Stamp {
+            incarnation,
+            sequence,
+        })
     }
 
     fn contains_stamp(&self, stamp: &Stamp) -> Result<bool, StorageError> {
@@ -244,7 +350,12 @@ impl BlockStorage for MemoryStorage {
     fn list_losses(&self, loss_cursor: u64) -> Result<(Vec<RepositoryId>, u64), StorageError> {
         let state = self.lock();
         let mut repositories = state.damaged.clone();
-        repositories.extend(state.lost_roots.iter().filter_map(|(key, sequence)| (*sequence > loss_cursor).then_some(key.0)));
+        repositories.extend(
+            state
+                .lost_roots
+                .iter()
+                .filter_map(|(key, sequence)| (*sequence > loss_cursor).then_some(key.0)),
+        );
         Ok((repositories.into_iter().collect(), state.loss_cursor))
     }
 
@@ -253,7 +364,9 @@ impl BlockStorage for MemoryStorage {
             return Ok(None);
         };
         // No remote has the zero key, so this lists every root.
-        for (sequence, root) in self.list_unacknowledged(&PeerKey::ZERO, &repository, 0, usize::MAX)? {
+        for (sequence, root) in
+            self.list_unacknowledged(&PeerKey::ZERO, &repository, 0, usize::MAX)?
+        {
             if measure_stored_tree(self, &repository, root.id)?.is_none() {
                 let (mut state, key) = (self.lock(), (repository, root.id));
                 state.sequence += 1;
@@ -273,9 +386,18 @@ impl BlockStorage for MemoryStorage {
         if state.is_full && !batch.blocks.is_empty() {
             return Err(StorageError("no space left on device".into()));
         }
-        batch.blocks.iter().for_each(|(repository, block)| state.add_block(*repository, block));
-        batch.roots.iter().for_each(|(repository, root)| state.add_root(*repository, *root));
-        batch.updates.iter().for_each(|update| state.apply_update(update.clone()));
+        batch
+            .blocks
+            .iter()
+            .for_each(|(repository, block)| state.add_block(*repository, block));
+        batch
+            .roots
+            .iter()
+            .for_each(|(repository, root)| state.add_root(*repository, *root));
+        batch
+            .updates
+            .iter()
+            .for_each(|update| state.apply_update(update.clone()));
         Ok(())
     }
 }

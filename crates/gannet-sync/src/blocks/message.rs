@@ -189,7 +189,9 @@ impl Message {
             }
             Self::Cancel { request_numbers } => {
                 output.write_u8(10);
-                output.write_list(request_numbers, |output, number| output.write_varint(*number));
+                output.write_list(request_numbers, |output, number| {
+                    output.write_varint(*number)
+                });
             }
             Self::Data { block_bytes, piece } => {
                 output.reserve_exact(4 + piece.len());
@@ -230,7 +232,9 @@ impl Message {
             5 => Self::Holdings {
                 query_number: reader.read_varint()?,
                 stamp: reader.read_option("stamp", read_stamp)?,
-                holdings: read_entries(reader, |reader| read_variant(reader, "holding", &HOLDINGS))?,
+                holdings: read_entries(reader, |reader| {
+                    read_variant(reader, "holding", &HOLDINGS)
+                })?,
             },
             6 => Self::Changed {
                 repository: read_repository(reader)?,
@@ -238,7 +242,10 @@ impl Message {
             7 => Self::Offer {
                 repository: read_repository(reader)?,
                 roots: read_entries(reader, |reader| {
-                    Ok((read_id(reader)?, reader.read_bounded("root size", MAX_TREE_BYTES)?))
+                    Ok((
+                        read_id(reader)?,
+                        reader.read_bounded("root size", MAX_TREE_BYTES)?,
+                    ))
                 })?,
             },
             8 => Self::Receipt {
@@ -251,7 +258,10 @@ impl Message {
                 repository: read_repository(reader)?,
                 piece_bytes: read_length(reader, "piece length", MAX_PIECE_BYTES)?,
                 blocks: read_entries(reader, |reader| {
-                    Ok((read_id(reader)?, read_length(reader, "offset", MAX_BLOCK_BYTES)?))
+                    Ok((
+                        read_id(reader)?,
+                        read_length(reader, "offset", MAX_BLOCK_BYTES)?,
+                    ))
                 })?,
             },
             10 => Self::Cancel {
@@ -299,11 +309,19 @@ fn read_id(reader: &mut Reader) -> Result<BlockId, DecodeError> {
     reader.read_array().map(BlockId)
 }
 
-fn read_length(reader: &mut Reader, field: &'static str, limit: usize) -> Result<usize, DecodeError> {
+fn read_length(
+    reader: &mut Reader,
+    field: &'static str,
+    limit: usize,
+) -> Result<usize, DecodeError> {
     Ok(reader.read_bounded(field, limit as u64)? as usize)
 }
 
-fn read_variant<T: Copy>(reader: &mut Reader, field: &'static str, variants: &[T]) -> Result<T, DecodeError> {
+fn read_variant<T: Copy>(
+    reader: &mut Reader,
+    field: &'static str,
+    variants: &[T],
+) -> Result<T, DecodeError> {
     Ok(variants[read_length(reader, field, variants.len() - 1)?])
 }
 
@@ -326,24 +344,60 @@ mod tests {
     fn list_examples() -> Vec<Message> {
         let repository = RepositoryId([1; 32]);
         let id = BlockId([2; 32]);
-        let stamp = Stamp { incarnation: u64::MAX, sequence: 300 };
+        let stamp = Stamp {
+            incarnation: u64::MAX,
+            sequence: 300,
+        };
         vec![
-            Message::Check { stamp, loss_cursor: 7 },
-            Message::Checked { tags: None, update: None },
-            Message::Checked { tags: Some(vec![[3; 4]]), update: Some((stamp, 9)) },
+            Message::Check {
+                stamp,
+                loss_cursor: 7,
+            },
+            Message::Checked {
+                tags: None,
+                update: None,
+            },
+            Message::Checked {
+                tags: Some(vec![[3; 4]]),
+                update: Some((stamp, 9)),
+            },
             Message::Lapse { repository },
             Message::Subscribe,
-            Message::Query { repository, ids: vec![id] },
-            Message::Holdings { query_number: 4, stamp: Some(stamp), holdings: HOLDINGS.into() },
+            Message::Query {
+                repository,
+                ids: vec![id],
+            },
+            Message::Holdings {
+                query_number: 4,
+                stamp: Some(stamp),
+                holdings: HOLDINGS.into(),
+            },
             Message::Changed { repository },
-            Message::Offer { repository, roots: vec![(id, 1 << 40)] },
-            Message::Request { repository, piece_bytes: 4096, blocks: vec![(id, 5)] },
-            Message::Cancel { request_numbers: vec![0, 200] },
-            Message::Data { block_bytes: 9, piece: Bytes::new() },
+            Message::Offer {
+                repository,
+                roots: vec![(id, 1 << 40)],
+            },
+            Message::Request {
+                repository,
+                piece_bytes: 4096,
+                blocks: vec![(id, 5)],
+            },
+            Message::Cancel {
+                request_numbers: vec![0, 200],
+            },
+            Message::Data {
+                block_bytes: 9,
+                piece: Bytes::new(),
+            },
             Message::Absent,
         ]
         .into_iter()
-        .chain(VERDICTS.map(|verdict| Message::Receipt { repository, verdict, stamp: None, roots: vec![id] }))
+        .chain(VERDICTS.map(|verdict| Message::Receipt {
+            repository,
+            verdict,
+            stamp: None,
+            roots: vec![id],
+        }))
         .collect()
     }
 
@@ -361,7 +415,9 @@ mod tests {
     #[test]
     fn empty_and_oversized_lists_are_rejected() {
         for count in [0, MAX_MESSAGE_ENTRIES + 1] {
-            let message = Message::Cancel { request_numbers: vec![0; count] };
+            let message = Message::Cancel {
+                request_numbers: vec![0; count],
+            };
             assert!(Message::decode(message.encode()).is_err());
         }
     }

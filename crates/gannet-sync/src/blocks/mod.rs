@@ -16,12 +16,14 @@ mod scheduler;
 mod server;
 mod writer;
 
-use gannet_core::{PeerKey, codec::DecodeError, transfer::StorageError};
+use gannet_core::{BlockId, PeerKey, RepositoryId, codec::DecodeError, transfer::StorageError};
 
 pub use engine::Engine;
-pub use job::{Job, JobContext, Outcome, Quota};
+pub use job::{Job, JobContext, Outcome};
 pub use memory::MemoryStorage;
 pub use message::Verdict;
+
+type BlockKey = (RepositoryId, BlockId);
 
 /// Names one connection of an [`Engine`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -83,18 +83,29 @@ impl Offerer {
 
     /// Returns the cursors of the next listing job.
     pub fn poll_listing(&mut self) -> Option<Vec<(RepositoryId, u64)>> {
-        if self.listing.is_some() || self.unlisted.is_empty() || self.queue.len() + self.parked.len() >= PAGE_LENGTH {
+        if self.listing.is_some()
+            || self.unlisted.is_empty()
+            || self.queue.len() + self.parked.len() >= PAGE_LENGTH
+        {
             return None;
         }
         let repositories = std::mem::take(&mut self.unlisted);
-        let cursors = repositories.iter().map(|repository| (*repository, self.cursors[repository])).collect();
+        let cursors = repositories
+            .iter()
+            .map(|repository| (*repository, self.cursors[repository]))
+            .collect();
         self.listing = Some(repositories);
         Some(cursors)
     }
 
     pub fn handle_pages(&mut self, pages: Vec<OfferPage>) {
         let mut listing = self.listing.take().unwrap_or_default();
-        for OfferPage { repository, roots, is_last } in pages {
+        for OfferPage {
+            repository,
+            roots,
+            is_last,
+        } in pages
+        {
             if !listing.contains(&repository) {
                 continue;
             }
@@ -105,7 +116,11 @@ impl Offerer {
                 self.cursors.insert(repository, *sequence);
             }
             let mut offers: Vec<_> = (roots.into_iter())
-                .map(|(_, root)| Offer { repository, id: root.id, bytes: root.tree_bytes })
+                .map(|(_, root)| Offer {
+                    repository,
+                    id: root.id,
+                    bytes: root.tree_bytes,
+                })
                 .collect();
             offers.sort_by_key(|offer| offer.bytes);
             self.queue.extend(offers);
@@ -114,17 +129,26 @@ impl Offerer {
     }
 
     /// Returns the next `Offer`. Roots for which `is_parked` holds wait for the next timeout.
-    pub fn poll_message(&mut self, is_parked: impl Fn(RepositoryId, BlockId) -> bool) -> Option<Message> {
+    pub fn poll_message(
+        &mut self,
+        is_parked: impl Fn(RepositoryId, BlockId) -> bool,
+    ) -> Option<Message> {
         let window = (INITIAL_WINDOW + self.answered_count).min(MAX_OUTSTANDING_OFFERS);
         let (mut roots, mut message_repository) = (Vec::new(), None);
         while self.outstanding.len() < window && roots.len() < MAX_MESSAGE_ENTRIES {
-            let is_next = |offer: &mut Offer| message_repository.is_none_or(|other| other == offer.repository);
+            let is_next = |offer: &mut Offer| {
+                message_repository.is_none_or(|other| other == offer.repository)
+            };
             let Some(offer) = self.queue.pop_front_if(is_next) else {
                 break;
             };
             if is_parked(offer.repository, offer.id) {
                 self.parked.push(offer);
-            } else if self.outstanding.insert((offer.repository, offer.id), offer.bytes).is_none() {
+            } else if self
+                .outstanding
+                .insert((offer.repository, offer.id), offer.bytes)
+                .is_none()
+            {
                 message_repository = Some(offer.repository);
                 roots.push((offer.id, offer.bytes));
             }
@@ -133,8 +157,17 @@ impl Offerer {
     }
 
     /// Applies a receipt. Returns `false` if one of `roots` was not offered.
-    pub fn handle_receipt(&mut self, repository: RepositoryId, verdict: Verdict, roots: &[BlockId], now: Duration) -> bool {
-        if !roots.iter().all(|id| self.outstanding.remove(&(repository, *id)).is_some()) {
+    pub fn handle_receipt(
+        &mut self,
+        repository: RepositoryId,
+        verdict: Verdict,
+        roots: &[BlockId],
+        now: Duration,
+    ) -> bool {
+        if !roots
+            .iter()
+            .all(|id| self.outstanding.remove(&(repository, *id)).is_some())
+        {
             return false;
         }
         if matches!(verdict, Verdict::Held | Verdict::Declined) {
@@ -187,12 +220,21 @@ impl Offerer {
     /// Returns the number of refused roots, and the gravest verdict.
     pub fn summarize_refusals(&self) -> (u64, Option<Verdict>) {
         let refusals = self.refusals.values();
-        (refusals.clone().map(|(count, _)| count).sum(), refusals.map(|(_, verdict)| *verdict).max())
+        (
+            refusals.clone().map(|(count, _)| count).sum(),
+            refusals.map(|(_, verdict)| *verdict).max(),
+        )
     }
 
     pub fn sum_offered_bytes(&self) -> u64 {
-        let queued = self.queue.iter().chain(&self.parked).map(|offer| offer.bytes);
-        queued.chain(self.outstanding.values().copied()).fold(0, u64::saturating_add)
+        let queued = self
+            .queue
+            .iter()
+            .chain(&self.parked)
+            .map(|offer| offer.bytes);
+        queued
+            .chain(self.outstanding.values().copied())
+            .fold(0, u64::saturating_add)
     }
 
     fn is_ungranted(&self, repository: RepositoryId) -> bool {
@@ -201,7 +243,9 @@ impl Offerer {
 
     fn stop_repository(&mut self, repository: RepositoryId) {
         self.unlisted.remove(&repository);
-        self.listing.as_mut().map(|listing| listing.remove(&repository));
+        self.listing
+            .as_mut()
+            .map(|listing| listing.remove(&repository));
         self.queue.retain(|offer| offer.repository != repository);
         self.parked.retain(|offer| offer.repository != repository);
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use gannet_core::{BlockId, RepositoryId};
 
 use super::{
-    LinkError,
+    BlockKey, LinkError,
     limits::{MAX_OUTSTANDING_REQUESTS, MAX_READ_AHEAD_BYTES, MIN_PIECE_BYTES},
     message::Message,
 };
@@ -46,20 +46,26 @@ impl Server {
         is_granted: bool,
     ) -> Result<(), LinkError> {
         if self.requests.len() + blocks.len() > MAX_OUTSTANDING_REQUESTS {
-            return Err(LinkError::TooManyOutstanding { entries: "block requests", limit: MAX_OUTSTANDING_REQUESTS });
+            return Err(LinkError::TooManyOutstanding {
+                entries: "block requests",
+                limit: MAX_OUTSTANDING_REQUESTS,
+            });
         }
-        self.requests.extend(blocks.into_iter().map(|(id, offset)| Request {
-            repository,
-            id,
-            offset,
-            piece_bytes: piece_bytes.max(MIN_PIECE_BYTES),
-            is_cancelled: !is_granted,
-        }));
+        self.requests
+            .extend(blocks.into_iter().map(|(id, offset)| Request {
+                repository,
+                id,
+                offset,
+                piece_bytes: piece_bytes.max(MIN_PIECE_BYTES),
+                is_cancelled: !is_granted,
+            }));
         Ok(())
     }
 
     pub fn cancel_request(&mut self, number: u64) {
-        let index = number.checked_sub(self.first_number).and_then(|index| usize::try_from(index).ok());
+        let index = number
+            .checked_sub(self.first_number)
+            .and_then(|index| usize::try_from(index).ok());
         if let Some(request) = index.and_then(|index| self.requests.get_mut(index)) {
             request.is_cancelled = true;
         }
@@ -76,15 +82,18 @@ impl Server {
     }
 
     /// Returns the blocks to read next and a byte budget, if the buffer is below its target.
-    pub fn poll_read(&mut self) -> Option<(Vec<Option<(RepositoryId, BlockId)>>, usize)> {
+    pub fn poll_read(&mut self) -> Option<(Vec<Option<BlockKey>>, usize)> {
         let next = self.requests.get(self.blocks.len())?;
         let byte_budget = (next.piece_bytes * READ_AHEAD_PIECES).min(MAX_READ_AHEAD_BYTES) / 2;
         if self.reading.is_some() || self.buffered_bytes >= byte_budget {
             return None;
         }
-        let keys: Vec<_> = (self.requests.range(self.blocks.len()..).take(MAX_READ_COUNT))
-            .map(|request| (!request.is_cancelled).then_some((request.repository, request.id)))
-            .collect();
+        let keys: Vec<_> = (self
+            .requests
+            .range(self.blocks.len()..)
+            .take(MAX_READ_COUNT))
+        .map(|request| (!request.is_cancelled).then_some((request.repository, request.id)))
+        .collect();
         self.reading = Some(keys.iter().map(Option::is_some).collect());
         Some((keys, byte_budget))
     }
@@ -92,7 +101,10 @@ impl Server {
     /// Takes the result of a read job, and returns whether a requested block was absent.
     pub fn handle_read(&mut self, blocks: Vec<Option<Bytes>>) -> bool {
         let was_read = self.reading.take().unwrap_or_default();
-        let has_miss = blocks.iter().zip(was_read).any(|(block, was_read)| was_read && block.is_none());
+        let has_miss = blocks
+            .iter()
+            .zip(was_read)
+            .any(|(block, was_read)| was_read && block.is_none());
         self.buffered_bytes += blocks.iter().flatten().map(Bytes::len).sum::<usize>();
         self.blocks.extend(blocks);
         has_miss
@@ -118,6 +130,10 @@ impl Server {
     fn finish_request(&mut self) {
         self.requests.pop_front();
         self.first_number += 1;
-        self.buffered_bytes -= self.blocks.pop_front().flatten().map_or(0, |block| block.len());
+        self.buffered_bytes -= self
+            .blocks
+            .pop_front()
+            .flatten()
+            .map_or(0, |block| block.len());
     }
 }

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, HashMap};
 use gannet_core::{
     BlockId, RepositoryId,
     block::VerifiedBlock,
-    transfer::{Root, Stamp, StorageError, TransferBatch, TransferUpdate, measure_tree, read_verified},
+    transfer::{
+        Quota, Root, Stamp, StorageError, TransferBatch, TransferUpdate, measure_tree, read_verified,
+    },
 };
 
 use super::{
@@ -53,7 +55,8 @@ pub(super) struct Writer {
 impl Writer {
     pub fn add_block(&mut self, repository: RepositoryId, block: VerifiedBlock) {
         self.batch_bytes += block.as_bytes().len();
-        self.next_blocks.insert((repository, block.get_id()), block.clone());
+        self.next_blocks
+            .insert((repository, block.get_id()), block.clone());
         self.batch.blocks.push((repository, block));
     }
 
@@ -72,7 +75,9 @@ impl Writer {
 
     pub fn find_unwritten(&self, repository: RepositoryId, id: BlockId) -> Option<&VerifiedBlock> {
         let key = (repository, id);
-        self.next_blocks.get(&key).or_else(|| self.running_blocks.get(&key))
+        self.next_blocks
+            .get(&key)
+            .or_else(|| self.running_blocks.get(&key))
     }
 
     pub fn is_congested(&self) -> bool {
@@ -101,36 +106,64 @@ impl Writer {
         self.running_blocks = std::mem::take(&mut self.next_blocks);
         let batch = std::mem::take(&mut self.batch);
         let roots = std::mem::take(&mut self.roots);
-        Some(Job::new(move |context| Completion::Written(run_write(context, batch, roots))))
+        Some(Job::new(move |context| {
+            Completion::Written(run_write(context, batch, roots))
+        }))
     }
 
     /// Ends the running write and returns its blocks.
-    pub fn finish_write(&mut self) -> impl Iterator<Item = ((RepositoryId, BlockId), VerifiedBlock)> + use<> {
+    pub fn finish_write(
+        &mut self,
+    ) -> impl Iterator<Item = ((RepositoryId, BlockId), VerifiedBlock)> + use<> {
         self.is_writing = false;
         self.finished_count += 1;
         std::mem::take(&mut self.running_blocks).into_iter()
     }
 
     fn has_work(&self) -> bool {
-        self.checks_damage || !self.batch.blocks.is_empty() || !self.batch.updates.is_empty() || !self.roots.is_empty()
+        self.checks_damage
+            || !self.batch.blocks.is_empty()
+            || !self.batch.updates.is_empty()
+            || !self.roots.is_empty()
     }
 }
 
-fn run_write(context: JobContext<'_>, mut batch: TransferBatch, roots: Vec<FinishedRoot>) -> WriteResult {
+fn run_write(
+    context: JobContext<'_>,
+    mut batch: TransferBatch,
+    roots: Vec<FinishedRoot>,
+) -> WriteResult {
     let mut result = WriteResult {
-        repositories: batch.blocks.iter().map(|(repository, _)| (*repository, None)).collect(),
-        roots: roots.into_iter().map(|root| (root, Verdict::Held)).collect(),
+        repositories: batch
+            .blocks
+            .iter()
+            .map(|(repository, _)| (*repository, None))
+            .collect(),
+        roots: roots
+            .into_iter()
+            .map(|root| (root, Verdict::Held))
+            .collect(),
         ..WriteResult::default()
     };
     if let Err(error) = try_write(context, &mut batch, &mut result) {
-        result.repositories.values_mut().for_each(|verdict| *verdict = Some(Verdict::StorageFailed));
-        result.roots.iter_mut().for_each(|(_, verdict)| *verdict = Verdict::StorageFailed);
+        result
+            .repositories
+            .values_mut()
+            .for_each(|verdict| *verdict = Some(Verdict::StorageFailed));
+        result
+            .roots
+            .iter_mut()
+            .for_each(|(_, verdict)| *verdict = Verdict::StorageFailed);
         result.error = Some(error);
     }
     result
 }
 
-fn try_write(context: JobContext<'_>, batch: &mut TransferBatch, result: &mut WriteResult) -> Result<(), StorageError> {
+fn try_write(
+    context: JobContext<'_>,
+    batch: &mut TransferBatch,
+    result: &mut WriteResult,
+) -> Result<(), StorageError> {
     // Reconciling runs here so that it never falls between a tree's check and its commit.
     result.reconciled = context.storage.reconcile_damage()?;
     enforce_quota(context, batch, result)?;
@@ -149,31 +182,49 @@ fn try_write(context: JobContext<'_>, batch: &mut TransferBatch, result: &mut Wr
     if !batch.blocks.is_empty() || !batch.roots.is_empty() || !batch.updates.is_empty() {
         context.storage.write_batch(batch)?;
     }
-    if result.roots.iter().any(|(root, _)| !root.offerers.is_empty()) {
+    if result
+        .roots
+        .iter()
+        .any(|(root, _)| !root.offerers.is_empty())
+    {
         result.stamp = Some(context.storage.issue_stamp()?);
     }
     Ok(())
 }
 
 /// Drops the blocks that do not fit, and marks their repositories.
-fn enforce_quota(context: JobContext<'_>, batch: &mut TransferBatch, result: &mut WriteResult) -> Result<(), StorageError> {
-    if context.quota == super::Quota::default() {
+fn enforce_quota(
+    context: JobContext<'_>,
+    batch: &mut TransferBatch,
+    result: &mut WriteResult,
+) -> Result<(), StorageError> {
+    let quota = context.storage.get_quota();
+    if quota == Quota::default() {
         return Ok(());
     }
     let mut usages = HashMap::new();
     for repository in result.repositories.keys() {
         usages.insert(*repository, context.storage.get_usage(repository)?);
     }
-    let mut total_bytes = usages.values().map(|usage| usage.total_bytes).max().unwrap_or(0);
+    let mut total_bytes = usages
+        .values()
+        .map(|usage| usage.total_bytes)
+        .max()
+        .unwrap_or(0);
     batch.blocks.retain(|(repository, block)| {
-        let (usage, length) = (usages.entry(*repository).or_default(), block.as_bytes().len() as u64);
+        let (usage, length) = (
+            usages.entry(*repository).or_default(),
+            block.as_bytes().len() as u64,
+        );
         usage.total_bytes = total_bytes;
-        let fits = length <= context.quota.get_free_bytes(*usage);
+        let fits = length <= quota.get_free_bytes(*usage);
         if fits {
             usage.repository_bytes += length;
             total_bytes += length;
         } else {
-            result.repositories.insert(*repository, Some(Verdict::QuotaExceeded));
+            result
+                .repositories
+                .insert(*repository, Some(Verdict::QuotaExceeded));
         }
         fits
     });
@@ -198,7 +249,10 @@ fn measure_finished_root(
             let stored_ids: Vec<_> = (ids.iter().copied())
                 .filter(|id| !unwritten.contains_key(&(repository, *id)))
                 .collect();
-            Ok(!context.storage.contains_blocks(&repository, &stored_ids)?.contains(&false))
+            Ok(!context
+                .storage
+                .contains_blocks(&repository, &stored_ids)?
+                .contains(&false))
         },
     )
 }

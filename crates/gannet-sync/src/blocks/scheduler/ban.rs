@@ -51,7 +51,10 @@ impl Standing {
 
     /// Returns the next time at which the request limit rises by itself.
     pub fn get_next_change(&self, now: Duration) -> Option<Duration> {
-        [self.probe_at, self.ban?.get_expiry()].into_iter().filter(|time| *time > now).min()
+        [self.probe_at, self.ban?.get_expiry()]
+            .into_iter()
+            .filter(|time| *time > now)
+            .min()
     }
 
     /// Returns, once, that the ban has expired.
@@ -77,12 +80,23 @@ impl Scheduler {
     /// Applies the stored ban of a source, and lets it get requests.
     pub fn load_ban(&mut self, link: LinkId, stored: Option<Ban>) {
         let now = self.now;
-        self.recent_bans.retain(|_, ban| now < ban.struck_at + STRIKE_INTERVAL);
-        let ban = self.recent_bans.get(&self.sources[&link].peer).copied().or(stored);
+        self.recent_bans
+            .retain(|_, ban| now < ban.struck_at + STRIKE_INTERVAL);
+        let ban = self
+            .recent_bans
+            .get(&self.sources[&link].peer)
+            .copied()
+            .or(stored);
         self.get_source(link).standing.is_loaded = true;
         match ban {
             // A clock that was set back must not lengthen a ban.
-            Some(ban) => self.enforce_ban(link, Ban { struck_at: ban.struck_at.min(now), ..ban }),
+            Some(ban) => self.enforce_ban(
+                link,
+                Ban {
+                    struck_at: ban.struck_at.min(now),
+                    ..ban
+                },
+            ),
             None => self.wake_source_roots(link),
         }
     }
@@ -93,9 +107,17 @@ impl Scheduler {
         let source = self.get_source(link);
         source.standing.corrupt_block_count += 1;
         source.standing.consecutive_failure_count += 1;
-        let strike_count = (source.standing.ban)
-            .map_or(1, |ban| ban.strike_count.saturating_add((now >= ban.struck_at + STRIKE_INTERVAL).into()));
-        let (remote, ban) = (source.peer, Ban { strike_count, struck_at: now });
+        let strike_count = (source.standing.ban).map_or(1, |ban| {
+            ban.strike_count
+                .saturating_add((now >= ban.struck_at + STRIKE_INTERVAL).into())
+        });
+        let (remote, ban) = (
+            source.peer,
+            Ban {
+                strike_count,
+                struck_at: now,
+            },
+        );
         self.recent_bans.insert(remote, ban);
         self.writer.add_update(TransferUpdate::Ban { remote, ban });
         let links: Vec<_> = (self.sources.iter())
@@ -117,12 +139,15 @@ impl Scheduler {
                 && (holder.state == HolderState::Complete || holder.pending_count > 0)
         });
         let counts_offline_holders = self.mode == Mode::Device && !source.is_relay;
-        !has_connected_holder && !(counts_offline_holders && root.known_holders.iter().any(|peer| *peer != source.peer))
+        let has_known_holder = root.known_holders.iter().any(|peer| *peer != source.peer);
+        !(has_connected_holder || (counts_offline_holders && has_known_holder))
     }
 
     /// Refuses an offer that a ban keeps from being fetched soon.
     pub(super) fn refuse_if_banned(&mut self, link: LinkId, index: RootIndex) {
-        if self.sources[&link].standing.is_banned(self.now) && !self.is_root_pending(&self.roots[&index], link) {
+        if self.sources[&link].standing.is_banned(self.now)
+            && !self.is_root_pending(&self.roots[&index], link)
+        {
             self.answer_offer(link, index, Verdict::Banned);
         }
     }
@@ -135,7 +160,9 @@ impl Scheduler {
             let (peer, roots) = (source.peer, source.roots.clone());
             self.release_flights(link, |_, _| true);
             for (_, index) in roots {
-                self.get_root(index).known_holders.retain(|other| *other != peer);
+                self.get_root(index)
+                    .known_holders
+                    .retain(|other| *other != peer);
                 self.refuse_if_banned(link, index);
             }
         }

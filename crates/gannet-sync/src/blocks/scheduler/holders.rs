@@ -19,10 +19,16 @@ const MIN_REQUERY_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Scheduler {
     /// Fetches the roots that `link` offered.
-    pub fn accept_offers(&mut self, link: LinkId, repository: RepositoryId, offers: Vec<(BlockId, u64)>) {
+    pub fn accept_offers(
+        &mut self,
+        link: LinkId,
+        repository: RepositoryId,
+        offers: Vec<(BlockId, u64)>,
+    ) {
         for (id, bytes) in offers {
             if self.roots.len() >= MAX_ACTIVE_ROOTS {
-                self.refusals.push((link, repository, Verdict::Deferred, id));
+                self.refusals
+                    .push((link, repository, Verdict::Deferred, id));
                 continue;
             }
             let index = self.activate_root(repository, id, bytes, Some(link));
@@ -47,12 +53,18 @@ impl Scheduler {
         while entries.len() < QUERY_LENGTH
             && let Some(&entry) = source.unsent_queries.front()
         {
-            if let Some(root) = self.roots.get_mut(&entry.root).filter(|root| root.find_holder(link).is_some()) {
+            if let Some(root) = self
+                .roots
+                .get_mut(&entry.root)
+                .filter(|root| root.find_holder(link).is_some())
+            {
                 if *query_repository.get_or_insert(root.repository) != root.repository {
                     break;
                 }
                 entries.push(entry);
-                let holder = root.find_holder_mut(link).filter(|holder| holder.state == HolderState::Unknown);
+                let holder = root
+                    .find_holder_mut(link)
+                    .filter(|holder| holder.state == HolderState::Unknown);
                 if let Some(holder) = holder.filter(|_| source.is_relay && mode == Mode::Device) {
                     holder.state = HolderState::Presumed;
                     presumed.push(entry.root);
@@ -66,19 +78,28 @@ impl Scheduler {
             source.meter.start_waiting(now);
         }
         source.query_entry_count += entries.len();
-        source.queries.insert(source.next_query_number, (repository, entries));
+        source
+            .queries
+            .insert(source.next_query_number, (repository, entries));
         source.next_query_number += 1;
         presumed.into_iter().for_each(|index| self.wake_root(index));
         Some(Message::Query { repository, ids })
     }
 
     /// Applies the answer to a query, and returns the roots that it reports complete.
-    pub fn handle_holdings(&mut self, link: LinkId, query_number: u64, holdings: Vec<Holding>) -> Result<(RepositoryId, Vec<BlockId>), LinkError> {
+    pub fn handle_holdings(
+        &mut self,
+        link: LinkId,
+        query_number: u64,
+        holdings: Vec<Holding>,
+    ) -> Result<(RepositoryId, Vec<BlockId>), LinkError> {
         self.note_answer(link, 0);
         let source = self.get_source(link);
         let (repository, entries) = (source.queries.remove(&query_number))
             .filter(|(_, entries)| entries.len() == holdings.len())
-            .ok_or(LinkError::UnexpectedMessage { message: "Holdings" })?;
+            .ok_or(LinkError::UnexpectedMessage {
+                message: "Holdings",
+            })?;
         source.query_entry_count -= entries.len();
         let mut complete = Vec::new();
         for (entry, holding) in entries.into_iter().zip(holdings) {
@@ -98,12 +119,26 @@ impl Scheduler {
     /// Queries `link` for a root that it has not been asked about.
     pub(super) fn query_root(&mut self, link: LinkId, index: RootIndex) {
         if self.roots[&index].find_holder(link).is_none() {
-            self.queue_query(link, QueryEntry { root: index, id: self.roots[&index].id, is_root: true });
+            self.queue_query(
+                link,
+                QueryEntry {
+                    root: index,
+                    id: self.roots[&index].id,
+                    is_root: true,
+                },
+            );
         }
     }
 
     pub(super) fn query_block(&mut self, link: LinkId, index: RootIndex, id: BlockId) {
-        self.queue_query(link, QueryEntry { root: index, id, is_root: false });
+        self.queue_query(
+            link,
+            QueryEntry {
+                root: index,
+                id,
+                is_root: false,
+            },
+        );
     }
 
     /// Notes that `link` answered a request with `Absent`.
@@ -117,7 +152,9 @@ impl Scheduler {
                 HolderState::Presumed => holder.state = HolderState::Unknown,
                 HolderState::Complete => {
                     let peer = self.sources[&link].peer;
-                    self.get_root(index).known_holders.retain(|other| *other != peer);
+                    self.get_root(index)
+                        .known_holders
+                        .retain(|other| *other != peer);
                     self.answer_offer(link, index, Verdict::Deferred);
                     self.query_missing_blocks(link, index);
                 }
@@ -130,7 +167,10 @@ impl Scheduler {
     pub(super) fn answer_offer(&mut self, link: LinkId, index: RootIndex, verdict: Verdict) {
         let root = self.get_root(index);
         let (repository, id) = (root.repository, root.id);
-        if root.find_holder_mut(link).is_some_and(|holder| std::mem::take(&mut holder.awaits_receipt)) {
+        if root
+            .find_holder_mut(link)
+            .is_some_and(|holder| std::mem::take(&mut holder.awaits_receipt))
+        {
             self.refusals.push((link, repository, verdict, id));
         }
     }
@@ -138,8 +178,11 @@ impl Scheduler {
     pub(super) fn note_known_holder(&mut self, index: RootIndex, peer: PeerKey) {
         let root = &self.roots[&index];
         let is_banned = self.recent_bans.contains_key(&peer)
-            || (root.holders.iter().map(|holder| &self.sources[&holder.link]))
-                .any(|source| source.peer == peer && source.standing.is_banned(self.now));
+            || (root
+                .holders
+                .iter()
+                .map(|holder| &self.sources[&holder.link]))
+            .any(|source| source.peer == peer && source.standing.is_banned(self.now));
         if !is_banned && !root.known_holders.contains(&peer) {
             self.get_root(index).known_holders.push(peer);
         }
@@ -156,7 +199,9 @@ impl Scheduler {
             || source.is_relay
             || !root.holders.iter().any(|holder| {
                 let other = &self.sources[&holder.link];
-                other.is_relay && matches!(holder.state, HolderState::Unknown | HolderState::Complete) && other.is_healthy(self.now)
+                other.is_relay
+                    && matches!(holder.state, HolderState::Unknown | HolderState::Complete)
+                    && other.is_healthy(self.now)
             })
     }
 
@@ -165,7 +210,9 @@ impl Scheduler {
         let (source, Some(holder)) = (&self.sources[&link], root.find_holder(link)) else {
             return false;
         };
-        if source.standing.is_banned(self.now) && !(source.standing.is_probe_near(self.now) && self.is_sole_holder(root, link)) {
+        if source.standing.is_banned(self.now)
+            && !(source.standing.is_probe_near(self.now) && self.is_sole_holder(root, link))
+        {
             return false;
         }
         holder.pending_count > 0
@@ -185,11 +232,14 @@ impl Scheduler {
         let repository = self.roots[&index].repository;
         self.get_source(link).roots.insert((repository, index));
         let holders = &mut self.get_root(index).holders;
-        let position = holders.iter().position(|holder| holder.link == link).unwrap_or_else(|| {
-            holders.reserve_exact(1);
-            holders.push(Holder::new(link));
-            holders.len() - 1
-        });
+        let position = holders
+            .iter()
+            .position(|holder| holder.link == link)
+            .unwrap_or_else(|| {
+                holders.reserve_exact(1);
+                holders.push(Holder::new(link));
+                holders.len() - 1
+            });
         &mut holders[position]
     }
 
@@ -203,8 +253,17 @@ impl Scheduler {
     fn query_missing_blocks(&mut self, link: LinkId, index: RootIndex) {
         self.get_holder(link, index).set_state(HolderState::Partial);
         let root = &self.roots[&index];
-        let is_unknown = |id: &BlockId| root.find_holder(link).is_some_and(|holder| !holder.blocks.contains(id));
-        for id in root.missing.iter().copied().filter(is_unknown).collect::<Vec<_>>() {
+        let is_unknown = |id: &BlockId| {
+            root.find_holder(link)
+                .is_some_and(|holder| !holder.blocks.contains(id))
+        };
+        for id in root
+            .missing
+            .iter()
+            .copied()
+            .filter(is_unknown)
+            .collect::<Vec<_>>()
+        {
             self.query_block(link, index, id);
         }
     }
@@ -230,7 +289,10 @@ impl Scheduler {
             (true, Holding::Absent) => holder.set_state(HolderState::Absent),
             (false, Holding::Absent) => {}
             (false, _) => {
-                if is_missing && holder.state == HolderState::Partial && holder.blocks.insert(entry.id) {
+                if is_missing
+                    && holder.state == HolderState::Partial
+                    && holder.blocks.insert(entry.id)
+                {
                     holder.candidates.push(Reverse((1, entry.id)));
                 }
             }
@@ -249,20 +311,36 @@ impl Scheduler {
         for repository in std::mem::take(&mut source.changed) {
             for index in self.list_source_roots(link, repository) {
                 let root = &self.roots[&index];
-                if root.find_holder(link).is_some_and(|holder| holder.state != HolderState::Complete) {
+                if root
+                    .find_holder(link)
+                    .is_some_and(|holder| holder.state != HolderState::Complete)
+                {
                     entry_count += root.missing.len().max(1);
-                    self.queue_query(link, QueryEntry { root: index, id: root.id, is_root: true });
+                    self.queue_query(
+                        link,
+                        QueryEntry {
+                            root: index,
+                            id: root.id,
+                            is_root: true,
+                        },
+                    );
                 }
             }
-            let skipped_count = self.repositories.get(&repository).map_or(0, |entry| entry.pass.skipped_count);
+            let skipped_count = self
+                .repositories
+                .get(&repository)
+                .map_or(0, |entry| entry.pass.skipped_count);
             if skipped_count > 0 {
                 entry_count += skipped_count;
                 self.restart_wants(repository);
             }
         }
         let source = self.get_source(link);
-        let entry_rate = (source.meter.get_rate().unwrap_or(0) / 20 / size_of::<BlockId>() as u64).max(MIN_REQUERY_RATE);
-        source.requery_at = now + Duration::from_millis(entry_count as u64 * 1000 / entry_rate).max(MIN_REQUERY_INTERVAL);
+        let entry_rate = (source.meter.get_rate().unwrap_or(0) / 20 / size_of::<BlockId>() as u64)
+            .max(MIN_REQUERY_RATE);
+        source.requery_at = now
+            + Duration::from_millis(entry_count as u64 * 1000 / entry_rate)
+                .max(MIN_REQUERY_INTERVAL);
     }
 }
 

@@ -51,14 +51,20 @@ impl Meter {
         self.active_at = now;
         if data_bytes > 0 {
             self.first_data_at.get_or_insert(now);
-            self.sample = Some(self.sample.map_or((now, 0), |(start, bytes)| (start, bytes + data_bytes)));
+            self.sample = Some(
+                self.sample
+                    .map_or((now, 0), |(start, bytes)| (start, bytes + data_bytes)),
+            );
         }
         if let Some((start, bytes)) = self.sample
             && now - start >= self.get_round_trip().max(MIN_SAMPLE_PERIOD)
         {
             // Follow a rise at once, since the window must stay ahead of the transport's slow start.
             let sample = divide_by_duration(bytes, now - start);
-            self.rate = Some(self.rate.map_or(sample, |rate| sample.max((3 * rate + sample) / 4)));
+            self.rate = Some(
+                self.rate
+                    .map_or(sample, |rate| sample.max((3 * rate + sample) / 4)),
+            );
             self.sample = Some((now, 0));
         }
     }
@@ -70,9 +76,13 @@ impl Meter {
 
     /// Marks the source as stalled if it has been silent for too long. Returns whether that is new.
     pub fn detect_stall(&mut self, now: Duration) -> bool {
-        let piece_time = self.rate.map_or(Duration::ZERO, |rate| estimate_duration(self.get_piece_bytes() as u64, rate));
-        let timeout = (4 * self.get_round_trip().max(piece_time.min(MIN_STALL_TIMEOUT))).max(MIN_STALL_TIMEOUT);
-        let is_new = !self.is_stalled && now - self.active_at > timeout * (1 << self.resume_count.min(MAX_STALL_DOUBLINGS));
+        let piece_time = self.rate.map_or(Duration::ZERO, |rate| {
+            estimate_duration(self.get_piece_bytes() as u64, rate)
+        });
+        let timeout = (4 * self.get_round_trip().max(piece_time.min(MIN_STALL_TIMEOUT)))
+            .max(MIN_STALL_TIMEOUT);
+        let is_new = !self.is_stalled
+            && now - self.active_at > timeout * (1 << self.resume_count.min(MAX_STALL_DOUBLINGS));
         self.is_stalled |= is_new;
         is_new
     }
@@ -98,19 +108,32 @@ impl Meter {
     /// Returns the rate of a source that has requests, lowered if the current sample is slower.
     pub fn estimate_rate(&self, now: Duration) -> u64 {
         let (start, bytes) = self.sample.unwrap_or((self.active_at, 0));
-        let overdue = (now - start).saturating_sub(2 * self.get_round_trip().max(MIN_SAMPLE_PERIOD));
+        let overdue =
+            (now - start).saturating_sub(2 * self.get_round_trip().max(MIN_SAMPLE_PERIOD));
         if overdue.is_zero() {
             return self.predict_rate();
         }
-        self.predict_rate().min(divide_by_duration(bytes + self.get_piece_bytes() as u64, overdue))
+        self.predict_rate().min(divide_by_duration(
+            bytes + self.get_piece_bytes() as u64,
+            overdue,
+        ))
     }
 
     /// Returns how many bytes may be requested and not received.
     pub fn get_window_bytes(&self, now: Duration) -> u64 {
-        let is_starting = self.first_data_at.is_none_or(|first_data_at| now < first_data_at + INITIAL_PERIOD);
+        let is_starting = self
+            .first_data_at
+            .is_none_or(|first_data_at| now < first_data_at + INITIAL_PERIOD);
         let covered = 3 * self.get_round_trip() + WINDOW_SLACK;
         let bytes = (self.rate.unwrap_or(0) as f64 * covered.as_secs_f64()) as u64;
-        bytes.clamp(if is_starting { INITIAL_WINDOW_BYTES } else { MIN_WINDOW_BYTES }, MAX_WINDOW_BYTES)
+        bytes.clamp(
+            if is_starting {
+                INITIAL_WINDOW_BYTES
+            } else {
+                MIN_WINDOW_BYTES
+            },
+            MAX_WINDOW_BYTES,
+        )
     }
 
     /// Returns the piece length to request: what arrives in a sixteenth of a second.

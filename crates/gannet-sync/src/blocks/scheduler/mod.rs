@@ -23,9 +23,7 @@ use gannet_core::{
 };
 
 use self::{ban::Standing, meter::Meter, wants::WantPass};
-use super::{LinkId, LinkReport, Mode, Progress, Verdict, job::Job, writer::Writer};
-
-type BlockKey = (RepositoryId, BlockId);
+use super::{BlockKey, LinkId, LinkReport, Mode, Progress, Verdict, job::Job, writer::Writer};
 
 /// Names an active root. Values are never reused, so queues may keep stale ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -203,7 +201,14 @@ impl Scheduler {
 
     /// Adds a source. It gets no request before [`Self::load_ban`].
     pub fn add_source(&mut self, link: LinkId, peer: PeerKey, is_relay: bool) {
-        self.sources.insert(link, Source { peer, is_relay, ..Source::default() });
+        self.sources.insert(
+            link,
+            Source {
+                peer,
+                is_relay,
+                ..Source::default()
+            },
+        );
     }
 
     /// Treats a source as a relay from now on.
@@ -263,7 +268,8 @@ impl Scheduler {
         source.flights.iter().any(|flight| !flight.is_cancelled)
             || !source.repositories.is_disjoint(&self.listable)
             || !source.repositories.is_disjoint(&self.listing)
-            || (source.roots.iter()).any(|(_, index)| self.is_root_pending(&self.roots[index], link))
+            || (source.roots.iter())
+                .any(|(_, index)| self.is_root_pending(&self.roots[index], link))
     }
 
     /// Returns whether `link` should not be read until the writer has caught up.
@@ -272,7 +278,9 @@ impl Scheduler {
     }
 
     pub fn poll_job(&mut self) -> Option<Job> {
-        (self.writer.poll_job()).or_else(|| self.poll_inspection()).or_else(|| self.poll_want_listing())
+        (self.writer.poll_job())
+            .or_else(|| self.poll_inspection())
+            .or_else(|| self.poll_want_listing())
     }
 
     /// Ends the running write.
@@ -298,8 +306,14 @@ impl Scheduler {
     }
 
     pub fn get_progress(&self) -> Progress {
-        let active = self.roots.values().map(|root| root.bytes.saturating_sub(root.held_bytes));
-        let unlisted = self.repositories.values().map(|entry| entry.pass.unlisted_bytes);
+        let active = self
+            .roots
+            .values()
+            .map(|root| root.bytes.saturating_sub(root.held_bytes));
+        let unlisted = self
+            .repositories
+            .values()
+            .map(|entry| entry.pass.unlisted_bytes);
         Progress {
             remaining_download_bytes: active.chain(unlisted).fold(0, u64::saturating_add),
             sources: (self.sources.values())
@@ -311,20 +325,30 @@ impl Scheduler {
     }
 
     fn get_source(&mut self, link: LinkId) -> &mut Source {
-        self.sources.get_mut(&link).expect("every link has a source until its holders are removed")
+        self.sources
+            .get_mut(&link)
+            .expect("every link has a source until its holders are removed")
     }
 
     fn get_root(&mut self, index: RootIndex) -> &mut Root {
-        self.roots.get_mut(&index).expect("callers check stale indexes from queues")
+        self.roots
+            .get_mut(&index)
+            .expect("callers check stale indexes from queues")
     }
 
     fn list_source_roots(&self, link: LinkId, repository: RepositoryId) -> Vec<RootIndex> {
         let range = (repository, RootIndex(0))..=(repository, RootIndex(u64::MAX));
-        self.sources[&link].roots.range(range).map(|(_, index)| *index).collect()
+        self.sources[&link]
+            .roots
+            .range(range)
+            .map(|(_, index)| *index)
+            .collect()
     }
 
     fn prune_repository(&mut self, repository: RepositoryId) {
-        if (self.repositories.get(&repository)).is_some_and(|entry| entry.roots.is_empty() && entry.sources.is_empty()) {
+        if (self.repositories.get(&repository))
+            .is_some_and(|entry| entry.roots.is_empty() && entry.sources.is_empty())
+        {
             self.repositories.remove(&repository);
             self.listable.remove(&repository);
         }
@@ -336,10 +360,16 @@ impl Scheduler {
         let priority = root.get_priority();
         for holder in &root.holders {
             let has_candidates = match holder.state {
-                HolderState::Complete | HolderState::Presumed => !root.queue.is_empty() || !root.common.is_empty(),
+                HolderState::Complete | HolderState::Presumed => {
+                    !root.queue.is_empty() || !root.common.is_empty()
+                }
                 _ => !holder.candidates.is_empty(),
             };
-            if let Some(source) = self.sources.get_mut(&holder.link).filter(|_| has_candidates) {
+            if let Some(source) = self
+                .sources
+                .get_mut(&holder.link)
+                .filter(|_| has_candidates)
+            {
                 source.ready.insert((priority, index));
                 self.woken.insert(holder.link);
             }
@@ -367,14 +397,22 @@ impl Root {
         Priority {
             // Class 0 is everything below 1 MiB, and each further class is 4 times as large.
             size_class: (self.bytes >> 18).max(1).ilog2() / 2,
-            holder_count: self.holders.iter().filter(|holder| holder.state == HolderState::Complete).count().max(1),
+            holder_count: self
+                .holders
+                .iter()
+                .filter(|holder| holder.state == HolderState::Complete)
+                .count()
+                .max(1),
             bytes: self.bytes,
         }
     }
 
     /// Returns the number of partial holders of a block.
     fn count_copies(&self, id: &BlockId) -> usize {
-        self.holders.iter().filter(|holder| holder.blocks.contains(id)).count()
+        self.holders
+            .iter()
+            .filter(|holder| holder.blocks.contains(id))
+            .count()
     }
 }
 
@@ -398,6 +436,7 @@ impl Holder {
     }
 
     fn has_block(&self, id: &BlockId) -> bool {
-        matches!(self.state, HolderState::Complete | HolderState::Presumed) || self.blocks.contains(id)
+        matches!(self.state, HolderState::Complete | HolderState::Presumed)
+            || self.blocks.contains(id)
     }
 }

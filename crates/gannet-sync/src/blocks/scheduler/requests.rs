@@ -32,13 +32,23 @@ impl Scheduler {
         let source = self.get_source(link);
         if !source.unsent_cancels.is_empty() {
             let count = source.unsent_cancels.len().min(MAX_MESSAGE_ENTRIES);
-            return Some(Message::Cancel { request_numbers: source.unsent_cancels.drain(..count).collect() });
+            return Some(Message::Cancel {
+                request_numbers: source.unsent_cancels.drain(..count).collect(),
+            });
         }
         let window_bytes = source.meter.get_window_bytes(now);
-        let request_limit = source.standing.get_request_limit(now).min(MAX_OUTSTANDING_REQUESTS);
+        let request_limit = source
+            .standing
+            .get_request_limit(now)
+            .min(MAX_OUTSTANDING_REQUESTS);
         // Refill a quarter of the window at a time, so that requests share messages.
-        let is_full = source.flight_bytes > window_bytes / 4 * 3 || source.flights.len() > request_limit / 4 * 3;
-        if source.ready.is_empty() || is_full || source.meter.is_stalled() || now < source.paused_until {
+        let is_full = source.flight_bytes > window_bytes / 4 * 3
+            || source.flights.len() > request_limit / 4 * 3;
+        if source.ready.is_empty()
+            || is_full
+            || source.meter.is_stalled()
+            || now < source.paused_until
+        {
             return None;
         }
         let (piece_bytes, was_waiting) = (source.meter.get_piece_bytes(), source.is_waiting());
@@ -57,10 +67,19 @@ impl Scheduler {
             source.meter.start_waiting(now);
             source.saved_at = now;
         }
-        Some(Message::Request { repository, piece_bytes, blocks })
+        Some(Message::Request {
+            repository,
+            piece_bytes,
+            blocks,
+        })
     }
 
-    pub fn handle_data(&mut self, link: LinkId, block_bytes: usize, piece: Bytes) -> Result<(), LinkError> {
+    pub fn handle_data(
+        &mut self,
+        link: LinkId,
+        block_bytes: usize,
+        piece: Bytes,
+    ) -> Result<(), LinkError> {
         let unexpected = LinkError::UnexpectedMessage { message: "Data" };
         self.note_answer(link, piece.len() as u64);
         let source = self.get_source(link);
@@ -74,7 +93,11 @@ impl Scheduler {
             return Err(unexpected);
         }
         flight.offset += piece.len();
-        let (key, is_cancelled, is_last) = (flight.key, flight.is_cancelled, piece.len() == remaining_bytes);
+        let (key, is_cancelled, is_last) = (
+            flight.key,
+            flight.is_cancelled,
+            piece.len() == remaining_bytes,
+        );
         let consumed = flight.estimated_bytes.min(piece.len() as u64);
         flight.estimated_bytes -= consumed;
         source.flight_bytes -= consumed;
@@ -90,7 +113,10 @@ impl Scheduler {
             self.verify_block(link, key, piece, true);
             return Ok(());
         }
-        let partial = block.partial.get_or_insert(PartialBlock { prefix: Vec::new(), source: Some(peer) });
+        let partial = block.partial.get_or_insert(PartialBlock {
+            prefix: Vec::new(),
+            source: Some(peer),
+        });
         partial.source.take_if(|source| *source != peer);
         partial.prefix.reserve_exact(remaining_bytes);
         partial.prefix.extend_from_slice(&piece);
@@ -103,7 +129,9 @@ impl Scheduler {
 
     pub fn handle_absent(&mut self, link: LinkId) -> Result<(), LinkError> {
         self.note_answer(link, 0);
-        let flight = self.pop_flight(link).ok_or(LinkError::UnexpectedMessage { message: "Absent" })?;
+        let flight = self
+            .pop_flight(link)
+            .ok_or(LinkError::UnexpectedMessage { message: "Absent" })?;
         if !flight.is_cancelled {
             self.handle_absent_block(link, &flight.key);
             self.requeue_block(&flight.key);
@@ -114,7 +142,11 @@ impl Scheduler {
     /// Returns when [`Self::handle_timeout`] is next due for `link`.
     pub fn get_next_timeout(&self, link: LinkId) -> Option<Duration> {
         let source = &self.sources[&link];
-        let interval = if source.meter.is_stalled() { STALLED_EXAMINATION_INTERVAL } else { EXAMINATION_INTERVAL };
+        let interval = if source.meter.is_stalled() {
+            STALLED_EXAMINATION_INTERVAL
+        } else {
+            EXAMINATION_INTERVAL
+        };
         [
             source.is_waiting().then_some(self.now + interval),
             source.can_requery().then_some(source.requery_at),
@@ -147,7 +179,9 @@ impl Scheduler {
             self.save_partial(&key);
         }
         if self.sources[&link].meter.is_stalled() {
-            self.release_flights(link, |scheduler, key| scheduler.list_alternatives(link, key).next().is_some());
+            self.release_flights(link, |scheduler, key| {
+                scheduler.list_alternatives(link, key).next().is_some()
+            });
         } else {
             self.reassign_slow_flights(link);
         }
@@ -159,9 +193,15 @@ impl Scheduler {
     }
 
     /// Cancels the requests of `link` that `is_selected` accepts, and keeps what they have delivered.
-    pub(super) fn release_flights(&mut self, link: LinkId, is_selected: impl Fn(&Self, &BlockKey) -> bool) {
+    pub(super) fn release_flights(
+        &mut self,
+        link: LinkId,
+        is_selected: impl Fn(&Self, &BlockKey) -> bool,
+    ) {
         let indexes: Vec<_> = (self.sources[&link].flights.iter().enumerate().rev())
-            .filter_map(|(index, flight)| (!flight.is_cancelled && is_selected(self, &flight.key)).then_some(index))
+            .filter_map(|(index, flight)| {
+                (!flight.is_cancelled && is_selected(self, &flight.key)).then_some(index)
+            })
             .collect();
         for index in indexes {
             self.release_flight(link, index);
@@ -173,7 +213,9 @@ impl Scheduler {
         let flight = &mut source.flights[index];
         flight.is_cancelled = true;
         source.flight_bytes -= std::mem::take(&mut flight.estimated_bytes);
-        source.unsent_cancels.push(source.first_request_number + index as u64);
+        source
+            .unsent_cancels
+            .push(source.first_request_number + index as u64);
         let key = flight.key;
         self.woken.insert(link);
         if self.blocks.contains_key(&key) {
@@ -212,8 +254,13 @@ impl Scheduler {
     fn select_block(&mut self, link: LinkId, repository: Option<RepositoryId>) -> Option<BlockKey> {
         loop {
             let &(priority, index) = self.sources[&link].ready.first()?;
-            let root = self.roots.get(&index).filter(|root| self.may_supply(root, link));
-            let Some((current_priority, root_repository)) = root.map(|root| (root.get_priority(), root.repository)) else {
+            let root = self
+                .roots
+                .get(&index)
+                .filter(|root| self.may_supply(root, link));
+            let Some((current_priority, root_repository)) =
+                root.map(|root| (root.get_priority(), root.repository))
+            else {
                 self.get_source(link).ready.pop_first();
                 continue;
             };
@@ -235,27 +282,52 @@ impl Scheduler {
     fn take_candidate(&mut self, link: LinkId, index: RootIndex) -> Option<BlockId> {
         let root = self.roots.get_mut(&index)?;
         let repository = root.repository;
-        let is_free = |id: &BlockId| self.blocks.get(&(repository, *id)).is_some_and(|block| block.assignee.is_none());
+        let is_free = |id: &BlockId| {
+            self.blocks
+                .get(&(repository, *id))
+                .is_some_and(|block| block.assignee.is_none())
+        };
         if root.find_holder(link)?.state == HolderState::Partial {
             loop {
                 let Reverse((copy_count, id)) = root.find_holder_mut(link)?.candidates.pop()?;
                 let current_count = root.count_copies(&id);
-                let holder = root.find_holder_mut(link).filter(|holder| holder.blocks.contains(&id) && is_free(&id));
+                let holder = root
+                    .find_holder_mut(link)
+                    .filter(|holder| holder.blocks.contains(&id) && is_free(&id));
                 match holder {
-                    Some(holder) if copy_count > 0 && current_count > copy_count => holder.candidates.push(Reverse((current_count, id))),
+                    Some(holder) if copy_count > 0 && current_count > copy_count => {
+                        holder.candidates.push(Reverse((current_count, id)))
+                    }
                     Some(_) => return Some(id),
                     None => {}
                 }
             }
         }
-        if !matches!(root.find_holder(link)?.state, HolderState::Complete | HolderState::Presumed) {
+        if !matches!(
+            root.find_holder(link)?.state,
+            HolderState::Complete | HolderState::Presumed
+        ) {
             return None;
         }
-        let has_partial_holder = root.holders.iter().any(|holder| holder.state == HolderState::Partial);
+        let has_partial_holder = root
+            .holders
+            .iter()
+            .any(|holder| holder.state == HolderState::Partial);
         while !root.queue.is_empty() {
-            self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-            let choice_count = if has_partial_holder { root.queue.len().min(RANDOM_CHOICE_COUNT) } else { 1 };
-            match root.queue.swap_remove_front((self.random_state >> 33) as usize % choice_count).filter(is_free) {
+            self.random_state = self
+                .random_state
+                .wrapping_mul(6_364_136_223_846_793_005)
+                .wrapping_add(1);
+            let choice_count = if has_partial_holder {
+                root.queue.len().min(RANDOM_CHOICE_COUNT)
+            } else {
+                1
+            };
+            match root
+                .queue
+                .swap_remove_front((self.random_state >> 33) as usize % choice_count)
+                .filter(is_free)
+            {
                 Some(id) if root.count_copies(&id) > 0 => root.common.push_back(id),
                 Some(id) => return Some(id),
                 None => {}
@@ -268,16 +340,29 @@ impl Scheduler {
     fn assign_block(&mut self, link: LinkId, key: BlockKey) -> usize {
         let peer = self.sources[&link].peer;
         let block = self.get_block(&key);
-        if block.forbids_mixing && block.partial.as_ref().is_some_and(|partial| partial.source != Some(peer)) {
+        if block.forbids_mixing
+            && block
+                .partial
+                .as_ref()
+                .is_some_and(|partial| partial.source != Some(peer))
+        {
             self.discard_partial(&key);
         }
         let block = self.get_block(&key);
         block.assignee = Some(link);
-        let offset = block.partial.as_ref().map_or(0, |partial| partial.prefix.len());
+        let offset = block
+            .partial
+            .as_ref()
+            .map_or(0, |partial| partial.prefix.len());
         let estimated_bytes = block.estimated_bytes.saturating_sub(offset as u64);
         let source = self.get_source(link);
         source.flight_bytes += estimated_bytes;
-        source.flights.push_back(Flight { key, offset, estimated_bytes, is_cancelled: false });
+        source.flights.push_back(Flight {
+            key,
+            offset,
+            estimated_bytes,
+            is_cancelled: false,
+        });
         offset
     }
 
@@ -291,7 +376,9 @@ impl Scheduler {
                 .map(|holder| holder.link)
                 .filter(move |other| {
                     let source = &self.sources[other];
-                    !source.meter.is_stalled() && source.standing.get_request_limit(self.now) > 0 && self.may_supply(root, *other)
+                    !source.meter.is_stalled()
+                        && source.standing.get_request_limit(self.now) > 0
+                        && self.may_supply(root, *other)
                 })
         })
     }
@@ -303,7 +390,13 @@ impl Scheduler {
         let mut backlog_bytes = source.flight_bytes;
         let mut added_bytes = BTreeMap::<LinkId, u64>::new();
         let mut indexes = Vec::new();
-        for (index, flight) in source.flights.iter().enumerate().rev().take(MAX_EXAMINED_FLIGHTS) {
+        for (index, flight) in source
+            .flights
+            .iter()
+            .enumerate()
+            .rev()
+            .take(MAX_EXAMINED_FLIGHTS)
+        {
             let own_time = estimate_duration(backlog_bytes, rate);
             backlog_bytes -= flight.estimated_bytes;
             if flight.is_cancelled || own_time < REASSIGNMENT_MARGIN {
@@ -313,12 +406,23 @@ impl Scheduler {
                 .map(|other| (other, &self.sources[&other]))
                 .filter(|(_, other)| other.ready.is_empty() && other.paused_until <= self.now)
                 .map(|(other_link, other)| {
-                    let bytes = other.flight_bytes + added_bytes.get(&other_link).unwrap_or(&0) + flight.estimated_bytes;
-                    let rate = if other.flights.is_empty() { other.meter.predict_rate() } else { other.meter.estimate_rate(self.now) };
-                    (other.meter.get_round_trip() + estimate_duration(bytes, rate), other_link)
+                    let bytes = other.flight_bytes
+                        + added_bytes.get(&other_link).unwrap_or(&0)
+                        + flight.estimated_bytes;
+                    let rate = if other.flights.is_empty() {
+                        other.meter.predict_rate()
+                    } else {
+                        other.meter.estimate_rate(self.now)
+                    };
+                    (
+                        other.meter.get_round_trip() + estimate_duration(bytes, rate),
+                        other_link,
+                    )
                 })
                 .min();
-            if let Some((_, other)) = fastest.filter(|(time, _)| 2 * *time + REASSIGNMENT_MARGIN < own_time) {
+            if let Some((_, other)) =
+                fastest.filter(|(time, _)| 2 * *time + REASSIGNMENT_MARGIN < own_time)
+            {
                 *added_bytes.entry(other).or_default() += flight.estimated_bytes;
                 indexes.push(index);
             }

@@ -27,7 +27,13 @@ const MAX_INSPECTION_COUNT: usize = 1024;
 impl Scheduler {
     /// Returns the index of a root, and starts to fetch it if it is new. Every source of the
     /// repository except `offerer` is queried for a new root.
-    pub(super) fn activate_root(&mut self, repository: RepositoryId, id: BlockId, bytes: u64, offerer: Option<LinkId>) -> RootIndex {
+    pub(super) fn activate_root(
+        &mut self,
+        repository: RepositoryId,
+        id: BlockId,
+        bytes: u64,
+        offerer: Option<LinkId>,
+    ) -> RootIndex {
         let entry = self.repositories.entry(repository).or_default();
         if let Some(index) = entry.roots.get(&id) {
             return *index;
@@ -35,7 +41,12 @@ impl Scheduler {
         let index = RootIndex(self.next_root_index);
         self.next_root_index += 1;
         entry.roots.insert(id, index);
-        let links: Vec<_> = entry.sources.iter().copied().filter(|link| Some(*link) != offerer).collect();
+        let links: Vec<_> = entry
+            .sources
+            .iter()
+            .copied()
+            .filter(|link| Some(*link) != offerer)
+            .collect();
         let root = Root {
             repository,
             id,
@@ -59,9 +70,12 @@ impl Scheduler {
         };
         let repository = root.repository;
         for holder in &root.holders {
-            self.get_source(holder.link).roots.remove(&(repository, index));
+            self.get_source(holder.link)
+                .roots
+                .remove(&(repository, index));
             if holder.awaits_receipt {
-                self.refusals.push((holder.link, repository, verdict, root.id));
+                self.refusals
+                    .push((holder.link, repository, verdict, root.id));
             }
         }
         let mut assignees = Vec::new();
@@ -81,7 +95,9 @@ impl Scheduler {
             self.release_flights(link, |scheduler, key| !scheduler.blocks.contains_key(key));
         }
         self.inspectable.remove(&(root.bytes, index));
-        self.repositories.get_mut(&repository).map(|entry| entry.roots.remove(&root.id));
+        self.repositories
+            .get_mut(&repository)
+            .map(|entry| entry.roots.remove(&root.id));
         self.schedule_want_listing(repository);
         self.prune_repository(repository);
     }
@@ -97,7 +113,10 @@ impl Scheduler {
             if root.repository != repository || entries.len() == MAX_INSPECTION_COUNT {
                 break;
             }
-            let count = root.uninspected.len().min(MAX_INSPECTION_COUNT - entries.len());
+            let count = root
+                .uninspected
+                .len()
+                .min(MAX_INSPECTION_COUNT - entries.len());
             entries.extend(root.uninspected.drain(..count).map(|link| (index, link)));
             root.inspecting_count += count;
             if root.uninspected.is_empty() {
@@ -107,7 +126,10 @@ impl Scheduler {
         let links: Vec<_> = entries.iter().map(|(_, link)| *link).collect();
         self.inspection = Some(entries);
         Some(Job::new(move |context| {
-            Completion::Inspected(repository, inspect_blocks(context.storage, &repository, &links))
+            Completion::Inspected(
+                repository,
+                inspect_blocks(context.storage, &repository, &links),
+            )
         }))
     }
 
@@ -122,11 +144,14 @@ impl Scheduler {
             };
             root.inspecting_count -= 1;
             indexes.push(index);
-            let unwritten = (self.writer.find_unwritten(repository, link.id)).or_else(|| recently_written.get(&(repository, link.id)));
+            let unwritten = (self.writer.find_unwritten(repository, link.id))
+                .or_else(|| recently_written.get(&(repository, link.id)));
             match (result, unwritten) {
                 (Inspection::Held(children), _) => root.resolve_link(link, children),
                 (_, Some(block)) => root.resolve_link(link, block.list_links(link.level)),
-                (Inspection::Missing(partial), None) => self.add_missing_block(index, link, partial),
+                (Inspection::Missing(partial), None) => {
+                    self.add_missing_block(index, link, partial)
+                }
             }
         }
         indexes.dedup();
@@ -140,7 +165,11 @@ impl Scheduler {
         let key = (repository, verified.get_id());
         self.discard_partial(&key);
         self.totals.received_bytes += verified.as_bytes().len() as u64;
-        let waiters = self.blocks.remove(&key).map(|block| block.waiters).unwrap_or_default();
+        let waiters = self
+            .blocks
+            .remove(&key)
+            .map(|block| block.waiters)
+            .unwrap_or_default();
         for (index, link) in &waiters {
             let root = self.get_root(*index);
             root.missing.remove(&link.id);
@@ -162,7 +191,11 @@ impl Scheduler {
         for (index, _) in block.waiters.clone() {
             let root = self.get_root(index);
             root.queue.push_front(key.1);
-            for holder in root.holders.iter_mut().filter(|holder| holder.blocks.contains(&key.1)) {
+            for holder in root
+                .holders
+                .iter_mut()
+                .filter(|holder| holder.blocks.contains(&key.1))
+            {
                 holder.candidates.push(Reverse((0, key.1)));
             }
             self.wake_root(index);
@@ -172,10 +205,18 @@ impl Scheduler {
     /// Stores the received prefix of a block if it has grown.
     pub(super) fn save_partial(&mut self, key: &BlockKey) {
         let block = self.get_block(key);
-        if let Some(partial) = block.partial.as_ref().filter(|partial| partial.prefix.len() > block.saved_bytes) {
+        if let Some(partial) = block
+            .partial
+            .as_ref()
+            .filter(|partial| partial.prefix.len() > block.saved_bytes)
+        {
             block.saved_bytes = partial.prefix.len();
             let partial = Some(partial.clone());
-            self.writer.add_update(TransferUpdate::Partial { repository: key.0, id: key.1, partial });
+            self.writer.add_update(TransferUpdate::Partial {
+                repository: key.0,
+                id: key.1,
+                partial,
+            });
         }
     }
 
@@ -183,15 +224,26 @@ impl Scheduler {
         let block = self.get_block(key);
         block.partial = None;
         if std::mem::take(&mut block.saved_bytes) > 0 {
-            self.writer.add_update(TransferUpdate::Partial { repository: key.0, id: key.1, partial: None });
+            self.writer.add_update(TransferUpdate::Partial {
+                repository: key.0,
+                id: key.1,
+                partial: None,
+            });
         }
     }
 
     pub(super) fn get_block(&mut self, key: &BlockKey) -> &mut Block {
-        self.blocks.get_mut(key).expect("a block stays in memory while a root misses it or a request for it is live")
+        self.blocks
+            .get_mut(key)
+            .expect("a block stays in memory while a root misses it or a request for it is live")
     }
 
-    fn add_missing_block(&mut self, index: RootIndex, link: BlockLink, partial: Option<PartialBlock>) {
+    fn add_missing_block(
+        &mut self,
+        index: RootIndex,
+        link: BlockLink,
+        partial: Option<PartialBlock>,
+    ) {
         let root = self.get_root(index);
         let (is_new, key) = (root.missing.insert(link.id), (root.repository, link.id));
         if !is_new && link.is_leaf() {
@@ -208,7 +260,11 @@ impl Scheduler {
             .filter_map(|holder| (holder.state == HolderState::Partial).then_some(holder.link))
             .collect();
         let block = self.blocks.entry(key).or_insert_with(|| Block {
-            estimated_bytes: if link.tree_bytes <= MAX_BLOCK_BYTES as u64 { link.tree_bytes } else { TYPICAL_MANIFEST_BYTES },
+            estimated_bytes: if link.tree_bytes <= MAX_BLOCK_BYTES as u64 {
+                link.tree_bytes
+            } else {
+                TYPICAL_MANIFEST_BYTES
+            },
             saved_bytes: partial.as_ref().map_or(0, |partial| partial.prefix.len()),
             partial,
             ..Block::default()
@@ -221,7 +277,11 @@ impl Scheduler {
 
     /// Opens further manifests of a root, or finishes it.
     fn advance_root(&mut self, index: RootIndex) {
-        let lookahead = if self.blocks.len() > MAX_MISSING_BLOCKS { 1 } else { ROOT_LOOKAHEAD_BLOCKS };
+        let lookahead = if self.blocks.len() > MAX_MISSING_BLOCKS {
+            1
+        } else {
+            ROOT_LOOKAHEAD_BLOCKS
+        };
         let Some(root) = self.roots.get_mut(&index) else {
             return;
         };
@@ -240,14 +300,21 @@ impl Scheduler {
         let offerers = (root.holders.iter_mut())
             .filter_map(|holder| std::mem::take(&mut holder.awaits_receipt).then_some(holder.link))
             .collect();
-        self.writer.add_root(FinishedRoot { repository: root.repository, id: root.id, offerers });
+        self.writer.add_root(FinishedRoot {
+            repository: root.repository,
+            id: root.id,
+            offerers,
+        });
         self.remove_root(index, Verdict::Held);
     }
 }
 
 impl Root {
     fn count_open_blocks(&self) -> usize {
-        self.missing.len() + self.uninspected.len() + self.inspecting_count + self.open_manifest_count * TYPICAL_CHILD_COUNT
+        self.missing.len()
+            + self.uninspected.len()
+            + self.inspecting_count
+            + self.open_manifest_count * TYPICAL_CHILD_COUNT
     }
 
     /// Notes that the block of `link` is held.

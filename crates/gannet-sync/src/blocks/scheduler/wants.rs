@@ -44,7 +44,11 @@ impl Scheduler {
         let Some(entry) = self.repositories.get_mut(&repository) else {
             return;
         };
-        (entry.pass.is_finished, entry.pass.is_listing, entry.pass.skipped_count) = (true, false, 0);
+        (
+            entry.pass.is_finished,
+            entry.pass.is_listing,
+            entry.pass.skipped_count,
+        ) = (true, false, 0);
         self.listable.remove(&repository);
         for index in entry.roots.values().copied().collect::<Vec<_>>() {
             self.remove_root(index, verdict);
@@ -60,8 +64,15 @@ impl Scheduler {
         };
         if std::mem::take(&mut entry.pass.is_listing) && !entry.sources.is_empty() {
             let pass = &mut entry.pass;
-            let page_bytes = page.wants.iter().map(|want| want.bytes).fold(0, u64::saturating_add);
-            pass.unlisted_bytes = page.total_bytes.unwrap_or(pass.unlisted_bytes).saturating_sub(page_bytes);
+            let page_bytes = page
+                .wants
+                .iter()
+                .map(|want| want.bytes)
+                .fold(0, u64::saturating_add);
+            pass.unlisted_bytes = page
+                .total_bytes
+                .unwrap_or(pass.unlisted_bytes)
+                .saturating_sub(page_bytes);
             pass.after = page.wants.last().map(|want| (want.bytes, want.id));
             pass.is_finished = page.wants.len() < PAGE_LENGTH;
             let (pass_number, is_finished) = (pass.number, pass.is_finished);
@@ -85,8 +96,13 @@ impl Scheduler {
         };
         // The first page ignores the target, so that a new small file overtakes a full window.
         let has_room = entry.roots.is_empty()
-            || (self.roots.len() < MAX_ACTIVE_ROOTS && (entry.pass.after.is_none() || entry.roots.len() < ACTIVE_ROOT_TARGET));
-        if has_room && !entry.pass.is_finished && !entry.sources.is_empty() && !self.listing.contains(&repository) {
+            || (self.roots.len() < MAX_ACTIVE_ROOTS
+                && (entry.pass.after.is_none() || entry.roots.len() < ACTIVE_ROOT_TARGET));
+        if has_room
+            && !entry.pass.is_finished
+            && !entry.sources.is_empty()
+            && !self.listing.contains(&repository)
+        {
             self.listable.insert(repository);
         }
     }
@@ -98,14 +114,17 @@ impl Scheduler {
         pass.is_listing = true;
         let after = pass.after;
         Some(Job::new(move |context| {
-            let page = context.storage.list_wants(&repository, after, PAGE_LENGTH).and_then(|wants| {
-                let total_bytes = match (wants.len() == PAGE_LENGTH, after) {
-                    (true, None) => Some(context.storage.sum_wants(&repository)?),
-                    (true, Some(_)) => None,
-                    (false, _) => Some(0),
-                };
-                Ok(WantPage { wants, total_bytes })
-            });
+            let page = context
+                .storage
+                .list_wants(&repository, after, PAGE_LENGTH)
+                .and_then(|wants| {
+                    let total_bytes = match (wants.len() == PAGE_LENGTH, after) {
+                        (true, None) => Some(context.storage.sum_wants(&repository)?),
+                        (true, Some(_)) => None,
+                        (false, _) => Some(0),
+                    };
+                    Ok(WantPage { wants, total_bytes })
+                });
             Completion::Wants(repository, page)
         }))
     }
@@ -113,8 +132,13 @@ impl Scheduler {
     /// Drops a root that no connected source holds if it would keep later wants from being listed.
     pub(super) fn skip_if_unavailable(&mut self, index: RootIndex) {
         let root = &self.roots[&index];
-        let is_unavailable = (root.holders.iter()).all(|holder| holder.state == HolderState::Absent && holder.pending_count == 0);
-        let Some(entry) = self.repositories.get_mut(&root.repository).filter(|_| is_unavailable) else {
+        let is_unavailable = (root.holders.iter())
+            .all(|holder| holder.state == HolderState::Absent && holder.pending_count == 0);
+        let Some(entry) = self
+            .repositories
+            .get_mut(&root.repository)
+            .filter(|_| is_unavailable)
+        else {
             return;
         };
         if root.pass_number.is_none() {
@@ -127,7 +151,11 @@ impl Scheduler {
 
     fn drop_unwanted_roots(&mut self, repository: RepositoryId, pass_number: u64) {
         let unwanted: Vec<_> = (self.repositories[&repository].roots.values().copied())
-            .filter(|index| self.roots[index].pass_number.is_some_and(|number| number != pass_number))
+            .filter(|index| {
+                self.roots[index]
+                    .pass_number
+                    .is_some_and(|number| number != pass_number)
+            })
             .collect();
         for index in unwanted {
             self.remove_root(index, Verdict::Deferred);

@@ -6,6 +6,7 @@ pub mod filesystem;
 mod frame;
 pub mod history;
 pub mod sqlite;
+mod transfer;
 
 pub use blocks::{BlockCursor, BlockStore, BlockStoreOptions, BlockWriter};
 pub use error::StoreError;

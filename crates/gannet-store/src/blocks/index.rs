@@ -188,6 +188,7 @@ pub(super) fn record_loss(
     connection
         .prepare_cached("DELETE FROM block_commits WHERE repository = ?1")?
         .execute([number])?;
+    crate::transfer::mark_damaged(connection, number)?;
     append_commit(connection, number)
 }
 
@@ -280,7 +281,7 @@ fn find_row(
 }
 
 /// Returns the short key of `repository`, and assigns one on first use.
-fn get_repository_number(
+pub(crate) fn get_repository_number(
     connection: &Connection,
     repository: &RepositoryId,
 ) -> Result<i64, StoreError> {

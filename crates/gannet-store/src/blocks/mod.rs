@@ -35,7 +35,7 @@ pub const DEFAULT_RESERVE_BYTES: u64 = 256 << 20;
 const INDEX_FILE_NAME: &str = "blocks.sqlite";
 const SCHEMA: Schema = Schema {
     version: BLOCK_FORMAT_VERSION,
-    statements: &[index::SCHEMA],
+    statements: &[index::SCHEMA, crate::transfer::SCHEMA],
     is_durable: true,
 };
 
@@ -91,6 +91,7 @@ struct Shared {
     directory: PathBuf,
     options: BlockStoreOptions,
     index: Database,
+    incarnation: u64,
 }
 
 impl BlockStore {
@@ -100,6 +101,7 @@ impl BlockStore {
             directory: std::path::absolute(directory).with_path("resolve", directory)?,
             options,
             index: Database::open(&directory.join(INDEX_FILE_NAME), SCHEMA)?,
+            incarnation: rand::random(),
         }));
         store.register_volumes()?;
         store.check_volumes()?;
@@ -221,6 +223,11 @@ impl BlockStore {
     /// Returns the options that the store was opened with.
     pub fn get_options(&self) -> &BlockStoreOptions {
         &self.0.options
+    }
+
+    /// Returns the random number that names this opening of the store in its stamps.
+    pub(crate) fn get_incarnation(&self) -> u64 {
+        self.0.incarnation
     }
 
     pub(crate) fn get_index(&self) -> &Database {

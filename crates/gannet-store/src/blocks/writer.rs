@@ -108,6 +108,10 @@ impl BlockWriter {
         self.commit(&mut self.batch.lock(), update)
     }
 
+    pub(crate) fn get_repository(&self) -> &RepositoryId {
+        &self.repository
+    }
+
     fn commit<T>(
         &self,
         state: &mut Result<Option<Batch>, StoreError>,

@@ -237,16 +237,21 @@ impl Engine {
         self.shared.scheduler.writer.is_idle()
     }
 
-    /// Returns whether closing a link now would delay no transfer, and all results are durable.
-    pub fn is_settled(&self, id: LinkId) -> bool {
-        self.is_flushed()
-            && (self.links.get(&id))
-                .is_none_or(|link| link.is_idle() && !self.shared.scheduler.is_busy(id))
+    /// Returns whether closing a link now would delay no transfer.
+    pub fn is_finished(&self, id: LinkId) -> bool {
+        (self.links.get(&id))
+            .is_none_or(|link| link.is_idle() && !self.shared.scheduler.is_busy(id))
     }
 
-    /// Returns when a link last sent or received a message.
+    /// Returns whether a link is finished and all results are durable.
+    pub fn is_settled(&self, id: LinkId) -> bool {
+        self.is_flushed() && self.is_finished(id)
+    }
+
+    /// Returns when a link last sent or received a message, or `None` unless it waits for its peer.
     pub fn get_last_activity(&self, id: LinkId) -> Option<Duration> {
-        self.links.get(&id).map(|link| link.active_at)
+        let link = self.links.get(&id)?;
+        (link.awaits_peer() || self.shared.scheduler.awaits_source(id)).then_some(link.active_at)
     }
 
     /// Returns what happened on a link so far.

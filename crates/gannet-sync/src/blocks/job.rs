@@ -7,8 +7,8 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     block::BlockLink,
     transfer::{
-        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError, Usage,
-        Want, compute_loss_tag, read_verified,
+        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError,
+        Usage, Want, compute_loss_tag, read_verified,
     },
 };
 
@@ -156,8 +156,13 @@ pub(super) fn judge_offers(
     // A root may share most of its blocks with held ones, so its size is compared only with the
     // whole quota. The writer enforces the rest.
     let quota = context.storage.get_quota();
-    let is_full = quota != Quota::default() && quota.get_free_bytes(context.storage.get_usage(&repository)?) == 0;
-    let size_limit = if is_full { 0 } else { quota.get_free_bytes(Usage::default()) };
+    let is_full = quota != Quota::default()
+        && quota.get_free_bytes(context.storage.get_usage(&repository)?) == 0;
+    let size_limit = if is_full {
+        0
+    } else {
+        quota.get_free_bytes(Usage::default())
+    };
     let mut judgement = Judgement {
         repository,
         accepted: Vec::new(),

@@ -198,6 +198,14 @@ impl Link {
             && self.offerer.is_idle()
     }
 
+    /// Returns whether the peer must answer or read before the link can become idle.
+    pub fn awaits_peer(&self) -> bool {
+        self.phase == Phase::Checking
+            || !self.outbox.is_empty()
+            || !self.server.is_idle()
+            || self.offerer.has_outstanding()
+    }
+
     pub fn handle_message(
         &mut self,
         message: Message,

@@ -192,6 +192,7 @@ impl State {
                 let (stamp, has_lapsed) = stamp.merge(*stored, checked);
                 *stored = Some(stamp);
                 if has_lapsed {
+                    self.remotes.entry(remote).or_default().loss_cursor = 0;
                     self.acknowledgements
                         .retain(|(other, _), _| *other != remote);
                 }

@@ -188,6 +188,10 @@ impl Offerer {
         !self.queue.is_empty()
     }
 
+    pub fn has_outstanding(&self) -> bool {
+        !self.outstanding.is_empty()
+    }
+
     pub fn has_parked(&self) -> bool {
         !self.parked.is_empty()
     }

@@ -6,7 +6,8 @@ use gannet_core::{
     BlockId, RepositoryId,
     block::VerifiedBlock,
     transfer::{
-        Quota, Root, Stamp, StorageError, TransferBatch, TransferUpdate, measure_tree, read_verified,
+        Quota, Root, Stamp, StorageError, TransferBatch, TransferUpdate, measure_tree,
+        read_verified,
     },
 };
 

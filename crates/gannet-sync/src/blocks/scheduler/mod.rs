@@ -272,6 +272,11 @@ impl Scheduler {
                 .any(|(_, index)| self.is_root_pending(&self.roots[index], link))
     }
 
+    /// Returns whether an answer is due from `link`, and it is being read.
+    pub fn awaits_source(&self, link: LinkId) -> bool {
+        self.sources[&link].is_waiting() && !self.is_congested(link)
+    }
+
     /// Returns whether `link` should not be read until the writer has caught up.
     pub fn is_congested(&self, link: LinkId) -> bool {
         self.writer.is_congested() && !self.sources[&link].flights.is_empty()

@@ -1,0 +1,265 @@
+//! Moves the messages of one blocks lane into and out of the engine.
+
+use std::{sync::Arc, time::Duration};
+
+use gannet_core::RepositoryId;
+use gannet_sync::blocks::{LinkError, LinkId, LinkReport, PeerKind, message::Message};
+use tokio::{sync::Notify, task::AbortHandle};
+
+use super::{Shared, State};
+use crate::driver::{BlockLane, LaneReceiver, LaneSender};
+
+/// The messages, and about the bytes, that pass through the engine under one lock.
+const MAX_BATCH_COUNT: usize = 64;
+const MAX_BATCH_BYTES: usize = 64 * 1024;
+
+/// Why block transfer on a connection ended before it settled.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransferError {
+    /// The connection closed.
+    #[error("the connection closed during a block transfer")]
+    Closed,
+    /// No block message was sent or received for `timeout`.
+    #[error("the block transfer made no progress for {} s", timeout.as_secs())]
+    Inactive { timeout: Duration },
+    /// The peer broke the protocol, or local storage failed.
+    #[error(transparent)]
+    Link(#[from] LinkError),
+}
+
+/// The blocks lane of one connection. Dropping it ends the transfers on that connection.
+pub struct BlockLink {
+    shared: Arc<Shared>,
+    id: LinkId,
+    signals: Arc<Signals>,
+    task: AbortHandle,
+}
+
+pub(super) struct LinkState {
+    pub signals: Arc<Signals>,
+    ending: Option<Ending>,
+}
+
+#[derive(Default)]
+pub(super) struct Signals {
+    pub has_output: Notify,
+    pub has_settled: Notify,
+    has_ended: Notify,
+}
+
+struct Ending {
+    error: TransferError,
+    report: LinkReport,
+    /// Whether only local writes remained.
+    was_finished: bool,
+}
+
+impl BlockLink {
+    pub(super) fn attach(shared: Arc<Shared>, lane: BlockLane, kind: PeerKind) -> Self {
+        let signals = Arc::new(Signals::default());
+        let id = shared.update(|state| {
+            let id = state.engine.attach(lane.peer.key, kind);
+            state.links.insert(
+                id,
+                LinkState {
+                    signals: signals.clone(),
+                    ending: None,
+                },
+            );
+            id
+        });
+        let task = shared
+            .runtime
+            .spawn(run_link(shared.clone(), id, lane, signals.clone()))
+            .abort_handle();
+        Self {
+            shared,
+            id,
+            signals,
+            task,
+        }
+    }
+
+    /// Exchanges the blocks of `repository` with the peer, which the session has authorised.
+    /// A repeated call looks for new wants and new roots to offer.
+    pub fn grant(&self, repository: RepositoryId) {
+        self.shared
+            .update(|state| state.engine.grant(self.id, repository));
+    }
+
+    /// Ends the peer's access to the blocks of `repository`.
+    pub fn revoke(&self, repository: RepositoryId) {
+        self.shared
+            .update(|state| state.engine.revoke(self.id, repository));
+    }
+
+    /// Returns what happened on this connection so far.
+    pub fn get_report(&self) -> LinkReport {
+        let state = self.shared.lock();
+        let ending = state
+            .links
+            .get(&self.id)
+            .and_then(|link| link.ending.as_ref());
+        (ending.map(|ending| ending.report.clone()))
+            .or_else(|| state.engine.get_report(self.id))
+            .unwrap_or_default()
+    }
+
+    /// Waits until the peer has answered every offer, has nothing more that is wanted, and the
+    /// results are durable. It fails if the link waits for the peer and is silent for `inactivity_timeout`.
+    pub async fn wait_until_settled(
+        &self,
+        inactivity_timeout: Duration,
+    ) -> Result<LinkReport, TransferError> {
+        let _waiter = Waiter::register(self);
+        let mut active_at = self.shared.get_time();
+        loop {
+            let has_settled = self.signals.has_settled.notified();
+            let result = self.shared.update(|state| {
+                let is_settled = state.engine.is_settled(self.id);
+                match state
+                    .links
+                    .get(&self.id)
+                    .and_then(|link| link.ending.as_ref())
+                {
+                    Some(ending) if !ending.was_finished => return Some(Err(ending.error.clone())),
+                    _ if is_settled => return Some(Ok(())),
+                    _ => {}
+                }
+                let now = self.shared.get_time();
+                active_at = state
+                    .engine
+                    .get_last_activity(self.id)
+                    .map_or(now, |time| time.max(active_at));
+                (now >= active_at.saturating_add(inactivity_timeout)).then_some(Err(
+                    TransferError::Inactive {
+                        timeout: inactivity_timeout,
+                    },
+                ))
+            });
+            if let Some(result) = result {
+                return result.map(|()| self.get_report());
+            }
+            let delay = active_at
+                .saturating_add(inactivity_timeout)
+                .saturating_sub(self.shared.get_time());
+            let _ = tokio::time::timeout(delay, has_settled).await;
+        }
+    }
+
+    /// Waits until the lane has closed or failed. After a failure, the caller closes the connection.
+    pub async fn wait_until_ended(&self) -> TransferError {
+        loop {
+            let has_ended = self.signals.has_ended.notified();
+            if let Some(ending) = self
+                .shared
+                .lock()
+                .links
+                .get(&self.id)
+                .and_then(|link| link.ending.as_ref())
+            {
+                return ending.error.clone();
+            }
+            has_ended.await;
+        }
+    }
+}
+
+impl Drop for BlockLink {
+    fn drop(&mut self) {
+        self.task.abort();
+        self.shared.update(|state| {
+            state.engine.detach(self.id);
+            state.links.remove(&self.id);
+        });
+    }
+}
+
+/// Has the service test whether a link has settled, for as long as it lives.
+struct Waiter<'a>(&'a BlockLink);
+
+impl<'a> Waiter<'a> {
+    fn register(link: &'a BlockLink) -> Self {
+        link.shared.lock().awaited_links.push(link.id);
+        Self(link)
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let awaited_links = &mut self.0.shared.lock().awaited_links;
+        if let Some(index) = awaited_links.iter().position(|id| *id == self.0.id) {
+            awaited_links.swap_remove(index);
+        }
+    }
+}
+
+async fn run_link(shared: Arc<Shared>, id: LinkId, lane: BlockLane, signals: Arc<Signals>) {
+    let error = tokio::select! {
+        error = receive_messages(&shared, id, lane.receiver) => error,
+        error = send_messages(&shared, id, &lane.sender, &signals) => error.into(),
+    };
+    shared.update(|State { engine, links, .. }| {
+        let report = engine.get_report(id).unwrap_or_default();
+        let was_finished = error == TransferError::Closed && engine.is_finished(id);
+        engine.detach(id);
+        if let Some(link) = links.get_mut(&id) {
+            link.ending = Some(Ending {
+                error,
+                report,
+                was_finished,
+            });
+        }
+    });
+    signals.has_settled.notify_waiters();
+    signals.has_ended.notify_waiters();
+}
+
+async fn receive_messages(
+    shared: &Arc<Shared>,
+    id: LinkId,
+    mut receiver: LaneReceiver,
+) -> TransferError {
+    while let Some(first) = receiver.recv().await {
+        let result = shared.update(|state| {
+            let mut batch_bytes = 0;
+            for bytes in std::iter::once(first)
+                .chain(std::iter::from_fn(|| receiver.try_recv()))
+                .take(MAX_BATCH_COUNT)
+            {
+                batch_bytes += bytes.len();
+                state.engine.handle_message(id, Message::decode(bytes)?)?;
+                if batch_bytes >= MAX_BATCH_BYTES {
+                    break;
+                }
+            }
+            Ok::<_, LinkError>(state.engine.is_congested(id))
+        });
+        match result {
+            Ok(true) => shared.wait_until(|engine| !engine.is_congested(id)).await,
+            Ok(false) => {}
+            Err(error) => return error.into(),
+        }
+    }
+    TransferError::Closed
+}
+
+async fn send_messages(
+    shared: &Arc<Shared>,
+    id: LinkId,
+    sender: &LaneSender,
+    signals: &Signals,
+) -> LinkError {
+    loop {
+        match shared.update(|state| state.engine.poll_message(id)) {
+            Ok(None) => signals.has_output.notified().await,
+            Ok(Some(message)) => {
+                if sender.send(message.encode()).await.is_err() {
+                    // The receiving half ends the link, after the messages that have already arrived.
+                    std::future::pending::<()>().await;
+                }
+            }
+            Err(error) => return error,
+        }
+    }
+}

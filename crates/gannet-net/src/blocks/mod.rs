@@ -1,0 +1,250 @@
+//! The service that joins the block [`Engine`], storage and the blocks lane of every connection.
+
+mod link;
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    time::{Duration, SystemTime},
+};
+
+use gannet_core::{
+    RepositoryId,
+    transfer::{BlockStorage, StorageError},
+};
+use gannet_sync::blocks::{Engine, Job, JobContext, LinkId};
+pub use gannet_sync::blocks::{
+    LinkError, LinkReport, MemoryStorage, Mode, PeerKind, Progress, Verdict,
+};
+pub use link::{BlockLink, TransferError};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, broadcast},
+    time::Instant,
+};
+
+use self::link::LinkState;
+use crate::driver::BlockLane;
+
+/// The most storage jobs that a device, and a relay, runs at once.
+const DEVICE_WORKER_COUNT: usize = 4;
+const RELAY_WORKER_COUNT: usize = 32;
+/// A subscriber that falls this many notices behind is told that it lagged.
+const NOTICE_CAPACITY: usize = 1024;
+
+type UpdateWants = dyn Fn(&RepositoryId) -> Result<(), StorageError> + Send + Sync;
+
+/// Transfers blocks over all connections of a process. Clones share one service.
+#[derive(Clone)]
+pub struct BlockService(Arc<Shared>);
+
+struct Shared {
+    storage: Arc<dyn BlockStorage>,
+    update_wants: Box<UpdateWants>,
+    runtime: Handle,
+    worker_limit: usize,
+    /// The wall clock is read once, so that a step in it disturbs no timeout.
+    started_at: (Instant, Duration),
+    state: Mutex<State>,
+    timer_changed: Arc<Notify>,
+    /// Signalled when a job has finished.
+    job_finished: Notify,
+    completions: broadcast::Sender<RepositoryId>,
+}
+
+struct State {
+    engine: Engine,
+    links: HashMap<LinkId, LinkState>,
+    /// The links for which a caller waits in [`BlockLink::wait_until_settled`].
+    awaited_links: Vec<LinkId>,
+    worker_count: usize,
+    next_timeout: Option<Duration>,
+}
+
+impl BlockService {
+    /// Creates a service on the current Tokio runtime.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    pub fn new(storage: Arc<dyn BlockStorage>, mode: Mode) -> Self {
+        Self::with_want_hook(storage, mode, |_| Ok(()))
+    }
+
+    /// Like [`Self::new`]. Before a device declines an offered root, it calls `update_wants`, which
+    /// may block, to store the wants that follow from operations that have just arrived.
+    pub fn with_want_hook(
+        storage: Arc<dyn BlockStorage>,
+        mode: Mode,
+        update_wants: impl Fn(&RepositoryId) -> Result<(), StorageError> + Send + Sync + 'static,
+    ) -> Self {
+        let shared = Arc::new(Shared {
+            storage,
+            update_wants: Box::new(update_wants),
+            runtime: Handle::current(),
+            worker_limit: if mode == Mode::Relay {
+                RELAY_WORKER_COUNT
+            } else {
+                DEVICE_WORKER_COUNT
+            },
+            started_at: (
+                Instant::now(),
+                SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            ),
+            state: Mutex::new(State {
+                engine: Engine::new(mode, RandomState::new().hash_one(0)),
+                links: HashMap::new(),
+                awaited_links: Vec::new(),
+                worker_count: 0,
+                next_timeout: None,
+            }),
+            timer_changed: Arc::default(),
+            job_finished: Notify::new(),
+            completions: broadcast::Sender::new(NOTICE_CAPACITY),
+        });
+        shared.runtime.spawn(run_timer(
+            Arc::downgrade(&shared),
+            shared.timer_changed.clone(),
+        ));
+        if mode == Mode::Relay {
+            shared.update(|state| state.engine.check_damage());
+        }
+        Self(shared)
+    }
+
+    /// Runs the blocks lane of a connection until it closes or the result is dropped.
+    pub fn attach(&self, lane: BlockLane, kind: PeerKind) -> BlockLink {
+        BlockLink::attach(self.0.clone(), lane, kind)
+    }
+
+    /// Picks up the wants and complete roots of `repository` that were written to storage.
+    pub fn refresh(&self, repository: RepositoryId) {
+        self.0.update(|state| state.engine.refresh(repository));
+    }
+
+    /// Picks up the damage that a scrub has found, and has the lost content refilled.
+    pub fn check_damage(&self) {
+        self.0.update(|state| state.engine.check_damage());
+    }
+
+    /// Returns the state of all transfers.
+    pub fn get_progress(&self) -> Progress {
+        self.0.update(|state| state.engine.get_progress())
+    }
+
+    /// Returns a stream of the repositories in which a fetched root has become complete and durable.
+    pub fn subscribe(&self) -> broadcast::Receiver<RepositoryId> {
+        self.0.completions.subscribe()
+    }
+
+    /// Waits until the received blocks are durable, as well as the partial blocks of dropped links.
+    pub async fn flush(&self) {
+        self.0.wait_until(|engine| engine.is_flushed()).await;
+    }
+}
+
+impl Shared {
+    /// Changes the engine at the current time, then acts on its output.
+    fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut guard = self.lock();
+        let state = &mut *guard;
+        state.engine.set_time(self.get_time());
+        let value = change(state);
+        while state.worker_count < self.worker_limit
+            && let Some(job) = state.engine.poll_job()
+        {
+            state.worker_count += 1;
+            let shared = self.clone();
+            self.runtime.spawn_blocking(move || shared.run_jobs(job));
+        }
+        for id in state.engine.take_woken_links() {
+            state
+                .links
+                .get(&id)
+                .inspect(|link| link.signals.has_output.notify_one());
+        }
+        for id in state
+            .awaited_links
+            .iter()
+            .filter(|id| state.engine.is_settled(**id))
+        {
+            state
+                .links
+                .get(id)
+                .inspect(|link| link.signals.has_settled.notify_waiters());
+        }
+        for repository in state.engine.take_completed_repositories() {
+            // It fails only if nobody subscribes.
+            let _ = self.completions.send(repository);
+        }
+        let timeout = state.engine.get_next_timeout();
+        if timeout.is_some_and(|timeout| {
+            state
+                .next_timeout
+                .is_none_or(|scheduled| timeout < scheduled)
+        }) {
+            state.next_timeout = timeout;
+            self.timer_changed.notify_one();
+        }
+        value
+    }
+
+    fn run_jobs(self: Arc<Self>, first_job: Job) {
+        let context = JobContext {
+            storage: &*self.storage,
+            update_wants: &*self.update_wants,
+        };
+        let mut next_job = Some(first_job);
+        while let Some(job) = next_job {
+            let outcome = job.run(context);
+            next_job = self.update(|state| {
+                state.engine.handle_outcome(outcome);
+                let job = state.engine.poll_job();
+                state.worker_count -= usize::from(job.is_none());
+                job
+            });
+            self.job_finished.notify_waiters();
+        }
+    }
+
+    /// Waits for a condition that only the end of a job can make true.
+    async fn wait_until(&self, condition: impl Fn(&Engine) -> bool) {
+        loop {
+            let job_finished = self.job_finished.notified();
+            if condition(&self.lock().engine) {
+                return;
+            }
+            job_finished.await;
+        }
+    }
+
+    fn get_time(&self) -> Duration {
+        self.started_at.1 + self.started_at.0.elapsed()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        // After a panic on one connection the others continue. Storage checks every root itself.
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.timer_changed.notify_one();
+    }
+}
+
+async fn run_timer(service: Weak<Shared>, timer_changed: Arc<Notify>) {
+    while let Some(shared) = service.upgrade() {
+        let timeout = shared.update(|state| {
+            state.next_timeout = state.engine.get_next_timeout();
+            state.next_timeout
+        });
+        let delay = timeout.map_or(Duration::MAX, |timeout| {
+            timeout.saturating_sub(shared.get_time())
+        });
+        drop(shared);
+        let _ = tokio::time::timeout(delay, timer_changed.notified()).await;
+    }
+}

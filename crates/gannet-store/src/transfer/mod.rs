@@ -1,0 +1,332 @@
+//! The state of block transfer. It shares the block index's file, so that one transaction covers
+//! both and a restored backup holds both as of one moment. `docs/blocks.md` describes it.
+
+mod partials;
+mod remotes;
+mod roots;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    transfer::{
+        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError,
+        TransferBatch, TransferUpdate, Usage, Want,
+    },
+};
+use rusqlite::{Connection, OptionalExtension};
+
+use crate::{BlockStore, StoreError, blocks::index::get_repository_number};
+
+/// `transfer_counters.sequence` counts completed roots and losses. An incarnation's `sequence` is
+/// the latest that it has put in a stamp. Every root up to an `offer_cursors.sequence` has a row
+/// in `acknowledgements`.
+pub(crate) const SCHEMA: &str = "
+    CREATE TABLE transfer_counters (sequence INTEGER NOT NULL, loss_cursor INTEGER NOT NULL);
+    INSERT INTO transfer_counters VALUES (0, 0);
+    CREATE TABLE incarnations (id INTEGER PRIMARY KEY, sequence INTEGER NOT NULL);
+    CREATE TABLE roots (
+        repository INTEGER NOT NULL, id BLOB NOT NULL, sequence INTEGER NOT NULL, tree_bytes INTEGER NOT NULL,
+        block_count INTEGER NOT NULL, PRIMARY KEY (repository, sequence)) WITHOUT ROWID;
+    CREATE UNIQUE INDEX roots_by_id ON roots (repository, id);
+    CREATE TABLE wants (
+        repository INTEGER NOT NULL, id BLOB NOT NULL, bytes INTEGER NOT NULL, is_repair INTEGER NOT NULL,
+        PRIMARY KEY (repository, bytes, id)) WITHOUT ROWID;
+    CREATE UNIQUE INDEX wants_by_id ON wants (repository, id);
+    CREATE TABLE lost_roots (
+        repository INTEGER NOT NULL, id BLOB NOT NULL, PRIMARY KEY (repository, id)) WITHOUT ROWID;
+    CREATE TABLE losses (repository INTEGER PRIMARY KEY, sequence INTEGER NOT NULL);
+    CREATE TABLE damaged_repositories (repository INTEGER PRIMARY KEY, report_count INTEGER NOT NULL);
+    CREATE TABLE partial_blocks (
+        number INTEGER PRIMARY KEY, repository INTEGER NOT NULL, id BLOB NOT NULL, source BLOB,
+        checksum BLOB NOT NULL, prefix BLOB NOT NULL, UNIQUE (repository, id));
+    CREATE TABLE block_remotes (
+        number INTEGER PRIMARY KEY, key BLOB NOT NULL UNIQUE, incarnation INTEGER, sequence INTEGER,
+        loss_cursor INTEGER NOT NULL DEFAULT 0, strike_count INTEGER, struck_at_ms INTEGER);
+    CREATE TABLE acknowledgements (
+        repository INTEGER NOT NULL, remote INTEGER NOT NULL, root BLOB NOT NULL, is_held INTEGER NOT NULL,
+        PRIMARY KEY (repository, remote, root)) WITHOUT ROWID;
+    CREATE TABLE offer_cursors (
+        repository INTEGER NOT NULL, remote INTEGER NOT NULL, sequence INTEGER NOT NULL,
+        has_declined INTEGER NOT NULL, PRIMARY KEY (repository, remote)) WITHOUT ROWID;
+";
+
+pub(crate) use roots::mark_damaged;
+
+impl From<StoreError> for StorageError {
+    fn from(error: StoreError) -> Self {
+        let first: &dyn std::error::Error = &error;
+        let causes: Vec<_> = std::iter::successors(Some(first), |error| error.source())
+            .map(ToString::to_string)
+            .collect();
+        Self(causes.join(": "))
+    }
+}
+
+impl BlockStore {
+    /// Runs `query` on one snapshot with the short key of `repository`, which is -1 if it has none.
+    fn read_repository<T>(
+        &self,
+        repository: &RepositoryId,
+        query: impl FnOnce(&Connection, i64) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.get_index().read(|connection| {
+            let mut select =
+                connection.prepare_cached("SELECT number FROM block_repositories WHERE id = ?1")?;
+            query(
+                connection,
+                select
+                    .query_row([&repository.0], |row| row.get(0))
+                    .optional()?
+                    .unwrap_or(-1),
+            )
+        })
+    }
+
+    /// Runs `update` in one transaction with the short key of `repository`.
+    fn write_repository<T>(
+        &self,
+        repository: &RepositoryId,
+        update: impl FnOnce(&Connection, i64) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.get_index()
+            .write(|connection| update(connection, get_repository_number(connection, repository)?))
+    }
+
+    fn apply_batch(
+        &self,
+        connection: &Connection,
+        batch: &TransferBatch,
+    ) -> Result<(), StoreError> {
+        let mut changed = BTreeMap::new();
+        let mut get_number = |repository: &RepositoryId| match changed.get(repository) {
+            Some(number) => Ok(*number),
+            None => get_repository_number(connection, repository)
+                .inspect(|number| _ = changed.insert(*repository, *number)),
+        };
+        let roots = (batch
+            .roots
+            .iter()
+            .map(|(repository, root)| Ok((get_number(repository)?, *root))))
+        .collect::<Result<Vec<_>, StoreError>>()?;
+        roots::insert_roots(connection, &roots)?;
+        for update in &batch.updates {
+            match update {
+                TransferUpdate::Partial {
+                    repository,
+                    id,
+                    partial,
+                } => {
+                    partials::replace_partial(
+                        connection,
+                        get_number(repository)?,
+                        id,
+                        partial.as_ref(),
+                    )?;
+                }
+                TransferUpdate::Ban { remote, ban } => remotes::store_ban(connection, remote, ban)?,
+                TransferUpdate::Acknowledge {
+                    remote,
+                    repository,
+                    roots,
+                    is_held,
+                } => {
+                    remotes::insert_acknowledgements(
+                        connection,
+                        remote,
+                        get_number(repository)?,
+                        roots,
+                        *is_held,
+                    )?;
+                }
+                TransferUpdate::Stamp {
+                    remote,
+                    stamp,
+                    checked,
+                } => remotes::store_stamp(connection, remote, *stamp, *checked)?,
+                TransferUpdate::Lapse {
+                    remote,
+                    tags,
+                    loss_cursor,
+                } => {
+                    remotes::drop_acknowledgements(
+                        connection,
+                        remote,
+                        tags.as_deref(),
+                        *loss_cursor,
+                    )?;
+                }
+            }
+        }
+        for number in changed.into_values() {
+            remotes::advance_offer_cursors(connection, number)?;
+        }
+        // A stamp for these roots then needs no second fsync.
+        connection
+            .prepare_cached("UPDATE incarnations SET sequence = (SELECT sequence FROM transfer_counters) WHERE id = ?1")?
+            .execute([self.get_incarnation() as i64])?;
+        Ok(())
+    }
+}
+
+impl BlockStorage for BlockStore {
+    fn contains_blocks(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<bool>, StorageError> {
+        Ok(self.has_blocks(repository, ids)?)
+    }
+
+    fn read_block(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+    ) -> Result<Option<Bytes>, StorageError> {
+        Ok(self
+            .read_intact_block(repository, id)?
+            .map(|block| block.into_bytes()))
+    }
+
+    fn read_partial_blocks(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<(BlockId, PartialBlock)>, StorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            partials::read_partials(connection, number, ids)
+        })?)
+    }
+
+    fn get_root_states(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<RootState>, StorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            roots::get_states(connection, number, ids)
+        })?)
+    }
+
+    fn list_wants(
+        &self,
+        repository: &RepositoryId,
+        after: Option<(u64, BlockId)>,
+        limit: usize,
+    ) -> Result<Vec<Want>, StorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            let wants = roots::list_wants(connection, number, after, limit)?;
+            (wants.into_iter())
+                .map(|(id, bytes)| {
+                    Ok(Want {
+                        id,
+                        bytes,
+                        holders: remotes::list_holders(connection, number, &id, false)?,
+                    })
+                })
+                .collect()
+        })?)
+    }
+
+    fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, StorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            let mut select = connection
+                .prepare_cached("SELECT total(bytes) FROM wants WHERE repository = ?1")?;
+            Ok(select.query_row([number], |row| row.get::<_, f64>(0))? as u64)
+        })?)
+    }
+
+    fn list_unacknowledged(
+        &self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+        after_sequence: u64,
+        limit: usize,
+    ) -> Result<Vec<(u64, Root)>, StorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            remotes::list_unacknowledged(connection, remote, number, after_sequence, limit)
+        })?)
+    }
+
+    fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError> {
+        Ok(Usage {
+            repository_bytes: self.get_repository_usage(repository)?.byte_count,
+            total_bytes: BlockStore::get_usage(self)?.byte_count,
+        })
+    }
+
+    fn get_quota(&self) -> Quota {
+        let options = self.get_options();
+        Quota {
+            repository_bytes: options.repository_quota_bytes,
+            total_bytes: options.quota_bytes,
+        }
+    }
+
+    fn load_remote(&self, remote: &PeerKey) -> Result<RemoteRecord, StorageError> {
+        Ok(self
+            .get_index()
+            .read(|connection| remotes::load_remote(connection, remote))?)
+    }
+
+    fn issue_stamp(&self) -> Result<Stamp, StorageError> {
+        let incarnation = self.get_incarnation();
+        let sequence = self
+            .get_index()
+            .read(|connection| Ok::<_, StoreError>(roots::get_counters(connection)?.0))?;
+        let stamp = Stamp {
+            incarnation,
+            sequence,
+        };
+        if !self.contains_stamp(&stamp)? {
+            self.get_index().write(|connection| {
+                let mut insert = connection.prepare_cached(
+                    "REPLACE INTO incarnations SELECT ?1, sequence FROM transfer_counters",
+                )?;
+                Ok::<_, StoreError>(insert.execute([incarnation as i64])?)
+            })?;
+        }
+        Ok(stamp)
+    }
+
+    fn contains_stamp(&self, stamp: &Stamp) -> Result<bool, StorageError> {
+        Ok(self.get_index().read(|connection| {
+            let mut select = connection
+                .prepare_cached("SELECT 1 FROM incarnations WHERE id = ?1 AND sequence >= ?2")?;
+            Ok::<_, StoreError>(select.exists([stamp.incarnation as i64, stamp.sequence as i64])?)
+        })?)
+    }
+
+    fn list_losses(&self, loss_cursor: u64) -> Result<(Vec<RepositoryId>, u64), StorageError> {
+        Ok(self
+            .get_index()
+            .read(|connection| roots::list_losses(connection, loss_cursor))?)
+    }
+
+    fn reconcile_damage(&self) -> Result<Option<RepositoryId>, StorageError> {
+        let repository = self.get_index().read(roots::find_damaged)?;
+        repository
+            .map(|repository| self.recheck_roots(&repository))
+            .transpose()?;
+        Ok(repository)
+    }
+
+    fn write_batch(&self, batch: &TransferBatch) -> Result<(), StorageError> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (repository, block) in &batch.blocks {
+            groups.entry(repository).or_default().push(block);
+        }
+        while let Some((repository, blocks)) = groups.pop_first() {
+            let writer = self.create_writer(repository);
+            blocks.into_iter().try_for_each(|block| writer.put(block))?;
+            if groups.is_empty() {
+                return Ok(writer.flush_with(|connection| self.apply_batch(connection, batch))?);
+            }
+            writer.flush()?;
+        }
+        Ok(self
+            .get_index()
+            .write(|connection| self.apply_batch(connection, batch))?)
+    }
+}

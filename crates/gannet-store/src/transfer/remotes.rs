@@ -1,0 +1,281 @@
+//! What is known about each remote: its acknowledgements, its stamp and its ban.
+
+use std::time::Duration;
+
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    transfer::{Ban, LossTag, RemoteRecord, Root, Stamp, compute_loss_tag},
+};
+use rusqlite::{Connection, OptionalExtension, Row};
+
+use super::roots::read_root;
+use crate::{BlockStore, StoreError};
+
+impl BlockStore {
+    /// Returns the remotes that, when last asked, held every block of `root` durably.
+    pub fn list_holders(
+        &self,
+        repository: &RepositoryId,
+        root: &BlockId,
+    ) -> Result<Vec<PeerKey>, StoreError> {
+        self.read_repository(repository, |connection, number| {
+            list_holders(connection, number, root, true)
+        })
+    }
+
+    /// Counts the blocks of the complete roots that none of `remotes` has acknowledged.
+    /// A block that is in several such roots counts once for each.
+    pub fn count_not_held(
+        &self,
+        repository: &RepositoryId,
+        remotes: &[PeerKey],
+    ) -> Result<u64, StoreError> {
+        self.read_repository(repository, |connection, number| {
+            let mut cursor = 0;
+            let mut remote_numbers = Vec::new();
+            for remote in remotes {
+                let remote = find_remote(connection, remote)?;
+                let (sequence, has_declined) = get_offer_cursor(connection, number, remote)?;
+                cursor = if has_declined { cursor } else { cursor.max(sequence) };
+                remote_numbers.push(remote.to_string());
+            }
+            let mut select = connection.prepare_cached(
+                "SELECT ifnull(sum(block_count), 0) FROM roots r WHERE repository = ?1 AND sequence > ?2 AND NOT EXISTS (
+                    SELECT 1 FROM acknowledgements WHERE repository = ?1 AND remote IN (SELECT value FROM json_each(?3))
+                        AND root = r.id AND is_held)",
+            )?;
+            Ok(select.query_row((number, cursor, format!("[{}]", remote_numbers.join(","))), |row| row.get(0))?)
+        })
+    }
+
+    /// Lists the bans that have not expired at `now`, since the Unix epoch.
+    pub fn list_bans(&self, now: Duration) -> Result<Vec<(PeerKey, Ban)>, StoreError> {
+        self.get_index().read(|connection| {
+            let mut select = connection.prepare_cached(
+                "SELECT strike_count, struck_at_ms, key FROM block_remotes WHERE strike_count IS NOT NULL ORDER BY key",
+            )?;
+            let mut bans = Vec::new();
+            for row in select.query_map([], |row| Ok((PeerKey(row.get(2)?), read_ban(row)?)))? {
+                let (key, ban) = row?;
+                bans.extend(ban.filter(|ban| now < ban.get_expiry()).map(|ban| (key, ban)));
+            }
+            Ok(bans)
+        })
+    }
+
+    /// Removes the ban of `remote` and its count of strikes. Returns whether there was one.
+    pub fn remove_ban(&self, remote: &PeerKey) -> Result<bool, StoreError> {
+        self.get_index().write(|connection| {
+            let mut update = connection.prepare_cached(
+                "UPDATE block_remotes SET strike_count = NULL, struck_at_ms = NULL WHERE key = ?1 AND strike_count IS NOT NULL",
+            )?;
+            Ok(update.execute([&remote.0])? > 0)
+        })
+    }
+}
+
+pub(super) fn load_remote(
+    connection: &Connection,
+    remote: &PeerKey,
+) -> Result<RemoteRecord, StoreError> {
+    let mut select = connection.prepare_cached(
+        "SELECT strike_count, struck_at_ms, incarnation, sequence, loss_cursor FROM block_remotes WHERE key = ?1",
+    )?;
+    let record = select.query_row([&remote.0], |row| {
+        let stamp = row.get::<_, Option<i64>>(2)?.zip(row.get(3)?);
+        Ok(RemoteRecord {
+            ban: read_ban(row)?,
+            stamp: stamp.map(|(incarnation, sequence)| Stamp {
+                incarnation: incarnation as u64,
+                sequence,
+            }),
+            loss_cursor: row.get(4)?,
+        })
+    });
+    Ok(record.optional()?.unwrap_or_default())
+}
+
+pub(super) fn list_holders(
+    connection: &Connection,
+    repository: i64,
+    root: &BlockId,
+    includes_banned: bool,
+) -> Result<Vec<PeerKey>, StoreError> {
+    let mut select = connection.prepare_cached(
+        "SELECT key FROM offer_cursors c
+         CROSS JOIN acknowledgements a ON a.repository = ?1 AND a.remote = c.remote AND root = ?2
+         CROSS JOIN block_remotes ON number = c.remote
+         WHERE c.repository = ?1 AND is_held AND (?3 OR strike_count IS NULL)",
+    )?;
+    let keys = select.query_map((repository, &root.0, includes_banned), |row| {
+        row.get(0).map(PeerKey)
+    })?;
+    Ok(keys.collect::<Result<_, _>>()?)
+}
+
+pub(super) fn list_unacknowledged(
+    connection: &Connection,
+    remote: &PeerKey,
+    repository: i64,
+    after_sequence: u64,
+    limit: usize,
+) -> Result<Vec<(u64, Root)>, StoreError> {
+    if repository < 0 {
+        return Ok(Vec::new());
+    }
+    let remote = find_remote(connection, remote)?;
+    let (cursor, _) = get_offer_cursor(connection, repository, remote)?;
+    let mut select = connection.prepare_cached(
+        "SELECT sequence, id, tree_bytes, block_count FROM roots r WHERE repository = ?1 AND sequence > ?2
+            AND NOT EXISTS (SELECT 1 FROM acknowledgements WHERE repository = ?1 AND remote = ?3 AND root = r.id)
+         ORDER BY sequence",
+    )?;
+    let rows = select.query_map((repository, cursor.max(after_sequence), remote), read_root)?;
+    Ok(rows.take(limit).collect::<Result<_, _>>()?)
+}
+
+pub(super) fn insert_acknowledgements(
+    connection: &Connection,
+    remote: &PeerKey,
+    repository: i64,
+    roots: &[BlockId],
+    is_held: bool,
+) -> Result<(), StoreError> {
+    let remote = insert_remote(connection, remote)?;
+    connection
+        .prepare_cached("INSERT INTO offer_cursors VALUES (?1, ?2, 0, NOT ?3) ON CONFLICT DO UPDATE SET has_declined = has_declined OR NOT ?3")?
+        .execute((repository, remote, is_held))?;
+    let mut insert =
+        connection.prepare_cached("REPLACE INTO acknowledgements VALUES (?1, ?2, ?3, ?4)")?;
+    for root in roots {
+        insert.execute((repository, remote, &root.0, is_held))?;
+    }
+    Ok(())
+}
+
+/// Moves each cursor of `repository` up to its first unanswered root, so that a sync with nothing
+/// to offer reads no root.
+pub(super) fn advance_offer_cursors(
+    connection: &Connection,
+    repository: i64,
+) -> Result<(), StoreError> {
+    connection
+        .prepare_cached(
+            "UPDATE offer_cursors AS c SET sequence = coalesce(
+                (SELECT r.sequence - 1 FROM roots r WHERE r.repository = ?1 AND r.sequence > c.sequence AND NOT EXISTS (
+                    SELECT 1 FROM acknowledgements a WHERE a.repository = ?1 AND a.remote = c.remote AND a.root = r.id)
+                 ORDER BY r.sequence LIMIT 1),
+                (SELECT sequence FROM transfer_counters))
+             WHERE c.repository = ?1",
+        )?
+        .execute([repository])?;
+    Ok(())
+}
+
+pub(super) fn drop_acknowledgements(
+    connection: &Connection,
+    remote: &PeerKey,
+    tags: Option<&[LossTag]>,
+    loss_cursor: Option<u64>,
+) -> Result<(), StoreError> {
+    let remote = insert_remote(connection, remote)?;
+    let repositories: Vec<(i64, [u8; 32])> = connection
+        .prepare_cached("SELECT number, id FROM offer_cursors CROSS JOIN block_repositories ON number = repository WHERE remote = ?1")?
+        .query_map([remote], |row| row.try_into())?
+        .collect::<Result<_, _>>()?;
+    for (repository, id) in repositories {
+        if tags.is_none_or(|tags| tags.contains(&compute_loss_tag(&RepositoryId(id)))) {
+            connection
+                .prepare_cached(
+                    "DELETE FROM acknowledgements WHERE repository = ?1 AND remote = ?2",
+                )?
+                .execute([repository, remote])?;
+            connection
+                .prepare_cached("DELETE FROM offer_cursors WHERE repository = ?1 AND remote = ?2")?
+                .execute([repository, remote])?;
+        }
+    }
+    connection
+        .prepare_cached("UPDATE block_remotes SET loss_cursor = ifnull(?2, loss_cursor), incarnation = iif(?3, NULL, incarnation) WHERE number = ?1")?
+        .execute((remote, loss_cursor, tags.is_none()))?;
+    Ok(())
+}
+
+pub(super) fn store_stamp(
+    connection: &Connection,
+    remote: &PeerKey,
+    stamp: Stamp,
+    checked: Option<Stamp>,
+) -> Result<(), StoreError> {
+    let (stamp, has_lapsed) = stamp.merge(load_remote(connection, remote)?.stamp, checked);
+    if has_lapsed {
+        drop_acknowledgements(connection, remote, None, Some(0))?;
+    }
+    connection
+        .prepare_cached(
+            "UPDATE block_remotes SET incarnation = ?2, sequence = ?3 WHERE number = ?1",
+        )?
+        .execute((
+            insert_remote(connection, remote)?,
+            stamp.incarnation as i64,
+            stamp.sequence,
+        ))?;
+    Ok(())
+}
+
+pub(super) fn store_ban(
+    connection: &Connection,
+    remote: &PeerKey,
+    ban: &Ban,
+) -> Result<(), StoreError> {
+    connection
+        .prepare_cached(
+            "UPDATE block_remotes SET strike_count = ?2, struck_at_ms = ?3 WHERE number = ?1",
+        )?
+        .execute((
+            insert_remote(connection, remote)?,
+            ban.strike_count,
+            ban.struck_at.as_millis() as i64,
+        ))?;
+    Ok(())
+}
+
+/// Reads the columns `strike_count, struck_at_ms`.
+fn read_ban(row: &Row) -> rusqlite::Result<Option<Ban>> {
+    let columns = row.get::<_, Option<u32>>(0)?.zip(row.get(1)?);
+    Ok(columns.map(|(strike_count, struck_at_ms)| Ban {
+        strike_count,
+        struck_at: Duration::from_millis(struck_at_ms),
+    }))
+}
+
+/// Returns the short key of `remote`, or -1 if it has none.
+fn find_remote(connection: &Connection, remote: &PeerKey) -> Result<i64, StoreError> {
+    let mut select =
+        connection.prepare_cached("SELECT number FROM block_remotes WHERE key = ?1")?;
+    Ok(select
+        .query_row([&remote.0], |row| row.get(0))
+        .optional()?
+        .unwrap_or(-1))
+}
+
+fn insert_remote(connection: &Connection, remote: &PeerKey) -> Result<i64, StoreError> {
+    connection
+        .prepare_cached("INSERT OR IGNORE INTO block_remotes (key) VALUES (?1)")?
+        .execute([&remote.0])?;
+    find_remote(connection, remote)
+}
+
+fn get_offer_cursor(
+    connection: &Connection,
+    repository: i64,
+    remote: i64,
+) -> Result<(u64, bool), StoreError> {
+    let mut select = connection.prepare_cached(
+        "SELECT sequence, has_declined FROM offer_cursors WHERE repository = ?1 AND remote = ?2",
+    )?;
+    Ok(select
+        .query_row([repository, remote], |row| row.try_into())
+        .optional()?
+        .unwrap_or_default())
+}

@@ -1,0 +1,431 @@
+//! Complete, wanted and lost roots.
+
+use std::collections::{HashMap, HashSet};
+
+use gannet_core::{
+    BlockId, RepositoryId,
+    block::{MAX_TREE_BYTES, VerifiedBlock},
+    transfer::{Root, RootState, measure_tree},
+};
+use rusqlite::{Connection, OptionalExtension, Row, params};
+
+use crate::{BlockStore, BlockWriter, StoreError, blocks::index::get_repository_number};
+
+/// The roots that are read at a time when all are visited.
+const PAGE_LENGTH: usize = 4096;
+
+impl BlockWriter {
+    /// Flushes, and in the same transaction records `roots` as complete, which has them offered to
+    /// remotes. Every block of each must have been put or be held.
+    pub fn flush_roots(&self, roots: &[Root]) -> Result<(), StoreError> {
+        self.flush_with(|connection| {
+            insert_repository_roots(connection, self.get_repository(), roots)
+        })
+    }
+}
+
+impl BlockStore {
+    /// Records `roots`, whose blocks are all durable, as complete.
+    pub fn add_roots(&self, repository: &RepositoryId, roots: &[Root]) -> Result<(), StoreError> {
+        self.get_index()
+            .write(|connection| insert_repository_roots(connection, repository, roots))
+    }
+
+    /// Returns whether every block of `root` is held. It takes one lookup unless damage is pending.
+    pub fn is_complete(
+        &self,
+        repository: &RepositoryId,
+        root: &BlockId,
+    ) -> Result<bool, StoreError> {
+        Ok(self.are_complete(repository, &[*root])?[0])
+    }
+
+    /// Returns [`Self::is_complete`] for each of `roots`.
+    pub fn are_complete(
+        &self,
+        repository: &RepositoryId,
+        roots: &[BlockId],
+    ) -> Result<Vec<bool>, StoreError> {
+        self.reconcile_repository(repository)?;
+        self.read_repository(repository, |connection, number| {
+            roots
+                .iter()
+                .map(|root| contains_root(connection, number, root))
+                .collect()
+        })
+    }
+
+    /// Wants each of `roots`, given with its size, that is not complete.
+    pub fn add_wants(
+        &self,
+        repository: &RepositoryId,
+        roots: &[(BlockId, u64)],
+    ) -> Result<(), StoreError> {
+        self.update_wants(repository, roots, false)
+    }
+
+    /// Like [`Self::add_wants`], and drops every other want except those for damaged content.
+    /// It writes only if something changes.
+    pub fn set_wants(
+        &self,
+        repository: &RepositoryId,
+        roots: &[(BlockId, u64)],
+    ) -> Result<(), StoreError> {
+        self.update_wants(repository, roots, true)
+    }
+
+    /// Stops treating `roots` as complete or wanted, before their blocks are deleted on purpose.
+    /// Remotes learn at their next connection that these are no longer held.
+    pub fn forget_roots(
+        &self,
+        repository: &RepositoryId,
+        roots: &[BlockId],
+    ) -> Result<(), StoreError> {
+        self.write_repository(repository, |connection, number| {
+            roots.iter().try_for_each(|root| {
+                delete_want(connection, number, root)?;
+                lose_root(connection, number, root)
+            })
+        })
+    }
+
+    /// Calls `visit` for each complete root of `repository`, in order of completion.
+    pub fn for_each_root(
+        &self,
+        repository: &RepositoryId,
+        mut visit: impl FnMut(Root) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut after_sequence = 0;
+        loop {
+            let page: Vec<_> = self.read_repository(repository, |connection, number| {
+                let mut select = connection.prepare_cached(
+                    "SELECT sequence, id, tree_bytes, block_count FROM roots WHERE repository = ?1 AND sequence > ?2 ORDER BY sequence",
+                )?;
+                Ok(select.query_map((number, after_sequence), read_root)?.take(PAGE_LENGTH).collect::<Result<_, _>>()?)
+            })?;
+            let Some((sequence, _)) = page.last() else {
+                return Ok(());
+            };
+            after_sequence = *sequence;
+            page.into_iter().try_for_each(|(_, root)| visit(root))?;
+        }
+    }
+
+    /// Measures the tree of `root` if all its blocks are held. It reads the manifests.
+    pub fn measure_root(
+        &self,
+        repository: &RepositoryId,
+        root: BlockId,
+    ) -> Result<Option<Root>, StoreError> {
+        measure_tree(
+            root,
+            |id| self.read_intact_block(repository, id),
+            |ids| Ok(!self.has_blocks(repository, ids)?.contains(&false)),
+        )
+    }
+
+    /// Adds the ids of `root` and of every block below a held manifest of it to `reachable`.
+    pub fn collect_reachable(
+        &self,
+        repository: &RepositoryId,
+        root: BlockId,
+        reachable: &mut HashSet<BlockId>,
+    ) -> Result<(), StoreError> {
+        let mut stack = vec![gannet_core::block::BlockLink::for_root(root, 0)];
+        while let Some(link) = stack.pop() {
+            if reachable.insert(link.id) && !link.is_leaf() {
+                stack.extend(
+                    self.read_intact_block(repository, &link.id)?
+                        .iter()
+                        .flat_map(|block| block.list_links(link.level)),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Walks every complete root, and makes each one that lacks a block lost and wanted.
+    /// Returns their number.
+    pub fn recheck_roots(&self, repository: &RepositoryId) -> Result<usize, StoreError> {
+        let report_count = self.read_repository(repository, get_damage_report_count)?;
+        let mut lost = Vec::new();
+        self.for_each_root(repository, |root| {
+            // A root without children needs no read, which keeps this fast for many small files.
+            let is_held = match root.block_count {
+                1 => self.has_block(repository, &root.id)?,
+                _ => self.measure_root(repository, root.id)?.is_some(),
+            };
+            lost.extend((!is_held).then_some(root));
+            Ok(())
+        })?;
+        self.write_repository(repository, |connection, number| {
+            for root in &lost {
+                lose_root(connection, number, &root.id)?;
+                insert_want(connection, number, &root.id, root.tree_bytes, true)?;
+            }
+            // Damage that was reported during the walk needs another one.
+            connection
+                .prepare_cached(
+                    "DELETE FROM damaged_repositories WHERE repository = ?1 AND report_count = ?2",
+                )?
+                .execute([number, report_count])?;
+            Ok(lost.len())
+        })
+    }
+
+    pub(super) fn read_intact_block(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+    ) -> Result<Option<VerifiedBlock>, StoreError> {
+        match self.read_block(repository, id) {
+            Err(StoreError::DamagedBlock { .. }) => Ok(None),
+            result => result,
+        }
+    }
+
+    fn reconcile_repository(&self, repository: &RepositoryId) -> Result<(), StoreError> {
+        while self.read_repository(repository, get_damage_report_count)? > 0 {
+            self.recheck_roots(repository)?;
+        }
+        Ok(())
+    }
+
+    fn update_wants(
+        &self,
+        repository: &RepositoryId,
+        roots: &[(BlockId, u64)],
+        drops_others: bool,
+    ) -> Result<(), StoreError> {
+        self.reconcile_repository(repository)?;
+        let (added, dropped) = self.read_repository(repository, |connection, number| {
+            let mut select = connection
+                .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND NOT is_repair")?;
+            let mut dropped: HashSet<_> = match drops_others {
+                true => select
+                    .query_map([number], |row| row.get(0).map(BlockId))?
+                    .collect::<Result<_, _>>()?,
+                false => HashSet::new(),
+            };
+            let mut added = HashMap::new();
+            for (id, bytes) in roots {
+                if !dropped.remove(id)
+                    && !contains_root(connection, number, id)?
+                    && !contains_want(connection, number, id)?
+                {
+                    added.insert(*id, *bytes);
+                }
+            }
+            Ok((added, dropped))
+        })?;
+        if added.is_empty() && dropped.is_empty() {
+            return Ok(());
+        }
+        self.write_repository(repository, |connection, number| {
+            dropped
+                .iter()
+                .try_for_each(|id| delete_want(connection, number, id))?;
+            added
+                .iter()
+                .try_for_each(|(id, bytes)| insert_want(connection, number, id, *bytes, false))
+        })
+    }
+}
+
+/// Notes that `repository` lost a block, so that its complete roots must be walked again.
+pub(crate) fn mark_damaged(connection: &Connection, repository: i64) -> Result<(), StoreError> {
+    connection
+        .prepare_cached("INSERT INTO damaged_repositories VALUES (?1, 1) ON CONFLICT DO UPDATE SET report_count = report_count + 1")?
+        .execute([repository])?;
+    Ok(())
+}
+
+pub(super) fn insert_roots(
+    connection: &Connection,
+    roots: &[(i64, Root)],
+) -> Result<(), StoreError> {
+    if roots.is_empty() {
+        return Ok(());
+    }
+    let (mut sequence, _) = get_counters(connection)?;
+    let mut insert =
+        connection.prepare_cached("INSERT OR IGNORE INTO roots VALUES (?1, ?2, ?3, ?4, ?5)")?;
+    let mut regain =
+        connection.prepare_cached("DELETE FROM lost_roots WHERE repository = ?1 AND id = ?2")?;
+    for (repository, root) in roots {
+        let row = params![
+            repository,
+            root.id.0,
+            sequence + 1,
+            root.tree_bytes.min(MAX_TREE_BYTES),
+            root.block_count
+        ];
+        sequence += insert.execute(row)? as u64;
+        regain.execute((repository, &root.id.0))?;
+        delete_want(connection, *repository, &root.id)?;
+    }
+    connection
+        .prepare_cached("UPDATE transfer_counters SET sequence = ?1")?
+        .execute([sequence])?;
+    Ok(())
+}
+
+pub(super) fn get_states(
+    connection: &Connection,
+    repository: i64,
+    ids: &[BlockId],
+) -> Result<Vec<RootState>, StoreError> {
+    let is_damaged = get_damage_report_count(connection, repository)? > 0;
+    ids.iter()
+        .map(|id| {
+            Ok(match contains_root(connection, repository, id)? {
+                true if !is_damaged => RootState::Complete,
+                false if !contains_want(connection, repository, id)? => RootState::Unknown,
+                _ => RootState::Wanted,
+            })
+        })
+        .collect()
+}
+
+pub(super) fn list_wants(
+    connection: &Connection,
+    repository: i64,
+    after: Option<(u64, BlockId)>,
+    limit: usize,
+) -> Result<Vec<(BlockId, u64)>, StoreError> {
+    let (bytes, id) = after.map_or((-1, BlockId::ZERO), |(bytes, id)| (bytes as i64, id));
+    let mut select = connection.prepare_cached("SELECT id, bytes FROM wants WHERE repository = ?1 AND (bytes, id) > (?2, ?3) ORDER BY bytes, id")?;
+    let rows = select.query_map((repository, bytes, id.0), |row| {
+        Ok((BlockId(row.get(0)?), row.get(1)?))
+    })?;
+    Ok(rows.take(limit).collect::<Result<_, _>>()?)
+}
+
+/// Returns the sequence number of the latest completion or loss, and that of the latest loss.
+pub(super) fn get_counters(connection: &Connection) -> Result<(u64, u64), StoreError> {
+    let mut select =
+        connection.prepare_cached("SELECT sequence, loss_cursor FROM transfer_counters")?;
+    Ok(select.query_row([], |row| row.try_into())?)
+}
+
+pub(super) fn list_losses(
+    connection: &Connection,
+    loss_cursor: u64,
+) -> Result<(Vec<RepositoryId>, u64), StoreError> {
+    let mut select = connection.prepare_cached(
+        "SELECT id FROM block_repositories WHERE number IN (
+            SELECT repository FROM damaged_repositories UNION
+            SELECT repository FROM losses WHERE sequence > ?1
+                AND EXISTS (SELECT 1 FROM lost_roots WHERE lost_roots.repository = losses.repository))",
+    )?;
+    let repositories = select.query_map([loss_cursor], |row| row.get(0).map(RepositoryId))?;
+    Ok((
+        repositories.collect::<Result<_, _>>()?,
+        get_counters(connection)?.1,
+    ))
+}
+
+pub(super) fn find_damaged(connection: &Connection) -> Result<Option<RepositoryId>, StoreError> {
+    let mut select = connection.prepare_cached(
+        "SELECT id FROM damaged_repositories CROSS JOIN block_repositories ON number = repository",
+    )?;
+    Ok(select
+        .query_row([], |row| row.get(0).map(RepositoryId))
+        .optional()?)
+}
+
+/// Reads the columns `sequence, id, tree_bytes, block_count`.
+pub(super) fn read_root(row: &Row) -> rusqlite::Result<(u64, Root)> {
+    Ok((
+        row.get(0)?,
+        Root {
+            id: BlockId(row.get(1)?),
+            tree_bytes: row.get(2)?,
+            block_count: row.get(3)?,
+        },
+    ))
+}
+
+fn insert_repository_roots(
+    connection: &Connection,
+    repository: &RepositoryId,
+    roots: &[Root],
+) -> Result<(), StoreError> {
+    let number = get_repository_number(connection, repository)?;
+    insert_roots(
+        connection,
+        &roots.iter().map(|root| (number, *root)).collect::<Vec<_>>(),
+    )
+}
+
+fn get_damage_report_count(connection: &Connection, repository: i64) -> Result<i64, StoreError> {
+    let mut select = connection
+        .prepare_cached("SELECT report_count FROM damaged_repositories WHERE repository = ?1")?;
+    Ok(select
+        .query_row([repository], |row| row.get(0))
+        .optional()?
+        .unwrap_or(0))
+}
+
+fn contains_root(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+) -> Result<bool, StoreError> {
+    Ok(connection
+        .prepare_cached("SELECT 1 FROM roots WHERE repository = ?1 AND id = ?2")?
+        .exists((repository, &id.0))?)
+}
+
+fn contains_want(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+) -> Result<bool, StoreError> {
+    Ok(connection
+        .prepare_cached("SELECT 1 FROM wants WHERE repository = ?1 AND id = ?2")?
+        .exists((repository, &id.0))?)
+}
+
+fn insert_want(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+    bytes: u64,
+    is_repair: bool,
+) -> Result<(), StoreError> {
+    connection
+        .prepare_cached("INSERT OR IGNORE INTO wants VALUES (?1, ?2, ?3, ?4)")?
+        .execute((repository, &id.0, bytes.min(MAX_TREE_BYTES), is_repair))?;
+    Ok(())
+}
+
+fn delete_want(connection: &Connection, repository: i64, id: &BlockId) -> Result<(), StoreError> {
+    connection
+        .prepare_cached("DELETE FROM wants WHERE repository = ?1 AND id = ?2")?
+        .execute((repository, &id.0))?;
+    Ok(())
+}
+
+/// Turns a complete root into a lost one, which lapses the acknowledgements of this repository.
+fn lose_root(connection: &Connection, repository: i64, id: &BlockId) -> Result<(), StoreError> {
+    let row = (repository, &id.0);
+    if connection
+        .prepare_cached("DELETE FROM roots WHERE repository = ?1 AND id = ?2")?
+        .execute(row)?
+        > 0
+    {
+        connection
+            .prepare_cached("INSERT OR IGNORE INTO lost_roots VALUES (?1, ?2)")?
+            .execute(row)?;
+        connection
+            .prepare_cached(
+                "UPDATE transfer_counters SET sequence = sequence + 1, loss_cursor = sequence + 1",
+            )?
+            .execute([])?;
+        connection
+            .prepare_cached("REPLACE INTO losses SELECT ?1, sequence FROM transfer_counters")?
+            .execute([repository])?;
+    }
+    Ok(())
+}

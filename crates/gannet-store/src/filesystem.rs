@@ -63,10 +63,10 @@ pub(crate) fn try_lock(file: &File) -> io::Result<bool> {
 /// An exclusive lock of a file. It unlocks explicitly, since a child process that is being spawned
 /// briefly shares the descriptor and would otherwise extend the lock.
 #[derive(Debug)]
-pub(crate) struct LockedFile(pub File);
+pub struct LockedFile(pub File);
 
 impl LockedFile {
-    /// Opens or creates `path`, and waits up to [`LOCK_TIMEOUT`] for its lock.
+    /// Opens or creates `path`, and waits up to `LOCK_TIMEOUT` for its lock.
     pub fn acquire(path: &Path) -> io::Result<Self> {
         let file = open_or_create(path)?;
         let start = Instant::now();

@@ -86,8 +86,7 @@ impl Database {
         &self,
         query: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
-        let idle = self.readers.lock().pop();
-        let connection = idle.map_or_else(|| self.connect(READER_CACHE_KIB), Ok)?;
+        let connection = self.take_reader()?;
         execute_cached(&connection, "BEGIN")?;
         let result = query(&connection);
         if execute_cached(&connection, "ROLLBACK").is_ok() {
@@ -97,6 +96,12 @@ impl Database {
             }
         }
         result
+    }
+
+    /// Returns a read connection, for a caller that holds a snapshot across calls.
+    pub fn take_reader(&self) -> Result<Connection, StoreError> {
+        let idle = self.readers.lock().pop();
+        idle.map_or_else(|| self.connect(READER_CACHE_KIB), Ok)
     }
 
     /// Runs `update` in a transaction, which commits if it returns `Ok`. Calls must not nest.

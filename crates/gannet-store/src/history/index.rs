@@ -364,6 +364,16 @@ pub fn put_checkpoint(
     Ok(())
 }
 
+pub fn list_remotes(
+    connection: &Connection,
+    repository: &RepositoryId,
+) -> Result<Vec<PeerKey>, StoreError> {
+    let mut statement =
+        connection.prepare_cached("SELECT remote FROM checkpoints WHERE repository = ?1")?;
+    let rows = statement.query_map([&repository.0], |row| row.get(0).map(PeerKey))?;
+    Ok(rows.collect::<Result<_, _>>()?)
+}
+
 /// Returns the keys of all checkpoints.
 pub fn list_checkpoints(
     connection: &Connection,

@@ -183,6 +183,11 @@ impl Store {
         self.read(|connection| index::list_repositories(connection, &[], usize::MAX))
     }
 
+    /// Returns the remotes that have a checkpoint for `repository`.
+    pub fn list_remotes(&self, repository: &RepositoryId) -> Result<Vec<PeerKey>, StoreError> {
+        self.read(|connection| index::list_remotes(connection, repository))
+    }
+
     /// Returns the checkpoint for `remote`, which is zero before first contact and after damage.
     pub fn get_checkpoint(
         &self,

@@ -1,0 +1,348 @@
+//! Operations that are appended together or not at all.
+
+use std::{mem, sync::Arc};
+
+use gannet_core::{
+    Admission, Body, BranchIndex, DeviceKey, Grant, GrantId, HashedSegment, History, Locator,
+    MAX_BODY_BYTES, Origin, RepositoryId, RepositoryState, Role, Segment, SegmentBuilder,
+    SegmentEntry, SegmentSink, SegmentSource, StorageError, VerifiedSegment, verify_batch,
+};
+use rand::CryptoRng;
+
+use super::{
+    Author, RemovalOptions, RemovalPlan,
+    epochs::{EpochPlan, MAX_SEALS_PER_OPERATION, create_keys_bodies},
+};
+use crate::{
+    Change, Content, EpochKey, Error, MAX_CHANGES_PER_OPERATION, MAX_INLINE_BYTES,
+    MAX_MESSAGE_BYTES, MAX_SUPERSEDED_VERSIONS, Payload, Result, VersionRef,
+    payload::estimate_change_bytes,
+};
+
+/// Exceeds the bytes of a changes body that are neither changes nor the message.
+const BODY_OVERHEAD_BYTES: usize = 128;
+
+/// A sequence of new operations in one log. Dropping it, or an error, discards them all.
+pub struct Transaction<'a> {
+    author: &'a mut Author,
+    history: &'a dyn History,
+    rng: &'a mut dyn CryptoRng,
+    state: Arc<RepositoryState>,
+    grant: GrantId,
+    role: Role,
+    builder: SegmentBuilder,
+    /// The dependencies that `builder` was created with.
+    dependencies: Vec<Locator>,
+    /// The Lamport depth of the next operation.
+    next_depth: u64,
+    segments: Vec<HashedSegment>,
+    /// The epoch for new operations, once every member is known to have been given its key.
+    epoch_key: Option<EpochKey>,
+}
+
+/// A changes operation that a [`Transaction`] built.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WrittenOperation {
+    /// The operation.
+    pub locator: Locator,
+    /// The reference to the versions that it wrote.
+    pub version: VersionRef,
+    /// What it records.
+    pub payload: Payload,
+}
+
+impl<'a> Transaction<'a> {
+    pub(super) fn new(
+        author: &'a mut Author,
+        history: &'a dyn History,
+        rng: &'a mut dyn CryptoRng,
+    ) -> Result<Self> {
+        let state = history.get_state_or_empty(&author.repository)?;
+        let grant = author.get_active_grant(&state)?;
+        let record = state
+            .get_grant(&grant)
+            .expect("an active grant is admitted");
+        let own_branch = author.find_own_branch(&state, grant);
+        let (origin, previous_depth) = match own_branch.map(|index| state.get_branch(index)) {
+            Some(branch) => (Origin::After(branch.tip), branch.tip_depth),
+            None => (Origin::NewLog(grant), record.depth),
+        };
+        let dependencies = state.select_dependencies(own_branch, &[]);
+        let mut transaction = Self {
+            builder: SegmentBuilder::new(author.repository, origin, Vec::new()),
+            role: record.role,
+            author,
+            history,
+            rng,
+            state,
+            grant,
+            dependencies: Vec::new(),
+            next_depth: previous_depth + 1,
+            segments: Vec::new(),
+            epoch_key: None,
+        };
+        transaction.start_segment(&dependencies)?;
+        Ok(transaction)
+    }
+
+    /// Fails unless the device's role is at least `required`.
+    pub fn require_role(&self, required: Role) -> Result<()> {
+        match self.role {
+            actual if actual < required => Err(Error::InsufficientRole { required, actual }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the key for new content. It starts an epoch if none is usable, and shares the keys that
+    /// members lack.
+    pub fn get_epoch_key(&mut self) -> Result<EpochKey> {
+        if let Some(key) = &self.epoch_key {
+            return Ok(key.clone());
+        }
+        let (state, keyring) = (&self.state, &mut self.author.keyring);
+        let plan = EpochPlan::get_cached(&mut self.author.epoch_plan, state);
+        let mut bodies = plan.create_sharing_bodies(state, keyring, &mut self.rng);
+        let key = plan.find_usable_key(state, keyring).unwrap_or_else(|| {
+            let key = EpochKey::generate(&mut self.rng);
+            bodies.extend(create_keys_bodies(&key, true, &plan.members, &mut self.rng));
+            key
+        });
+        for body in bodies {
+            self.push_body(body)?;
+        }
+        Ok(self.epoch_key.insert(key).clone())
+    }
+
+    /// Records `changes` in as few operations as their size and order allow. Changes that are sorted
+    /// by path, as [`derive_changes`](crate::derive_changes) returns them, take the fewest.
+    pub fn commit_changes(
+        &mut self,
+        changes: Vec<Change>,
+        message: &str,
+        time_s: i64,
+    ) -> Result<Vec<WrittenOperation>> {
+        self.require_role(Role::Writer)?;
+        Error::check_limit("message length", message.len(), MAX_MESSAGE_BYTES)?;
+        changes.iter().try_for_each(check_change)?;
+        let mut operations = Vec::new();
+        for changes in split_changes(
+            changes,
+            MAX_BODY_BYTES - BODY_OVERHEAD_BYTES - message.len(),
+        ) {
+            let key = self.get_epoch_key()?;
+            let payload = Payload {
+                time_s,
+                message: message.to_owned(),
+                changes,
+            };
+            let depth = self.next_depth;
+            let body = key.encrypt_payload(&self.builder.get_next_origin(), &payload);
+            let locator = self.push_body(body)?;
+            operations.push(WrittenOperation {
+                locator,
+                version: VersionRef::new(depth, &locator.id),
+                payload,
+            });
+        }
+        Ok(operations)
+    }
+
+    /// Grants `role`, and every epoch key that this device holds, to `key`. `name` may be empty.
+    pub fn add_member(&mut self, key: &DeviceKey, role: Role, name: &str) -> Result<GrantId> {
+        self.require_role(role)?;
+        let current_key = self.get_epoch_key()?;
+        let label = current_key.encrypt_label(&[name], &mut self.rng)?;
+        let plan = EpochPlan::get_cached(&mut self.author.epoch_plan, &self.state);
+        let mut epoch_keys: Vec<EpochKey> = (plan.epochs.iter())
+            .filter(|epoch| **epoch != current_key.get_id())
+            .filter_map(|epoch| self.author.keyring.get_key(&self.state, epoch))
+            .collect();
+        epoch_keys.insert(0, current_key);
+        let excess_keys = epoch_keys.split_off(epoch_keys.len().min(MAX_SEALS_PER_OPERATION));
+        let seals = (epoch_keys.iter())
+            .map(|epoch_key| Ok((epoch_key.get_id(), epoch_key.seal(key, &mut self.rng)?)))
+            .collect::<Result<_>>()?;
+        let locator = self.push_body(Body::Grant(Box::new(Grant {
+            key: *key,
+            role,
+            seals,
+            label,
+        })))?;
+        for epoch_key in excess_keys {
+            for body in create_keys_bodies(&epoch_key, false, &[*key], &mut self.rng) {
+                self.push_body(body)?;
+            }
+        }
+        Ok(GrantId(locator.id.0))
+    }
+
+    /// Returns what [`Transaction::remove_member`] would do, and writes nothing.
+    pub fn plan_removal(&self, key: &DeviceKey, options: &RemovalOptions) -> Result<RemovalPlan> {
+        RemovalPlan::new(self.history, &self.state, self.grant, key, options)
+    }
+
+    /// Revokes the grants of `key`, starts an epoch without it, and completes the transaction.
+    pub fn remove_member(
+        mut self,
+        key: &DeviceKey,
+        options: &RemovalOptions,
+    ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
+        let plan = self.plan_removal(key, options)?;
+        for revoke in &plan.revocations {
+            self.start_segment(&revoke.cutoff)?;
+            self.push_body(Body::Revoke(revoke.clone()))?;
+        }
+        // A cutoff can also undo grants, so the new epoch's recipients come from the resulting state.
+        let mut segments = self.take_verified_segments()?;
+        let mut sink = DiscardingSink(self.history);
+        let outcome = Arc::make_mut(&mut self.state).append(&mut sink, segments.clone())?;
+        if let Some(rejection) = outcome.rejection {
+            return Err(rejection.into());
+        }
+        self.epoch_key = None;
+        self.get_epoch_key()?;
+        segments.extend(self.finish()?);
+        Ok((plan, segments))
+    }
+
+    /// Appends an operation with any `body`, without the checks of the other methods.
+    pub fn push_body(&mut self, body: Body) -> Result<Locator> {
+        if !self.builder.has_room(&body) {
+            self.start_segment(&[])?;
+        }
+        self.next_depth += 1;
+        Ok(self.builder.push(body)?)
+    }
+
+    /// Signs the operations. The caller appends the result to the history in one write.
+    pub fn finish(mut self) -> Result<Vec<VerifiedSegment>> {
+        self.take_verified_segments()
+    }
+
+    /// Signs the operations as [`Transaction::finish`] does, and leaves verification to the caller.
+    pub fn finish_unverified(mut self) -> Result<Vec<HashedSegment>> {
+        self.take_segments()
+    }
+
+    fn take_segments(&mut self) -> Result<Vec<HashedSegment>> {
+        self.start_segment(&[])?;
+        if let Some(segment) = self.segments.last() {
+            self.author.last_written = Some(segment.get_last_locator());
+        }
+        Ok(mem::take(&mut self.segments))
+    }
+
+    fn take_verified_segments(&mut self) -> Result<Vec<VerifiedSegment>> {
+        let key = self.author.keyring.get_secret().get_peer_key();
+        let segments = self.take_segments()?.into_iter();
+        match verify_batch(segments.map(|segment| (segment, key)).collect()) {
+            (segments, None) => Ok(segments),
+            (_, Some(error)) => Err(error.into()),
+        }
+    }
+
+    /// Makes the next operation the first of its segment, and adds `dependencies` to it.
+    fn start_segment(&mut self, dependencies: &[Locator]) -> Result<()> {
+        if !self.builder.is_empty() {
+            self.dependencies.clear();
+        }
+        for dependency in dependencies {
+            let (_, depth) = (self.state.locate(self.history, dependency)?).ok_or_else(|| {
+                let operation = dependency.id.to_string();
+                Error::UnknownOperation { operation }
+            })?;
+            self.next_depth = self.next_depth.max(depth + 1);
+        }
+        self.dependencies.extend(dependencies);
+        self.dependencies.sort_unstable();
+        self.dependencies.dedup();
+        let origin = self.builder.get_next_origin();
+        let builder =
+            SegmentBuilder::new(self.author.repository, origin, self.dependencies.clone());
+        let previous = mem::replace(&mut self.builder, builder);
+        if !previous.is_empty() {
+            let secret = self.author.keyring.get_secret();
+            self.segments
+                .push(previous.finish(|message| secret.sign(message))?);
+        }
+        Ok(())
+    }
+}
+
+/// Lets a copy of the state admit this transaction's segments, which refer only to stored operations
+/// and to the tip of their own log.
+struct DiscardingSink<'a>(&'a dyn History);
+
+impl SegmentSource for DiscardingSink<'_> {
+    fn find_entry(
+        &self,
+        repository: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        self.0.find_entry(repository, branch, sequence)
+    }
+
+    fn read_segments(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<Segment>, StorageError> {
+        self.0.read_segments(repository, entries)
+    }
+}
+
+impl SegmentSink for DiscardingSink<'_> {
+    fn insert(&mut self, _: &RepositoryId, _: Admission) -> Result<(), StorageError> {
+        Ok(())
+    }
+}
+
+/// Rejects a change that no device would decode.
+fn check_change(change: &Change) -> Result<()> {
+    let Some(file) = &change.file else {
+        return Ok(());
+    };
+    match &file.content {
+        Content::Inline(bytes) => {
+            Error::check_limit("inline content length", bytes.len(), MAX_INLINE_BYTES)
+        }
+        Content::Blocks(_) => Error::check_limit("file size", file.size, i64::MAX),
+    }
+}
+
+/// Groups `changes` so that each group has ascending paths and encodes in `byte_limit` bytes.
+fn split_changes(changes: Vec<Change>, byte_limit: usize) -> Vec<Vec<Change>> {
+    let mut groups: Vec<Vec<Change>> = Vec::new();
+    let mut group_bytes = 0;
+    for change in changes.into_iter().flat_map(split_supersedes) {
+        if let Some(group) = groups.last_mut() {
+            let previous_path = &group[group.len() - 1].path;
+            group_bytes += estimate_change_bytes(&change, previous_path);
+            if *previous_path < change.path
+                && group_bytes <= byte_limit
+                && group.len() < MAX_CHANGES_PER_OPERATION
+            {
+                group.push(change);
+                continue;
+            }
+        }
+        group_bytes = estimate_change_bytes(&change, "");
+        groups.push(vec![change]);
+    }
+    groups
+}
+
+/// Moves the superseded versions above [`MAX_SUPERSEDED_VERSIONS`] into deletions of the same path.
+fn split_supersedes(mut change: Change) -> impl Iterator<Item = Change> {
+    let kept_count = change.supersedes.len().min(MAX_SUPERSEDED_VERSIONS);
+    let deletions: Vec<Change> = (change.supersedes[kept_count..].chunks(MAX_SUPERSEDED_VERSIONS))
+        .map(|versions| Change {
+            path: change.path.clone(),
+            file: None,
+            supersedes: versions.to_vec(),
+        })
+        .collect();
+    change.supersedes.truncate(kept_count);
+    [change].into_iter().chain(deletions)
+}

@@ -1,0 +1,154 @@
+//! The files of a device's home. `docs/library.md` lists them.
+
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    io::{self, Read, Write},
+    path::{Path, PathBuf},
+};
+
+use gannet_core::RepositoryId;
+use gannet_store::filesystem::{LockedFile, create_directory, sync_parent};
+
+use crate::{DeviceSecret, Error, Result};
+
+/// The largest file that can hold a secret key.
+const MAX_SECRET_FILE_BYTES: u64 = 4096;
+
+/// The paths inside a home directory.
+#[derive(Clone, Debug)]
+pub(crate) struct Home(PathBuf);
+
+impl Home {
+    pub fn new(path: &Path) -> Result<Self> {
+        let absolute_path = std::path::absolute(path).map_err(Error::from_io("resolve", path))?;
+        Ok(Self(absolute_path))
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn get_history_directory(&self) -> PathBuf {
+        self.0.join("history")
+    }
+
+    pub fn get_block_directory(&self) -> PathBuf {
+        self.0.join("blocks")
+    }
+
+    pub fn get_registry_path(&self) -> PathBuf {
+        self.0.join("repositories.json")
+    }
+
+    /// Returns the path of a file that belongs to `repository`.
+    pub fn get_repository_path(&self, repository: &RepositoryId, extension: &str) -> PathBuf {
+        self.0
+            .join(format!("repositories/{repository}.{extension}"))
+    }
+
+    /// Creates the home, accessible only to its owner, unless it exists.
+    pub fn create(&self) -> Result<()> {
+        let create_private = || {
+            self.0.parent().map_or(Ok(()), create_directory)?;
+            platform::restrict_directory(DirBuilder::new().recursive(true)).create(&self.0)?;
+            sync_parent(&self.0)
+        };
+        match self.0.is_dir() {
+            true => Ok(()),
+            false => create_private().map_err(Error::from_io("create", &self.0)),
+        }
+    }
+
+    /// Takes the lock that guards the key file and the registry.
+    pub fn lock(&self) -> Result<LockedFile> {
+        self.create()?;
+        acquire_lock(&self.0.join("lock"))
+    }
+
+    /// Returns the stored secret. If there is none, it first stores the one that `generate` returns.
+    pub fn load_secret(&self, generate: impl FnOnce() -> DeviceSecret) -> Result<DeviceSecret> {
+        let path = self.0.join("device.key");
+        if !path.try_exists().map_err(Error::from_io("read", &path))? {
+            let _lock = self.lock()?;
+            if !path.try_exists().map_err(Error::from_io("read", &path))? {
+                replace_private_file(
+                    &path,
+                    format!("{}\n", generate().export_secret()).as_bytes(),
+                )?;
+            }
+        }
+        DeviceSecret::read_file(&path)
+    }
+}
+
+impl DeviceSecret {
+    /// Reads a secret that [`DeviceSecret::write_file`] wrote.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_SECRET_FILE_BYTES).read_to_end(&mut bytes))
+            .map_err(Error::from_io("read", path))?;
+        let secret = String::from_utf8_lossy(&bytes).parse();
+        secret.map_err(|_| Error::InvalidSecretFile { path: path.into() })
+    }
+
+    /// Writes the secret durably to a new file that only its owner can read. It fails if `path` exists.
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        write_private_file(path, format!("{}\n", self.export_secret()).as_bytes())
+            .and_then(|()| sync_parent(path))
+            .map_err(Error::from_io("create", path))
+    }
+}
+
+/// Takes the exclusive lock of the file at `path`, and creates the file and its directory if needed.
+pub(crate) fn acquire_lock(path: &Path) -> Result<LockedFile> {
+    (path.parent().map_or(Ok(()), create_directory))
+        .and_then(|()| LockedFile::acquire(path))
+        .map_err(|error| match error.kind() {
+            io::ErrorKind::TimedOut => Error::LockTimeout { path: path.into() },
+            _ => Error::from_io("lock", path)(error),
+        })
+}
+
+/// Replaces the file at `path` atomically and durably. The caller holds a lock that covers it.
+pub(crate) fn replace_private_file(path: &Path, content: &[u8]) -> Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    // A crash may have left one. If it cannot be removed, creating it fails.
+    let _ = fs::remove_file(&temporary_path);
+    write_private_file(&temporary_path, content)
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .and_then(|()| sync_parent(path))
+        .map_err(Error::from_io("write", path))
+}
+
+/// Creates the file at `path`, readable only by its owner. It fails if the file exists.
+pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
+    platform::restrict_file(OpenOptions::new().write(true).create_new(true)).open(path)
+}
+
+fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = create_private_file(path)?;
+    file.write_all(content)?;
+    file.sync_all()
+}
+
+#[cfg(unix)]
+mod platform {
+    use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+
+    use super::*;
+
+    pub fn restrict_directory(builder: &mut DirBuilder) -> &mut DirBuilder {
+        builder.mode(0o700)
+    }
+
+    pub fn restrict_file(options: &mut OpenOptions) -> &mut OpenOptions {
+        options.mode(0o600)
+    }
+}
+
+/// Elsewhere, new files inherit the access rules of the user's profile directory.
+#[cfg(not(unix))]
+mod platform {
+    pub use std::convert::{identity as restrict_directory, identity as restrict_file};
+}

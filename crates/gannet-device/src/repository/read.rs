@@ -1,0 +1,217 @@
+//! Reading the tree, inline content and the history.
+
+use std::{collections::BTreeSet, io::Write, ops::ControlFlow, sync::Arc};
+
+use gannet_core::{Body, Locator, Origin, RepositoryState, StorageError, list_entry_page};
+
+use super::Repository;
+use crate::{
+    CONFLICT_MARKER, Content, ContentRef, FileDifference, FileEntry, LogEntry, Payload, Result,
+    Tree, TreeCursor, TreePath, VersionRef,
+    history::{
+        Direction, Effectiveness, create_log_entry, export_history, find_missing_versions,
+        find_operation, visit_canonical,
+    },
+    member::MemberNames,
+};
+
+/// The decrypted operations that a repository handle keeps. Files of one commit are mostly read in order.
+const MAX_RECENT_PAYLOADS: usize = 16;
+
+/// Selects the entries of [`Repository::list_log`].
+#[derive(Clone, Debug, Default)]
+pub struct LogOptions {
+    /// Only operations that change this path, or one below it.
+    pub path: Option<TreePath>,
+    /// At most this many entries.
+    pub limit: Option<usize>,
+}
+
+impl Repository {
+    /// Returns a snapshot of the visible files, after bringing the tree index up to date.
+    pub fn get_tree(&self) -> Result<Tree> {
+        let mut tree = self.0.device.take_idle_tree(&self.0.id).unwrap_or_default();
+        let (path, history) = (self.get_index_path(), self.get_history()?);
+        self.use_keyring(|keyring| tree.update_indexed(&path, history, &self.0.id, keyring))?;
+        tree.owner = Some(self.clone());
+        Ok(tree)
+    }
+
+    /// Returns the files as of `operation`: the tree of it and its ancestors. It reads those ancestors.
+    ///
+    /// With `prefix`, the tree may lack any file that is not at or below it.
+    pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        // A conflict copy derives from another path.
+        let scope = prefix.filter(|path| !path.contains(CONFLICT_MARKER));
+        let is_selected = |path: &TreePath| scope.is_none_or(|scope| path.is_within(scope));
+        self.use_keyring(|keyring| {
+            Tree::build_at(history, &state, keyring, operation, &is_selected)
+        })
+    }
+
+    /// Returns how the current tree differs from that as of `operation`, at or below `prefix`.
+    pub fn diff(
+        &self,
+        operation: &Locator,
+        prefix: Option<&TreePath>,
+    ) -> Result<Vec<FileDifference>> {
+        self.get_tree()?
+            .diff(&self.get_tree_at(operation, prefix)?, prefix)
+    }
+
+    /// Returns the one operation whose id starts with the hexadecimal digits `prefix`.
+    pub fn find_operation(&self, prefix: &str) -> Result<Locator> {
+        find_operation(self.get_history()?, &*self.get_state()?, prefix)
+    }
+
+    /// Returns the content of `entry`, which must come from a tree of this repository on this device.
+    pub fn read_content(&self, entry: &FileEntry) -> Result<Content> {
+        let expected = match entry.content {
+            ContentRef::Blocks(blocks) => return Ok(Content::Blocks(blocks)),
+            inline => inline,
+        };
+        let find_content = |payload: Arc<Payload>| {
+            let changes = &payload.changes;
+            let index = changes
+                .binary_search_by(|change| change.path.cmp(&entry.base.source_path))
+                .ok()?;
+            let content = changes[index].file.as_ref()?.content.clone();
+            (content.to_ref() == expected).then_some(content)
+        };
+        self.read_payload(entry)?
+            .and_then(find_content)
+            .ok_or_else(|| {
+                let (path, version) = (&entry.path, entry.version);
+                StorageError::new(format!("the history lacks version {version} of {path:?}")).into()
+            })
+    }
+
+    /// Returns the operations that `options` selects, newest first, in the same order on every device.
+    pub fn list_log(&self, options: &LogOptions) -> Result<Vec<LogEntry>> {
+        let mut entries = Vec::new();
+        self.for_each_log_entry(options, |entry| {
+            entries.push(entry);
+            Ok(())
+        })?;
+        Ok(entries)
+    }
+
+    /// Calls `visit` for each entry of [`Repository::list_log`], in bounded memory.
+    pub fn for_each_log_entry(
+        &self,
+        options: &LogOptions,
+        mut visit: impl FnMut(LogEntry) -> Result<()>,
+    ) -> Result<()> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (effectiveness, mut names) = (Effectiveness::new(&state), MemberNames::default());
+        let mut remaining_count = options.limit.unwrap_or(usize::MAX);
+        self.use_keyring(|keyring| {
+            visit_canonical(history, &state, Direction::Descending, &mut |operation| {
+                if remaining_count == 0 {
+                    return Ok(ControlFlow::Break(()));
+                }
+                let payload = operation.decrypt(&state, keyring);
+                let changes_path = |path: &TreePath| match &payload {
+                    Some(Ok(payload)) => payload
+                        .changes
+                        .iter()
+                        .any(|change| change.path.is_within(path)),
+                    _ => false,
+                };
+                if options.path.as_ref().is_none_or(changes_path) {
+                    remaining_count -= 1;
+                    visit(create_log_entry(
+                        &operation,
+                        payload,
+                        &state,
+                        keyring,
+                        &effectiveness,
+                        &mut names,
+                    ))?;
+                }
+                Ok(ControlFlow::Continue(()))
+            })
+        })
+    }
+
+    /// Streams the canonical history to `output`, and returns the number of operations.
+    pub fn export_history(&self, output: &mut dyn Write) -> Result<u64> {
+        export_history(self.get_history()?, &*self.get_state()?, output)
+    }
+
+    /// Returns whether the history still starts with what it held at `cursor`. A restored home does not.
+    pub fn is_cursor_valid(&self, cursor: &TreeCursor) -> Result<bool> {
+        Ok(self
+            .get_state()?
+            .has_cursor(self.get_history()?, &cursor.history)?)
+    }
+
+    /// Returns those of `versions` whose operations this device does not hold. It scans the history's index.
+    pub fn find_missing_versions(
+        &self,
+        versions: impl IntoIterator<Item = VersionRef>,
+    ) -> Result<BTreeSet<VersionRef>> {
+        find_missing_versions(
+            self.get_history()?,
+            &*self.get_state()?,
+            versions.into_iter().collect(),
+        )
+    }
+
+    fn read_payload(&self, entry: &FileEntry) -> Result<Option<Arc<Payload>>> {
+        let cache = &self.0.recent_payloads;
+        if let Some((_, payload)) = cache.lock().iter().rfind(|(id, _)| *id == entry.version) {
+            return Ok(Some(payload.clone()));
+        }
+        let payload = self
+            .decrypt_stored(&*self.get_state()?, entry)?
+            .map(Arc::new);
+        if let Some(payload) = &payload {
+            let mut payloads = cache.lock();
+            if payloads.len() == MAX_RECENT_PAYLOADS {
+                payloads.pop_front();
+            }
+            payloads.push_back((entry.version, payload.clone()));
+        }
+        Ok(payload)
+    }
+
+    /// Decrypts the operation of `entry` without hashing its segment. The caller checks the content's hash.
+    fn decrypt_stored(
+        &self,
+        state: &RepositoryState,
+        entry: &FileEntry,
+    ) -> Result<Option<Payload>> {
+        let (history, position) = (self.get_history()?, entry.position);
+        let stored = list_entry_page(history, &self.0.id, position - 1, position, 1)?;
+        let segments = history.read_segments(&self.0.id, &stored)?;
+        self.use_keyring(|keyring| {
+            let mut decrypt = || {
+                let (stored, segment) = (stored.first()?, segments.first()?);
+                let index = entry
+                    .base
+                    .versions
+                    .first()?
+                    .depth
+                    .checked_sub(stored.first_depth)?;
+                let Body::Changes(changes) = segment.bodies.get(index as usize)? else {
+                    return None;
+                };
+                // The nonce depends on the previous operation's log and sequence number, not on its id.
+                let origin = match index {
+                    0 => segment.origin,
+                    _ => Origin::After(Locator {
+                        sequence: stored.first_sequence + index - 1,
+                        ..state.get_branches().get(stored.branch as usize)?.tip
+                    }),
+                };
+                keyring
+                    .get_key(state, &changes.epoch)?
+                    .decrypt_payload(&origin, changes)
+                    .ok()
+            };
+            Ok(decrypt())
+        })
+    }
+}

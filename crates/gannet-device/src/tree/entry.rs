@@ -1,0 +1,137 @@
+//! What a tree returns to its callers.
+
+use std::collections::HashMap;
+
+use gannet_core::{
+    Cursor, OperationId,
+    codec::{DecodeError, Reader, Writer},
+};
+
+use super::state::{PathState, Version};
+use crate::{Base, ContentRef, TreePath};
+
+/// A visible file. Entries of different devices are equal if they show the same versions at one path.
+#[derive(Clone, Debug)]
+pub struct FileEntry {
+    /// Where the file is visible.
+    pub path: TreePath,
+    /// The versions that an edit of this file supersedes.
+    pub base: Base,
+    /// The operation that wrote the highest of those versions.
+    pub version: OperationId,
+    /// The length of the content, in bytes.
+    pub size: u64,
+    /// The modification time, in nanoseconds since the Unix epoch.
+    pub mtime_ns: i64,
+    /// Whether the file is executable.
+    pub executable: bool,
+    /// The content.
+    pub content: ContentRef,
+    /// The position of the segment that holds `version`, in this device's history.
+    pub(crate) position: u64,
+}
+
+/// A path with concurrent versions of different content, or that is both a file and a directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    /// The path. The highest version, or the directory, is visible under it.
+    pub path: TreePath,
+    /// The other versions, under their conflict names.
+    pub copies: Vec<FileEntry>,
+}
+
+/// Identifies a tree of one device. The default value precedes every tree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TreeCursor {
+    /// The prefix of the history that the tree reflects.
+    pub history: Cursor,
+    pub(super) conflict_digest: [u8; 16],
+}
+
+impl FileEntry {
+    /// Returns whether this is a conflict copy of another path.
+    pub fn is_conflict(&self) -> bool {
+        self.path != self.base.source_path
+    }
+
+    pub(super) fn new<'a>(
+        path: &TreePath,
+        highest: &Version,
+        versions: impl Iterator<Item = &'a Version>,
+    ) -> Self {
+        Self {
+            path: path.clone(),
+            base: Base {
+                source_path: path.clone(),
+                versions: versions.map(Version::to_ref).collect(),
+            },
+            version: highest.operation,
+            size: highest.size,
+            mtime_ns: highest.mtime_ns,
+            executable: highest.executable,
+            content: highest.content,
+            position: highest.position,
+        }
+    }
+}
+
+impl PartialEq for FileEntry {
+    fn eq(&self, other: &Self) -> bool {
+        let get_fields = |entry: &Self| {
+            let metadata = (entry.size, entry.mtime_ns, entry.executable);
+            (entry.version, entry.content, metadata)
+        };
+        self.path == other.path && self.base == other.base && get_fields(self) == get_fields(other)
+    }
+}
+
+impl Eq for FileEntry {}
+
+impl TreeCursor {
+    /// Appends the encoding of this value to `output`.
+    pub fn encode(&self, output: &mut impl Writer) {
+        output.write_varint(self.history.position);
+        output.write_raw(&self.history.digest);
+        output.write_raw(&self.conflict_digest);
+    }
+
+    /// Reads a value that [`TreeCursor::encode`] wrote.
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            history: Cursor {
+                position: reader.read_sequence()?,
+                digest: reader.read_array()?,
+            },
+            conflict_digest: reader.read_array()?,
+        })
+    }
+
+    pub(super) fn new<'a>(history: Cursor, copies: impl Iterator<Item = &'a FileEntry>) -> Self {
+        let mut encoded = Vec::new();
+        for copy in copies {
+            encoded.write_bytes(copy.path.as_bytes());
+            copy.base.encode(&mut encoded);
+        }
+        let hash = blake3::hash(&encoded);
+        Self {
+            history,
+            conflict_digest: std::array::from_fn(|index| hash.as_bytes()[index]),
+        }
+    }
+}
+
+/// Returns one entry at `path` per distinct content of `state`, highest version first.
+pub(super) fn list_entries(path: &TreePath, state: &PathState) -> Vec<FileEntry> {
+    let mut entries = Vec::new();
+    let mut indexes = HashMap::new();
+    for version in state.live.iter().rev() {
+        let index = *indexes
+            .entry(version.content.get_digest())
+            .or_insert_with(|| {
+                entries.push(FileEntry::new(path, version, std::iter::empty()));
+                entries.len() - 1
+            });
+        entries[index].base.versions.push(version.to_ref());
+    }
+    entries
+}

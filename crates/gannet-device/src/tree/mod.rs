@@ -1,0 +1,332 @@
+//! The files of a repository, as a function of the set of its effective operations.
+
+mod conflict;
+mod diff;
+mod entry;
+mod index;
+mod pages;
+mod replay;
+mod state;
+
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Bound,
+};
+
+use gannet_core::{Cursor, History, Locator, RepositoryId, RepositoryState};
+use gannet_store::StoreError;
+use rusqlite::Connection;
+
+pub(crate) use self::index::reset_index;
+pub use self::{
+    conflict::CONFLICT_MARKER,
+    diff::FileDifference,
+    entry::{Conflict, FileEntry, TreeCursor},
+};
+use self::{
+    conflict::format_conflict_path,
+    entry::list_entries,
+    index::Index,
+    pages::{Filter, PageReader, scan_states},
+    replay::{Delta, Overlay, Progress},
+    state::PathState,
+};
+use crate::{
+    ContentRef, Error, Keyring, Repository, Result, TreePath,
+    history::{Effectiveness, visit_ancestors},
+};
+
+/// A snapshot of the visible files.
+///
+/// [`Repository::get_tree`] returns one that the persistent index backs. `Tree::default()` with
+/// [`Tree::update`] computes the same in memory.
+#[derive(Default)]
+pub struct Tree {
+    overlay: Overlay,
+    /// What the pages and the overlay reflect together.
+    progress: Progress,
+    /// What the pages reflect, or `None` if they are absent or unused.
+    base: Option<Progress>,
+    index: Option<Index>,
+    conflict_copies: OnceCell<BTreeMap<TreePath, FileEntry>>,
+    /// The repository whose device keeps the tree for reuse when it is dropped.
+    pub(crate) owner: Option<Repository>,
+}
+
+impl Tree {
+    /// Applies what `history` has gained, including revocations, widened cutoffs and late keys.
+    pub fn update(
+        &mut self,
+        history: &dyn History,
+        repository: &RepositoryId,
+        keyring: &mut Keyring,
+    ) -> Result<()> {
+        self.advance(history, &*history.get_state_or_empty(repository)?, keyring)
+    }
+
+    /// Returns the tree of `operation` and its ancestors, limited to paths that satisfy `is_selected`.
+    ///
+    /// The operations of its own log count even if they are revoked, so that their content can be read.
+    pub fn build_at(
+        history: &dyn History,
+        state: &RepositoryState,
+        keyring: &mut Keyring,
+        operation: &Locator,
+        is_selected: &dyn Fn(&TreePath) -> bool,
+    ) -> Result<Self> {
+        let effectiveness = Effectiveness::new(state);
+        let mut delta = Delta::default();
+        visit_ancestors(history, state, operation, &mut |ancestor| {
+            if let Some(Ok(mut payload)) = ancestor.decrypt(state, keyring) {
+                let is_effective = ancestor.get_locator().log == operation.log
+                    || effectiveness.contains(ancestor.get_point());
+                payload.changes.retain(|change| is_selected(&change.path));
+                delta.add_operation(&ancestor, payload, is_effective);
+            }
+        })?;
+        let mut tree = Self::default();
+        tree.overlay.merge(delta, None)?;
+        Ok(tree)
+    }
+
+    /// Returns the file that is visible at `path`, which may be a conflict name.
+    pub fn get_file(&self, path: &TreePath) -> Result<Option<FileEntry>> {
+        let state = self.read_state(path)?;
+        if state.live.is_empty() && path.contains(CONFLICT_MARKER) {
+            return Ok(self.get_conflict_copies()?.get(path).cloned());
+        }
+        Ok(get_named_entry(path, &state))
+    }
+
+    /// Calls `visit` for each visible file at or below `prefix`, in ascending order of path.
+    pub fn for_each_file<E: From<Error>>(
+        &self,
+        prefix: Option<&TreePath>,
+        mut visit: impl FnMut(FileEntry) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.iter_files(prefix)?.try_for_each(|entry| visit(entry?))
+    }
+
+    /// Returns the visible files at or below `prefix`, in ascending order of path.
+    pub fn list_files(&self, prefix: Option<&TreePath>) -> Result<Vec<FileEntry>> {
+        self.iter_files(prefix)?.collect()
+    }
+
+    /// Iterates over the visible files at or below `prefix`, in ascending order of path.
+    pub fn iter_files<'a>(
+        &'a self,
+        prefix: Option<&'a TreePath>,
+    ) -> Result<impl Iterator<Item = Result<FileEntry>> + 'a> {
+        let filter = prefix.map_or(Filter::All, Filter::Within);
+        self.scan_files(filter, move |entry| {
+            prefix.is_none_or(|prefix| entry.path.is_within(prefix))
+        })
+    }
+
+    /// Iterates over the visible files whose content is in blocks, in ascending order of path.
+    pub fn iter_block_files(&self) -> Result<impl Iterator<Item = Result<FileEntry>>> {
+        self.scan_files(Filter::Blocks, |entry| {
+            matches!(entry.content, ContentRef::Blocks(_))
+        })
+    }
+
+    /// Returns the paths that have conflict copies, ascending.
+    pub fn list_conflicts(&self) -> Result<Vec<Conflict>> {
+        let mut copies_by_path = BTreeMap::<&TreePath, Vec<FileEntry>>::new();
+        for copy in self.get_conflict_copies()?.values() {
+            let copies = copies_by_path.entry(&copy.base.source_path).or_default();
+            copies.push(copy.clone());
+        }
+        let conflicts = copies_by_path.into_iter().map(|(path, copies)| Conflict {
+            path: path.clone(),
+            copies,
+        });
+        Ok(conflicts.collect())
+    }
+
+    /// Returns the number of effective operations that this device cannot decrypt yet.
+    pub fn count_pending_operations(&self) -> u64 {
+        self.progress.count_pending()
+    }
+
+    /// Returns the value from which a later tree's [`Tree::list_changed_paths`] continues.
+    pub fn get_cursor(&self) -> Result<TreeCursor> {
+        Ok(TreeCursor::new(
+            self.progress.cursor,
+            self.get_conflict_copies()?.values(),
+        ))
+    }
+
+    /// Returns a sorted superset of the paths whose visible file differs from that of the tree at `since`.
+    ///
+    /// `None` means that any path may differ: the membership or the conflict copies changed, or the
+    /// history was restored.
+    pub fn list_changed_paths(&self, since: &TreeCursor) -> Result<Option<Vec<TreePath>>> {
+        let current = self.get_cursor()?;
+        if current == *since {
+            return Ok(Some(Vec::new()));
+        }
+        if current.conflict_digest != since.conflict_digest || !self.is_extension(&since.history)? {
+            return Ok(None);
+        }
+        let states = self.scan(Filter::ChangedAfter(since.history.position))?;
+        let paths = states.map(|state| state.map(|(path, _)| path));
+        paths.collect::<Result<_>>().map(Some)
+    }
+
+    /// Returns whether only changes operations were admitted after `cursor`.
+    fn is_extension(&self, cursor: &Cursor) -> Result<bool> {
+        let Some(owner) = &self.owner else {
+            return Ok(false);
+        };
+        let state = owner.get_state()?;
+        let last_record = state.get_membership_records().last();
+        Ok(cursor.position <= self.progress.cursor.position
+            && last_record.is_some_and(|record| record.position <= cursor.position)
+            && state.has_cursor(owner.get_history()?, cursor)?)
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        keyring: &mut Keyring,
+    ) -> Result<()> {
+        self.conflict_copies.take();
+        // Taken out, so that an error leaves an empty tree.
+        let (mut overlay, mut progress, mut base) = (
+            mem::take(&mut self.overlay),
+            mem::take(&mut self.progress),
+            self.base.take(),
+        );
+        if !progress.is_valid(history, state)? {
+            (overlay, progress, base) = Default::default();
+        }
+        let connection = base.as_ref().and(self.index.as_ref());
+        let connection = connection.map(|index| &index.connection);
+        progress.advance(history, state, keyring, &mut |delta| {
+            overlay.merge(delta, connection)
+        })?;
+        (self.overlay, self.progress, self.base) = (overlay, progress, base);
+        Ok(())
+    }
+
+    fn get_connection(&self) -> Option<&Connection> {
+        let index = self.base.as_ref().and(self.index.as_ref());
+        index.map(|index| &index.connection)
+    }
+
+    fn read_state(&self, path: &str) -> Result<PathState> {
+        match (self.overlay.0.get(path), self.get_connection()) {
+            (None, Some(connection)) => self.check(PageReader::new(connection).read_state(path)),
+            (state, _) => Ok(state.cloned().unwrap_or_default()),
+        }
+    }
+
+    /// Iterates over the states that match `filter`, in ascending order of path.
+    fn scan<'a>(
+        &'a self,
+        filter: Filter<'a>,
+    ) -> Result<impl Iterator<Item = Result<(TreePath, PathState)>> + 'a> {
+        let stored = self.get_connection().map(|c| scan_states(c, filter));
+        let stored = (self.check(stored.transpose())?.into_iter().flatten())
+            .map(|state| self.check(state))
+            .filter(|state| !matches!(state, Ok((path, _)) if self.overlay.0.contains_key(path)));
+        let (start, end) = filter.get_range();
+        let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        let changed = (self
+            .overlay
+            .0
+            .range::<str, _>((Bound::Included(start), end)))
+        .filter(move |(path, state)| filter.matches_state(path, state))
+        .map(|(path, state)| (path.clone(), state.clone()));
+        Ok(merge_sorted(stored, changed, |(path, _)| path))
+    }
+
+    fn scan_files<'a>(
+        &'a self,
+        filter: Filter<'a>,
+        is_selected: impl Fn(&FileEntry) -> bool + 'a,
+    ) -> Result<impl Iterator<Item = Result<FileEntry>> + 'a> {
+        let named = self.scan(filter)?.filter_map(|state| {
+            (state.map(|(path, state)| get_named_entry(&path, &state))).transpose()
+        });
+        let copies = self.get_conflict_copies()?.values().cloned();
+        let files = merge_sorted(named, copies, |entry| &entry.path);
+        Ok(files.filter(move |entry| entry.as_ref().map_or(true, &is_selected)))
+    }
+
+    fn get_conflict_copies(&self) -> Result<&BTreeMap<TreePath, FileEntry>> {
+        if let Some(copies) = self.conflict_copies.get() {
+            return Ok(copies);
+        }
+        let mut copies = BTreeMap::new();
+        let mut taken_paths = BTreeSet::new();
+        let mut entries = Vec::new();
+        for state in self.scan(Filter::Conflicts)? {
+            let (path, state) = state?;
+            if path.contains(CONFLICT_MARKER) && state.is_occupied() {
+                taken_paths.insert(path.clone());
+            }
+            let named_count = usize::from(state.descendant_count == 0);
+            entries.extend(list_entries(&path, &state).into_iter().skip(named_count));
+        }
+        for mut entry in entries {
+            entry.path = (0..)
+                .map(|attempt| format_conflict_path(&entry.path, &entry.version, attempt))
+                .find(|path| !taken_paths.contains(path) && !copies.contains_key(path))
+                .expect("finitely many paths are taken");
+            copies.insert(entry.path.clone(), entry);
+        }
+        Ok(self.conflict_copies.get_or_init(|| copies))
+    }
+
+    /// Empties a damaged index, so that the next call rebuilds it.
+    fn check<T>(&self, result: Result<T>) -> Result<T> {
+        if let (Err(Error::Store(StoreError::Damaged { .. })), Some(owner)) = (&result, &self.owner)
+        {
+            // If this fails too, `verify --repair` remains, which the error recommends.
+            let _ = reset_index(&owner.get_index_path());
+        }
+        result
+    }
+}
+
+impl Drop for Tree {
+    fn drop(&mut self) {
+        if let Some(owner) = self.owner.take()
+            && self.release_snapshot().is_ok()
+        {
+            owner.store_idle_tree(mem::take(self));
+        }
+    }
+}
+
+/// Returns the version that keeps the name `path`, unless a directory does.
+fn get_named_entry(path: &TreePath, state: &PathState) -> Option<FileEntry> {
+    let highest = state.live.last().filter(|_| state.descendant_count == 0)?;
+    let versions = state.live.iter().rev();
+    Some(FileEntry::new(
+        path,
+        highest,
+        versions.filter(|version| version.has_same_content(highest)),
+    ))
+}
+
+/// Merges two iterators that ascend by path. An error passes through at once.
+fn merge_sorted<T>(
+    left: impl Iterator<Item = Result<T>>,
+    right: impl Iterator<Item = T>,
+    get_path: impl Fn(&T) -> &TreePath,
+) -> impl Iterator<Item = Result<T>> {
+    let (mut left, mut right) = (left.peekable(), right.peekable());
+    std::iter::from_fn(move || match (left.peek(), right.peek()) {
+        (Some(Ok(first)), Some(second)) if get_path(second) < get_path(first) => {
+            right.next().map(Ok)
+        }
+        (Some(_), _) => left.next(),
+        (None, _) => right.next().map(Ok),
+    })
+}

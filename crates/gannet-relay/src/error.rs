@@ -41,7 +41,7 @@ pub enum RelayError {
         /// The directory.
         path: PathBuf,
     },
-    /// A mirror URL names no repository and has no token.
+    /// A mirror URL has no token.
     #[error(
         "the mirror URL for {authority} has no token; use the whole URL that the relay prints when it starts"
     )]
@@ -57,6 +57,9 @@ pub enum RelayError {
         /// The URL's host and port.
         authority: String,
     },
+    /// A store cannot be opened.
+    #[error(transparent)]
+    Store(#[from] gannet_store::StoreError),
     /// The listening address cannot be used.
     #[error(transparent)]
     Listen(#[from] TransportError),

@@ -3,12 +3,17 @@
 //! A relay is a replica that stores and serves signed, encrypted operations and blocks. No crate that
 //! this one depends on can sign an operation or decrypt a body.
 
+mod access;
 mod config;
 mod error;
+mod http;
 mod identity;
+mod metrics;
+mod mirror;
+mod scrub;
 mod server;
 
 pub use config::{DEFAULT_MAX_CONNECTION_COUNT, DEFAULT_SCRUB_BYTES_PER_SECOND, RelayConfig};
 pub use error::RelayError;
 pub use identity::RelayIdentity;
-pub use server::Relay;
+pub use server::{Relay, Storage};

@@ -1,32 +1,256 @@
 //! Starting and stopping a relay.
 
-use std::net::SocketAddr;
+use std::{
+    fs::{self, File, TryLockError},
+    net::SocketAddr,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use gannet_net::url::RemoteUrl;
+use gannet_core::transfer::BlockStorage;
+use gannet_net::{
+    blocks::{BlockService, Mode},
+    driver::{ConnectionOptions, Node, PartyKind, Replica, Server},
+    transport::Listener,
+    url::RemoteUrl,
+};
+use gannet_store::{BlockStore, BlockStoreOptions, Store};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    net::TcpListener,
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+    task::JoinHandle,
+};
 
-use crate::{RelayConfig, RelayError};
+use crate::{
+    RelayConfig, RelayError, RelayIdentity,
+    access::TokenAuthorizer,
+    http::serve_http,
+    metrics::{MetricSources, Metrics},
+    mirror::{plan_mirrors, start_mirrors},
+    scrub::run_scrub,
+};
 
-/// A running relay, with its own threads. Dropping it shuts it down.
-pub struct Relay {}
+const LOCK_FILE_NAME: &str = "relay.lock";
+/// The time for which a start waits for a relay that is still exiting.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The most file descriptors that are kept from connections, for the stores and for handshakes.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
+
+/// A running relay, with its own threads. Dropping it shuts it down gracefully, which blocks.
+pub struct Relay {
+    url: RemoteUrl,
+    metrics_address: Option<SocketAddr>,
+    metrics: Arc<Metrics>,
+    serving: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    runtime: Runtime,
+    // Declared last: the stores close with the runtime, before the lock is released.
+    _lock: File,
+}
+
+/// What a relay serves from.
+pub struct Storage {
+    /// The histories.
+    pub history: Arc<dyn Replica>,
+    /// The blocks.
+    pub blocks: Arc<dyn BlockStorage>,
+}
 
 impl Relay {
     /// Opens the store and returns once connections are accepted.
-    pub fn start(_config: RelayConfig) -> Result<Self, RelayError> {
-        todo!()
+    pub fn start(config: RelayConfig) -> Result<Self, RelayError> {
+        Self::start_with_storage(config, |storage| storage)
+    }
+
+    /// As [`Self::start`], but serves from what `decorate` makes of the relay's own storage.
+    pub fn start_with_storage(
+        config: RelayConfig,
+        decorate: impl FnOnce(Storage) -> Storage,
+    ) -> Result<Self, RelayError> {
+        let directory = &config.data_directory;
+        let identity_path = config
+            .resolve_identity_path()
+            .map_err(describe_directory(directory))?;
+        let identity = Arc::new(RelayIdentity::load_or_create(&identity_path)?);
+        let mirror_plans = plan_mirrors(&config, &identity)?;
+        let lock = lock_directory(directory)?;
+        let max_connection_count = config.max_connection_count.min(raise_descriptor_limit());
+        let store = Store::open(directory)?;
+        let block_options = BlockStoreOptions {
+            volumes: config.volumes.clone(),
+            quota_bytes: config.block_quota_bytes,
+            repository_quota_bytes: config.repository_quota_bytes,
+            ..BlockStoreOptions::default()
+        };
+        let block_store = BlockStore::open(directory, block_options)?;
+        let storage = decorate(Storage {
+            history: Arc::new(store.clone()),
+            blocks: Arc::new(block_store.clone()),
+        });
+
+        let runtime = Builder::new_multi_thread()
+            .thread_name("relay")
+            .enable_all()
+            .build();
+        let runtime = runtime.map_err(RelayError::Runtime)?;
+        let _context = runtime.enter();
+        let listener = runtime.block_on(Listener::bind(
+            config.listen_address,
+            identity.get_transport(),
+        ))?;
+        let metrics_listener = config.metrics_address.map(|address| {
+            let result = runtime.block_on(TcpListener::bind(address));
+            result.map_err(|cause| RelayError::MetricsListen { address, cause })
+        });
+        let metrics_listener = metrics_listener.transpose()?;
+        let metrics_address = metrics_listener
+            .as_ref()
+            .and_then(|listener| listener.local_addr().ok());
+        let url = listener.get_url().with_token(identity.get_token().clone());
+
+        let metrics = Arc::new(Metrics::new());
+        let (service, recorder) = (
+            BlockService::new(storage.blocks, Mode::Relay),
+            metrics.clone(),
+        );
+        let node = Node::new(
+            PartyKind::Relay,
+            identity.get_transport().clone(),
+            storage.history,
+        )
+        .with_blocks(service.clone())
+        .with_monitor(move |measurement| recorder.record(measurement));
+        let node = Arc::new(node);
+        let options = ConnectionOptions {
+            idle_timeout: config.idle_timeout,
+            ..ConnectionOptions::default()
+        };
+        let counters = options.counters.clone();
+        let server = Server::new(
+            node.clone(),
+            TokenAuthorizer(identity),
+            options,
+            max_connection_count,
+        );
+        let scrub_rate = config.scrub_bytes_per_second;
+        runtime.spawn(run_scrub(
+            block_store.clone(),
+            service.clone(),
+            scrub_rate,
+            metrics.clone(),
+        ));
+        let sources = Arc::new(MetricSources {
+            metrics: metrics.clone(),
+            mirrors: start_mirrors(&node, mirror_plans),
+            node,
+            server: server.clone(),
+            counters,
+            store,
+            block_store,
+        });
+        if let Some(listener) = metrics_listener {
+            runtime.spawn(serve_http(listener, sources.clone()));
+        }
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let task = runtime.spawn(async move {
+            server
+                .run(listener, async { drop(stop_receiver.await) })
+                .await;
+            service.flush().await;
+            drop(sources);
+        });
+        tracing::info!(%url, ?directory, max_connection_count, ?metrics_address, "relay started");
+        Ok(Self {
+            url,
+            metrics_address,
+            metrics,
+            serving: Some((stop_sender, task)),
+            runtime,
+            _lock: lock,
+        })
     }
 
     /// Returns the relay's URL, with its token.
     pub fn get_url(&self) -> &RemoteUrl {
-        todo!()
+        &self.url
     }
 
     /// Returns the bound address of the metrics server, if there is one.
     pub fn get_metrics_address(&self) -> Option<SocketAddr> {
-        todo!()
+        self.metrics_address
     }
 
     /// Calls `on_ready` once SIGINT and SIGTERM are handled, serves until one arrives, and shuts down.
-    pub fn run_until_signal(self, _on_ready: impl FnOnce(&Self)) -> Result<(), RelayError> {
-        todo!()
+    pub fn run_until_signal(self, on_ready: impl FnOnce(&Self)) -> Result<(), RelayError> {
+        self.runtime.block_on(async {
+            let mut interrupt = signal(SignalKind::interrupt()).map_err(RelayError::Runtime)?;
+            let mut terminate = signal(SignalKind::terminate()).map_err(RelayError::Runtime)?;
+            on_ready(&self);
+            tokio::select! {
+                _ = interrupt.recv() => Ok(()),
+                _ = terminate.recv() => Ok(()),
+            }
+        })
     }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        tracing::info!("relay is shutting down");
+        self.metrics.record_shutdown();
+        if let Some((stop_sender, task)) = self.serving.take() {
+            drop(stop_sender);
+            if let Err(error) = self.runtime.block_on(task) {
+                tracing::error!(%error, "the server task failed");
+            }
+        }
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<File, RelayError> {
+    let create = || {
+        fs::create_dir_all(directory).and_then(|()| File::create(directory.join(LOCK_FILE_NAME)))
+    };
+    let file = create().map_err(describe_directory(directory))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(cause)) => return Err(describe_directory(directory)(cause)),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL);
+            }
+            Err(TryLockError::WouldBlock) => {
+                let path = directory.to_owned();
+                return Err(RelayError::DataDirectoryInUse { path });
+            }
+        }
+    }
+}
+
+fn describe_directory(path: &Path) -> impl FnOnce(std::io::Error) -> RelayError {
+    move |cause| RelayError::DataDirectory {
+        path: path.to_owned(),
+        cause,
+    }
+}
+
+/// Raises the soft limit on open files to the hard one, and returns how many connections that allows.
+fn raise_descriptor_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    usize::try_from(limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2)).unwrap_or(usize::MAX)
 }

@@ -2,10 +2,14 @@
 
 use std::{io, time::Duration};
 
-use gannet_core::codec::DecodeError;
+use gannet_core::{StorageError, codec::DecodeError};
+use gannet_sync::session::{ExchangeError, SessionError};
 
 use super::{CloseReason, PROTOCOL_VERSION};
-use crate::transport::TransportError;
+use crate::{
+    blocks::{LinkError, TransferError},
+    transport::TransportError,
+};
 
 /// Why a connection ended. Messages omit the remote's address, which the caller knows.
 #[derive(Debug, thiserror::Error)]
@@ -20,7 +24,9 @@ pub enum ConnectionError {
     #[error("the remote closed the connection: {0}")]
     Refused(CloseReason),
     /// Nothing arrived, not even a keepalive.
-    #[error("the remote sent nothing within the timeout of {timeout:.1?}")]
+    #[error(
+        "the remote sent nothing within the timeout of {timeout:.1?}; it is unreachable or stopped, or a captive portal intercepts the connection"
+    )]
     Silent {
         /// The time waited.
         timeout: Duration,
@@ -51,6 +57,41 @@ pub enum ConnectionError {
     /// A frame or control message is malformed or above a limit.
     #[error("the remote sent an invalid frame: {0}")]
     InvalidFrame(#[from] DecodeError),
+    /// The remote broke the session protocol.
+    #[error("the remote broke the sync protocol: {0}")]
+    Session(#[from] SessionError),
+    /// The transfer of blocks failed.
+    #[error(transparent)]
+    Blocks(TransferError),
+    /// Local storage failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Why one repository was not synced with one remote. Other repositories are unaffected.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RepositoryError {
+    /// The exchange failed or was refused.
+    #[error(transparent)]
+    Exchange(#[from] ExchangeError),
+    /// The repository could not be created, and the URL's token is not the relay's.
+    #[error("the relay does not have this repository, and the URL's token is not the relay's")]
+    WrongToken,
+    /// The remote is a device that has no grant.
+    #[error("the remote is a device that is not a member, so nothing was sent to it")]
+    RemoteNotMember,
+    /// The remote is a device whose grants are revoked.
+    #[error(
+        "the remote is a device that was removed from the repository, so nothing was sent to it"
+    )]
+    RemoteRevoked,
+}
+
+impl RepositoryError {
+    /// Returns whether a later attempt may succeed with no action by the user.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Exchange(error) if error.is_retryable())
+    }
 }
 
 impl ConnectionError {
@@ -58,7 +99,8 @@ impl ConnectionError {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Transport(error) => error.is_retryable(),
-            Self::UnsupportedVersion { .. }
+            Self::Storage(_)
+            | Self::UnsupportedVersion { .. }
             | Self::Refused(CloseReason::UnsupportedVersion { .. }) => false,
             _ => true,
         }
@@ -75,6 +117,12 @@ impl ConnectionError {
             Self::UnsupportedVersion { .. } => Some(CloseReason::UnsupportedVersion {
                 supported: PROTOCOL_VERSION,
             }),
+            // The cause names local paths, so it stays in the local log.
+            Self::Storage(_) | Self::Blocks(TransferError::Link(LinkError::Storage(_))) => {
+                Some(CloseReason::Failed {
+                    detail: "its storage failed or is full".to_owned(),
+                })
+            }
             _ => Some(CloseReason::Failed {
                 detail: self.to_string(),
             }),

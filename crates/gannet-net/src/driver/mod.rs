@@ -1,16 +1,37 @@
-//! Joins a transport connection, the sync session and a store.
+//! Joins a transport connection, the sync session, the block service and a store.
+//!
+//! A [`Node`] is the local device or relay. A [`Server`] answers the connections that it accepts, a
+//! [`Remote`] keeps one outgoing connection synced, and [`sync_remotes`] runs one sync with several.
+//! `docs/connections.md` describes the framing, the timeouts and the scheduling.
 
+mod changes;
+mod client;
 mod control;
 mod error;
 mod frame;
 mod lane;
+mod node;
 mod options;
+mod remote;
+mod replica;
+mod runner;
+mod scheduler;
+mod server;
+mod stall;
+mod sync;
 mod throttle;
 mod wire;
 
+pub use changes::{ChangeFeed, Subscription};
 pub use control::{CloseReason, ControlMessage, Hello, PROTOCOL_VERSION, PartyKind};
-pub use error::ConnectionError;
+pub use error::{ConnectionError, RepositoryError};
 pub use frame::{FrameDecoder, FrameEncoder, Lane, MAX_LANE_MESSAGE_BYTES};
 pub use lane::{BlockLane, LaneClosed, LaneReceiver, LaneSender, Peer, create_lane_queue};
+pub use node::{Measurement, Node};
 pub use options::{ConnectionOptions, Counter, DEFAULT_IDLE_TIMEOUT, TrafficCounters};
+pub use remote::{ConnectionState, Remote, RemotePlan, RemoteStatus, RetryPolicy};
+pub use replica::{MemoryReplica, Replica, WriteCallback};
+pub use scheduler::run_blocking;
+pub use server::{Authorizer, MAX_CONNECTIONS_PER_KEY, Server};
+pub use sync::{FAILOVER_TIMEOUT, RemoteOutcome, SyncDelegate, SyncSettings, sync_remotes};
 pub use wire::{Wire, WireEndpoints, WireStatus, refuse_connection};

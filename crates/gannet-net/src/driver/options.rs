@@ -32,6 +32,8 @@ pub struct TrafficCounters {
     pub bytes_sent: Counter,
     /// Bytes read from sockets, with handshakes and encryption overhead.
     pub bytes_received: Counter,
+    /// Operations that were put into messages.
+    pub operations_sent: Counter,
     /// New operations that became durable here.
     pub operations_received: Counter,
 }

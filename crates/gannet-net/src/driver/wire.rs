@@ -57,8 +57,6 @@ pub struct WireEndpoints {
     pub block_sender: LaneSender,
     /// Yields block messages.
     pub block_receiver: LaneReceiver,
-    /// Ends the connection with a reason. Dropping it ends the connection without one.
-    pub close: oneshot::Sender<CloseReason>,
     /// Live figures of the connection.
     pub status: Arc<WireStatus>,
 }
@@ -108,7 +106,8 @@ struct Outbound {
 
 impl Wire {
     /// Creates the queues of a connection, which can be filled before the connection exists.
-    pub fn new(options: ConnectionOptions) -> (Self, WireEndpoints) {
+    /// The last value ends the connection: with a reason, or without one when it is dropped.
+    pub fn new(options: ConnectionOptions) -> (Self, WireEndpoints, oneshot::Sender<CloseReason>) {
         let (local_hello, outbound_hello) = oneshot::channel();
         let (inbound_hello, remote_hello) = oneshot::channel();
         let (session_sender, outbound_session) = mpsc::channel(1);
@@ -149,13 +148,12 @@ impl Wire {
             session_receiver,
             block_sender,
             block_receiver,
-            close: close_sender,
             status,
         };
-        (wire, endpoints)
+        (wire, endpoints, close_sender)
     }
 
-    /// Runs until the connection fails, or until [`WireEndpoints::close`] ends it, which returns `Ok`.
+    /// Runs until the connection fails, or until this party ends it, which returns `Ok`.
     pub async fn run(
         mut self,
         connection: impl Future<Output = Result<Connection, TransportError>>,
@@ -174,6 +172,7 @@ impl Wire {
             let error = tokio::select! {
                 biased;
                 error = &mut reading => Err(error),
+                // Polled before `close`, so that queued messages leave if the socket takes them.
                 error = self.outbound.write_messages(&mut writer, status) => {
                     // The remote's reason for closing may still be unread.
                     match timeout(CLOSE_TIMEOUT, reading).await {
@@ -192,8 +191,9 @@ impl Wire {
                 }
             }
         };
-        drop(self.inbound);
-        if !self.outbound.is_inside_write && (result.is_ok() || reason.is_some()) {
+        let is_inside_write = self.outbound.is_inside_write;
+        drop((self.inbound, self.outbound));
+        if !is_inside_write && (result.is_ok() || reason.is_some()) {
             // The remote may be gone already, and the outcome is decided either way.
             let _ = timeout(CLOSE_TIMEOUT, close_stream(reader, writer, reason)).await;
         }

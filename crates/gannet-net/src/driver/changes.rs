@@ -1,0 +1,148 @@
+//! Tells connections which repositories have gained operations.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use gannet_core::RepositoryId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// Distributes change notices within one process. Clones share the subscribers.
+#[derive(Clone, Debug, Default)]
+pub struct ChangeFeed(Arc<Registry>);
+
+/// Receives the notices of chosen repositories. Repeated notices coalesce, so none is ever dropped.
+#[derive(Debug)]
+pub struct Subscription {
+    feed: ChangeFeed,
+    id: SubscriptionId,
+    topics: HashSet<Topic>,
+    inbox: Arc<Inbox>,
+}
+
+/// Identifies a [`Subscription`], so that it can be left out of a notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct SubscriptionId(u64);
+
+/// One repository, or `None` for all.
+type Topic = Option<RepositoryId>;
+
+#[derive(Debug, Default)]
+struct Registry {
+    next_id: AtomicU64,
+    subscribers: Mutex<HashMap<Topic, HashMap<SubscriptionId, Arc<Inbox>>>>,
+}
+
+#[derive(Debug, Default)]
+struct Inbox {
+    changed: Mutex<BTreeSet<RepositoryId>>,
+    wakeup: Notify,
+}
+
+impl ChangeFeed {
+    /// Returns a subscription that covers no repository yet.
+    pub fn subscribe(&self) -> Subscription {
+        Subscription {
+            feed: self.clone(),
+            id: SubscriptionId(self.0.next_id.fetch_add(1, Ordering::Relaxed)),
+            topics: HashSet::new(),
+            inbox: Arc::default(),
+        }
+    }
+
+    /// Announces that `repository` has new durable operations.
+    pub fn publish(&self, repository: RepositoryId) {
+        self.publish_except(repository, None);
+    }
+
+    pub(super) fn publish_except(
+        &self,
+        repository: RepositoryId,
+        excluded_id: Option<SubscriptionId>,
+    ) {
+        let subscribers = self.0.subscribers.lock();
+        let topics = [Some(repository), None];
+        for (id, inbox) in topics
+            .iter()
+            .filter_map(|topic| subscribers.get(topic))
+            .flatten()
+        {
+            if Some(*id) != excluded_id {
+                inbox.changed.lock().insert(repository);
+                inbox.wakeup.notify_one();
+            }
+        }
+    }
+}
+
+impl Subscription {
+    /// Adds `repository`, or every repository if it is `None`.
+    pub fn add_topic(&mut self, repository: Option<RepositoryId>) {
+        if self.topics.insert(repository) {
+            let mut subscribers = self.feed.0.subscribers.lock();
+            let entry = subscribers.entry(repository).or_default();
+            entry.insert(self.id, self.inbox.clone());
+        }
+    }
+
+    pub(super) fn get_id(&self) -> SubscriptionId {
+        self.id
+    }
+
+    /// Returns the repositories that changed since the last call, without waiting.
+    pub fn take_changes(&self) -> BTreeSet<RepositoryId> {
+        std::mem::take(&mut self.inbox.changed.lock())
+    }
+
+    /// Waits until [`Self::take_changes`] has something to return. It is cancel safe.
+    pub async fn wait_for_change(&self) {
+        while self.inbox.changed.lock().is_empty() {
+            self.inbox.wakeup.notified().await;
+        }
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        if self.topics.is_empty() {
+            return;
+        }
+        let mut subscribers = self.feed.0.subscribers.lock();
+        for topic in &self.topics {
+            if let Some(inboxes) = subscribers.get_mut(topic) {
+                inboxes.remove(&self.id);
+                if inboxes.is_empty() {
+                    subscribers.remove(topic);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn notices_coalesce_and_reach_only_other_subscribers_of_the_repository() {
+        let feed = ChangeFeed::default();
+        let [first, second] = [1, 2].map(|byte| RepositoryId([byte; 32]));
+        let (mut one, mut all) = (feed.subscribe(), feed.subscribe());
+        one.add_topic(Some(first));
+        all.add_topic(None);
+        feed.publish(second);
+        feed.publish(second);
+        feed.publish_except(first, Some(one.get_id()));
+        assert_eq!(one.take_changes(), [].into());
+        assert_eq!(all.take_changes(), [first, second].into());
+        feed.publish(first);
+        assert_eq!(one.take_changes(), [first].into());
+        drop((one, all));
+        assert!(feed.0.subscribers.lock().is_empty());
+    }
+}

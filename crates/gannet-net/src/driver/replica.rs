@@ -1,0 +1,114 @@
+//! The storage that a connection reads and writes.
+
+use std::sync::Arc;
+
+use gannet_core::{
+    BranchIndex, Checkpoint, History, MemoryHistory, PeerKey, RepositoryId, RepositoryPrefix,
+    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, Write, WriteOutcome,
+};
+use gannet_store::Store;
+use parking_lot::RwLock;
+
+/// Takes the result of a batch of writes once it is durable. It does not block.
+pub type WriteCallback = Box<dyn FnOnce(Result<Vec<WriteOutcome>, StorageError>) + Send>;
+
+/// A [`History`] that also takes writes. Calls are made off the reactor and may block.
+pub trait Replica: History + Send + Sync {
+    /// Starts to apply `writes`, after earlier batches of the same repositories.
+    fn submit_writes(&self, writes: Vec<Write>, on_complete: WriteCallback);
+
+    /// Returns the checkpoint for `remote`, which is zero before first contact.
+    fn get_checkpoint(
+        &self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+    ) -> Result<Checkpoint, StorageError>;
+
+    /// Returns the ids of the stored repositories.
+    fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError>;
+}
+
+/// A [`Replica`] in memory, for tests and load generators.
+#[derive(Debug, Default)]
+pub struct MemoryReplica(pub RwLock<MemoryHistory>);
+
+impl Replica for Store {
+    fn submit_writes(&self, writes: Vec<Write>, on_complete: WriteCallback) {
+        self.submit(writes, |result| on_complete(result.map_err(Into::into)));
+    }
+
+    fn get_checkpoint(
+        &self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+    ) -> Result<Checkpoint, StorageError> {
+        Ok(Store::get_checkpoint(self, remote, repository)?)
+    }
+
+    fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError> {
+        Ok(Store::list_repositories(self)?)
+    }
+}
+
+impl Replica for MemoryReplica {
+    fn submit_writes(&self, writes: Vec<Write>, on_complete: WriteCallback) {
+        let result = self.0.write().write(writes);
+        on_complete(result);
+    }
+
+    fn get_checkpoint(
+        &self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+    ) -> Result<Checkpoint, StorageError> {
+        Ok(self.0.read().get_checkpoint(remote, repository))
+    }
+
+    fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError> {
+        Ok(self.0.read().list_repositories())
+    }
+}
+
+impl SegmentSource for MemoryReplica {
+    fn find_entry(
+        &self,
+        repository: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        self.0.read().find_entry(repository, branch, sequence)
+    }
+
+    fn read_segments(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<Segment>, StorageError> {
+        self.0.read().read_segments(repository, entries)
+    }
+}
+
+impl History for MemoryReplica {
+    fn get_state(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
+        self.0.read().get_state(repository)
+    }
+
+    fn find_repository(
+        &self,
+        prefix: &RepositoryPrefix,
+    ) -> Result<Option<RepositoryId>, StorageError> {
+        self.0.read().find_repository(prefix)
+    }
+
+    fn list_entries(
+        &self,
+        repository: &RepositoryId,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<SegmentEntry>, StorageError> {
+        self.0.read().list_entries(repository, after, limit)
+    }
+}

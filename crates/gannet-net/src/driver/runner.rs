@@ -1,0 +1,321 @@
+//! Runs one session in bounded steps, between a connection's queues and the replica.
+//!
+//! While a step verifies one batch, the reactor reads the next and the store writes the previous one.
+
+use std::{
+    collections::VecDeque,
+    future::pending,
+    mem::take,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use gannet_core::{StorageError, Write, WriteOutcome};
+use gannet_sync::session::{Session, Statistics};
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
+
+use super::{
+    ConnectionError, LaneReceiver, Measurement, Node, Replica, WireStatus,
+    changes::SubscriptionId,
+    scheduler::BULK_THRESHOLD_BYTES,
+    stall::{Activity, Expectation, StallDetector},
+};
+
+/// The received bytes after which a step takes no more.
+const STEP_INPUT_BYTES: usize = 256 * 1024;
+/// The received bytes of one connection that may wait for the disk.
+const MAX_BUFFERED_BYTES: usize = 8 << 20;
+
+type Command<S> = Box<dyn FnOnce(&mut S, &dyn Replica) -> Result<(), StorageError> + Send>;
+type PendingWrite = oneshot::Receiver<Result<Vec<WriteOutcome>, StorageError>>;
+
+/// Alternate [`Self::wait_for_work`] and [`Self::run_step`].
+pub(super) struct SessionRunner<S> {
+    /// Absent only during a step.
+    worker: Option<Box<Worker<S>>>,
+    sender: mpsc::Sender<Vec<Bytes>>,
+    receiver: LaneReceiver,
+    status: Arc<WireStatus>,
+    stall_detector: StallDetector,
+    next_check_time: Instant,
+    /// The bytes moved when the session was last idle.
+    bytes_at_idle: u64,
+}
+
+/// The part that moves to a blocking thread for each step.
+struct Worker<S> {
+    session: S,
+    node: Arc<Node>,
+    status: Arc<WireStatus>,
+    /// The subscription that is not told of this session's writes.
+    excluded_subscription: Option<SubscriptionId>,
+    commands: Vec<Command<S>>,
+    input: Vec<Bytes>,
+    pending_writes: VecDeque<PendingWrite>,
+    outcomes: Vec<Vec<WriteOutcome>>,
+    /// A batch that is sent after the step's events are handled.
+    output: Option<Vec<Bytes>>,
+    /// Whether the session may have frames that no step has taken.
+    may_have_output: bool,
+    is_first_step: bool,
+    statistics: Statistics,
+}
+
+impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
+    pub(super) fn new(
+        node: Arc<Node>,
+        session: S,
+        (sender, receiver): (mpsc::Sender<Vec<Bytes>>, LaneReceiver),
+        status: Arc<WireStatus>,
+        excluded_subscription: Option<SubscriptionId>,
+    ) -> Self {
+        let (now, idle_timeout) = (Instant::now(), status.options.idle_timeout);
+        Self {
+            worker: Some(Box::new(Worker {
+                session,
+                node,
+                status: status.clone(),
+                excluded_subscription,
+                commands: Vec::new(),
+                input: Vec::new(),
+                pending_writes: VecDeque::new(),
+                outcomes: Vec::new(),
+                output: None,
+                may_have_output: true,
+                is_first_step: true,
+                statistics: Statistics::default(),
+            })),
+            sender,
+            receiver,
+            status,
+            stall_detector: StallDetector::new(idle_timeout, now),
+            next_check_time: now,
+            bytes_at_idle: 0,
+        }
+    }
+
+    pub(super) fn get_session(&mut self) -> &mut S {
+        &mut self.get_worker().session
+    }
+
+    /// Queues a call on the session for the next step.
+    pub(super) fn push_command(
+        &mut self,
+        command: impl FnOnce(&mut S, &dyn Replica) -> Result<(), StorageError> + Send + 'static,
+    ) {
+        self.get_worker().commands.push(Box::new(command));
+    }
+
+    /// Makes a step poll the session for frames as soon as the connection can take them.
+    pub(super) fn request_output(&mut self) {
+        self.get_worker().may_have_output = true;
+    }
+
+    /// Queues the last step's frames for the socket, and returns whether the session has no more.
+    pub(super) fn flush_output(&mut self) -> bool {
+        if let Some(batch) = self.get_worker().output.take() {
+            // The step checked the capacity, so this fails only when the connection has ended.
+            drop(self.sender.try_send(batch));
+        }
+        !self.get_worker().may_have_output
+    }
+
+    /// Waits until a step has something to do. It is cancel safe.
+    ///
+    /// After the connection has ended, what was received is still stored; then this returns `Closed`.
+    pub(super) async fn wait_for_work(
+        &mut self,
+        expectation: Expectation,
+    ) -> Result<(), ConnectionError> {
+        self.flush_output();
+        let mut is_input_open = true;
+        loop {
+            self.check_stall(expectation)?;
+            let worker = self.worker.as_mut().expect("no step is running");
+            if !worker.commands.is_empty() {
+                return Ok(());
+            }
+            if !is_input_open && worker.pending_writes.is_empty() {
+                return Err(ConnectionError::Closed);
+            }
+            let can_read =
+                is_input_open && worker.session.get_buffered_bytes() < MAX_BUFFERED_BYTES;
+            tokio::select! {
+                biased;
+                result = wait_for_write(&mut worker.pending_writes) => {
+                    worker.outcomes.push(result?);
+                    return Ok(());
+                }
+                message = self.receiver.recv(), if can_read => {
+                    is_input_open = message.is_some();
+                    worker.input.extend(message);
+                    if is_input_open {
+                        return Ok(());
+                    }
+                }
+                Ok(_) = self.sender.reserve(), if worker.may_have_output => return Ok(()),
+                () = sleep_until(self.next_check_time) => {}
+            }
+        }
+    }
+
+    /// Runs one step and returns its events. Cancelling it makes the runner unusable.
+    pub(super) async fn run_step(&mut self) -> Result<Vec<S::Event>, ConnectionError> {
+        self.flush_output();
+        let mut worker = self.worker.take().expect("no step is running");
+        let mut input_bytes: usize = worker.input.iter().map(Bytes::len).sum();
+        while input_bytes < STEP_INPUT_BYTES
+            && worker.session.get_buffered_bytes() < MAX_BUFFERED_BYTES
+            && let Some(message) = self.receiver.try_recv()
+        {
+            input_bytes += message.len() + 1;
+            worker.input.push(message);
+        }
+        let node = worker.node.clone();
+        let activity = self.measure_activity(&worker.statistics);
+        let moved_bytes = activity.bytes_sent + activity.bytes_received;
+        let is_bulk = moved_bytes - self.bytes_at_idle > BULK_THRESHOLD_BYTES;
+        let budget = node.bulk_write_budget.clone();
+        let reserved_bytes = if is_bulk { input_bytes as u32 } else { 0 };
+        let reservation = budget.acquire_many_owned(reserved_bytes).await.ok();
+        let can_send = self.sender.capacity() > 0 && !self.sender.is_closed();
+        let step = move || {
+            let result = worker.run_step(can_send, reservation);
+            (worker, result)
+        };
+        let (worker, result) = node.scheduler.run_step(is_bulk, step).await;
+        if worker.session.is_idle() {
+            self.bytes_at_idle = moved_bytes;
+        }
+        self.worker = Some(worker);
+        result
+    }
+
+    fn get_worker(&mut self) -> &mut Worker<S> {
+        self.worker.as_mut().expect("no step is running")
+    }
+
+    fn check_stall(&mut self, expectation: Expectation) -> Result<(), ConnectionError> {
+        let now = Instant::now();
+        if now >= self.next_check_time {
+            self.next_check_time = now + self.status.get_keepalive_request();
+        }
+        let worker = self.get_worker();
+        // A slow local disk is not the remote's fault.
+        let is_writing = !worker.pending_writes.is_empty();
+        let expectation = match expectation {
+            Expectation::Progress if is_writing => Expectation::SlowProgress,
+            expectation => expectation,
+        };
+        let statistics = worker.statistics;
+        let activity = self.measure_activity(&statistics);
+        self.stall_detector.check(now, activity, expectation)
+    }
+
+    fn measure_activity(&self, statistics: &Statistics) -> Activity {
+        Activity {
+            progress_count: statistics.progress_count
+                + statistics.operations_sent
+                + statistics.operations_received,
+            bytes_sent: self.status.session_bytes_sent.get(),
+            bytes_received: self.status.session_bytes_received.get(),
+        }
+    }
+}
+
+impl<S: Session> Worker<S> {
+    fn run_step(
+        &mut self,
+        can_send: bool,
+        reservation: Option<OwnedSemaphorePermit>,
+    ) -> Result<Vec<S::Event>, ConnectionError> {
+        let replica = self.node.replica.clone();
+        while let Some(oldest) = self.pending_writes.front_mut()
+            && !oldest.is_empty()
+            && let Ok(result) = oldest.try_recv()
+        {
+            self.pending_writes.pop_front();
+            self.outcomes.push(result?);
+        }
+        for outcomes in take(&mut self.outcomes) {
+            self.session.handle_written(&*replica, outcomes);
+        }
+        for command in take(&mut self.commands) {
+            command(&mut self.session, &*replica)?;
+        }
+        for message in take(&mut self.input) {
+            self.session.handle_frame(&*replica, message)?;
+        }
+        // Writes go first, so that their fsync overlaps the reads for the answer.
+        self.submit_writes(reservation);
+        self.may_have_output = true;
+        if can_send {
+            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            while self.may_have_output && byte_count < self.status.write_bytes.load(Relaxed) {
+                let frame = self.session.poll_frame(&*replica);
+                self.may_have_output = frame.is_some();
+                byte_count += frame.as_ref().map_or(0, Bytes::len);
+                batch.extend(frame);
+            }
+            // The first batch releases the hello, even if it is empty.
+            self.output = (take(&mut self.is_first_step) || !batch.is_empty()).then_some(batch);
+            self.submit_writes(None);
+        }
+        let previous = std::mem::replace(&mut self.statistics, self.session.get_statistics());
+        let sent_count = self.statistics.operations_sent - previous.operations_sent;
+        self.status.options.counters.operations_sent.add(sent_count);
+        Ok(std::iter::from_fn(|| self.session.poll_event()).collect())
+    }
+
+    /// The callback announces the changes, so that this happens even if the connection has ended.
+    fn submit_writes(&mut self, reservation: Option<OwnedSemaphorePermit>) {
+        let writes = self.session.poll_writes(&*self.node.replica);
+        if writes.is_empty() {
+            return;
+        }
+        let repositories: Vec<_> = writes
+            .iter()
+            .map(
+                |(Write::Append { repository, .. } | Write::Checkpoint { repository, .. })| {
+                    *repository
+                },
+            )
+            .collect();
+        let (sender, receiver) = oneshot::channel();
+        self.pending_writes.push_back(receiver);
+        let (changes, monitor) = (self.node.changes.clone(), self.node.monitor.clone());
+        let counters = self.status.options.counters.clone();
+        let (excluded_subscription, start_time) = (self.excluded_subscription, Instant::now());
+        let on_complete = move |result: Result<Vec<WriteOutcome>, StorageError>| {
+            drop(reservation);
+            monitor(Measurement::Write(
+                start_time.elapsed(),
+                result.as_ref().err(),
+            ));
+            for (outcome, repository) in result.iter().flatten().zip(repositories) {
+                if outcome.operation_count > 0 {
+                    counters.operations_received.add(outcome.operation_count);
+                    changes.publish_except(repository, excluded_subscription);
+                }
+            }
+            drop(sender.send(result));
+        };
+        self.node
+            .replica
+            .submit_writes(writes, Box::new(on_complete));
+    }
+}
+
+async fn wait_for_write(
+    writes: &mut VecDeque<PendingWrite>,
+) -> Result<Vec<WriteOutcome>, StorageError> {
+    let Some(oldest) = writes.front_mut() else {
+        return pending().await;
+    };
+    let result = oldest.await;
+    writes.pop_front();
+    result.unwrap_or_else(|_| Err(StorageError::new("the store dropped a batch of writes")))
+}

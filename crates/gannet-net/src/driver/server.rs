@@ -1,0 +1,299 @@
+//! Accepts connections and answers them with a responder.
+
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gannet_core::PeerKey;
+use gannet_sync::{
+    blocks::PeerKind,
+    session::{Policy, Responder, ResponderEvent, Session},
+};
+use tokio::{
+    sync::{oneshot, watch},
+    task::JoinSet,
+    time::{Instant, timeout},
+};
+
+use super::{
+    BlockLane, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement, Node, Peer,
+    Wire, WireEndpoints, refuse_connection, runner::SessionRunner, stall::Expectation,
+};
+use crate::{
+    blocks::{BlockLink, TransferError},
+    transport::{Connection, Listener},
+};
+
+/// The most connections of one key. A device has one per process, and cut ones last until they time out.
+pub const MAX_CONNECTIONS_PER_KEY: usize = 64;
+/// The most refusals that are being delivered. Further connections are closed without a reason.
+const MAX_PENDING_REFUSALS: usize = 1024;
+/// The least time that a refused initiator is asked to wait.
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The time for which open exchanges may continue after a shutdown begins.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Decides what each initiator may do.
+pub trait Authorizer: Send + Sync + 'static {
+    /// The access rules of one connection.
+    type Policy: Policy + 'static;
+
+    /// Returns the rules for the initiator `key` that sent `hello`, and whether its token is valid.
+    fn authorize(&self, key: &PeerKey, hello: &Hello) -> (Self::Policy, bool);
+}
+
+/// Serves a [`Node`]'s repositories to the initiators that connect.
+pub struct Server<A> {
+    node: Arc<Node>,
+    authorizer: A,
+    options: ConnectionOptions,
+    max_connection_count: usize,
+    connection_count: AtomicUsize,
+}
+
+impl<A: Authorizer> Server<A> {
+    /// Creates a server that tells initiators beyond `max_connection_count` to retry.
+    pub fn new(
+        node: Arc<Node>,
+        authorizer: A,
+        options: ConnectionOptions,
+        max_connection_count: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            authorizer,
+            options,
+            max_connection_count,
+            connection_count: AtomicUsize::new(0),
+        })
+    }
+
+    /// Returns the number of connections that are being served.
+    pub fn get_connection_count(&self) -> usize {
+        self.connection_count.load(Relaxed)
+    }
+
+    /// Serves until `shutdown` completes. It then refuses new connections, and closes each open one
+    /// when its exchanges are done, or after [`SHUTDOWN_TIMEOUT`].
+    pub async fn run(self: Arc<Self>, mut listener: Listener, shutdown: impl Future<Output = ()>) {
+        let (stop_sender, stop_receiver) = watch::channel(false);
+        let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());
+        let mut keys_by_task = HashMap::new();
+        let mut counts_by_key = HashMap::<PeerKey, usize>::new();
+        let mut shutdown = pin!(shutdown);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut shutdown => break,
+                Some(result) = connections.join_next_with_id() => {
+                    let task = result.map_or_else(|error| error.id(), |(task, ())| task);
+                    if let Some(key) = keys_by_task.remove(&task)
+                        && let Some(count @ 2..) = counts_by_key.remove(&key)
+                    {
+                        counts_by_key.insert(key, count - 1);
+                    }
+                }
+                Some(_) = refusals.join_next() => {}
+                connection = listener.accept() => {
+                    let key = connection.get_peer_key();
+                    if connections.len() < self.max_connection_count
+                        && counts_by_key.get(&key) < Some(&MAX_CONNECTIONS_PER_KEY)
+                    {
+                        let serving = self.clone().serve_connection(connection, stop_receiver.clone());
+                        keys_by_task.insert(connections.spawn(serving).id(), key);
+                        *counts_by_key.entry(key).or_default() += 1;
+                    } else {
+                        (self.node.monitor)(Measurement::Overloaded);
+                        let reason = CloseReason::Overloaded { retry_delay: OVERLOAD_RETRY_DELAY };
+                        if refusals.len() < MAX_PENDING_REFUSALS {
+                            refusals.spawn(refuse_connection(connection, reason));
+                        }
+                    }
+                }
+            }
+            self.connection_count.store(connections.len(), Relaxed);
+        }
+        stop_sender.send_replace(true);
+        let drain = async {
+            while !connections.is_empty() {
+                tokio::select! {
+                    _ = connections.join_next() => {}
+                    connection = listener.accept(), if refusals.len() < MAX_PENDING_REFUSALS => {
+                        refusals.spawn(refuse_connection(connection, CloseReason::ShuttingDown));
+                    }
+                }
+            }
+        };
+        if timeout(SHUTDOWN_TIMEOUT, drain).await.is_err() {
+            tracing::info!(
+                count = connections.len(),
+                "closed connections that were still busy"
+            );
+        }
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        connection: Connection,
+        stop: watch::Receiver<bool>,
+    ) {
+        let (key, address) = (connection.get_peer_key(), connection.get_remote_address());
+        let (wire, endpoints, close) = Wire::new(self.options.clone());
+        let session = async {
+            let result = self.run_responder(key, endpoints, stop).await;
+            let reason = match &result {
+                Ok(()) => Some(CloseReason::ShuttingDown),
+                Err(error) => error.get_close_reason(),
+            };
+            send_close_reason(close, reason);
+            result
+        };
+        let (wire_result, session_result) =
+            tokio::join!(wire.run(async { Ok(connection) }), session);
+        match merge_results(wire_result, session_result) {
+            Ok(()) | Err(ConnectionError::Closed) => {}
+            Err(error) => {
+                tracing::debug!(%key, %address, %error, "connection failed");
+                (self.node.monitor)(Measurement::ConnectionFailed(&error));
+            }
+        }
+    }
+
+    /// Returns `Ok` once `stop` is set and no exchange is open.
+    async fn run_responder(
+        &self,
+        key: PeerKey,
+        endpoints: WireEndpoints,
+        mut stop: watch::Receiver<bool>,
+    ) -> Result<(), ConnectionError> {
+        let (node, idle_timeout) = (&self.node, self.options.idle_timeout);
+        let hello = timeout(idle_timeout, endpoints.remote_hello)
+            .await
+            .map_err(|_| ConnectionError::MissingHello)?
+            .map_err(|_| ConnectionError::Closed)?;
+        let (policy, has_token) = self.authorizer.authorize(&key, &hello);
+        let is_mirror = policy.can_watch_all();
+        drop(endpoints.local_hello.send(Hello {
+            kind: node.kind,
+            keepalive_interval: endpoints.status.get_keepalive_request(),
+            token: None,
+            is_token_accepted: has_token,
+        }));
+        let lane = BlockLane {
+            peer: Peer {
+                key,
+                has_token: is_mirror,
+            },
+            sender: endpoints.block_sender,
+            receiver: endpoints.block_receiver,
+        };
+        let peer_kind = PeerKind::Inbound {
+            has_token: is_mirror,
+        };
+        let link = node
+            .blocks
+            .as_ref()
+            .map(move |service| service.attach(lane, peer_kind));
+        let mut link_error = pin!(wait_for_link_error(link.as_ref()));
+        let mut subscription = node.changes.subscribe();
+        let queues = (endpoints.session_sender, endpoints.session_receiver);
+        let session = Responder::new(key, policy);
+        let mut runner = SessionRunner::new(node.clone(), session, queues, endpoints.status, None);
+        let (mut is_authorized, mut is_stopping) = (has_token, false);
+        let (mut busy_since, mut has_completed) = (None, false);
+        loop {
+            let start_time = *busy_since.get_or_insert_with(Instant::now);
+            for event in runner.run_step().await? {
+                match event {
+                    ResponderEvent::Authorized(repository) => {
+                        is_authorized = true;
+                        link.iter().for_each(|link| link.grant(repository));
+                        subscription.add_topic(Some(repository));
+                        // A change may have come between the step and the subscription.
+                        runner.get_session().notify_changed(repository);
+                        runner.request_output();
+                    }
+                    ResponderEvent::Deauthorized(repository) => {
+                        link.iter().for_each(|link| link.revoke(repository));
+                    }
+                    ResponderEvent::WatchAll => {
+                        subscription.add_topic(None);
+                        runner.push_command(|session, replica| {
+                            for repository in replica.list_repositories()? {
+                                session.notify_changed(repository);
+                            }
+                            Ok(())
+                        });
+                    }
+                    ResponderEvent::Completed(_) => has_completed = true,
+                    ResponderEvent::Failed(error) => {
+                        tracing::debug!(%key, %error, "exchange failed");
+                        (node.monitor)(Measurement::ExchangeFailed(&error));
+                    }
+                }
+            }
+            let is_idle = runner.get_session().is_idle();
+            if is_idle {
+                busy_since = None;
+                if std::mem::take(&mut has_completed) {
+                    (node.monitor)(Measurement::Served(start_time.elapsed()));
+                }
+            }
+            let expectation = match (is_authorized, is_idle) {
+                // A key without access cannot keep a connection.
+                (false, _) => Expectation::Progress,
+                (true, false) => Expectation::SlowProgress,
+                (true, true) => Expectation::Nothing,
+            };
+            loop {
+                if is_stopping && is_idle && runner.flush_output() {
+                    return Ok(());
+                }
+                tokio::select! {
+                    biased;
+                    result = runner.wait_for_work(expectation) => break result?,
+                    () = subscription.wait_for_change() => break,
+                    error = &mut link_error => return Err(error),
+                    _ = stop.changed(), if !is_stopping => is_stopping = true,
+                }
+            }
+            for repository in subscription.take_changes() {
+                runner.get_session().notify_changed(repository);
+            }
+        }
+    }
+}
+
+/// Waits until `link` fails for a cause other than the end of its connection.
+pub(super) async fn wait_for_link_error(link: Option<&BlockLink>) -> ConnectionError {
+    if let Some(link) = link
+        && let error @ TransferError::Link(_) = link.wait_until_ended().await
+    {
+        return ConnectionError::Blocks(error);
+    }
+    std::future::pending().await
+}
+
+/// Ends a connection, with `reason` if there is one.
+pub(super) fn send_close_reason(close: oneshot::Sender<CloseReason>, reason: Option<CloseReason>) {
+    if let Some(reason) = reason {
+        drop(close.send(reason));
+    }
+}
+
+/// Returns the cause of a connection's end. A session sees any end of the wire as `Closed`.
+pub(super) fn merge_results(
+    wire: Result<(), ConnectionError>,
+    session: Result<(), ConnectionError>,
+) -> Result<(), ConnectionError> {
+    match session {
+        Err(ConnectionError::Closed) => wire.and(session),
+        session => session,
+    }
+}

@@ -1,0 +1,52 @@
+//! Follows other relays.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use gannet_net::{
+    driver::{ConnectionOptions, Node, Remote, RemotePlan, RetryPolicy},
+    url::RemoteUrl,
+};
+
+use crate::{RelayConfig, RelayError, RelayIdentity};
+
+/// Returns one plan per relay in `config.mirrors`. A URL with a repository adds only that repository.
+pub fn plan_mirrors(
+    config: &RelayConfig,
+    identity: &RelayIdentity,
+) -> Result<Vec<RemotePlan>, RelayError> {
+    let mut plans = BTreeMap::new();
+    for url in &config.mirrors {
+        let authority = url.format_authority();
+        if url.token.is_none() {
+            return Err(RelayError::MirrorWithoutToken { authority });
+        }
+        if url.pin == identity.get_transport().get_peer_key() {
+            return Err(RelayError::MirrorOfItself { authority });
+        }
+        let plan = plans
+            .entry((authority, url.pin))
+            .or_insert_with(|| create_plan(config, url));
+        plan.is_full_mirror |= url.repository.is_none();
+        plan.repositories.extend(url.repository);
+    }
+    Ok(plans.into_values().collect())
+}
+
+/// Starts to sync each plan continuously, in both directions.
+pub fn start_mirrors(node: &Arc<Node>, plans: Vec<RemotePlan>) -> Vec<Remote> {
+    let start = |plan: RemotePlan| {
+        tracing::info!(remote = %plan.url, is_full = plan.is_full_mirror, "mirroring");
+        Remote::start(node.clone(), plan, RetryPolicy::Live, Arc::default())
+    };
+    plans.into_iter().map(start).collect()
+}
+
+fn create_plan(config: &RelayConfig, url: &RemoteUrl) -> RemotePlan {
+    RemotePlan {
+        options: ConnectionOptions {
+            idle_timeout: config.idle_timeout,
+            ..ConnectionOptions::default()
+        },
+        ..RemotePlan::new(url.to_remote_url(), [])
+    }
+}

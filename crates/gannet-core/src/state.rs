@@ -12,8 +12,6 @@ use crate::{
 pub const MAX_NAMED_HEAD_COUNT: usize = 16;
 /// With more heads, it names the deepest and this many of the shallowest.
 const SHALLOW_HEAD_COUNT: usize = 3;
-/// The most caller-supplied dependencies that [`RepositoryState::select_dependencies`] keeps.
-const MAX_REQUIRED_DEPENDENCY_COUNT: usize = 64;
 
 /// The index of a [`Branch`] within one replica's [`RepositoryState`].
 pub type BranchIndex = u32;
@@ -224,50 +222,33 @@ impl RepositoryState {
 
     /// Returns the dependencies for an operation that extends `own_branch`, or opens a log.
     ///
-    /// These are all other heads, up to [`MAX_NAMED_HEAD_COUNT`]. Beyond that they are `required` (the
-    /// operations that the body builds on) and, if anything arrived since the branch's last operation,
-    /// the latest membership operation, the deepest head, so that depth still follows real causality,
-    /// and the shallowest heads, so that the number of heads shrinks again.
-    pub fn select_dependencies(
-        &self,
-        own_branch: Option<BranchIndex>,
-        required: &[Locator],
-    ) -> Vec<Locator> {
+    /// These are all other heads, up to [`MAX_NAMED_HEAD_COUNT`]. Beyond that they are the deepest head,
+    /// so that depth still follows real causality, the shallowest heads, so that the number of heads
+    /// shrinks again, and the latest membership operation. A run of offline commits names them once.
+    pub fn select_dependencies(&self, own_branch: Option<BranchIndex>) -> Vec<Locator> {
         let mut heads: Vec<_> = self
             .iter_branches()
             .filter(|(index, branch)| branch.is_head && Some(*index) != own_branch)
             .map(|(_, branch)| (branch.tip_depth, branch.tip))
             .collect();
-        let mut dependencies: Vec<_>;
-        if heads.len() <= MAX_NAMED_HEAD_COUNT {
-            dependencies = heads.into_iter().map(|(_, tip)| tip).collect();
-        } else {
+        let mut dependencies = Vec::new();
+        if heads.len() > MAX_NAMED_HEAD_COUNT {
             let own = own_branch.map(|index| self.get_branch(index));
-            let own_position = own.map_or(0, |branch| branch.last_position);
-            let is_foreign =
-                |locator: &&Locator| own.is_none_or(|branch| branch.tip.log != locator.log);
-            dependencies = required
-                .iter()
-                .filter(is_foreign)
-                .take(MAX_REQUIRED_DEPENDENCY_COUNT)
-                .copied()
-                .collect();
-            if own_position < self.get_position() {
-                heads.sort_unstable();
-                dependencies.extend(
-                    heads[..SHALLOW_HEAD_COUNT]
-                        .iter()
-                        .chain(heads.last())
-                        .map(|(_, tip)| *tip),
-                );
-                dependencies.extend(
-                    self.get_membership_records()
-                        .last()
-                        .filter(|record| record.position > own_position)
-                        .map(|record| record.locator),
-                );
+            let (own_position, own_depth) =
+                own.map_or((0, 0), |own| (own.last_position, own.tip_depth));
+            heads.sort_unstable();
+            heads.drain(SHALLOW_HEAD_COUNT..heads.len() - 1);
+            if own_position == self.get_position() && heads[SHALLOW_HEAD_COUNT].0 <= own_depth {
+                return dependencies;
             }
+            let latest_record = self.get_membership_records().last();
+            dependencies.extend(
+                latest_record
+                    .filter(|record| record.position > own_position)
+                    .map(|record| record.locator),
+            );
         }
+        dependencies.extend(heads.into_iter().map(|(_, tip)| tip));
         dependencies.sort_unstable();
         dependencies.dedup();
         dependencies

@@ -473,7 +473,7 @@ fn wide_repositories_name_few_heads_and_always_the_deepest() {
     let deepest = fixture
         .write(CREATOR, Origin::After(tips[50]), &[], create_changes(""))
         .unwrap();
-    let dependencies = fixture.get_state().select_dependencies(None, &[]);
+    let dependencies = fixture.get_state().select_dependencies(None);
     assert!(
         dependencies.len() <= 5 && dependencies.contains(&deepest),
         "{dependencies:?}"

@@ -193,12 +193,9 @@ fn measure_wide_repository(rng: &mut StdRng, writer_count: usize, strategy: Depe
                 .take(MAX_DEPENDENCY_COUNT)
                 .collect()
         };
-        let own_branch = seen
-            .iter_branches()
-            .find(|(_, branch)| Origin::After(branch.tip) == origin)
-            .map(|(index, _)| index);
+        // A real device stores what it pulled after its own commit, so it always names heads.
         let dependencies = if strategy == Dependencies::Bounded {
-            seen.select_dependencies(own_branch, &[])
+            seen.select_dependencies(None)
         } else {
             list_heads(&seen, origin)
         };

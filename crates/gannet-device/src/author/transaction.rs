@@ -67,7 +67,7 @@ impl<'a> Transaction<'a> {
             Some(branch) => (Origin::After(branch.tip), branch.tip_depth),
             None => (Origin::NewLog(grant), record.depth),
         };
-        let dependencies = state.select_dependencies(own_branch, &[]);
+        let dependencies = state.select_dependencies(own_branch);
         let mut transaction = Self {
             builder: SegmentBuilder::new(author.repository, origin, Vec::new()),
             role: record.role,

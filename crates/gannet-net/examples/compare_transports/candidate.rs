@@ -16,6 +16,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 pub enum Candidate {
     /// Gannet's default.
     Auto,
+    /// Noise over UDP.
+    Udp,
     /// Noise over TCP.
     Tcp,
     /// TLS 1.3 over TCP.
@@ -65,6 +67,7 @@ impl Candidate {
     fn get_protocol(self) -> Option<Protocol> {
         match self {
             Self::Auto => Some(Protocol::Auto),
+            Self::Udp => Some(Protocol::Udp),
             Self::Tcp => Some(Protocol::Tcp),
             Self::Tls => Some(Protocol::Tls),
             Self::QuicCubic | Self::QuicBbr | Self::QuicTuned => None,

@@ -1,12 +1,27 @@
 //! Opening a connection to a URL, and the choice of its protocol.
 
-use std::{net::SocketAddr, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    pin::pin,
+    str::FromStr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
-use tokio::time::{Instant, timeout_at};
+use gannet_core::PeerKey;
+use tokio::{
+    net::TcpStream,
+    sync::Notify,
+    time::{Instant, timeout, timeout_at},
+};
 
 use super::{
-    ByteCounters, Connection, Identity, TransportError, early_data::spawn_connection, noise_tcp,
-    tcp, tls,
+    ByteCounters, Connection, Identity, TransportError,
+    early_data::{EarlyData, Established, spawn_connection},
+    noise_tcp, tcp, tls, udp,
 };
 use crate::url::RemoteUrl;
 
@@ -14,19 +29,38 @@ use crate::url::RemoteUrl;
 const MAX_ADDRESS_COUNT: usize = 8;
 /// Longer timeouts are cut to this, so that a deadline cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// A server that accepts TCP within this time is on the local network or behind a local proxy.
+/// TCP is then as quick as UDP and needs less CPU time.
+const LOCAL_NETWORK_RTT: Duration = Duration::from_millis(1);
+/// The shortest time for which an open TCP connection waits for UDP's handshake.
+const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(20);
 
 /// How a client connects. A [`Listener`](super::Listener) accepts all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
-    /// The fastest that the network permits.
+    /// UDP, or TCP on a local network and where UDP is blocked.
     #[default]
     Auto,
-    /// Only Noise over TCP.
+    /// Only Noise over UDP. It gains nothing over `Auto`, and is for diagnosing a network.
+    Udp,
+    /// Only Noise over TCP. It saves the wait of half a round trip where UDP is known to be dropped,
+    /// and suits a network that throttles UDP. It is off by default because it takes about three
+    /// times as long on a lossy link. See `journal/transport.md`.
     Tcp,
     /// Only TLS 1.3 over TCP. It gains a first flight that is forward secret and cannot be replayed,
     /// and passes firewalls that admit only TLS. It is off by default because it costs one more
     /// round trip than `Tcp`. See `journal/transport.md`.
     Tls,
+}
+
+/// What the attempts of one connection share.
+struct Dialer {
+    addresses: Vec<SocketAddr>,
+    identity: Identity,
+    pin: PeerKey,
+    counters: ByteCounters,
+    early_data: EarlyData,
+    is_tcp_accepted: AtomicBool,
 }
 
 /// Connects to the server at `url`, which must hold the key `url.pin`, as `identity`.
@@ -51,22 +85,46 @@ pub async fn connect_with_protocol(
     protocol: Protocol,
 ) -> Result<Connection, TransportError> {
     let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
-    let dial = async { Ok::<_, TransportError>(tcp::dial_any(resolve_host(url).await?).await?) };
-    let stream = timeout_at(deadline, dial)
+    let addresses = timeout_at(deadline, resolve_host(url))
         .await
         .map_err(|_| TransportError::ConnectTimeout { timeout })??;
-    if protocol == Protocol::Tls {
-        return timeout_at(deadline, tls::connect(stream, identity, url.pin))
+    let remote_address = addresses[0];
+    let is_loopback = addresses
+        .iter()
+        .all(|address| address.ip().to_canonical().is_loopback());
+    let is_tcp_only = matches!(protocol, Protocol::Tcp | Protocol::Tls)
+        || (protocol == Protocol::Auto && is_loopback);
+    let mut stream = None;
+    if is_tcp_only {
+        let dial = timeout_at(deadline, tcp::dial_any(addresses.clone()));
+        stream = Some(
+            dial.await
+                .map_err(|_| TransportError::ConnectTimeout { timeout })??,
+        );
+    }
+    if let Some(stream) = stream.take_if(|_| protocol == Protocol::Tls) {
+        return timeout_at(deadline, Box::pin(tls::connect(stream, identity, url.pin)))
             .await
             .map_err(|_| TransportError::HandshakeTimeout { timeout })?;
     }
-    let remote_address = stream.peer_addr()?;
+
     let counters = ByteCounters::default();
-    let attempt = noise_tcp::start_attempt(stream, identity, url.pin, &counters)?;
-    let (reader, writer) = spawn_connection(|early_data| async move {
-        timeout_at(deadline, early_data.run_attempt(attempt))
-            .await
-            .map_err(|_| TransportError::HandshakeTimeout { timeout })?
+    let (reader, writer) = spawn_connection(|early_data| {
+        let dialer = Dialer {
+            addresses,
+            identity: identity.clone(),
+            pin: url.pin,
+            counters: counters.clone(),
+            early_data,
+            is_tcp_accepted: AtomicBool::new(false),
+        };
+        async move {
+            let outcome = timeout_at(deadline, dialer.establish(protocol, stream)).await;
+            outcome.map_err(|_| match dialer.is_tcp_accepted.load(Ordering::Relaxed) {
+                true => TransportError::HandshakeTimeout { timeout },
+                false => TransportError::ConnectTimeout { timeout },
+            })?
+        }
     });
     Ok(Connection {
         reader,
@@ -77,12 +135,64 @@ pub async fn connect_with_protocol(
     })
 }
 
+impl Dialer {
+    async fn establish(
+        &self,
+        protocol: Protocol,
+        stream: Option<TcpStream>,
+    ) -> Result<Established, TransportError> {
+        match (stream, protocol) {
+            (Some(stream), _) => self.run_tcp_attempt(stream).await,
+            (None, Protocol::Udp) => self.run_udp_attempt().await,
+            (None, _) => self.race_protocols().await,
+        }
+    }
+
+    /// Opens TCP and UDP together. TCP sends only if UDP has failed or is half a round trip late.
+    async fn race_protocols(&self) -> Result<Established, TransportError> {
+        let start_time = Instant::now();
+        let mut dial = pin!(tcp::dial_any(self.addresses.clone()));
+        if let Ok(stream) = timeout(LOCAL_NETWORK_RTT, &mut dial).await {
+            return self.run_tcp_attempt(stream?).await;
+        }
+        let udp_failed = Notify::new();
+        let mut tcp_attempt = pin!(async {
+            let stream = dial.await;
+            let delay = (start_time.elapsed() / 2).max(MIN_FALLBACK_DELAY);
+            let _ = timeout(delay, udp_failed.notified()).await;
+            self.run_tcp_attempt(stream?).await
+        });
+        tokio::select! {
+            biased;
+            outcome = self.run_udp_attempt() => match outcome {
+                Err(error) if error.is_retryable() => udp_failed.notify_one(),
+                outcome => return outcome,
+            },
+            outcome = &mut tcp_attempt => return outcome,
+        }
+        tcp_attempt.await
+    }
+
+    async fn run_tcp_attempt(&self, stream: TcpStream) -> Result<Established, TransportError> {
+        self.is_tcp_accepted.store(true, Ordering::Relaxed);
+        let attempt = noise_tcp::start_attempt(stream, &self.identity, self.pin, &self.counters)?;
+        self.early_data.clone().run_attempt(attempt).await
+    }
+
+    async fn run_udp_attempt(&self) -> Result<Established, TransportError> {
+        let attempt =
+            udp::start_attempt(self.addresses[0], &self.identity, self.pin, &self.counters)?;
+        self.early_data.clone().run_attempt(attempt).await
+    }
+}
+
 impl FromStr for Protocol {
     type Err = TransportError;
 
     fn from_str(text: &str) -> Result<Self, TransportError> {
         match text.trim().to_ascii_lowercase().as_str() {
             "" | "auto" => Ok(Self::Auto),
+            "udp" => Ok(Self::Udp),
             "tcp" => Ok(Self::Tcp),
             "tls" => Ok(Self::Tls),
             _ => Err(TransportError::UnknownProtocol { value: text.into() }),
@@ -90,12 +200,17 @@ impl FromStr for Protocol {
     }
 }
 
+/// Returns at least one address.
 async fn resolve_host(url: &RemoteUrl) -> Result<Vec<SocketAddr>, TransportError> {
-    match tokio::net::lookup_host((url.host.as_str(), url.port)).await {
-        Ok(addresses) => Ok(addresses.take(MAX_ADDRESS_COUNT).collect()),
-        Err(cause) => Err(TransportError::Resolve {
-            host: url.host.clone(),
-            cause: Arc::new(cause),
-        }),
-    }
+    let cause = match tokio::net::lookup_host((url.host.as_str(), url.port)).await {
+        Ok(addresses) => match Vec::from_iter(addresses.take(MAX_ADDRESS_COUNT)) {
+            addresses if addresses.is_empty() => std::io::ErrorKind::NotFound.into(),
+            addresses => return Ok(addresses),
+        },
+        Err(cause) => cause,
+    };
+    Err(TransportError::Resolve {
+        host: url.host.clone(),
+        cause: Arc::new(cause),
+    })
 }

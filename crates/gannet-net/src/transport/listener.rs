@@ -1,6 +1,6 @@
 //! Accepting authenticated connections.
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use gannet_core::PeerKey;
 use rustls::ServerConfig;
@@ -10,7 +10,7 @@ use tokio::{
     task::{AbortHandle, JoinSet},
 };
 
-use super::{Connection, Identity, TransportError, noise::Responder, noise_tcp, tcp, tls};
+use super::{Connection, Identity, TransportError, noise::Responder, noise_tcp, tcp, tls, udp};
 use crate::url::RemoteUrl;
 
 /// The most unauthenticated connections. One more closes the oldest, so silent sockets lock nobody out.
@@ -19,10 +19,12 @@ pub const MAX_PENDING_HANDSHAKES: usize = 4096;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most authenticated connections that wait for [`Listener::accept`].
 const MAX_UNACCEPTED_CONNECTIONS: usize = 1024;
-/// The wait after a failed `accept`, which usually means that no file descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The wait after a failed `bind` or `accept`. The latter usually means that no file descriptor is free.
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The attempts to bind. A port picked for TCP may be taken for UDP, or a predecessor is still closing.
+const BIND_ATTEMPT_COUNT: u32 = 20;
 
-/// A listening socket. Handshakes run in background tasks, which end when it is dropped.
+/// A TCP and a UDP socket on one port number. Accepted connections outlive it.
 #[derive(Debug)]
 pub struct Listener {
     local_address: SocketAddr,
@@ -34,17 +36,23 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address` as `identity`. Port 0 picks a free port.
     pub async fn bind(address: SocketAddr, identity: &Identity) -> Result<Self, TransportError> {
-        let to_bind_error = |cause| TransportError::Bind {
-            address,
-            cause: Arc::new(cause),
-        };
-        let socket = tcp::bind_listener(address).map_err(to_bind_error)?;
-        let local_address = socket.local_addr().map_err(to_bind_error)?;
+        let (tcp_socket, udp_socket, local_address) =
+            bind_sockets(address)
+                .await
+                .map_err(|cause| TransportError::Bind {
+                    address,
+                    cause: Arc::new(cause),
+                })?;
         let (sender, connections) = mpsc::channel(MAX_UNACCEPTED_CONNECTIONS);
         let mut tasks = JoinSet::new();
         let responder = Arc::new(Responder::new(identity.clone()));
         let tls_config = Arc::new(tls::build_server_config(identity));
-        tasks.spawn(accept_tcp(socket, responder, tls_config, sender));
+        tokio::spawn(udp::run_server(
+            udp_socket,
+            responder.clone(),
+            sender.clone(),
+        ));
+        tasks.spawn(accept_tcp(tcp_socket, responder, tls_config, sender));
         Ok(Self {
             local_address,
             peer_key: identity.get_peer_key(),
@@ -73,6 +81,23 @@ impl Listener {
     }
 }
 
+async fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, udp::Socket, SocketAddr)> {
+    let bind = || -> io::Result<_> {
+        let tcp_socket = tcp::bind_listener(address)?;
+        let local_address = tcp_socket.local_addr()?;
+        Ok((tcp_socket, udp::Socket::bind(local_address)?, local_address))
+    };
+    for _ in 1..BIND_ATTEMPT_COUNT {
+        match bind() {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                tokio::time::sleep(RETRY_DELAY).await
+            }
+            outcome => return outcome,
+        }
+    }
+    bind()
+}
+
 async fn accept_tcp(
     socket: TcpListener,
     responder: Arc<Responder>,
@@ -93,7 +118,7 @@ async fn accept_tcp(
             oldest.abort();
         }
         let Ok((stream, remote_address)) = accepted else {
-            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            tokio::time::sleep(RETRY_DELAY).await;
             continue;
         };
         let handshake = run_handshake(stream, responder.clone(), config.clone());

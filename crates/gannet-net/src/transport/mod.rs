@@ -11,6 +11,7 @@ mod noise_tcp;
 mod record;
 mod tcp;
 pub mod tls;
+mod udp;
 
 pub use connect::{Protocol, connect, connect_with_protocol};
 pub use connection::{ByteCounters, Connection, ConnectionReader, ConnectionWriter};
@@ -18,3 +19,4 @@ pub use early_data::MAX_EARLY_BYTES;
 pub use error::TransportError;
 pub use identity::Identity;
 pub use listener::{HANDSHAKE_TIMEOUT, Listener, MAX_PENDING_HANDSHAKES};
+pub use udp::{IDLE_TIMEOUT, MAX_UNVALIDATED_CONNECTIONS};

@@ -1,0 +1,290 @@
+//! A reliable byte stream over numbered packets, as a state machine with no I/O and no cryptography.
+//!
+//! Times are durations since the connection began.
+
+mod congestion;
+mod erasure_code;
+mod frame;
+mod pacer;
+mod receive_buffer;
+mod received_packets;
+mod send_buffer;
+mod sent_packets;
+#[cfg(test)]
+mod simulation;
+mod tail_repair;
+#[cfg(test)]
+mod tests;
+mod transmit;
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use gannet_core::codec::DecodeError;
+
+use congestion::{RateController, Sample};
+pub(super) use frame::MAX_NUMBER;
+use frame::{Ack, Body, Frame};
+use pacer::Pacer;
+use receive_buffer::ReceiveBuffer;
+use received_packets::ReceivedPackets;
+use send_buffer::SendBuffer;
+use sent_packets::SentPackets;
+
+/// The largest UDP payload. It fits IPv6's minimum MTU, so no path drops it for its size.
+pub(super) const MAX_DATAGRAM_BYTES: usize = 1232;
+/// The stream bytes that may be sent before the receiver states its window.
+const INITIAL_WINDOW_BYTES: u64 = 256 * 1024;
+/// The most stream bytes that either side buffers per direction.
+const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// A write is refused while this much time of data is unsent, within `UNSENT_BYTES`.
+const UNSENT_SECONDS: f64 = 0.010;
+const UNSENT_BYTES: std::ops::RangeInclusive<usize> = 4 * 1024..=512 * 1024;
+/// The unsent limit before the link is measured, which fills the first trains.
+const INITIAL_UNSENT_BYTES: usize = 32 * 1024;
+/// A connection ends after this long without an authentic packet.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// After this long without stream data, the rate is forgotten and memory is released.
+const PAUSE_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Client,
+    Server,
+}
+
+/// Why a flow ended.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum FlowError {
+    #[error("the remote closed the connection")]
+    Closed,
+    #[error("no packet arrived for {IDLE_TIMEOUT:?}")]
+    IdleTimeout,
+    #[error("malformed packet: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("stream offset {offset} is beyond the limit of {limit}")]
+    WindowExceeded { offset: u64, limit: u64 },
+    #[error("the stream's end at offset {offset} contradicts earlier packets")]
+    InconsistentEnd { offset: u64 },
+    #[error("acknowledgement of packet number or offset {value}, which was not sent")]
+    UnsentAcknowledged { value: u64 },
+}
+
+/// A packet that has been decrypted.
+pub(super) struct Packet {
+    pub number: u64,
+    pub plaintext: Bytes,
+    /// The size of its datagram.
+    pub size: usize,
+    /// When the host received it.
+    pub arrival_time: Duration,
+}
+
+/// One side of a connection.
+pub(super) struct Flow {
+    role: Role,
+    send_buffer: SendBuffer,
+    receive_buffer: ReceiveBuffer,
+    sent_packets: SentPackets,
+    received_packets: ReceivedPackets,
+    controller: RateController,
+    pacer: Pacer,
+    transmission: transmit::State,
+    /// Whether the peer has shown that it receives at its address. A server sends little until then.
+    is_address_validated: bool,
+    /// The busy connections that share the client's address, and so most likely its link.
+    sharer_count: u64,
+    last_arrival_time: Duration,
+    last_stream_arrival_time: Duration,
+}
+
+impl Flow {
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            send_buffer: SendBuffer::default(),
+            receive_buffer: ReceiveBuffer::new(match role {
+                Role::Client => MAX_WINDOW_BYTES,
+                Role::Server => INITIAL_WINDOW_BYTES,
+            }),
+            sent_packets: SentPackets::default(),
+            received_packets: ReceivedPackets::default(),
+            controller: RateController::new(),
+            pacer: Pacer::new(),
+            transmission: transmit::State::default(),
+            is_address_validated: role == Role::Client,
+            sharer_count: 1,
+            last_arrival_time: Duration::ZERO,
+            last_stream_arrival_time: Duration::ZERO,
+        }
+    }
+
+    /// Accepts a prefix of `bytes` and returns its length. A packet's worth may wait for a flush.
+    pub fn write(&mut self, bytes: &[u8]) -> usize {
+        self.send_buffer.write(bytes, self.get_unsent_limit())
+    }
+
+    /// Returns whether enough has been sent that a waiting writer should be woken.
+    pub fn is_writable(&self) -> bool {
+        self.send_buffer.count_unsent_bytes() <= self.get_unsent_limit() / 2
+    }
+
+    pub fn flush(&mut self) {
+        self.send_buffer.flush();
+    }
+
+    /// Ends the outgoing stream.
+    pub fn finish(&mut self) {
+        self.send_buffer.finish();
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.send_buffer.is_finished()
+    }
+
+    /// Returns whether the whole outgoing stream, including its end, has been sent at least once.
+    pub fn is_end_sent(&self) -> bool {
+        self.send_buffer.is_end_sent()
+    }
+
+    /// Returns whether the peer has every byte written.
+    pub fn is_delivered(&self) -> bool {
+        self.send_buffer.is_delivered()
+    }
+
+    /// Moves received bytes into `output`, and returns how many.
+    pub fn read(&mut self, output: &mut [u8]) -> usize {
+        self.receive_buffer.read(output)
+    }
+
+    pub fn count_readable_bytes(&self) -> usize {
+        self.receive_buffer.count_readable_bytes()
+    }
+
+    /// Returns whether the whole incoming stream, including its end, has arrived.
+    pub fn is_receive_complete(&self) -> bool {
+        self.receive_buffer.is_complete()
+    }
+
+    /// Returns whether this connection is using, or is about to use, the link toward its peer.
+    pub fn is_busy(&self) -> bool {
+        !self.is_address_validated || !self.is_delivered()
+    }
+
+    /// Tells a server how many busy connections come from its client's address.
+    pub fn set_sharer_count(&mut self, sharer_count: u64) {
+        self.sharer_count = sharer_count.max(1);
+    }
+
+    /// Tells a server that its client has used the session key, so its address is not spoofed.
+    pub fn validate_address(&mut self) {
+        self.is_address_validated = true;
+    }
+
+    /// Applies a packet. An error ends the flow; bytes that have arrived can still be read.
+    pub fn handle_packet(&mut self, packet: Packet) -> Result<(), FlowError> {
+        if self.received_packets.is_duplicate(packet.number) {
+            return Ok(());
+        }
+        let frame = Frame::decode(packet.plaintext)?;
+        let time = packet.arrival_time;
+        self.last_arrival_time = self.last_arrival_time.max(time);
+        if let Some(ack) = &frame.ack {
+            self.handle_ack(ack, time)?;
+        }
+        match frame.body.clone() {
+            Body::Empty | Body::Ping => {
+                if time > self.last_stream_arrival_time + PAUSE_DURATION {
+                    self.receive_buffer.release_memory();
+                }
+            }
+            Body::Stream {
+                offset,
+                bytes,
+                is_final,
+            } => {
+                self.last_stream_arrival_time = time;
+                let end = offset + bytes.len() as u64;
+                if !self.receive_buffer.insert(offset, bytes)? {
+                    return Ok(());
+                }
+                if is_final {
+                    self.receive_buffer.set_final_offset(end)?;
+                }
+            }
+            Body::Repair {
+                range,
+                index,
+                symbol,
+            } => {
+                self.receive_buffer
+                    .insert_repair_symbol(range, index, symbol)?;
+            }
+            Body::Close { final_offset } => {
+                self.receive_buffer.set_final_offset(final_offset)?;
+                return Err(FlowError::Closed);
+            }
+        }
+        let max_ack_delay = self.get_max_ack_delay();
+        self.received_packets
+            .insert(packet.number, packet.size, time, &frame, max_ack_delay);
+        Ok(())
+    }
+
+    fn handle_ack(&mut self, ack: &Ack, now: Duration) -> Result<(), FlowError> {
+        for (value, limit) in [
+            (ack.ranges[0].end, self.get_next_packet_number()),
+            (ack.contiguous_offset, self.send_buffer.get_sent_offset()),
+        ] {
+            if value > limit {
+                return Err(FlowError::UnsentAcknowledged { value });
+            }
+        }
+        self.send_buffer
+            .handle_ack(ack.contiguous_offset, ack.window_bytes);
+        if self.role == Role::Client {
+            self.set_sharer_count(ack.sharer_count);
+        }
+        self.pacer.refill(now, &self.controller);
+        let timed_packet = self.sent_packets.handle_ack(ack, now);
+        if let (Some(packet), Some(round_trip)) = (timed_packet, self.sent_packets.get_round_trip())
+        {
+            self.transmission.record_progress(now);
+            let sample = Sample {
+                send_time: packet.time.as_secs_f64(),
+                sent_bytes: packet.total_bytes as f64,
+                pacing_rate: packet.pacing_rate,
+                arrival_time: ack.arrival.time.as_secs_f64(),
+                arrived_bytes: ack.arrival.total_bytes as f64,
+                rtt: round_trip.latest.as_secs_f64(),
+            };
+            let capacity =
+                (ack.capacity > 0).then(|| ack.capacity as f64 / self.sharer_count as f64);
+            self.controller.handle_sample(sample, capacity);
+        }
+        Ok(())
+    }
+
+    fn get_unsent_limit(&self) -> usize {
+        if !self.controller.has_capacity() {
+            return INITIAL_UNSENT_BYTES;
+        }
+        let limit = (self.controller.get_rate() * UNSENT_SECONDS) as usize;
+        limit.clamp(*UNSENT_BYTES.start(), *UNSENT_BYTES.end())
+    }
+
+    /// Returns the longest delay of an acknowledgement, which is an eighth of the round trip.
+    fn get_max_ack_delay(&self) -> Duration {
+        let delay = self.controller.get_min_rtt().unwrap_or_default() / 8;
+        delay.clamp(Duration::from_millis(1), Duration::from_millis(100))
+    }
+}
+
+/// Fills `output` with the bytes of `source` from index `start` on.
+fn copy_range(source: &VecDeque<u8>, start: usize, output: &mut [u8]) {
+    let (front, back) = source.as_slices();
+    let front_part = front.get(start..).unwrap_or_default();
+    let (first, second) = output.split_at_mut(front_part.len().min(output.len()));
+    first.copy_from_slice(&front_part[..first.len()]);
+    second.copy_from_slice(&back[start.saturating_sub(front.len())..][..second.len()]);
+}

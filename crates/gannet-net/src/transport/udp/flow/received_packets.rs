@@ -1,0 +1,156 @@
+//! Which packets have arrived, when to acknowledge them, and the capacity that their spacing shows.
+
+use std::{collections::VecDeque, ops::Range, time::Duration};
+
+use super::{
+    MAX_DATAGRAM_BYTES,
+    frame::{Arrival, Frame, MAX_ACK_RANGES, MAX_NUMBER},
+};
+
+/// The most ranges that are remembered. A packet before them counts as a duplicate.
+const MAX_TRACKED_RANGES: usize = 256;
+/// Each range is reported in this many acknowledgements.
+const ACK_REDUNDANCY: usize = 4;
+/// The packets after which an acknowledgement is due whatever the delay.
+const MAX_UNACKNOWLEDGED_PACKETS: u32 = 64;
+/// The weight that earlier packet pairs keep in the capacity estimate at each new pair.
+const PAIR_DECAY: f64 = 31.0 / 32.0;
+/// The spacing of pairs that must have been measured for an estimate, unless there were two pairs.
+const MIN_PAIR_SECONDS: f64 = 0.002;
+
+#[derive(Default)]
+pub(super) struct ReceivedPackets {
+    /// Received packet numbers in ascending order.
+    ranges: VecDeque<Range<u64>>,
+    total_bytes: u64,
+    latest_arrival: Arrival,
+    /// The lowest packet number that was new at each of the latest acknowledgements, and since then.
+    lowest_new_numbers: [u64; ACK_REDUNDANCY],
+    unacknowledged_count: u32,
+    ack_deadline: Option<Duration>,
+    pair_count: u32,
+    pair_bytes: f64,
+    pair_seconds: f64,
+}
+
+impl ReceivedPackets {
+    pub fn is_duplicate(&self, number: u64) -> bool {
+        let index = self.ranges.partition_point(|range| range.end <= number);
+        let is_forgotten = index == 0 && self.ranges.len() == MAX_TRACKED_RANGES;
+        is_forgotten
+            || self
+                .ranges
+                .get(index)
+                .is_some_and(|range| range.start <= number)
+    }
+
+    /// Records a packet that is no duplicate, and schedules its acknowledgement within `max_ack_delay`.
+    pub fn insert(
+        &mut self,
+        number: u64,
+        size: usize,
+        time: Duration,
+        frame: &Frame,
+        max_ack_delay: Duration,
+    ) {
+        let is_in_order = number == self.ranges.back().map_or(0, |range| range.end);
+        self.insert_number(number);
+        self.total_bytes += size as u64;
+        self.lowest_new_numbers[0] = self.lowest_new_numbers[0].min(number);
+        if !frame.body.elicits_ack() {
+            return;
+        }
+        let had_capacity = self.estimate_capacity() > 0;
+        let is_pair =
+            frame.is_back_to_back && is_in_order && number == self.latest_arrival.number + 1;
+        if is_pair && size > MAX_DATAGRAM_BYTES / 2 {
+            let spacing = time.saturating_sub(self.latest_arrival.time);
+            self.pair_count = self.pair_count.saturating_add(1);
+            self.pair_bytes = self.pair_bytes * PAIR_DECAY + size as f64;
+            self.pair_seconds = self.pair_seconds * PAIR_DECAY + spacing.as_secs_f64();
+        }
+        if number >= self.latest_arrival.number {
+            self.latest_arrival = Arrival {
+                number,
+                time,
+                total_bytes: self.total_bytes,
+            };
+        }
+        self.unacknowledged_count += 1;
+        let is_urgent = frame.is_urgent
+            || !is_in_order
+            || self.unacknowledged_count >= MAX_UNACKNOWLEDGED_PACKETS
+            || (!had_capacity && self.estimate_capacity() > 0);
+        self.schedule_ack(if is_urgent {
+            time
+        } else {
+            time + max_ack_delay
+        });
+    }
+
+    /// Makes an acknowledgement due by `deadline`, if any packet has arrived.
+    pub fn schedule_ack(&mut self, deadline: Duration) {
+        if !self.ranges.is_empty() {
+            self.ack_deadline = Some(self.ack_deadline.map_or(deadline, |due| due.min(deadline)));
+        }
+    }
+
+    pub fn get_ack_deadline(&self) -> Option<Duration> {
+        self.ack_deadline
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    pub fn get_latest_arrival(&self) -> Arrival {
+        self.latest_arrival
+    }
+
+    /// Returns the bytes per second at which back-to-back packets arrived, or 0 if too few did.
+    pub fn estimate_capacity(&self) -> u64 {
+        if self.pair_count < 2 && self.pair_seconds < MIN_PAIR_SECONDS {
+            return 0;
+        }
+        MAX_NUMBER.min((self.pair_bytes / self.pair_seconds) as u64)
+    }
+
+    /// Returns the ranges to acknowledge, highest first.
+    pub fn list_ack_ranges(&self) -> Vec<Range<u64>> {
+        let lowest_number = self.lowest_new_numbers.into_iter().min().unwrap_or(0);
+        let ranges = self.ranges.iter().rev().take(MAX_ACK_RANGES).enumerate();
+        ranges
+            .take_while(|(index, range)| *index == 0 || range.end > lowest_number)
+            .map(|(_, range)| range.clone())
+            .collect()
+    }
+
+    pub fn mark_ack_sent(&mut self) {
+        self.lowest_new_numbers.rotate_right(1);
+        self.lowest_new_numbers[0] = u64::MAX;
+        self.unacknowledged_count = 0;
+        self.ack_deadline = None;
+    }
+
+    fn insert_number(&mut self, number: u64) {
+        let index = self.ranges.partition_point(|range| range.end < number);
+        match self.ranges.get_mut(index) {
+            Some(range) if range.end == number => {
+                range.end += 1;
+                if let Some(next) = self
+                    .ranges
+                    .get(index + 1)
+                    .filter(|next| next.start == number + 1)
+                {
+                    self.ranges[index].end = next.end;
+                    self.ranges.remove(index + 1);
+                }
+            }
+            Some(range) if range.start == number + 1 => range.start = number,
+            _ => self.ranges.insert(index, number..number + 1),
+        }
+        if self.ranges.len() > MAX_TRACKED_RANGES {
+            self.ranges.pop_front();
+        }
+    }
+}

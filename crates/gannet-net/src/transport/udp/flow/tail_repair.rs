@@ -1,0 +1,70 @@
+//! Chooses the repair symbols to send when the sender runs out of data.
+//!
+//! A packet lost in the last round trip of a transfer would cost one more round trip. Symbols sent
+//! in the idle time after the last packet let the receiver rebuild it instead.
+
+use std::{collections::VecDeque, ops::Range};
+
+use super::{
+    erasure_code::{MAX_SOURCE_SYMBOLS, MAX_SYMBOL_INDEX, compute_symbol},
+    frame::Body,
+    send_buffer::SendBuffer,
+};
+
+/// The accepted probability that a block loses more packets than it has symbols.
+const TARGET_FAILURE_PROBABILITY: f64 = 0.002;
+/// Higher loss is mostly congestion, which more symbols would worsen.
+const MAX_LOSS_FRACTION: f64 = 0.05;
+/// The most blocks that one tail has. Earlier packets are left to retransmission.
+const MAX_BLOCK_COUNT: usize = 4;
+
+/// Returns repair symbols of `symbol_bytes` for the packets in flight that carry `ranges`.
+pub(super) fn build_repair_symbols(
+    buffer: &SendBuffer,
+    ranges: impl Iterator<Item = Range<u64>>,
+    symbol_bytes: usize,
+    loss_fraction: f64,
+) -> VecDeque<Body> {
+    let acknowledged_offset = buffer.get_acknowledged_offset();
+    let mut ranges: Vec<_> = ranges
+        .map(|range| range.start.max(acknowledged_offset)..range.end)
+        .filter(|range| !range.is_empty())
+        .collect();
+    ranges.sort_unstable_by_key(|range| range.end);
+    let mut symbols = VecDeque::new();
+    for _ in 0..MAX_BLOCK_COUNT {
+        let Some(mut block) = ranges.pop() else { break };
+        let min_start = block
+            .end
+            .saturating_sub((MAX_SOURCE_SYMBOLS * symbol_bytes) as u64);
+        let mut packet_count = 1;
+        while let Some(range) = ranges.pop_if(|range| range.start >= min_start) {
+            block.start = block.start.min(range.start);
+            packet_count += 1;
+        }
+        let bytes = buffer.copy_bytes(&block);
+        for index in 0..count_symbols(packet_count, loss_fraction) {
+            symbols.push_back(Body::Repair {
+                range: block.clone(),
+                index,
+                symbol: compute_symbol(&bytes, symbol_bytes.min(bytes.len()), index).into(),
+            });
+        }
+    }
+    symbols
+}
+
+/// Returns the fewest symbols, at least one, that meet the target if losses follow a Poisson distribution.
+fn count_symbols(packet_count: usize, loss_fraction: f64) -> u8 {
+    let mean = (packet_count + 1) as f64 * loss_fraction.min(MAX_LOSS_FRACTION);
+    let mut term = (-mean).exp();
+    let mut success_probability = term;
+    let is_enough = |&symbol_count: &u8| {
+        term *= mean / f64::from(symbol_count);
+        success_probability += term;
+        success_probability >= 1.0 - TARGET_FAILURE_PROBABILITY
+    };
+    (1..=MAX_SYMBOL_INDEX)
+        .find(is_enough)
+        .unwrap_or(MAX_SYMBOL_INDEX + 1)
+}

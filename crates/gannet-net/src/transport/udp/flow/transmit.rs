@@ -1,0 +1,330 @@
+//! What a flow sends next, and when.
+
+use std::{collections::VecDeque, time::Duration};
+
+use gannet_core::codec::{ByteCounter, Writer};
+
+use super::{
+    Flow, FlowError, IDLE_TIMEOUT, MAX_DATAGRAM_BYTES, PAUSE_DURATION, Role,
+    frame::{Ack, Body, Frame, MAX_REPAIR_HEADER_BYTES},
+    send_buffer::Span,
+    sent_packets::SentPacket,
+    tail_repair::build_repair_symbols,
+};
+
+/// The bytes in flight before the first acknowledgement. Eight clients fit a 32-packet queue.
+const CLIENT_FIRST_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
+const SERVER_FIRST_FLIGHT_BYTES: usize = 10 * MAX_DATAGRAM_BYTES;
+const MIN_IN_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
+/// Until a client's address is validated, a server sends at most this many times the bytes received.
+const AMPLIFICATION_FACTOR: u64 = 3;
+/// A bound on a packet without stream data or a repair symbol, while the address is not validated.
+const SMALL_PACKET_BYTES: usize = 160;
+/// A packet counts as back to back if it leaves within this time of the previous one.
+const BACK_TO_BACK_GAP: Duration = Duration::from_micros(30);
+/// The wait for an acknowledgement before the round trip is known. It doubles with each probe.
+const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// Backing off stops here, so that a link that returns is noticed soon.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// The unanswered probes after which the rate is forgotten.
+const PROBES_BEFORE_RESTART: u32 = 3;
+/// A quiet client pings after an interval that doubles within this range. That finds a restarted
+/// server soon after a request, and later keeps NAT bindings.
+const KEEPALIVE_INTERVAL: std::ops::Range<Duration> =
+    Duration::from_secs(1)..Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct State {
+    next_number: u64,
+    total_bytes: u64,
+    /// When the last packet that elicits an acknowledgement left.
+    last_send_time: Option<Duration>,
+    last_stream_send_time: Duration,
+    /// When a packet in flight was last acknowledged or a probe was sent, and the probes since.
+    progress_time: Duration,
+    probe_count: u32,
+    advertised_offset: u64,
+    /// The first packet with stream data for which no repair symbols were built.
+    first_unprotected_number: Option<u64>,
+    repair_symbols: VecDeque<Body>,
+}
+
+/// What is ready to be sent, subject to the pacer.
+enum Work {
+    Stream,
+    BuildRepair,
+    SendRepair,
+}
+
+impl State {
+    pub fn record_progress(&mut self, now: Duration) {
+        self.progress_time = now;
+        self.probe_count = 0;
+    }
+}
+
+impl Flow {
+    pub fn get_next_packet_number(&self) -> u64 {
+        self.transmission.next_number
+    }
+
+    /// Appends the plaintext of the next packet to `output`, or returns `false` if none is due.
+    /// `overhead_bytes` is what the header and the encryption will add.
+    pub fn poll_packet(
+        &mut self,
+        now: Duration,
+        overhead_bytes: usize,
+        output: &mut Vec<u8>,
+    ) -> Result<bool, FlowError> {
+        if now >= self.last_arrival_time + IDLE_TIMEOUT {
+            return Err(FlowError::IdleTimeout);
+        }
+        while let Some(packet) = self.sent_packets.pop_lost_packet(now) {
+            if let Some(span) = packet.span {
+                self.send_buffer.mark_lost(span);
+            }
+        }
+        self.pacer.refill(now, &self.controller);
+        let opened_bytes =
+            self.receive_buffer.get_permitted_offset() - self.transmission.advertised_offset;
+        if opened_bytes >= self.receive_buffer.get_window_bytes() / 4 {
+            self.received_packets.schedule_ack(now);
+        }
+        let Some((mut frame, span)) = self.select_frame(now, MAX_DATAGRAM_BYTES - overhead_bytes)
+        else {
+            return Ok(false);
+        };
+        let last_send_time = self.transmission.last_send_time;
+        frame.is_back_to_back = last_send_time.is_some_and(|time| now <= time + BACK_TO_BACK_GAP);
+        let start = output.len();
+        frame.encode(output);
+        self.record_packet(&frame, span, output.len() - start + overhead_bytes, now);
+        Ok(true)
+    }
+
+    /// Appends the plaintext of a packet that ends the connection, or returns `false` if none may be sent.
+    pub fn write_close_packet(&mut self, overhead_bytes: usize, output: &mut Vec<u8>) -> bool {
+        if !self.has_amplification_budget(SMALL_PACKET_BYTES) {
+            return false;
+        }
+        let final_offset = self.send_buffer.get_written_offset();
+        let frame = create_frame(None, Body::Close { final_offset });
+        frame.encode(output);
+        self.record_packet(&frame, None, output.len() + overhead_bytes, Duration::ZERO);
+        true
+    }
+
+    /// Returns when [`Flow::poll_packet`] is next due, unless a packet arrives or the stream is used.
+    pub fn get_deadline(&self) -> Duration {
+        let mut deadlines = [self.sent_packets.get_loss_deadline(), None, None, None];
+        if self.has_amplification_budget(SMALL_PACKET_BYTES) {
+            deadlines[1] = self.received_packets.get_ack_deadline();
+            deadlines[2] = self.get_probe_deadline();
+            deadlines[3] = self.find_work().map(|(time, _)| time);
+        }
+        let idle_deadline = self.last_arrival_time + IDLE_TIMEOUT;
+        deadlines
+            .into_iter()
+            .flatten()
+            .fold(idle_deadline, Duration::min)
+    }
+
+    fn select_frame(&mut self, now: Duration, capacity: usize) -> Option<(Frame, Option<Span>)> {
+        if !self.has_amplification_budget(SMALL_PACKET_BYTES) {
+            return None;
+        }
+        let symbol_bytes = capacity - MAX_REPAIR_HEADER_BYTES;
+        while let Some((_, work)) = self.find_work().filter(|(time, _)| *time <= now) {
+            match work {
+                Work::Stream => return self.build_stream_frame(now, symbol_bytes),
+                Work::BuildRepair => {
+                    let first_number = self.transmission.first_unprotected_number.take()?;
+                    self.transmission.repair_symbols = build_repair_symbols(
+                        &self.send_buffer,
+                        self.sent_packets.list_ranges_from(first_number),
+                        symbol_bytes,
+                        self.sent_packets.estimate_loss_fraction(),
+                    );
+                }
+                Work::SendRepair => {
+                    let mut frame =
+                        create_frame(None, self.transmission.repair_symbols.pop_front()?);
+                    frame.is_urgent = self.transmission.repair_symbols.is_empty();
+                    return Some((frame, None));
+                }
+            }
+        }
+        let is_due = |deadline: Option<Duration>| deadline.is_some_and(|deadline| deadline <= now);
+        let body = if is_due(self.get_probe_deadline()) {
+            self.record_probe(now);
+            Body::Ping
+        } else if is_due(self.received_packets.get_ack_deadline()) {
+            Body::Empty
+        } else {
+            return None;
+        };
+        Some((create_frame(self.build_ack(now), body), None))
+    }
+
+    /// Returns the next paced work and the time from which it may be done.
+    fn find_work(&self) -> Option<(Duration, Work)> {
+        let state = &self.transmission;
+        let unacknowledged_bytes =
+            self.send_buffer.get_written_offset() - self.send_buffer.get_acknowledged_offset();
+        if !self.has_amplification_budget(
+            MAX_DATAGRAM_BYTES.min(unacknowledged_bytes as usize + SMALL_PACKET_BYTES),
+        ) {
+            return None;
+        }
+        let send_time = self.pacer.get_send_time(&self.controller);
+        let has_data = self.send_buffer.peek_span(MAX_DATAGRAM_BYTES).is_some();
+        if has_data && self.sent_packets.get_in_flight_bytes() < self.get_in_flight_limit() {
+            return Some((send_time, Work::Stream));
+        }
+        if !state.repair_symbols.is_empty() {
+            return Some((send_time, Work::SendRepair));
+        }
+        // A client's first flight holds its request, so it is protected even if more data waits.
+        let is_first_flight =
+            self.role == Role::Client && self.sent_packets.get_round_trip().is_none();
+        let is_tail = state.first_unprotected_number.is_some() && (!has_data || is_first_flight);
+        // The wait lets a writer that only paused continue.
+        let wait = self.get_max_ack_delay() / 4 + Duration::from_millis(1);
+        is_tail.then_some((state.last_stream_send_time + wait, Work::BuildRepair))
+    }
+
+    fn build_stream_frame(
+        &mut self,
+        now: Duration,
+        symbol_bytes: usize,
+    ) -> Option<(Frame, Option<Span>)> {
+        if now > self.transmission.last_stream_send_time + PAUSE_DURATION {
+            self.controller.restart();
+        }
+        let ack = self.build_ack(now);
+        let mut ack_size = ByteCounter::default();
+        ack.iter().for_each(|ack| ack.encode(&mut ack_size));
+        let mut offset_size = ByteCounter::default();
+        offset_size.write_varint(self.send_buffer.get_sent_offset());
+        // Full packets have equal sizes, so that one system call can send many.
+        let span = self
+            .send_buffer
+            .peek_span(symbol_bytes + 1 - offset_size.0 - ack_size.0)?;
+        self.send_buffer.mark_sent(&span);
+        let state = &mut self.transmission;
+        state.last_stream_send_time = now;
+        state
+            .first_unprotected_number
+            .get_or_insert(state.next_number);
+        let body = Body::Stream {
+            offset: span.range.start,
+            bytes: self.send_buffer.copy_bytes(&span.range).into(),
+            is_final: span.is_final,
+        };
+        let mut frame = create_frame(ack, body);
+        frame.is_urgent = self.sent_packets.get_round_trip().is_none();
+        Some((frame, Some(span)))
+    }
+
+    /// Builds an acknowledgement if one is scheduled, even for later.
+    fn build_ack(&mut self, now: Duration) -> Option<Ack> {
+        self.received_packets.get_ack_deadline()?;
+        let arrival = self.received_packets.get_latest_arrival();
+        let contiguous_offset = self.receive_buffer.get_contiguous_offset();
+        self.transmission.advertised_offset = self.receive_buffer.get_permitted_offset();
+        let ranges = self.received_packets.list_ack_ranges();
+        self.received_packets.mark_ack_sent();
+        Some(Ack {
+            ranges,
+            arrival,
+            delay: now.saturating_sub(arrival.time),
+            contiguous_offset,
+            window_bytes: self.transmission.advertised_offset - contiguous_offset,
+            capacity: self.received_packets.estimate_capacity(),
+            sharer_count: self.sharer_count,
+        })
+    }
+
+    fn record_packet(&mut self, frame: &Frame, span: Option<Span>, size: usize, now: Duration) {
+        let state = &mut self.transmission;
+        state.total_bytes += size as u64;
+        state.next_number += 1;
+        if frame.body.elicits_ack() {
+            state.last_send_time = Some(now);
+            self.pacer.consume(size, &self.controller);
+            self.sent_packets.insert(SentPacket {
+                number: state.next_number - 1,
+                time: now,
+                size,
+                total_bytes: state.total_bytes,
+                pacing_rate: self.controller.get_rate(),
+                span,
+            });
+        }
+    }
+
+    fn record_probe(&mut self, now: Duration) {
+        let state = &mut self.transmission;
+        state.progress_time = now;
+        if self.sent_packets.get_oldest_send_time().is_some() {
+            state.probe_count += 1;
+        }
+        if state.probe_count == PROBES_BEFORE_RESTART {
+            self.controller.restart();
+        }
+    }
+
+    /// Returns when to send a ping, whose acknowledgement reveals losses, the window, or a lost peer.
+    fn get_probe_deadline(&self) -> Option<Duration> {
+        let state = &self.transmission;
+        let Some(last_send_time) = state.last_send_time else {
+            return Some(Duration::ZERO);
+        };
+        let timeout = self
+            .sent_packets
+            .get_round_trip()
+            .map_or(INITIAL_PROBE_TIMEOUT, |rtt| {
+                rtt.smoothed.max(rtt.latest) + 4 * rtt.variation + 2 * self.get_max_ack_delay()
+            });
+        let is_waiting = self.sent_packets.get_oldest_send_time().is_some() || !self.is_delivered();
+        if is_waiting {
+            let interval =
+                (timeout * (1 << state.probe_count.min(8))).min(MAX_PROBE_INTERVAL.max(timeout));
+            return Some(last_send_time.max(state.progress_time) + interval);
+        }
+        let stream_time = self
+            .last_stream_arrival_time
+            .max(state.last_stream_send_time);
+        let interval = (self.last_arrival_time.saturating_sub(stream_time))
+            .clamp(KEEPALIVE_INTERVAL.start, KEEPALIVE_INTERVAL.end);
+        (self.role == Role::Client).then_some(self.last_arrival_time.max(last_send_time) + interval)
+    }
+
+    fn get_in_flight_limit(&self) -> usize {
+        match (self.sent_packets.get_round_trip(), self.role) {
+            (None, Role::Client) => CLIENT_FIRST_FLIGHT_BYTES,
+            (None, Role::Server) => SERVER_FIRST_FLIGHT_BYTES,
+            (Some(rtt), _) => {
+                let duration =
+                    2 * (rtt.smoothed + self.get_max_ack_delay()) + Duration::from_millis(10);
+                MIN_IN_FLIGHT_BYTES
+                    .max((self.controller.get_rate() * duration.as_secs_f64()) as usize)
+            }
+        }
+    }
+
+    /// Returns whether `byte_count` more bytes stay below the limit for an unvalidated address.
+    fn has_amplification_budget(&self, byte_count: usize) -> bool {
+        let limit = AMPLIFICATION_FACTOR * self.received_packets.get_total_bytes();
+        self.is_address_validated || self.transmission.total_bytes + (byte_count as u64) < limit
+    }
+}
+
+fn create_frame(ack: Option<Ack>, body: Body) -> Frame {
+    Frame {
+        ack,
+        is_back_to_back: false,
+        is_urgent: body == Body::Ping,
+        body,
+    }
+}

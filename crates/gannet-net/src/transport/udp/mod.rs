@@ -1,0 +1,73 @@
+//! Noise IK over UDP, with Gannet's own reliability and congestion control.
+//!
+//! It exists because a sync is too short for slow start and retransmission timers: TCP and QUIC
+//! take at least two and a half times the link's floor at the 99th percentile. See `journal/transport.md`.
+
+mod endpoint;
+mod flow;
+mod packet;
+mod server;
+mod socket;
+mod stream;
+
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Instant,
+};
+
+use gannet_core::PeerKey;
+use tokio::sync::oneshot;
+
+use super::{
+    ByteCounters, ConnectionReader, Identity, TransportError, early_data::Attempt, noise::Initiator,
+};
+use endpoint::{Endpoint, Path, Validation};
+pub use flow::IDLE_TIMEOUT;
+use packet::{PROLOGUE, PacketCipher};
+pub use server::MAX_UNVALIDATED_CONNECTIONS;
+pub(super) use server::run_server;
+pub(super) use socket::Socket;
+use stream::Source;
+
+/// Starts the client's handshake with the server at `address`, which must hold `pin`.
+pub(super) fn start_attempt(
+    address: SocketAddr,
+    identity: &Identity,
+    pin: PeerKey,
+    counters: &ByteCounters,
+) -> Result<Attempt, TransportError> {
+    let (initiator, request, early_key) = Initiator::start(identity, pin, PROLOGUE)?;
+    let socket = Arc::new(Socket::bind(match address {
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+    })?);
+    socket.connect(address)?;
+    let mut connection_id = [0; 8];
+    getrandom::fill(&mut connection_id).map_err(std::io::Error::other)?;
+    let (outcome_sender, outcome) = oneshot::channel();
+    let endpoint = Endpoint::new(
+        Path {
+            socket: socket.clone(),
+            remote_address: address,
+            local_ip: None,
+        },
+        PacketCipher::for_client(connection_id, pin, initiator, request, early_key),
+        Validation::AwaitingServer(outcome_sender),
+        counters.clone(),
+        Instant::now(),
+        None,
+    );
+    let (reader, writer, task) = stream::create_stream(endpoint, Source::Socket(socket));
+    tokio::spawn(task);
+    let handshake = async move {
+        let outcome = outcome
+            .await
+            .map_err(|_| TransportError::ClosedDuringHandshake)?;
+        outcome.map(|()| reader as ConnectionReader)
+    };
+    Ok(Attempt {
+        writer,
+        handshake: Box::pin(handshake),
+    })
+}

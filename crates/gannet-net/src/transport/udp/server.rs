@@ -1,0 +1,215 @@
+//! Reads a listener's UDP socket and passes each datagram to its connection.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::JoinSet,
+};
+
+use super::{
+    endpoint::{Endpoint, Path, Validation},
+    packet::{ConnectionId, Header, PROLOGUE, PacketCipher},
+    socket::{Datagram, Socket},
+    stream::{Source, create_stream},
+};
+use crate::transport::{
+    ByteCounters, Connection,
+    noise::{self, Rejection, Responder},
+};
+
+/// The most UDP connections whose source address may be spoofed. Further clients fall back to TCP.
+pub const MAX_UNVALIDATED_CONNECTIONS: usize = 2048;
+/// The most UDP connections. Further clients fall back to TCP.
+const MAX_CONNECTIONS: usize = 65_536;
+/// The most datagrams that wait for one connection's task, and for its handshake.
+const MAX_QUEUED_DATAGRAMS: usize = 2048;
+const MAX_QUEUED_REQUESTS: usize = 16;
+
+type ConnectionKey = (SocketAddr, ConnectionId);
+
+struct Server {
+    context: Arc<Context>,
+    connections: HashMap<ConnectionKey, mpsc::Sender<Datagram>>,
+    busy_counts: HashMap<IpAddr, Arc<AtomicU64>>,
+    validation_permits: Arc<Semaphore>,
+    tasks: JoinSet<ConnectionKey>,
+}
+
+struct Context {
+    socket: Arc<Socket>,
+    responder: Arc<Responder>,
+    accepted: mpsc::Sender<Connection>,
+}
+
+/// A request from an unknown connection, with the resources reserved for it.
+struct Arrival {
+    connection_id: ConnectionId,
+    request: noise::Request,
+    datagram: Datagram,
+    later_datagrams: mpsc::Receiver<Datagram>,
+    permit: OwnedSemaphorePermit,
+    busy_count: Arc<AtomicU64>,
+}
+
+/// Serves `socket` until `accepted` is closed and every connection has ended.
+pub(crate) async fn run_server(
+    socket: Socket,
+    responder: Arc<Responder>,
+    accepted: mpsc::Sender<Connection>,
+) {
+    let context = Arc::new(Context {
+        socket: Arc::new(socket),
+        responder,
+        accepted,
+    });
+    let mut server = Server {
+        context: context.clone(),
+        connections: HashMap::new(),
+        busy_counts: HashMap::new(),
+        validation_permits: Arc::new(Semaphore::new(MAX_UNVALIDATED_CONNECTIONS)),
+        tasks: JoinSet::new(),
+    };
+    let mut datagrams = Vec::new();
+    loop {
+        tokio::select! {
+            // An error on an unconnected socket concerns one datagram.
+            _ = context.socket.receive(&mut datagrams) => {
+                datagrams.drain(..).for_each(|datagram| server.route_datagram(datagram));
+            }
+            Some(outcome) = server.tasks.join_next() => match outcome {
+                Ok(key) => server.remove_connection(&key),
+                Err(_) => server.connections.retain(|_, sender| !sender.is_closed()),
+            },
+            () = context.accepted.closed(), if server.tasks.is_empty() => return,
+        }
+    }
+}
+
+impl Server {
+    fn route_datagram(&mut self, datagram: Datagram) {
+        let Some((connection_id, header)) = Header::decode(&datagram.bytes) else {
+            return;
+        };
+        match (
+            self.connections
+                .get(&(datagram.remote_address, connection_id)),
+            header,
+        ) {
+            (Some(sender), Header::Request(_))
+                if MAX_QUEUED_DATAGRAMS - sender.capacity() >= MAX_QUEUED_REQUESTS => {}
+            // A datagram for a full queue is lost, as on a link.
+            (Some(sender), Header::Request(_) | Header::Data) => drop(sender.try_send(datagram)),
+            (None, Header::Request(request)) => {
+                self.add_connection(connection_id, request, datagram)
+            }
+            (None, Header::Data) => self
+                .context
+                .reply(&datagram, &Header::Reset.encode(&connection_id)),
+            _ => {}
+        }
+    }
+
+    fn add_connection(
+        &mut self,
+        connection_id: ConnectionId,
+        request: noise::Request,
+        datagram: Datagram,
+    ) {
+        let Ok(permit) = self.validation_permits.clone().try_acquire_owned() else {
+            return;
+        };
+        if self.connections.len() >= MAX_CONNECTIONS || self.context.accepted.is_closed() {
+            return;
+        }
+        let key = (datagram.remote_address, connection_id);
+        let (sender, later_datagrams) = mpsc::channel(MAX_QUEUED_DATAGRAMS);
+        self.connections.insert(key, sender);
+        let arrival = Arrival {
+            connection_id,
+            request,
+            datagram,
+            later_datagrams,
+            permit,
+            busy_count: self.busy_counts.entry(key.0.ip()).or_default().clone(),
+        };
+        let context = self.context.clone();
+        self.tasks.spawn(async move {
+            if let Some(task) = context.accept(arrival) {
+                task.await;
+            }
+            key
+        });
+    }
+
+    fn remove_connection(&mut self, key: &ConnectionKey) {
+        self.connections.remove(key);
+        let ip = key.0.ip();
+        if self
+            .busy_counts
+            .get(&ip)
+            .is_some_and(|count| Arc::strong_count(count) == 1)
+        {
+            self.busy_counts.remove(&ip);
+        }
+    }
+}
+
+impl Context {
+    /// Runs the handshake, hands the connection to the listener, and returns its task.
+    fn accept(&self, arrival: Arrival) -> Option<impl Future<Output = ()> + use<>> {
+        let (connection_id, datagram) = (arrival.connection_id, arrival.datagram);
+        let accepted = match self.responder.accept(&arrival.request, PROLOGUE) {
+            Ok(accepted) => accepted,
+            Err(Rejection::Replay) => return None,
+            Err(Rejection::WrongKey) => {
+                let header = Header::WrongKey(self.responder.get_peer_key());
+                self.reply(&datagram, &header.encode(&connection_id));
+                return None;
+            }
+        };
+        let (peer_key, remote_address) = (accepted.peer_key, datagram.remote_address);
+        let counters = ByteCounters::default();
+        let mut endpoint = Endpoint::new(
+            Path {
+                socket: self.socket.clone(),
+                remote_address,
+                local_ip: datagram.local_ip,
+            },
+            PacketCipher::for_server(connection_id, accepted),
+            Validation::AwaitingClient {
+                _permit: arrival.permit,
+            },
+            counters.clone(),
+            datagram.arrival_time,
+            Some(arrival.busy_count),
+        );
+        endpoint.handle_datagram(datagram);
+        let (reader, writer, task) =
+            create_stream(endpoint, Source::Server(arrival.later_datagrams));
+        // A connection that the listener has no room for is dropped, which closes it.
+        let _ = self.accepted.try_send(Connection {
+            reader,
+            writer,
+            peer_key,
+            remote_address,
+            counters,
+        });
+        Some(task)
+    }
+
+    /// Sends `reply`, which is shorter than `datagram`, so a spoofed source gains no amplification.
+    fn reply(&self, datagram: &Datagram, reply: &[u8]) {
+        // The client's next packet repeats a reply that was not sent.
+        let _ = self.socket.send(
+            datagram.remote_address,
+            datagram.local_ip,
+            reply,
+            reply.len(),
+        );
+    }
+}

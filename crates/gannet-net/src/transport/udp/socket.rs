@@ -1,0 +1,124 @@
+//! A UDP socket with batching, segmentation offload and kernel receive timestamps.
+
+use std::{
+    cell::RefCell,
+    io::{self, IoSliceMut},
+    net::{IpAddr, SocketAddr},
+    time::{Duration, Instant, SystemTime},
+};
+
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use socket2::SockRef;
+use tokio::{io::Interest, net::UdpSocket};
+
+use super::flow::MAX_DATAGRAM_BYTES;
+
+/// The requested size of each kernel buffer. `net.core.rmem_max` and `wmem_max` cap it.
+const KERNEL_BUFFER_BYTES: usize = 8 << 20;
+/// The messages that one system call receives, and the size of one that the kernel has coalesced.
+const RECEIVE_BATCH_MESSAGES: usize = 32;
+const MESSAGE_BYTES: usize = 65_536;
+/// The most datagrams in one segmented send, which must stay below 64 KiB.
+const MAX_SEND_BATCH_DATAGRAMS: usize = 48;
+/// An older timestamp means that the wall clock has been set.
+const MAX_TIMESTAMP_AGE: Duration = Duration::from_secs(1);
+
+thread_local! {
+    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; RECEIVE_BATCH_MESSAGES * MESSAGE_BYTES]);
+}
+
+pub(crate) struct Socket {
+    socket: UdpSocket,
+    state: UdpSocketState,
+}
+
+pub(super) struct Datagram {
+    pub bytes: Vec<u8>,
+    pub remote_address: SocketAddr,
+    /// The address that it was sent to, from which replies must come.
+    pub local_ip: Option<IpAddr>,
+    pub arrival_time: Instant,
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = std::net::UdpSocket::bind(address)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        // Smaller buffers only cost speed.
+        let _ = SockRef::from(&socket).set_recv_buffer_size(KERNEL_BUFFER_BYTES);
+        let _ = SockRef::from(&socket).set_send_buffer_size(KERNEL_BUFFER_BYTES);
+        Ok(Self {
+            socket: UdpSocket::from_std(socket)?,
+            state,
+        })
+    }
+
+    /// Restricts the socket to `address`, which also makes a closed port there an error.
+    pub(super) fn connect(&self, address: SocketAddr) -> io::Result<()> {
+        SockRef::from(&self.socket).connect(&address.into())
+    }
+
+    /// Returns how many datagrams one [`Socket::send`] may carry.
+    pub(super) fn get_batch_limit(&self) -> usize {
+        self.state.max_gso_segments().min(MAX_SEND_BATCH_DATAGRAMS)
+    }
+
+    /// Sends `contents` as datagrams of `datagram_bytes`, of which the last may be shorter. It never waits.
+    pub(super) fn send(
+        &self,
+        destination: SocketAddr,
+        local_ip: Option<IpAddr>,
+        contents: &[u8],
+        datagram_bytes: usize,
+    ) -> io::Result<()> {
+        let transmit = Transmit {
+            destination,
+            ecn: None,
+            contents,
+            segment_size: (contents.len() > datagram_bytes).then_some(datagram_bytes),
+            src_ip: local_ip,
+        };
+        self.state.try_send((&self.socket).into(), &transmit)
+    }
+
+    /// Waits for datagrams and appends them to `datagrams`. Cancelling the wait loses none.
+    pub(super) async fn receive(&self, datagrams: &mut Vec<Datagram>) -> io::Result<()> {
+        let receive =
+            || RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_batch(buffer, datagrams));
+        self.socket
+            .async_io(Interest::READABLE | Interest::ERROR, receive)
+            .await
+    }
+
+    fn receive_batch(&self, buffer: &mut [u8], datagrams: &mut Vec<Datagram>) -> io::Result<()> {
+        let mut messages: Vec<_> = buffer
+            .chunks_mut(MESSAGE_BYTES)
+            .map(IoSliceMut::new)
+            .collect();
+        let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_MESSAGES];
+        let count = self
+            .state
+            .recv((&self.socket).into(), &mut messages, &mut metadata)?;
+        let (now, wall_time) = (
+            Instant::now(),
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        );
+        for (message, metadata) in messages.iter().zip(&metadata[..count]) {
+            let arrival_time = (metadata.timestamp)
+                .and_then(|timestamp| wall_time.checked_sub(timestamp))
+                .filter(|&age| age < MAX_TIMESTAMP_AGE)
+                .and_then(|age| now.checked_sub(age))
+                .unwrap_or(now);
+            let parts = message[..metadata.len].chunks(metadata.stride.max(1));
+            datagrams.extend(parts.filter(|bytes| bytes.len() <= MAX_DATAGRAM_BYTES).map(
+                |bytes| Datagram {
+                    bytes: bytes.to_vec(),
+                    remote_address: metadata.addr,
+                    local_ip: metadata.dst_ip,
+                    arrival_time,
+                },
+            ));
+        }
+        Ok(())
+    }
+}

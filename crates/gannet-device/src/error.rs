@@ -30,6 +30,12 @@ pub enum Error {
     /// A store or the tree index failed.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// Block content could not be written or read.
+    #[error(transparent)]
+    Content(#[from] crate::content::ContentError),
+    /// A working directory call failed.
+    #[error(transparent)]
+    Workdir(#[from] crate::workdir::WorkdirError),
     /// The tree index differs from the history.
     #[error("the tree index of repository {repository} does not match its history")]
     IndexMismatch { repository: RepositoryId },
@@ -155,6 +161,7 @@ impl Error {
     /// Returns whether the call was incomplete and the same call may succeed later.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::LockTimeout { .. } | Self::NoHistory { .. })
+            || matches!(self, Self::Workdir(error) if error.is_retryable())
     }
 
     /// Returns whether stored data is damaged, which [`Device::repair`](crate::Device::repair) mends.

@@ -38,6 +38,7 @@ mod repository;
 mod testing;
 mod tree;
 mod verify;
+pub mod workdir;
 
 pub use author::*;
 pub use change::*;

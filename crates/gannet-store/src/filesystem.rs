@@ -95,6 +95,7 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
     error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }
 
+pub use platform::start_writeback;
 pub(crate) use platform::*;
 
 #[cfg(target_os = "linux")]

@@ -185,8 +185,9 @@ impl Database {
         })
     }
 
-    /// SQLite recovers a commit whose process was killed before its fsync. This makes that commit durable.
-    fn sync_wal(&self) -> Result<(), StoreError> {
+    /// Makes every commit durable: those of a database that does not fsync each, and one that SQLite
+    /// recovered from a process that was killed before its fsync.
+    pub fn sync_wal(&self) -> Result<(), StoreError> {
         // SQLite holds no lock on this file, so closing a second descriptor releases none.
         let path = self.get_sibling_path("-wal");
         match File::open(&path) {

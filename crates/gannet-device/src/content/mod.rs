@@ -8,6 +8,7 @@ mod block;
 mod chunker;
 mod manifest;
 mod reader;
+mod repository;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use gannet_core::{BlockId, codec::DecodeError};
 
 use crate::BlockContent;
 pub use reader::read_blocks;
+pub use repository::{Importer, RepositoryBlocks};
 pub use storage::{BlockSink, BlockSource, MemoryBlocks};
 pub use writer::{ContentWriter, PreviousVersion};
 
@@ -26,6 +28,9 @@ pub use writer::{ContentWriter, PreviousVersion};
 pub const MAX_UNCHUNKED_BYTES: usize = 256 << 10;
 /// The largest plaintext of one data block.
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// Files up to this size are processed several at a time. A larger one gets all cores to itself,
+/// which bounds memory.
+pub(crate) const MAX_PARALLEL_FILE_BYTES: u64 = 1 << 20;
 /// The plaintext that one pipeline stage holds. Two stages run at once.
 const WINDOW_BYTES: usize = 8 << 20;
 
@@ -43,7 +48,7 @@ pub enum ContentError {
     Output(io::Error),
     /// The block storage failed.
     #[error(transparent)]
-    Storage(Box<dyn std::error::Error + Send + Sync>),
+    Storage(#[from] gannet_store::StoreError),
     /// A block is absent, or was damaged and has been dropped.
     #[error("block {id} is not on this device")]
     MissingBlock { id: BlockId },

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use gannet_core::{BlockId, block::VerifiedBlock};
+use gannet_core::{BlockId, block::VerifiedBlock, transfer::Root};
 use parking_lot::Mutex;
 
 use super::ContentError;
@@ -14,6 +14,9 @@ pub trait BlockSink: Sync {
 
     /// Returns whether block `id` is held, so that new content may refer to it.
     fn has_block(&self, id: &BlockId) -> Result<bool, ContentError>;
+
+    /// Learns that every block of a file has been put or is held.
+    fn add_root(&self, _root: Root) {}
 }
 
 /// One repository's stored blocks.

@@ -2,7 +2,10 @@
 
 use std::{collections::HashMap, io::Read, ops::Range};
 
-use gannet_core::block::{Child, MAX_MANIFEST_CHILDREN};
+use gannet_core::{
+    block::{Child, MAX_MANIFEST_CHILDREN},
+    transfer,
+};
 use rayon::prelude::*;
 
 use super::{
@@ -95,9 +98,15 @@ impl<'a> ContentWriter<'a> {
             previous,
             seed: previous.seed.unwrap_or(self.chunker_seed),
             levels: Vec::new(),
+            block_count: 0,
         };
         let digest = self.write_windows(input, window, &mut tree)?;
         let root = tree.finish()?;
+        self.sink.add_root(transfer::Root {
+            id: root.link.id,
+            tree_bytes: root.link.tree_bytes,
+            block_count: tree.block_count,
+        });
         let content = BlockContent {
             root: root.link.id,
             key: root.key,
@@ -114,6 +123,11 @@ impl<'a> ContentWriter<'a> {
     ) -> Result<BlockContent, ContentError> {
         let SealedBlock { block, key } = seal_chunk(&self.block_secret, bytes, digest);
         self.sink.put_block(&block)?;
+        self.sink.add_root(transfer::Root {
+            id: block.get_id(),
+            tree_bytes: block.as_bytes().len() as u64,
+            block_count: 1,
+        });
         Ok(BlockContent {
             root: block.get_id(),
             key,
@@ -161,6 +175,7 @@ struct TreeBuilder<'a> {
     seed: ChunkerSeed,
     /// The blocks of each level that have no parent yet.
     levels: Vec<Vec<BlockReference>>,
+    block_count: u64,
 }
 
 impl TreeBuilder<'_> {
@@ -186,6 +201,7 @@ impl TreeBuilder<'_> {
         }
         let siblings = &mut self.levels[level];
         siblings.push(block);
+        self.block_count += 1;
         // Boundaries follow content, so an insertion changes one manifest per level.
         let is_boundary = siblings.len() >= MIN_MANIFEST_CHILDREN
             && blake3::keyed_hash(&self.seed, &block.digest).as_bytes()[0] == 0;
@@ -213,7 +229,7 @@ impl TreeBuilder<'_> {
     }
 
     /// Closes every level and returns the root. At least one chunk must have been added.
-    fn finish(mut self) -> Result<BlockReference, ContentError> {
+    fn finish(&mut self) -> Result<BlockReference, ContentError> {
         let mut level = 0;
         loop {
             match self.levels[level].as_slice() {

@@ -14,7 +14,7 @@ const MAX_EXTENSION_BYTES: usize = 16;
 ///
 /// `attempt` is 0 for the preferred name, and counts up while the result is taken. The name goes to the
 /// top level if the directory's own path leaves no room for it.
-pub(super) fn format_conflict_path(
+pub(crate) fn format_conflict_path(
     path: &TreePath,
     operation: &OperationId,
     attempt: u64,

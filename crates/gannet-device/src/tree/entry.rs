@@ -88,6 +88,14 @@ impl PartialEq for FileEntry {
 impl Eq for FileEntry {}
 
 impl TreeCursor {
+    /// Returns a cursor that names only a prefix of the history, for [`crate::Repository::is_cursor_valid`].
+    pub(crate) fn from_history(history: Cursor) -> Self {
+        Self {
+            history,
+            ..Self::default()
+        }
+    }
+
     /// Appends the encoding of this value to `output`.
     pub fn encode(&self, output: &mut impl Writer) {
         output.write_varint(self.history.position);

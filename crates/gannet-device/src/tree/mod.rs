@@ -19,14 +19,13 @@ use gannet_core::{Cursor, History, Locator, RepositoryId, RepositoryState};
 use gannet_store::StoreError;
 use rusqlite::Connection;
 
-pub(crate) use self::index::reset_index;
 pub use self::{
     conflict::CONFLICT_MARKER,
     diff::FileDifference,
     entry::{Conflict, FileEntry, TreeCursor},
 };
+pub(crate) use self::{conflict::format_conflict_path, index::reset_index};
 use self::{
-    conflict::format_conflict_path,
     entry::list_entries,
     index::Index,
     pages::{Filter, PageReader, scan_states},

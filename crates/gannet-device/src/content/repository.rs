@@ -1,0 +1,152 @@
+//! Content in a device's block store.
+
+use std::io::Read;
+
+use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock, transfer::Root};
+use gannet_store::{BlockStore, BlockWriter, StoreError};
+use parking_lot::Mutex;
+
+use super::{BlockSink, BlockSource, ContentError, ContentWriter, PreviousVersion};
+use crate::{Content, ContentRef, EpochKey, MAX_INLINE_BYTES, Repository, Result};
+
+/// One repository's blocks on this device.
+pub struct RepositoryBlocks {
+    store: BlockStore,
+    repository: RepositoryId,
+}
+
+/// Turns files into content for a commit. It may be shared between threads.
+///
+/// Hold the repository's writer from before creating it until the commit, and flush before the commit.
+pub struct Importer {
+    blocks: RepositoryBlocks,
+    writer: BlockWriter,
+    secret: [u8; 32],
+    /// The files whose blocks have all been put since the last flush.
+    roots: Mutex<Vec<Root>>,
+}
+
+impl Repository {
+    /// Returns the source from which [`super::read_blocks`] reads this repository's content.
+    pub fn get_blocks(&self) -> Result<RepositoryBlocks> {
+        Ok(RepositoryBlocks {
+            store: self.get_device().get_block_store()?.clone(),
+            repository: self.get_id(),
+        })
+    }
+
+    /// Returns whether all of `content` is on this device.
+    pub fn is_content_complete(&self, content: &ContentRef) -> Result<bool> {
+        Ok(self.check_contents([content])? == [true])
+    }
+
+    /// Returns [`Self::is_content_complete`] for each of `contents`.
+    pub fn check_contents<'a>(
+        &self,
+        contents: impl IntoIterator<Item = &'a ContentRef>,
+    ) -> Result<Vec<bool>> {
+        let roots: Vec<_> = contents.into_iter().map(ContentRef::get_root).collect();
+        let block_roots: Vec<_> = roots.iter().flatten().copied().collect();
+        let mut is_complete = match block_roots.is_empty() {
+            true => Vec::new(),
+            false => self
+                .get_device()
+                .get_block_store()?
+                .are_complete(&self.get_id(), &block_roots)?,
+        }
+        .into_iter();
+        Ok(roots
+            .iter()
+            .map(|root| root.is_none() || is_complete.next() == Some(true))
+            .collect())
+    }
+}
+
+impl Importer {
+    /// Creates an importer that encrypts under `epoch_key`.
+    pub fn new(repository: &Repository, epoch_key: &EpochKey) -> Result<Self> {
+        let blocks = repository.get_blocks()?;
+        Ok(Self {
+            writer: blocks.store.create_writer(&blocks.repository),
+            blocks,
+            secret: epoch_key.derive_key("gannet 1 content secret"),
+            roots: Mutex::default(),
+        })
+    }
+
+    /// Reads all of `input`, and returns its content and its size in bytes.
+    pub fn import(&self, input: &mut impl Read) -> Result<(Content, u64)> {
+        let mut head = Vec::new();
+        (input
+            .take(MAX_INLINE_BYTES as u64 + 1)
+            .read_to_end(&mut head))
+        .map_err(ContentError::Input)?;
+        if head.len() <= MAX_INLINE_BYTES {
+            let size = head.len() as u64;
+            return Ok((Content::Inline(head.into()), size));
+        }
+        let (content, size) = self.get_writer().write_blocks(
+            &mut head.as_slice().chain(input),
+            &PreviousVersion::default(),
+        )?;
+        Ok((Content::Blocks(content), size))
+    }
+
+    /// Makes everything imported so far durable, and has it offered to remotes.
+    pub fn flush(&self) -> Result<()> {
+        self.flush_selected(|_| true)
+    }
+
+    /// Like [`Self::flush`], but only the roots that satisfy `is_committed` are offered.
+    pub(crate) fn flush_selected(&self, is_committed: impl Fn(&BlockId) -> bool) -> Result<()> {
+        let mut roots = std::mem::take(&mut *self.roots.lock());
+        roots.retain(|root| is_committed(&root.id));
+        if !roots.is_empty() {
+            self.writer.flush_roots(&roots)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_writer(&self) -> ContentWriter<'_> {
+        ContentWriter::new(self, &self.secret)
+    }
+}
+
+impl BlockSink for Importer {
+    fn put_block(&self, block: &VerifiedBlock) -> Result<(), ContentError> {
+        Ok(self.writer.put(block)?)
+    }
+
+    fn has_block(&self, id: &BlockId) -> Result<bool, ContentError> {
+        Ok(self.blocks.store.has_block(&self.blocks.repository, id)?)
+    }
+
+    fn add_root(&self, root: Root) {
+        self.roots.lock().push(root);
+    }
+}
+
+impl RepositoryBlocks {
+    /// Has the content that lacks a block fetched again. Call it after [`ContentError::MissingBlock`].
+    pub fn recheck_roots(&self) -> Result<()> {
+        self.store.recheck_roots(&self.repository)?;
+        Ok(())
+    }
+}
+
+impl BlockSource for RepositoryBlocks {
+    fn read_unverified(&self, id: &BlockId, buffer: &mut Vec<u8>) -> Result<bool, ContentError> {
+        match self.store.read_unverified(&self.repository, id, buffer) {
+            Err(StoreError::DamagedBlock { .. }) => Ok(false),
+            result => Ok(result?),
+        }
+    }
+
+    fn discard_damaged(&self, id: &BlockId) -> Result<(), ContentError> {
+        // A verified read drops a damaged block.
+        match self.store.read_block(&self.repository, id) {
+            Ok(_) | Err(StoreError::DamagedBlock { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,423 @@
+//! Brings the working directory up to date with the tree.
+
+use std::io::{self, Write};
+
+use rayon::prelude::*;
+
+use super::{
+    Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
+    destination::{CleanFile, inspect_destination},
+    error::Obstacle,
+    filesystem::{DirectoryCache, DiskSpace, FileStat, set_mtime},
+    install::{Step, should_sync_separately},
+    plan::{Plan, Task},
+    record::Record,
+    state::{StateUpdate, Variable},
+};
+use crate::{
+    Content, Error, FileEntry, Result, TreeCursor, TreePath,
+    content::{ContentError, MAX_PARALLEL_FILE_BYTES, RepositoryBlocks, read_blocks},
+};
+
+/// The most files that share one set of fsyncs.
+const MAX_BATCH_FILES: usize = 8192;
+/// The content after which a batch ends, which bounds the space that old and new files take together.
+const MAX_BATCH_BYTES: u64 = 256 << 20;
+/// The free space that a checkout leaves, unless that is more than 1/[`RESERVE_DIVISOR`] of the disk.
+const MAX_RESERVE_BYTES: u64 = 256 << 20;
+const RESERVE_DIVISOR: u64 = 50;
+/// The space that a file is assumed to take beyond its size.
+const FILE_OVERHEAD_BYTES: u64 = 4096;
+/// How much of a large file is written between requests to start its writeback.
+const WRITEBACK_INTERVAL_BYTES: u64 = 8 << 20;
+
+/// What a checkout did. Call [`CheckoutReport::check`] to learn whether the user must act.
+#[derive(Clone, Debug, Default)]
+pub struct CheckoutReport {
+    /// The number of files created or replaced.
+    pub written_count: usize,
+    /// The number of files removed.
+    pub removed_count: usize,
+    /// The selected files whose content is not all here yet.
+    pub waiting: Vec<TreePath>,
+    /// The paths that something on this device keeps from being updated.
+    pub blocked: Vec<BlockedFile>,
+    /// The number of blocked paths that lack disk space.
+    pub out_of_space_count: usize,
+    root: std::path::PathBuf,
+}
+
+/// A path that a checkout left as it was. Each later checkout tries again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockedFile {
+    /// The path.
+    pub path: TreePath,
+    /// The cause, for people.
+    pub reason: String,
+}
+
+impl CheckoutReport {
+    /// Fails if the disk is full.
+    pub fn check(&self) -> Result<(), WorkdirError> {
+        match self.out_of_space_count {
+            0 => Ok(()),
+            count => Err(WorkdirError::DiskFull {
+                root: self.root.clone(),
+                count,
+            }),
+        }
+    }
+
+    fn add_obstacle(&mut self, path: TreePath, obstacle: &Obstacle) {
+        self.out_of_space_count += usize::from(matches!(obstacle, Obstacle::DiskFull));
+        match obstacle {
+            Obstacle::MissingContent => self.waiting.push(path),
+            _ => self.blocked.push(BlockedFile {
+                path,
+                reason: obstacle.to_string(),
+            }),
+        }
+    }
+}
+
+impl Workdir {
+    /// Writes the tree's changes to the directory. A file appears only complete and verified, and
+    /// one with an uncommitted edit is left alone.
+    pub fn checkout(&self, progress: Option<ProgressCallback>) -> Result<CheckoutReport> {
+        self.lock()?.checkout(progress)
+    }
+}
+
+impl Locked<'_> {
+    pub(super) fn checkout(&self, progress: Option<ProgressCallback>) -> Result<CheckoutReport> {
+        let workdir = self.workdir;
+        let Plan {
+            mut tasks,
+            waiting,
+            mut update,
+            cursor,
+            checkout_cursor,
+            has_lost_bases,
+        } = workdir.plan_checkout(&workdir.repository.get_tree()?)?;
+        // Removals free names and space, and small files should not wait for large ones.
+        tasks.sort_by_key(|task| {
+            task.entry
+                .as_ref()
+                .map(|entry| entry.size > MAX_PARALLEL_FILE_BYTES)
+        });
+        let mut report = self.run_tasks(&tasks, (!has_lost_bases).then_some(&cursor), progress)?;
+        report.waiting.extend(waiting);
+        if let Some(checkout_cursor) = checkout_cursor {
+            update
+                .variables
+                .push((Variable::CheckoutCursor, Some(checkout_cursor)));
+            update.cover_records(&cursor, has_lost_bases);
+        }
+        if has_lost_bases {
+            update
+                .variables
+                .push((Variable::HasLostBases, Some(Vec::new())));
+        }
+        workdir.state.apply(&update)?;
+        Ok(report)
+    }
+
+    /// Runs `tasks`, in which removals come first and large files last. `cursor` covers every
+    /// record that will exist afterwards, if any cursor does.
+    pub(super) fn run_tasks(
+        &self,
+        tasks: &[Task],
+        cursor: Option<&TreeCursor>,
+        progress: Option<ProgressCallback>,
+    ) -> Result<CheckoutReport> {
+        let mut report = CheckoutReport {
+            root: self.workdir.root_path.clone(),
+            ..CheckoutReport::default()
+        };
+        let progress = ProgressCounter::new(
+            progress.unwrap_or(&|_| {}),
+            tasks.iter().map(Task::get_size),
+        );
+        let mut remaining = tasks;
+        while !remaining.is_empty() {
+            let batch;
+            (batch, remaining) = remaining.split_at(measure_batch(remaining));
+            let mut update = StateUpdate::default();
+            match cursor {
+                Some(cursor) => update.cover_records(cursor, false),
+                None => update.variables.push((Variable::RecordCursor, None)),
+            }
+            self.run_batch(batch, update, &progress, &mut report)?;
+        }
+        Ok(report)
+    }
+
+    fn run_batch(
+        &self,
+        tasks: &[Task],
+        mut update: StateUpdate,
+        progress: &ProgressCounter,
+        report: &mut CheckoutReport,
+    ) -> Result<()> {
+        let workdir = self.workdir;
+        let has_blocks = tasks
+            .iter()
+            .filter_map(|task| task.entry.as_ref())
+            .any(|entry| entry.content.get_root().is_some());
+        let blocks = has_blocks
+            .then(|| workdir.repository.get_blocks())
+            .transpose()?;
+        let stager = Stager {
+            blocks: blocks.as_ref(),
+            locked: self,
+            clock_ns: self.read_clock_ns()?,
+            is_syncing: should_sync_separately(
+                tasks.iter().filter(|task| task.entry.is_some()).count(),
+            ),
+            progress,
+        };
+        let space = workdir
+            .root
+            .get_disk_space()
+            .map_err(workdir.describe_io("read the free space of"))?;
+        let mut available_bytes = compute_available_bytes(space);
+        let mut directories = DirectoryCache::new(&workdir.root);
+        let mut jobs = Vec::new();
+        let mut obstacles = Vec::new();
+        for task in tasks {
+            let inspected = match task.has_lost_base {
+                true => Err(Obstacle::UncommittedEdit),
+                false => inspect_destination(
+                    &mut directories,
+                    &task.path,
+                    task.record.as_ref(),
+                    stager.clock_ns,
+                ),
+            };
+            let required_bytes = task.get_size().saturating_add(FILE_OVERHEAD_BYTES);
+            match (inspected, &task.entry) {
+                (Err(obstacle), _) => obstacles.push((task, obstacle)),
+                (Ok(None), None) => {
+                    update.records.push((task.path.clone(), None));
+                    update.settled.push(task.path.clone());
+                }
+                (Ok(old), None) => jobs.push((task, old, None)),
+                (Ok(_), Some(_)) if required_bytes > available_bytes => {
+                    obstacles.push((task, Obstacle::DiskFull))
+                }
+                (Ok(old), Some(entry)) => {
+                    available_bytes -= required_bytes;
+                    jobs.push((task, old, Some(entry)));
+                }
+            }
+        }
+        let mut steps = Vec::new();
+        let mut step_tasks = Vec::new();
+        for (slot, ((task, old, _), staged)) in
+            jobs.iter().zip(stager.stage_all(&jobs)?).enumerate()
+        {
+            match staged {
+                Ok(new) => {
+                    steps.push(Step {
+                        path: task.path.clone(),
+                        slot,
+                        old: *old,
+                        new,
+                    });
+                    step_tasks.push(*task);
+                }
+                Err(obstacle) => obstacles.push((task, obstacle)),
+            }
+        }
+        if let Some(blocks) = &blocks
+            && obstacles
+                .iter()
+                .any(|(_, obstacle)| matches!(obstacle, Obstacle::MissingContent))
+        {
+            blocks.recheck_roots()?;
+        }
+        update.pending.extend(
+            obstacles
+                .iter()
+                .map(|(task, obstacle)| (task.path.clone(), obstacle.to_reason())),
+        );
+        let outcomes = self
+            .installer
+            .install(steps, stager.is_syncing, stager.clock_ns, update)?;
+        for (task, outcome) in step_tasks.into_iter().zip(outcomes) {
+            match (outcome, &task.entry) {
+                (Ok(()), Some(_)) => report.written_count += 1,
+                (Ok(()), None) => report.removed_count += 1,
+                (Err(obstacle), _) => obstacles.push((task, obstacle)),
+            }
+        }
+        for (task, obstacle) in obstacles {
+            report.add_obstacle(task.path.clone(), &obstacle);
+        }
+        Ok(())
+    }
+}
+
+/// A task that passed inspection, with the file that it replaces and the entry that it writes.
+type Job<'a> = (&'a Task, Option<CleanFile>, Option<&'a FileEntry>);
+
+/// Writes new files into the staging directory.
+struct Stager<'a> {
+    locked: &'a Locked<'a>,
+    clock_ns: i64,
+    is_syncing: bool,
+    /// `None` if all content is inline, so that the block store need not be opened.
+    blocks: Option<&'a RepositoryBlocks>,
+    progress: &'a ProgressCounter<'a>,
+}
+
+impl Stager<'_> {
+    /// Stages each job's file in the slot of the job's index.
+    fn stage_all(&self, jobs: &[Job]) -> Result<Vec<Result<Option<Record>, Obstacle>>> {
+        let repository = &self.locked.workdir.repository;
+        let contents = jobs.iter().map(|(_, _, entry)| {
+            entry
+                .map(|entry| repository.read_content(entry))
+                .transpose()
+        });
+        let contents = contents.collect::<Result<Vec<_>>>()?;
+        let stage = |slot: usize| match (&jobs[slot], &contents[slot]) {
+            ((_, old, Some(entry)), Some(content)) => self
+                .stage(slot, entry, content, old.is_some())
+                .map(|staged| staged.map(Some)),
+            _ => Ok(Ok(None)),
+        };
+        let small_count =
+            jobs.partition_point(|(task, ..)| task.get_size() <= MAX_PARALLEL_FILE_BYTES);
+        let mut staged = (0..small_count)
+            .into_par_iter()
+            .map(stage)
+            .collect::<Result<Vec<_>>>()?;
+        for slot in small_count..jobs.len() {
+            staged.push(stage(slot)?);
+        }
+        Ok(staged)
+    }
+
+    fn stage(
+        &self,
+        slot: usize,
+        entry: &FileEntry,
+        content: &Content,
+        is_replacement: bool,
+    ) -> Result<Result<Record, Obstacle>> {
+        let name = slot.to_string();
+        let error = match self.write_file(&name, entry, content, is_replacement) {
+            Ok(stat) => return Ok(Ok(Record::new(entry, stat))),
+            Err(error) => error,
+        };
+        // The file may not exist, and the staging directory is emptied later in any case.
+        let _ = self.locked.installer.staging.remove_file(&name);
+        Ok(Err(match error {
+            ContentError::Input(error) | ContentError::Output(error) => error.into(),
+            ContentError::MissingBlock { .. } => Obstacle::MissingContent,
+            ContentError::Storage(_) => return Err(Error::from(error)),
+            ContentError::InvalidBlock { .. } | ContentError::DigestMismatch { .. } => {
+                Obstacle::InvalidContent(error.to_string())
+            }
+        }))
+    }
+
+    fn write_file(
+        &self,
+        name: &str,
+        entry: &FileEntry,
+        content: &Content,
+        is_replacement: bool,
+    ) -> Result<FileStat, ContentError> {
+        let workdir = self.locked.workdir;
+        let file = self
+            .locked
+            .installer
+            .staging
+            .create_file(name, entry.executable)
+            .map_err(ContentError::Output)?;
+        if is_replacement {
+            // Some file systems have no permissions, and a vanished file is noticed at the rename.
+            let _ = DirectoryCache::new(&workdir.root)
+                .open_parent(&entry.path)
+                .and_then(|(directory, name)| {
+                    directory.copy_permissions(name, &file, entry.executable)
+                });
+        }
+        let mut output = StagedOutput {
+            file: &file,
+            progress: self.progress,
+            length: 0,
+            writeback_length: 0,
+        };
+        match content {
+            Content::Inline(bytes) => output.write_all(bytes).map_err(ContentError::Output)?,
+            Content::Blocks(content) => read_blocks(
+                self.blocks.expect("the batch has a file in blocks"),
+                content,
+                entry.size,
+                &mut output,
+            )?,
+        }
+        // A time that the file system cannot represent is no reason to withhold the file.
+        let _ = set_mtime(&file, entry.mtime_ns);
+        let synced = if self.is_syncing {
+            file.sync_all()
+        } else {
+            Ok(())
+        };
+        synced
+            .and_then(|()| FileStat::read(&file))
+            .map_err(ContentError::Output)
+    }
+}
+
+/// Counts progress, and keeps the disk busy while a large file is still being decrypted.
+struct StagedOutput<'a> {
+    file: &'a std::fs::File,
+    progress: &'a ProgressCounter<'a>,
+    length: u64,
+    writeback_length: u64,
+}
+
+impl Write for StagedOutput<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = self.file.write(bytes)?;
+        self.length += length as u64;
+        self.progress.add_bytes(length as u64);
+        if self.length - self.writeback_length >= WRITEBACK_INTERVAL_BYTES {
+            gannet_store::filesystem::start_writeback(
+                self.file,
+                self.writeback_length..self.length,
+            );
+            self.writeback_length = self.length;
+        }
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn compute_available_bytes(space: DiskSpace) -> u64 {
+    match space.total_bytes {
+        // Some network and FUSE file systems report no size.
+        0 => u64::MAX,
+        total_bytes => space
+            .free_bytes
+            .saturating_sub(MAX_RESERVE_BYTES.min(total_bytes / RESERVE_DIVISOR)),
+    }
+}
+
+/// Returns how many of `tasks`, at least one, go into the next batch.
+fn measure_batch(tasks: &[Task]) -> usize {
+    let mut total_bytes = 0;
+    let fitting = tasks.iter().take(MAX_BATCH_FILES).take_while(|task| {
+        total_bytes = task.get_size().saturating_add(total_bytes);
+        // Removals get their own batch: a write may need the name or the space that they free.
+        total_bytes <= MAX_BATCH_BYTES && task.entry.is_some() == tasks[0].entry.is_some()
+    });
+    fitting.count().max(1)
+}

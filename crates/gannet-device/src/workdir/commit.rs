@@ -1,0 +1,510 @@
+//! Records the working directory's changes as operations.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    sync::OnceLock,
+};
+
+use gannet_core::{OperationId, codec::Writer};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::{
+    Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
+    examine::{Alternatives, Examiner, Verdict},
+    filesystem::{DirectoryCache, FileStat, Node, is_absent},
+    install::decode_path,
+    record::{Fingerprint, Record},
+    scan::Candidate,
+    state::{StateUpdate, Variable},
+    versions::{LiveVersions, find_equal_entry},
+    walk::{Scope, SkipReason, SkippedPath},
+};
+use crate::{
+    Content, ContentRef, Edit, MAX_INLINE_BYTES, Result, TreeCursor, TreePath,
+    content::{Digest, MAX_PARALLEL_FILE_BYTES},
+};
+
+/// The memory for edits and inline content, above which a commit becomes several transactions.
+const MAX_BATCH_MEMORY_BYTES: u64 = 32 << 20;
+/// The memory that an edit takes beside its inline content.
+const EDIT_OVERHEAD_BYTES: u64 = 1024;
+/// The file content after which a transaction ends, so that an interrupted commit keeps its progress.
+const MAX_BATCH_CONTENT_BYTES: u64 = 4 << 30;
+/// Deleting this many files is a mass deletion if it is also more than half of them.
+const MIN_MASS_DELETION_COUNT: u64 = 20;
+/// Deleting this many files is a mass deletion however many remain.
+const MAX_UNCONFIRMED_DELETION_COUNT: u64 = 1000;
+/// Deletions that follow each other within this time count together.
+const DELETION_WINDOW_NS: u64 = 10_000_000_000;
+
+/// What a commit records, and how.
+#[derive(Clone, Copy, Default)]
+pub struct CommitOptions<'a> {
+    /// A description for the log.
+    pub message: Option<&'a str>,
+    /// The part of the directory to examine, or `None` for all of it.
+    pub scope: Option<&'a Scope>,
+    /// Confirms that a mass deletion is intended.
+    pub allow_mass_deletion: bool,
+    /// Whether a sync follows. Files whose versions a restored home has lost then wait for that
+    /// sync, which usually brings the versions back.
+    pub is_before_sync: bool,
+    /// Receives the bytes read.
+    pub progress: Option<ProgressCallback<'a>>,
+}
+
+/// What a commit did. Call [`CommitReport::check`] to learn whether the user must act.
+#[derive(Clone, Debug, Default)]
+pub struct CommitReport {
+    /// The operations written, in order. There are none if nothing changed.
+    pub operation_ids: Vec<OperationId>,
+    /// The number of files added or modified.
+    pub written_count: usize,
+    /// The number of files recorded as deleted.
+    pub deleted_count: usize,
+    /// The number of missing files whose deletion awaits confirmation.
+    pub held_deletion_count: usize,
+    /// What was left out.
+    pub skipped: Vec<SkippedPath>,
+}
+
+impl CommitReport {
+    /// Fails if a path was unreadable or a mass deletion awaits confirmation.
+    pub fn check(&self) -> Result<(), WorkdirError> {
+        let mut unreadable = self
+            .skipped
+            .iter()
+            .filter(|skipped| skipped.reason.is_error());
+        match (unreadable.next(), self.held_deletion_count) {
+            (Some(first), _) => Err(WorkdirError::Unreadable {
+                first: first.clone(),
+                count: 1 + unreadable.count(),
+            }),
+            (None, 0) => Ok(()),
+            (None, count) => Err(WorkdirError::MassDeletion { count }),
+        }
+    }
+
+    /// Returns the paths that were being written, which a later commit should examine again.
+    pub fn list_deferred(&self) -> impl Iterator<Item = &str> {
+        let deferred = self
+            .skipped
+            .iter()
+            .filter(|skipped| skipped.reason == SkipReason::BeingWritten);
+        deferred.map(|skipped| skipped.path.as_str())
+    }
+}
+
+impl Workdir {
+    /// Records the changed files durably. Each version is a state that its file really had: a file
+    /// that is being written is left for a later commit.
+    pub fn commit(&self, options: &CommitOptions) -> Result<CommitReport> {
+        self.lock()?.commit(options, true)
+    }
+}
+
+impl Locked<'_> {
+    pub(super) fn commit(
+        &self,
+        options: &CommitOptions,
+        includes_deletions: bool,
+    ) -> Result<CommitReport> {
+        let workdir = self.workdir;
+        let lost_bases = workdir.find_lost_bases()?;
+        let is_waiting = !lost_bases.is_empty()
+            && options.is_before_sync
+            && workdir
+                .state
+                .get_variable(Variable::HasLostBases)?
+                .is_none();
+        let forced_paths = if is_waiting {
+            &BTreeSet::new()
+        } else {
+            &lost_bases
+        };
+        let mut scan = workdir.scan(options.scope.unwrap_or(&Scope::all()), forced_paths)?;
+        if !includes_deletions {
+            scan.missing.clear();
+        }
+        let report = CommitReport {
+            skipped: scan.skipped,
+            ..CommitReport::default()
+        };
+        if scan.candidates.is_empty() && scan.missing.is_empty() {
+            return Ok(report);
+        }
+        // Small files go first, so that notes are saved before a video is read.
+        scan.candidates
+            .sort_by_key(|candidate| candidate.stat.size > MAX_PARALLEL_FILE_BYTES);
+        let sizes = scan.candidates.iter().map(|candidate| candidate.stat.size);
+        let mut committer = Committer {
+            examiner: Examiner {
+                workdir,
+                clock_ns: self.read_clock_ns()?,
+                progress: ProgressCounter::new(options.progress.unwrap_or(&|_| {}), sizes),
+                writer: Mutex::new(None),
+                importer: OnceLock::new(),
+            },
+            options,
+            lost_bases: &lost_bases,
+            forced_paths,
+            versions: LiveVersions::new(workdir.repository.get_tree()?)?,
+            unmatched_deletions: count_digests(&scan.missing),
+            batch: Batch::default(),
+            report,
+        };
+        let mut remaining = scan.candidates.as_slice();
+        while !remaining.is_empty() {
+            committer.write_batch()?;
+            let batch;
+            (batch, remaining) = remaining.split_at(measure_batch(remaining));
+            committer.add_candidates(batch)?;
+        }
+        committer.add_deletions(scan.missing)?;
+        committer.write_batch()?;
+        Ok(committer.report)
+    }
+
+    /// Bases the files of an interrupted commit on the versions that it wrote, if it wrote them.
+    pub(super) fn recover_commit(&self) -> Result<()> {
+        let state = &self.workdir.state;
+        let Some(files) = state.decode_variable(Variable::CommitJournal, |reader| {
+            reader.read_list("file count", reader.len(), |reader| {
+                Ok((
+                    decode_path(reader)?,
+                    Fingerprint::decode(reader)?,
+                    reader.read_bool("executable flag")?,
+                ))
+            })
+        })?
+        else {
+            return Ok(());
+        };
+        let versions = LiveVersions::new(self.workdir.repository.get_tree()?)?;
+        let records = state.get_records(files.iter().map(|(path, ..)| path.as_str()))?;
+        let mut update = StateUpdate::default();
+        for ((path, fingerprint, executable), record) in files.into_iter().zip(records) {
+            if let Some(entry) = find_equal_entry(
+                &versions.list_adoptable(&path, record.as_ref())?,
+                &fingerprint,
+            ) {
+                let stat = FileStat {
+                    size: entry.size,
+                    mtime_ns: 0,
+                    ctime_ns: 0,
+                    inode: 0,
+                    executable,
+                };
+                update
+                    .records
+                    .push((path.clone(), Some(Record::new(entry, stat.to_untrusted()))));
+                update.pending.push((path, None));
+            }
+        }
+        update.variables.extend([
+            (Variable::CommitJournal, None),
+            (Variable::RecordCursor, None),
+        ]);
+        Ok(state.apply(&update)?)
+    }
+}
+
+struct Committer<'a> {
+    examiner: Examiner<'a>,
+    options: &'a CommitOptions<'a>,
+    lost_bases: &'a BTreeSet<TreePath>,
+    forced_paths: &'a BTreeSet<TreePath>,
+    /// The tree as it was before the commit.
+    versions: LiveVersions,
+    /// The number of missing files with each content, less the new files with it: a rename is no loss.
+    unmatched_deletions: HashMap<Digest, u64>,
+    batch: Batch,
+    report: CommitReport,
+}
+
+/// One transaction's edits, and the state changes that follow it.
+#[derive(Default)]
+struct Batch {
+    edits: Vec<Edit>,
+    /// For each edit that writes a file, in order.
+    files: Vec<WrittenFile>,
+    update: StateUpdate,
+}
+
+struct WrittenFile {
+    path: TreePath,
+    content: ContentRef,
+    executable: bool,
+    stat: FileStat,
+}
+
+impl Committer<'_> {
+    fn add_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
+        let examiner = &self.examiner;
+        let jobs = (candidates.iter())
+            .map(|candidate| {
+                let adoptable = self
+                    .versions
+                    .list_adoptable(&candidate.path, candidate.record.as_ref())?;
+                Ok((
+                    candidate,
+                    Alternatives {
+                        adoptable,
+                        is_base_lost: self.forced_paths.contains(&candidate.path),
+                    },
+                ))
+            })
+            .collect::<Result<Vec<_>>>()?;
+        let (small, large) = jobs.split_at(
+            jobs.partition_point(|(candidate, _)| candidate.stat.size <= MAX_PARALLEL_FILE_BYTES),
+        );
+        let create_cache = || DirectoryCache::new(&examiner.workdir.root);
+        let mut verdicts = (small.par_iter())
+            .map_init(create_cache, |directories, (candidate, alternatives)| {
+                examiner.examine(directories, candidate, alternatives)
+            })
+            .collect::<Result<Vec<_>>>()?;
+        for (candidate, alternatives) in large {
+            verdicts.push(examiner.examine(&mut create_cache(), candidate, alternatives)?);
+        }
+        for (candidate, verdict) in candidates.iter().zip(verdicts) {
+            self.add_verdict(candidate, verdict);
+        }
+        Ok(())
+    }
+
+    fn add_verdict(&mut self, candidate: &Candidate, verdict: Verdict) {
+        let path = candidate.path.clone();
+        let batch = &mut self.batch;
+        match verdict {
+            Verdict::Unchanged(record) => batch.update.records.push((path, Some(record))),
+            Verdict::Adopted(record) => {
+                batch.update.pending.push((path.clone(), None));
+                batch.update.records.push((path, Some(record)));
+            }
+            Verdict::Changed { file, digest, stat } => {
+                if candidate.record.is_none()
+                    && let Some(count) = self.unmatched_deletions.get_mut(&digest)
+                {
+                    *count = count.saturating_sub(1);
+                }
+                let content = match file.content {
+                    Content::Inline(_) => ContentRef::Inline { hash: digest },
+                    Content::Blocks(content) => ContentRef::Blocks(content),
+                };
+                batch.files.push(WrittenFile {
+                    path: path.clone(),
+                    content,
+                    executable: file.executable,
+                    stat,
+                });
+                let base = candidate.record.as_ref().map(|record| record.base.clone());
+                batch.edits.push(Edit {
+                    path,
+                    file: Some(file),
+                    base,
+                });
+            }
+            Verdict::Skipped(reason) => self.report.skipped.push(SkippedPath {
+                path: path.to_string(),
+                reason,
+            }),
+            Verdict::Vanished => {}
+        }
+    }
+
+    fn add_deletions(&mut self, missing: Vec<(TreePath, Record)>) -> Result<()> {
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let workdir = self.examiner.workdir;
+        // Removing the whole directory removes its files and its marker in no particular order.
+        workdir.check_marker()?;
+        let is_name_folding = workdir.is_name_folding();
+        let mut directories = DirectoryCache::new(&workdir.root);
+        let mut deletions = Vec::new();
+        for (path, record) in missing {
+            match directories
+                .open_parent(&path)
+                .and_then(|(directory, name)| directory.get_node(name))
+            {
+                // An editor that saves by renaming was between its two renames.
+                Ok(Some(Node::File(_))) if !is_name_folding => continue,
+                Err(error) if !is_absent(&error) => continue,
+                _ => {}
+            }
+            if self.lost_bases.contains(&path) || self.versions.is_live(&record.base)? {
+                deletions.push((path, record));
+                continue;
+            }
+            if let Some(count) = self
+                .unmatched_deletions
+                .get_mut(record.content.get_digest())
+            {
+                *count = count.saturating_sub(1);
+            }
+            self.batch.update.pending.push((path.clone(), None));
+            self.batch.update.records.push((path, None));
+        }
+        if self.is_mass_deletion()? {
+            // Renames are committed all the same.
+            deletions.retain(|(_, record)| {
+                match self
+                    .unmatched_deletions
+                    .get_mut(record.content.get_digest())
+                {
+                    Some(count) if *count > 0 => {
+                        *count -= 1;
+                        self.report.held_deletion_count += 1;
+                        false
+                    }
+                    _ => true,
+                }
+            });
+        }
+        for (path, record) in deletions {
+            self.batch.update.records.push((path.clone(), None));
+            self.batch.edits.push(Edit {
+                path,
+                file: None,
+                base: Some(record.base),
+            });
+        }
+        Ok(())
+    }
+
+    /// Decides on the unmatched deletions. A daemon sees one `rm -r` as many small commits, so
+    /// those just before count too.
+    fn is_mass_deletion(&mut self) -> Result<bool> {
+        let count: u64 = self.unmatched_deletions.values().sum();
+        if count == 0 || self.options.allow_mass_deletion {
+            return Ok(false);
+        }
+        let (state, clock_ns) = (&self.examiner.workdir.state, self.examiner.clock_ns as u64);
+        let recent = state.decode_variable(Variable::RecentDeletions, |reader| {
+            Ok((reader.read_varint()?, reader.read_varint()?))
+        })?;
+        let recent_count = match recent {
+            Some((time_ns, count))
+                if self.options.scope.is_some()
+                    && time_ns.abs_diff(clock_ns) < DELETION_WINDOW_NS =>
+            {
+                count
+            }
+            _ => 0,
+        };
+        let total_count = count + recent_count;
+        let is_mass_deletion = total_count >= MAX_UNCONFIRMED_DELETION_COUNT
+            || total_count >= MIN_MASS_DELETION_COUNT
+                && total_count * 2 > state.count_records()? + recent_count;
+        let mut bytes = Vec::new();
+        bytes.write_varint(clock_ns);
+        bytes.write_varint(if is_mass_deletion {
+            recent_count
+        } else {
+            total_count
+        });
+        self.batch
+            .update
+            .variables
+            .push((Variable::RecentDeletions, Some(bytes)));
+        Ok(is_mass_deletion)
+    }
+
+    fn write_batch(&mut self) -> Result<()> {
+        let Batch {
+            edits,
+            files,
+            mut update,
+        } = std::mem::take(&mut self.batch);
+        let workdir = self.examiner.workdir;
+        if edits.is_empty() && update.records.is_empty() {
+            return Ok(workdir.state.apply(&update)?);
+        }
+        if !edits.is_empty() {
+            if let Some(importer) = self.examiner.importer.get() {
+                let roots: HashSet<_> = files
+                    .iter()
+                    .filter_map(|file| file.content.get_root())
+                    .collect();
+                importer.flush_selected(|root| roots.contains(root))?;
+            }
+            workdir
+                .state
+                .set_variable(Variable::CommitJournal, Some(encode_journal(&files)))?;
+            self.report.written_count += files.len();
+            self.report.deleted_count += edits.len() - files.len();
+            let commit = self
+                .examiner
+                .use_writer(|writer| writer.commit(edits, self.options.message.unwrap_or("")))?;
+            self.report.operation_ids.extend(commit.operation_ids);
+            let mut bases = commit.bases;
+            for WrittenFile {
+                path,
+                content,
+                executable,
+                stat,
+            } in files
+            {
+                let base = bases
+                    .remove(&path)
+                    .expect("a commit returns the base of each file that it wrote");
+                update.records.push((
+                    path,
+                    Some(Record {
+                        base,
+                        content,
+                        executable,
+                        stat,
+                    }),
+                ));
+            }
+            update.variables.push((Variable::CommitJournal, None));
+        }
+        update.cover_records(
+            &TreeCursor::from_history(workdir.repository.get_state()?.get_totals().cursor),
+            !self.lost_bases.is_empty(),
+        );
+        Ok(workdir.state.apply(&update)?)
+    }
+}
+
+/// Returns how many of `candidates`, at least one, go into the next transaction.
+fn measure_batch(candidates: &[Candidate]) -> usize {
+    let (mut memory_bytes, mut content_bytes) = (0, 0);
+    let fitting = candidates.iter().take_while(|candidate| {
+        let size = candidate.stat.size;
+        memory_bytes += EDIT_OVERHEAD_BYTES
+            + if size <= MAX_INLINE_BYTES as u64 {
+                size
+            } else {
+                0
+            };
+        content_bytes = size.saturating_add(content_bytes);
+        memory_bytes <= MAX_BATCH_MEMORY_BYTES && content_bytes <= MAX_BATCH_CONTENT_BYTES
+    });
+    fitting.count().max(1)
+}
+
+fn count_digests(files: &[(TreePath, Record)]) -> HashMap<Digest, u64> {
+    let mut counts = HashMap::new();
+    for (_, record) in files {
+        *counts.entry(*record.content.get_digest()).or_default() += 1;
+    }
+    counts
+}
+
+fn encode_journal(files: &[WrittenFile]) -> Vec<u8> {
+    let mut journal = Vec::new();
+    journal.write_list(files, |output, file| {
+        output.write_bytes(file.path.as_bytes());
+        Fingerprint {
+            digest: *file.content.get_digest(),
+            executable: file.executable,
+        }
+        .encode(output);
+        output.write_u8(file.stat.executable.into());
+    });
+    journal
+}

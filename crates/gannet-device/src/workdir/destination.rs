@@ -1,0 +1,157 @@
+//! Checks and prepares the location of a file that a checkout writes or removes.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    io,
+};
+
+use super::{
+    Workdir,
+    error::Obstacle,
+    filesystem::{
+        Directory, DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path,
+    },
+    record::{Fingerprint, Record},
+};
+use crate::{MAX_PATH_DEPTH, STATE_DIRECTORY_NAME};
+
+/// A tracked file that was found unmodified, and that may therefore be replaced or removed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CleanFile {
+    pub fingerprint: Fingerprint,
+    pub stat: FileStat,
+}
+
+/// Opens and creates the directories of one checkout batch, and remembers those that it changed.
+pub(super) struct Destinations<'a> {
+    workdir: &'a Workdir,
+    /// The last directory opened.
+    current: Option<(String, Directory)>,
+    /// On a file system that folds names, the exact names in each directory that was entered.
+    listings: Option<HashMap<String, HashSet<String>>>,
+    pub changed_directories: BTreeSet<String>,
+}
+
+/// Returns the unmodified file at `path`, or `None` if no file is there.
+pub(super) fn inspect_destination(
+    directories: &mut DirectoryCache,
+    path: &str,
+    record: Option<&Record>,
+    clock_ns: i64,
+) -> Result<Option<CleanFile>, Obstacle> {
+    let (directory, name) = match directories.open_parent(path) {
+        Err(error) if is_absent(&error) => return Ok(None),
+        result => result?,
+    };
+    let (stat, record) = match (directory.get_node(name)?, record) {
+        (None | Some(Node::Directory), _) => return Ok(None),
+        (Some(Node::Symlink | Node::Special), _) => return Err(Obstacle::NotRegularFile),
+        (Some(Node::File(_)), None) => return Err(Obstacle::UntrackedFile),
+        (Some(Node::File(stat)), Some(record)) => (stat, record),
+    };
+    let fingerprint = record.get_fingerprint();
+    if stat == record.stat {
+        return Ok(Some(CleanFile { fingerprint, stat }));
+    }
+    if stat.size != record.stat.size
+        || Fingerprint::compute(&directory.open_file(name)?.0, &stat)? != fingerprint
+    {
+        return Err(Obstacle::UncommittedEdit);
+    }
+    Ok(Some(CleanFile {
+        fingerprint,
+        stat: stat.to_cached(clock_ns),
+    }))
+}
+
+impl<'a> Destinations<'a> {
+    pub fn new(workdir: &'a Workdir) -> Self {
+        Self {
+            workdir,
+            current: None,
+            listings: workdir.is_name_folding().then(HashMap::new),
+            changed_directories: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the directory that is to contain `path`, creating it if necessary, and the file's name.
+    pub fn prepare_parent<'p>(&mut self, path: &'p str) -> Result<(&Directory, &'p str), Obstacle> {
+        // FAT and NTFS drop these characters from the end of a name.
+        if self.listings.is_some() && path.split('/').any(|name| name.ends_with(['.', ' '])) {
+            return Err(Obstacle::InvalidName);
+        }
+        let (parent, name) = split_path(path);
+        let current = match self.current.take() {
+            Some(current) if current.0 == parent => current,
+            _ => {
+                let directory = self.create_directories(parent)?;
+                self.changed_directories.insert(parent.to_owned());
+                (parent.to_owned(), directory)
+            }
+        };
+        Ok((&self.current.insert(current).1, name))
+    }
+
+    /// Removes the directories above the removed file `path` that are now empty.
+    pub fn prune_parents(&mut self, path: &str) {
+        let mut directories = DirectoryCache::new(&self.workdir.root);
+        for ancestor in list_ancestors(path).skip(1) {
+            let removed = directories
+                .open_parent(ancestor)
+                .and_then(|(parent, name)| parent.remove_child(name));
+            if removed.is_err() {
+                break;
+            }
+            self.current = None;
+            self.changed_directories
+                .insert(split_path(ancestor).0.to_owned());
+        }
+    }
+
+    fn create_directories(&mut self, path: &str) -> Result<Directory, Obstacle> {
+        let mut directory = self.workdir.root.open_descendant("")?;
+        let ancestors: Vec<_> = list_ancestors(path).collect();
+        for &ancestor in ancestors.iter().rev() {
+            let (parent, name) = split_path(ancestor);
+            let child = match directory.open_child(name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    directory.create_child(name)?;
+                    self.changed_directories.insert(parent.to_owned());
+                    directory.open_child(name)?
+                }
+                Err(error) if is_absent(&error) => {
+                    return Err(Obstacle::ParentIsNotDirectory(ancestor.into()));
+                }
+                result => result?,
+            };
+            if let Some(listings) = &mut self.listings {
+                let names = listings.entry(parent.to_owned()).or_default();
+                if !names.contains(name) {
+                    *names = directory.list_names()?.into_iter().collect();
+                }
+                // A file placed under another spelling would be scanned as a deletion and a new file.
+                if !names.contains(name) {
+                    return Err(Obstacle::ParentNameCollision(ancestor.into()));
+                }
+            }
+            if self.workdir.home_path.as_deref() == Some(ancestor)
+                || child.get_node(STATE_DIRECTORY_NAME)?.is_some()
+            {
+                return Err(Obstacle::ForeignDirectory(ancestor.into()));
+            }
+            directory = child;
+        }
+        Ok(directory)
+    }
+}
+
+/// Removes the directory `name` if it contains nothing but empty directories.
+pub(super) fn remove_empty_tree(parent: &Directory, name: &str, depth: usize) -> io::Result<()> {
+    if depth < MAX_PATH_DEPTH {
+        let directory = parent.open_child(name)?;
+        for child in directory.list_names()? {
+            remove_empty_tree(&directory, &child, depth + 1)?;
+        }
+    }
+    parent.remove_child(name)
+}

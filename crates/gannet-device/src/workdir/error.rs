@@ -1,0 +1,137 @@
+//! Failures of working directory calls, and reasons why one file cannot be updated.
+
+use std::{io, path::PathBuf};
+
+use gannet_core::RepositoryId;
+
+use super::SkippedPath;
+use crate::TreePath;
+
+/// A failure that concerns the working directory or a file's content.
+#[derive(Debug, thiserror::Error)]
+pub enum WorkdirError {
+    /// The marker is absent, so the directory's contents say nothing about the repository.
+    #[error(
+        "{} is not a working directory: it has no .gannet/repository file. If it is on a removable disk, mount the disk; nothing was deleted",
+        root.display()
+    )]
+    MissingMarker { root: PathBuf },
+    /// The marker has an unknown format.
+    #[error("{} is not a version 1 working directory marker", path.display())]
+    InvalidMarker { path: PathBuf },
+    /// The directory belongs to another repository.
+    #[error("{} is the working directory of repository {actual}, not of {expected}", root.display())]
+    WrongRepository {
+        root: PathBuf,
+        expected: RepositoryId,
+        actual: RepositoryId,
+    },
+    /// Another command kept the working directory locked.
+    #[error("another command has used {} for more than {timeout_s} seconds; retry when it ends", root.display())]
+    Busy { root: PathBuf, timeout_s: u64 },
+    /// Some paths could not be read. Everything else was committed.
+    #[error("{first} ({count} unreadable in all); nothing in them counts as deleted")]
+    Unreadable { first: SkippedPath, count: usize },
+    /// Many files are missing. Everything else was committed.
+    #[error(
+        "{count} missing files were not recorded as deleted; confirm with `gannet commit --allow-mass-deletion`, or bring them back with `gannet restore .`"
+    )]
+    MassDeletion { count: usize },
+    /// Files could not be written for lack of space.
+    #[error("the disk that holds {} is full: {count} files wait for space; free some and sync again, or use `gannet evict`", root.display())]
+    DiskFull { root: PathBuf, count: usize },
+    /// A file's blocks are not all on this device.
+    #[error("the content of {path:?} is not on this device yet; run `gannet sync` to fetch it")]
+    ContentPending { path: TreePath },
+    /// A file's blocks are absent because the selection excludes it.
+    #[error(
+        "the content of {path:?} is not selected on this device; run `gannet pin` with its path, then `gannet sync`"
+    )]
+    ContentNotSelected { path: TreePath },
+    /// No file matches a path.
+    #[error(
+        "no file is at or below {path:?} in that version of the repository; `gannet ls` lists the files"
+    )]
+    NoSuchFile { path: String },
+    /// A path has no conflict copy.
+    #[error("{path:?} has no conflict; `gannet conflicts` lists those that do")]
+    NoConflict { path: TreePath },
+    /// The file to keep is not one of the path's conflict copies.
+    #[error("{copy:?} is not a conflict copy of {path:?}")]
+    NotAConflictCopy { path: TreePath, copy: TreePath },
+    /// A file lost its name to a directory.
+    #[error("{path:?} is a directory; rename or delete the conflict copy {copy:?} instead")]
+    DirectoryConflict { path: TreePath, copy: TreePath },
+    /// A file must be up to date for the command to be safe, and is not.
+    #[error("{path:?} cannot be updated: {reason}")]
+    Blocked { path: TreePath, reason: String },
+    /// A selection pattern is malformed.
+    #[error("invalid pattern {pattern:?}: {reason}")]
+    InvalidPattern { pattern: String, reason: String },
+    /// Evicting would drop the only known copy of a file.
+    #[error("nothing was evicted: {path:?} {reason} ({count} such files in all)")]
+    OnlyCopy {
+        path: TreePath,
+        reason: &'static str,
+        count: usize,
+    },
+}
+
+impl WorkdirError {
+    /// Returns whether the same call may succeed later without any other change.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::Busy { .. } | Self::ContentPending { .. } | Self::ContentNotSelected { .. }
+        )
+    }
+}
+
+/// Why a checkout left one path as it was. The next checkout tries again.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Obstacle {
+    #[error("it has an uncommitted edit")]
+    UncommittedEdit,
+    #[error("an uncommitted file has this name, or one that this file system treats as equal")]
+    UntrackedFile,
+    #[error("a directory that is not empty has this name")]
+    Directory,
+    #[error("a symbolic link or special file has this name")]
+    NotRegularFile,
+    #[error("a file or symbolic link has the name of its directory {0:?}")]
+    ParentIsNotDirectory(String),
+    #[error("its directory {0:?} has a name that this file system treats as equal to another")]
+    ParentNameCollision(String),
+    #[error("it is inside {0:?}, which is a device home or another working directory")]
+    ForeignDirectory(String),
+    #[error("this file system cannot store its name")]
+    InvalidName,
+    #[error("a process has it open for writing")]
+    OpenForWriting,
+    #[error("a block of it is missing")]
+    MissingContent,
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("{0}")]
+    InvalidContent(String),
+    #[error("{0}")]
+    Io(io::Error),
+}
+
+impl Obstacle {
+    /// Returns the text that is stored with a pending path. A path that only waits for content has none.
+    pub fn to_reason(&self) -> Option<String> {
+        (!matches!(self, Self::MissingContent)).then(|| self.to_string())
+    }
+}
+
+impl From<io::Error> for Obstacle {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            io::ErrorKind::InvalidFilename | io::ErrorKind::InvalidInput => Self::InvalidName,
+            io::ErrorKind::AlreadyExists => Self::UntrackedFile,
+            _ => Self::Io(error),
+        }
+    }
+}

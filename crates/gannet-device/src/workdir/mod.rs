@@ -1,0 +1,310 @@
+//! A directory of ordinary files that mirrors a repository's tree. `docs/files.md` describes its behavior.
+//!
+//! Each tracked file has a record of the version that it is based on. A commit turns differences
+//! between files and records into operations, and a checkout turns differences between records and
+//! the tree into files. The records live in the directory's own `.gannet/`, so the two are backed
+//! up, restored and unmounted together.
+
+mod checkout;
+mod commit;
+mod destination;
+mod error;
+mod evict;
+mod examine;
+mod filesystem;
+mod ignore;
+mod install;
+mod plan;
+mod record;
+mod restore;
+mod scan;
+mod selection;
+mod state;
+mod status;
+mod versions;
+mod walk;
+mod wants;
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+    time::{Duration, Instant},
+};
+
+use gannet_core::RepositoryId;
+
+pub use self::{
+    checkout::{BlockedFile, CheckoutReport},
+    commit::{CommitOptions, CommitReport},
+    error::WorkdirError,
+    evict::{EvictOptions, EvictReport},
+    ignore::IGNORE_FILE_NAME,
+    restore::RestoreReport,
+    selection::{Selection, SelectionRule},
+    status::{ChangeKind, FileState, PendingFiles, UncommittedChange, UncommittedChanges},
+    walk::{Scope, SkipReason, SkippedPath},
+};
+use self::{
+    filesystem::{Directory, Node, read_clock_ns},
+    install::Installer,
+    state::State,
+};
+use crate::{Error, Repository, Result, STATE_DIRECTORY_NAME};
+
+const MARKER_FILE_NAME: &str = "repository";
+const MARKER_PREFIX: &str = "gannet working directory 1\n";
+const LOCK_FILE_NAME: &str = "lock";
+const STATE_FILE_NAME: &str = "state.sqlite";
+/// How long a command waits for another one that is changing the same working directory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1800);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// An open working directory. Any number of threads and processes may have it open at once.
+pub struct Workdir {
+    repository: Repository,
+    root_path: PathBuf,
+    root: Directory,
+    state_directory: Directory,
+    state: State,
+    /// The device's home relative to the root, if it is inside. It holds secrets and is never synced.
+    home_path: Option<String>,
+}
+
+/// How much file content a commit has read or a checkout has written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FileProgress {
+    /// The bytes processed so far.
+    pub done_bytes: u64,
+    /// The bytes that the call expects to process.
+    pub total_bytes: u64,
+}
+
+/// Receives progress, from any thread.
+pub type ProgressCallback<'a> = &'a (dyn Fn(FileProgress) + Sync);
+
+impl Workdir {
+    /// Makes `root` a working directory of `repository`, creating it if necessary. Files already
+    /// there are kept, and the next commit adds them.
+    pub fn create(repository: &Repository, root: &Path) -> Result<Self> {
+        let state_path = root.join(STATE_DIRECTORY_NAME);
+        if Self::read_marker(root)?.is_none() {
+            write_marker(&state_path, &repository.get_id())
+                .map_err(Error::from_io("create", &state_path))?;
+        }
+        Self::open(repository, root)
+    }
+
+    /// Opens the working directory at `root`, which must have the marker of `repository`.
+    pub fn open(repository: &Repository, root: &Path) -> Result<Self> {
+        let expected = repository.get_id();
+        match Self::read_marker(root)? {
+            None => return Err(WorkdirError::MissingMarker { root: root.into() }.into()),
+            Some(actual) if actual != expected => {
+                return Err(WorkdirError::WrongRepository {
+                    root: root.into(),
+                    expected,
+                    actual,
+                }
+                .into());
+            }
+            Some(_) => {}
+        }
+        let root_path = fs::canonicalize(root).map_err(Error::from_io("resolve", root))?;
+        let state_path = root_path.join(STATE_DIRECTORY_NAME);
+        let root = Directory::open(&root_path).map_err(Error::from_io("open", &root_path))?;
+        let home = fs::canonicalize(repository.get_device().get_home()).ok();
+        let home_path =
+            home.and_then(|home| Some(home.strip_prefix(&root_path).ok()?.to_str()?.to_owned()));
+        Ok(Self {
+            repository: repository.clone(),
+            state_directory: root
+                .open_child(STATE_DIRECTORY_NAME)
+                .map_err(Error::from_io("open", &state_path))?,
+            state: State::open(&state_path.join(STATE_FILE_NAME))?,
+            root,
+            root_path,
+            home_path,
+        })
+    }
+
+    /// Opens the working directory that `repository` is configured with, if it has one.
+    pub fn open_configured(repository: &Repository) -> Result<Option<Self>> {
+        let root = repository.get_config()?.working_directory;
+        root.map(|root| Self::open(repository, &root)).transpose()
+    }
+
+    /// Returns the root and the repository of the working directory that contains `start`.
+    pub fn find_root(start: &Path) -> Result<Option<(PathBuf, RepositoryId)>> {
+        let start = fs::canonicalize(start).map_err(Error::from_io("resolve", start))?;
+        for root in start.ancestors() {
+            if let Some(repository) = Self::read_marker(root)? {
+                return Ok(Some((root.to_owned(), repository)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the repository of which `root` itself is a working directory, if it is one.
+    pub fn read_marker(root: &Path) -> Result<Option<RepositoryId>> {
+        let path = root.join(STATE_DIRECTORY_NAME).join(MARKER_FILE_NAME);
+        let bytes = match fs::read(&path) {
+            Err(error) if filesystem::is_absent(&error) => return Ok(None),
+            result => result.map_err(Error::from_io("read", &path))?,
+        };
+        let repository = String::from_utf8_lossy(&bytes)
+            .strip_prefix(MARKER_PREFIX)
+            .and_then(|id| id.parse().ok());
+        Ok(Some(
+            repository.ok_or(WorkdirError::InvalidMarker { path })?,
+        ))
+    }
+
+    /// Returns the absolute path of the directory.
+    pub fn get_root(&self) -> &Path {
+        &self.root_path
+    }
+
+    /// Returns the repository that the directory mirrors.
+    pub fn get_repository(&self) -> &Repository {
+        &self.repository
+    }
+
+    /// Waits for exclusive use of the directory, and finishes whatever a crash interrupted.
+    fn lock(&self) -> Result<Locked<'_>> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match self.try_lock()? {
+                Some(locked) => return Ok(locked),
+                None if Instant::now() < deadline => std::thread::sleep(LOCK_POLL_INTERVAL),
+                None => {
+                    let (root, timeout_s) = (self.root_path.clone(), LOCK_TIMEOUT.as_secs());
+                    return Err(WorkdirError::Busy { root, timeout_s }.into());
+                }
+            }
+        }
+    }
+
+    fn try_lock(&self) -> Result<Option<Locked<'_>>> {
+        self.check_marker()?;
+        let path = self
+            .root_path
+            .join(STATE_DIRECTORY_NAME)
+            .join(LOCK_FILE_NAME);
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&path);
+        let file = file.map_err(Error::from_io("open", &path))?;
+        match file.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            Err(TryLockError::Error(error)) => return Err(Error::from_io("lock", &path)(error)),
+        }
+        let lock = LockGuard(file);
+        let locked = Locked {
+            workdir: self,
+            installer: Installer::open(self)?,
+            lock,
+        };
+        locked.recover_commit()?;
+        Ok(Some(locked))
+    }
+
+    /// Fails if the directory was deleted, moved, unmounted or replaced since it was opened.
+    fn check_marker(&self) -> Result<()> {
+        let state_path = self.root_path.join(STATE_DIRECTORY_NAME);
+        let has_marker = matches!(
+            self.state_directory.get_node(MARKER_FILE_NAME),
+            Ok(Some(Node::File(_)))
+        );
+        if has_marker
+            && Directory::open(&state_path)
+                .is_ok_and(|current| current.is_same(&self.state_directory))
+        {
+            return Ok(());
+        }
+        Err(WorkdirError::MissingMarker {
+            root: self.root_path.clone(),
+        }
+        .into())
+    }
+
+    /// Returns whether the file system treats names that differ in letter case as equal.
+    fn is_name_folding(&self) -> bool {
+        let marker_name = MARKER_FILE_NAME.to_uppercase();
+        matches!(self.state_directory.get_node(marker_name), Ok(Some(_)))
+    }
+
+    fn describe_io(&self, action: &'static str) -> impl FnOnce(io::Error) -> Error {
+        Error::from_io(action, &self.root_path)
+    }
+}
+
+/// Exclusive use of a working directory that has no interrupted work.
+struct Locked<'a> {
+    workdir: &'a Workdir,
+    installer: Installer<'a>,
+    lock: LockGuard,
+}
+
+struct LockGuard(File);
+
+impl Locked<'_> {
+    fn read_clock_ns(&self) -> Result<i64> {
+        read_clock_ns(&self.lock.0)
+            .map_err(self.workdir.describe_io("read the file system time of"))
+    }
+}
+
+impl Drop for LockGuard {
+    fn drop(&mut self) {
+        // A child process that is being spawned shares the descriptor, and would extend the lock.
+        let _ = self.0.unlock();
+    }
+}
+
+/// Sums the progress of parallel workers.
+struct ProgressCounter<'a> {
+    callback: ProgressCallback<'a>,
+    done_bytes: AtomicU64,
+    total_bytes: u64,
+}
+
+impl<'a> ProgressCounter<'a> {
+    fn new(callback: ProgressCallback<'a>, sizes: impl Iterator<Item = u64>) -> Self {
+        Self {
+            callback,
+            done_bytes: AtomicU64::new(0),
+            total_bytes: sizes.fold(0, u64::saturating_add),
+        }
+    }
+
+    fn add_bytes(&self, length: u64) {
+        let done_bytes = self.done_bytes.fetch_add(length, Ordering::Relaxed) + length;
+        (self.callback)(FileProgress {
+            done_bytes: done_bytes.min(self.total_bytes),
+            total_bytes: self.total_bytes,
+        });
+    }
+}
+
+fn write_marker(state_path: &Path, repository: &RepositoryId) -> io::Result<()> {
+    gannet_store::filesystem::create_directory(state_path)?;
+    // Records without a marker belong to an unknown repository.
+    for suffix in ["", "-wal", "-shm"] {
+        match fs::remove_file(state_path.join(format!("{STATE_FILE_NAME}{suffix}"))) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    let path = state_path.join(MARKER_FILE_NAME);
+    let temporary_path = path.with_extension("new");
+    let mut file = File::create(&temporary_path)?;
+    writeln!(file, "{MARKER_PREFIX}{repository}")?;
+    file.sync_all()?;
+    fs::rename(&temporary_path, &path)?;
+    gannet_store::filesystem::sync_parent(&path)
+}

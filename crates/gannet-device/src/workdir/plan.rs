@@ -1,0 +1,154 @@
+//! Finds the differences between the records and the tree, and changes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gannet_core::codec::Writer;
+
+use super::{
+    Workdir,
+    record::Record,
+    state::{StateUpdate, Variable},
+};
+use crate::{FileEntry, Result, Tree, TreeCursor, TreePath};
+
+/// One path that a checkout must write or remove.
+pub(super) struct Task {
+    pub path: TreePath,
+    pub record: Option<Record>,
+    /// `None` for a removal.
+    pub entry: Option<FileEntry>,
+    /// Whether the store lacks the record's version, so that the file may be its only copy.
+    pub has_lost_base: bool,
+}
+
+/// What a checkout must do. Each list is in path order.
+pub(super) struct Plan {
+    pub tasks: Vec<Task>,
+    /// The selected files whose content is incomplete.
+    pub waiting: Vec<TreePath>,
+    /// The changes to the state that need no change to a file.
+    pub update: StateUpdate,
+    /// The tree's cursor.
+    pub cursor: TreeCursor,
+    /// The new value of [`Variable::CheckoutCursor`], if it differs from the stored one.
+    pub checkout_cursor: Option<Vec<u8>>,
+    pub has_lost_bases: bool,
+}
+
+impl Task {
+    pub fn get_size(&self) -> u64 {
+        self.entry.as_ref().map_or(0, |entry| entry.size)
+    }
+}
+
+impl Workdir {
+    pub(super) fn plan_checkout(&self, tree: &Tree) -> Result<Plan> {
+        let selection = self.repository.get_selection()?;
+        let lost_bases = self.find_lost_bases()?;
+        let pending: BTreeMap<_, _> = self.state.list_pending()?.into_iter().collect();
+        let current = (tree.get_cursor()?, selection.compute_digest());
+        let stored = self
+            .state
+            .decode_variable(Variable::CheckoutCursor, |reader| {
+                Ok((TreeCursor::decode(reader)?, reader.read_array()?))
+            })?;
+        let changed_paths = match &stored {
+            Some((cursor, digest)) if *digest == current.1 && lost_bases.is_empty() => {
+                tree.list_changed_paths(cursor)?
+            }
+            _ => None,
+        };
+        let is_current = stored.as_ref() == Some(&current)
+            && self.state.get_variable(Variable::RecordCursor)?.is_some();
+        let mut update = StateUpdate::default();
+        let mut tasks = Vec::new();
+        let mut compare =
+            |path: TreePath, record: Option<Record>, entry: Option<FileEntry>| -> Result<()> {
+                match (record, entry) {
+                    (None, None) => {}
+                    (None, Some(entry)) if !self.is_selected(&selection, &entry)? => {}
+                    (Some(record), Some(entry)) if record.has_content_of(&entry) => {
+                        if record.base != entry.base || record.content != entry.content {
+                            update
+                                .records
+                                .push((path, Some(Record::new(&entry, record.stat))));
+                        }
+                    }
+                    (record, entry) => tasks.push(Task {
+                        has_lost_base: lost_bases.contains(&path),
+                        path,
+                        record,
+                        entry,
+                    }),
+                }
+                Ok(())
+            };
+        match changed_paths {
+            Some(paths) => {
+                let paths: BTreeSet<_> = paths.into_iter().chain(pending.keys().cloned()).collect();
+                let records = self.state.get_records(paths.iter().map(TreePath::as_str))?;
+                for (path, record) in paths.into_iter().zip(records) {
+                    let entry = tree.get_file(&path)?;
+                    compare(path, record, entry)?;
+                }
+            }
+            None => self.compare_all(tree, compare)?,
+        }
+        let is_task = |path: &TreePath| tasks.binary_search_by(|task| task.path.cmp(path)).is_ok();
+        update
+            .settled
+            .extend(pending.keys().filter(|path| !is_task(path)).cloned());
+
+        let entries = tasks.iter().filter_map(|task| task.entry.as_ref());
+        let mut is_complete = self
+            .repository
+            .check_contents(entries.map(|entry| &entry.content))?
+            .into_iter();
+        let (tasks, waiting): (Vec<_>, Vec<_>) = tasks
+            .into_iter()
+            .partition(|task| task.entry.is_none() || is_complete.next() == Some(true));
+        let waiting: Vec<_> = waiting.into_iter().map(|task| task.path).collect();
+        let newly_waiting = waiting
+            .iter()
+            .filter(|path| pending.get(*path) != Some(&None));
+        update
+            .pending
+            .extend(newly_waiting.map(|path| (path.clone(), None)));
+        let mut checkout_cursor = Vec::new();
+        current.0.encode(&mut checkout_cursor);
+        checkout_cursor.write_raw(&current.1);
+        Ok(Plan {
+            tasks,
+            waiting,
+            update,
+            cursor: current.0,
+            checkout_cursor: (!is_current).then_some(checkout_cursor),
+            has_lost_bases: !lost_bases.is_empty(),
+        })
+    }
+
+    /// Calls `compare` for each path that has a record or a visible file, in order.
+    fn compare_all(
+        &self,
+        tree: &Tree,
+        mut compare: impl FnMut(TreePath, Option<Record>, Option<FileEntry>) -> Result<()>,
+    ) -> Result<()> {
+        let mut records = Vec::new();
+        self.state
+            .for_each_record(|path, record| records.push((path, record)))?;
+        let mut records = records.into_iter().peekable();
+        for entry in tree.iter_files(None)? {
+            let entry = entry?;
+            while let Some((path, record)) = records.next_if(|(path, _)| *path < entry.path) {
+                compare(path, Some(record), None)?;
+            }
+            let record = records.next_if(|(path, _)| *path == entry.path);
+            compare(
+                entry.path.clone(),
+                record.map(|(_, record)| record),
+                Some(entry),
+            )?;
+        }
+        records.try_for_each(|(path, record)| compare(path, Some(record), None))
+    }
+}

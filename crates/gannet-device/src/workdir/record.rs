@@ -1,0 +1,139 @@
+//! What the working directory remembers about each file.
+
+use std::{fs::File, io};
+
+use gannet_core::{
+    BlockId,
+    codec::{DecodeError, Reader, Writer},
+};
+
+use super::filesystem::FileStat;
+use crate::{Base, BlockContent, ContentRef, FileEntry, content::Digest};
+
+/// The length of an encoded [`FileStat`].
+pub(super) const STAT_BYTES: usize = 33;
+
+/// The version that a file was checked out from or committed as.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Record {
+    pub base: Base,
+    pub content: ContentRef,
+    /// The version's flag. `stat` has the file's, which differs on a file system without modes.
+    pub executable: bool,
+    /// The file's metadata when it last had exactly this content.
+    pub stat: FileStat,
+}
+
+/// What decides whether a file differs from a version. A change of the mtime alone is no edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Fingerprint {
+    pub digest: Digest,
+    pub executable: bool,
+}
+
+impl Record {
+    /// Returns the record of a file with metadata `stat` that has the content of `entry`.
+    pub fn new(entry: &FileEntry, stat: FileStat) -> Self {
+        Self {
+            base: entry.base.clone(),
+            content: entry.content,
+            executable: entry.executable,
+            stat: FileStat {
+                size: entry.size,
+                ..stat
+            },
+        }
+    }
+
+    /// Returns the fingerprint that the file has while it is unmodified.
+    pub fn get_fingerprint(&self) -> Fingerprint {
+        Fingerprint {
+            digest: *self.content.get_digest(),
+            executable: self.stat.executable,
+        }
+    }
+
+    /// Returns whether the file needs no rewriting to show `entry`.
+    pub fn has_content_of(&self, entry: &FileEntry) -> bool {
+        self.content.get_digest() == entry.content.get_digest()
+            && self.executable == entry.executable
+    }
+
+    /// Appends the encoding, which starts with the [`STAT_BYTES`] of the metadata.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let stat = &self.stat;
+        for field in [
+            stat.size,
+            stat.mtime_ns as u64,
+            stat.ctime_ns as u64,
+            stat.inode,
+        ] {
+            output.write_raw(&field.to_le_bytes());
+        }
+        output.write_u8(stat.executable.into());
+        output.write_u8(self.executable.into());
+        output.write_raw(self.content.get_digest());
+        let blocks = match &self.content {
+            ContentRef::Inline { .. } => None,
+            ContentRef::Blocks(blocks) => Some(blocks),
+        };
+        output.write_option(blocks, |output, blocks| {
+            output.write_raw(&blocks.root.0);
+            output.write_raw(&blocks.key);
+        });
+        self.base.encode(output);
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let stat = decode_stat(&reader.read_array()?);
+        let executable = reader.read_bool("executable flag")?;
+        let digest = reader.read_array()?;
+        let blocks = reader.read_option("block flag", |reader| {
+            Ok(BlockContent {
+                root: BlockId(reader.read_array()?),
+                key: reader.read_array()?,
+                digest,
+            })
+        })?;
+        Ok(Self {
+            base: Base::decode(reader)?,
+            content: blocks.map_or(ContentRef::Inline { hash: digest }, ContentRef::Blocks),
+            executable,
+            stat,
+        })
+    }
+}
+
+impl Fingerprint {
+    /// Hashes all of `file`, whose metadata is `stat`, from its current offset.
+    pub fn compute(file: &File, stat: &FileStat) -> io::Result<Self> {
+        Ok(Self {
+            digest: blake3::Hasher::new().update_reader(file)?.finalize().into(),
+            executable: stat.executable,
+        })
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.write_raw(&self.digest);
+        output.write_u8(self.executable.into());
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            digest: reader.read_array()?,
+            executable: reader.read_bool("executable flag")?,
+        })
+    }
+}
+
+/// Decodes the start of an encoded [`Record`].
+pub(super) fn decode_stat(bytes: &[u8; STAT_BYTES]) -> FileStat {
+    let field = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
+    FileStat {
+        size: field(0),
+        mtime_ns: field(1) as i64,
+        ctime_ns: field(2) as i64,
+        inode: field(3),
+        executable: bytes[32] != 0,
+    }
+}

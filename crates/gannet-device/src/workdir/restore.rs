@@ -1,0 +1,220 @@
+//! Restores earlier versions and resolves conflicts. Both commit first, so neither can discard an edit.
+
+use gannet_core::OperationId;
+
+use super::{
+    CheckoutReport, CommitOptions, Locked, Workdir, WorkdirError, state::StateUpdate,
+    versions::LiveVersions, walk::Scope,
+};
+use crate::{Base, Edit, FileData, FileEntry, Repository, Result, Tree, TreePath};
+
+/// The most restored files in one transaction, which bounds the inline content in memory.
+const MAX_BATCH_FILES: usize = 8192;
+
+/// What a restore or a conflict resolution did.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreReport {
+    /// The operations that record it.
+    pub operation_ids: Vec<OperationId>,
+    /// The number of files that it changed or brought back.
+    pub file_count: usize,
+    /// The update of the working directory that followed, if there is one.
+    pub checkout: CheckoutReport,
+}
+
+impl Repository {
+    /// Makes the files at or below `path` (`None` for all) as they are in the tree `source`, as a new
+    /// commit. Files that `source` lacks are kept.
+    ///
+    /// With no `source`, it only brings back files whose deletion is not committed.
+    pub fn restore(
+        &self,
+        workdir: Option<&Workdir>,
+        path: Option<&TreePath>,
+        source: Option<&Tree>,
+    ) -> Result<RestoreReport> {
+        let locked = workdir.map(Workdir::lock).transpose()?;
+        let entries = match source {
+            Some(source) => source.list_files(path)?,
+            None => self.get_tree()?.list_files(path)?,
+        };
+        if entries.is_empty() {
+            let path = path.map_or(".", TreePath::as_str).to_owned();
+            return Err(WorkdirError::NoSuchFile { path }.into());
+        }
+        let scope = Scope::from_paths([path.map_or("", TreePath::as_str)]);
+        let mut report = RestoreReport::default();
+        let mut restored = Vec::new();
+        if source.is_some() {
+            if let Some(locked) = &locked {
+                locked.save_edits(&scope, false)?;
+            }
+            let tree = self.get_tree()?;
+            for entry in &entries {
+                let current = tree.get_file(&entry.path)?;
+                let is_equal = |current: &FileEntry| {
+                    current.content.get_digest() == entry.content.get_digest()
+                        && current.executable == entry.executable
+                };
+                if !current.as_ref().is_some_and(is_equal) {
+                    restored.push((entry, current.map(|current| current.base)));
+                }
+            }
+            drop(tree);
+            self.require_contents(restored.iter().map(|(entry, _)| *entry))?;
+            let message = format!("Restore {:.200}", path.map_or(".", TreePath::as_str));
+            for batch in restored.chunks(MAX_BATCH_FILES) {
+                let edits = self.copy_entries(
+                    batch
+                        .iter()
+                        .map(|(entry, base)| (*entry, &entry.path, base.clone())),
+                )?;
+                report
+                    .operation_ids
+                    .extend(self.lock()?.commit(edits, &message)?.operation_ids);
+            }
+        }
+        report.file_count = restored.len();
+        if let Some(locked) = &locked {
+            let mut update = StateUpdate::default();
+            for (path, _) in locked.workdir.scan(&scope, &Default::default())?.missing {
+                if entries
+                    .binary_search_by(|entry| entry.path.cmp(&path))
+                    .is_ok()
+                {
+                    let is_counted = restored
+                        .binary_search_by(|(entry, _)| entry.path.cmp(&path))
+                        .is_ok();
+                    report.file_count += usize::from(!is_counted);
+                    update.records.push((path.clone(), None));
+                    update.pending.push((path, None));
+                }
+            }
+            locked.workdir.state.apply(&update)?;
+            report.checkout = locked.checkout(None)?;
+        }
+        Ok(report)
+    }
+
+    /// Ends the conflict at `path`: it keeps what `path` contains now, or the conflict copy `kept_copy`.
+    /// The other versions stay in the history.
+    pub fn resolve_conflict(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        kept_copy: Option<&TreePath>,
+    ) -> Result<RestoreReport> {
+        let locked = workdir.map(Workdir::lock).transpose()?;
+        let versions = LiveVersions::new(self.get_tree()?)?;
+        let copies = versions.get_conflict_copies(path).to_vec();
+        let kept_copy = kept_copy.filter(|copy| *copy != path);
+        match (copies.first(), kept_copy) {
+            (None, _) => return Err(WorkdirError::NoConflict { path: path.clone() }.into()),
+            (Some(copy), _) if versions.tree.get_file(path)?.is_none() => {
+                return Err(WorkdirError::DirectoryConflict {
+                    path: path.clone(),
+                    copy: copy.path.clone(),
+                }
+                .into());
+            }
+            (_, Some(kept)) if copies.iter().all(|copy| copy.path != *kept) => {
+                return Err(WorkdirError::NotAConflictCopy {
+                    path: path.clone(),
+                    copy: kept.clone(),
+                }
+                .into());
+            }
+            _ => drop(versions),
+        }
+        let paths: Vec<_> = copies.iter().map(|copy| &copy.path).chain([path]).collect();
+        let mut report = RestoreReport {
+            file_count: copies.len(),
+            ..RestoreReport::default()
+        };
+        let mut shown_base = None;
+        if let Some(locked) = &locked {
+            report.operation_ids = locked.save_edits(
+                &Scope::from_paths(paths.iter().map(|path| path.as_str())),
+                true,
+            )?;
+            shown_base = locked
+                .workdir
+                .state
+                .get_record(path)?
+                .map(|record| record.base);
+        }
+        // The commit may have changed which version has the name, and made a real file of an edited copy.
+        let versions = LiveVersions::new(self.get_tree()?)?;
+        let mut entries = versions.list_entries(path)?;
+        for copy in copies.iter().map(|copy| versions.tree.get_file(&copy.path)) {
+            entries.extend(copy?.filter(|copy| !copy.is_conflict()));
+        }
+        drop(versions);
+        let find_entry = |path: &TreePath| entries.iter().find(|entry| entry.path == *path);
+        let is_shown = |entry: &&FileEntry| {
+            shown_base.as_ref().is_some_and(|base| {
+                entry.base.source_path == *path
+                    && entry
+                        .base
+                        .versions
+                        .iter()
+                        .any(|version| base.versions.contains(version))
+            })
+        };
+        let kept = match kept_copy {
+            Some(copy) => find_entry(copy).or(copies.iter().find(|entry| entry.path == *copy)),
+            None => entries.iter().find(is_shown).or(find_entry(path)),
+        };
+        // The kept content is written anew. If only the others were deleted, two devices that resolve
+        // the conflict in opposite ways would together delete the file.
+        let mut edits = self.copy_entries(kept.map(|kept| (kept, path, None)))?;
+        edits.extend(entries.iter().map(|entry| Edit {
+            path: entry.path.clone(),
+            file: None,
+            base: Some(entry.base.clone()),
+        }));
+        if !edits.is_empty() {
+            let message = format!("Resolve the conflict in {path:.200}");
+            report
+                .operation_ids
+                .extend(self.lock()?.commit(edits, &message)?.operation_ids);
+        }
+        if let Some(locked) = &locked {
+            report.checkout = locked.checkout(None)?;
+        }
+        Ok(report)
+    }
+
+    /// Returns edits that write each entry's content to a path, superseding a base.
+    fn copy_entries<'a>(
+        &self,
+        copies: impl IntoIterator<Item = (&'a FileEntry, &'a TreePath, Option<Base>)>,
+    ) -> Result<Vec<Edit>> {
+        let edits = copies.into_iter().map(|(entry, path, base)| {
+            let file = FileData {
+                content: self.read_content(entry)?,
+                size: entry.size,
+                mtime_ns: entry.mtime_ns,
+                executable: entry.executable,
+            };
+            Ok(Edit {
+                path: path.clone(),
+                file: Some(file),
+                base,
+            })
+        });
+        edits.collect()
+    }
+}
+
+impl Locked<'_> {
+    /// Commits the edits in `scope`.
+    fn save_edits(&self, scope: &Scope, includes_deletions: bool) -> Result<Vec<OperationId>> {
+        let options = CommitOptions {
+            scope: Some(scope),
+            allow_mass_deletion: true,
+            ..CommitOptions::default()
+        };
+        Ok(self.commit(&options, includes_deletions)?.operation_ids)
+    }
+}

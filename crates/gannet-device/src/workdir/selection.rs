@@ -1,0 +1,235 @@
+//! Which files' content this device holds.
+
+use std::{fs, io};
+
+use ignore::{
+    Match,
+    gitignore::{Gitignore, GitignoreBuilder},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Workdir, WorkdirError};
+use crate::{
+    ContentRef, Error, FileEntry, Repository, Result,
+    home::{acquire_lock, replace_private_file},
+};
+
+const SELECTION_EXTENSION: &str = "selection";
+/// The most rules in a selection.
+const MAX_SELECTION_RULES: usize = 10_000;
+/// The longest pattern.
+const MAX_PATTERN_BYTES: usize = 8192;
+
+/// An ordered list of gitignore patterns, of which the last one that matches a file decides.
+#[derive(Clone, Debug)]
+pub struct Selection {
+    stored: StoredSelection,
+    matcher: Gitignore,
+}
+
+/// One `pin` or `unpin`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectionRule {
+    /// A gitignore pattern, relative to the repository's root.
+    pub pattern: String,
+    /// Whether matching files are selected.
+    pub is_pinned: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct StoredSelection {
+    /// Whether files in blocks that match no rule are left out.
+    is_pinned_only: bool,
+    /// Whether a checked-out file needs no blocks.
+    is_compact: bool,
+    rules: Vec<SelectionRule>,
+}
+
+impl Selection {
+    /// Returns the rules, oldest first.
+    pub fn get_rules(&self) -> &[SelectionRule] {
+        &self.stored.rules
+    }
+
+    /// Returns whether only pinned files and those with inline content are selected.
+    pub fn is_pinned_only(&self) -> bool {
+        self.stored.is_pinned_only
+    }
+
+    /// Returns whether the blocks of a file that is checked out are not fetched again.
+    pub fn is_compact(&self) -> bool {
+        self.stored.is_compact
+    }
+
+    /// Returns whether every file is selected because there is no rule.
+    pub fn is_everything(&self) -> bool {
+        self.stored.rules.is_empty()
+    }
+
+    /// Returns whether the rules select `entry`. A conflict copy follows the path that it is a copy of.
+    pub fn contains(&self, entry: &FileEntry) -> bool {
+        let is_inline = matches!(entry.content, ContentRef::Inline { .. });
+        self.apply_rules(&entry.base.source_path)
+            .unwrap_or(is_inline || !self.stored.is_pinned_only)
+    }
+
+    /// Returns whether the last rule that matches `path` pins it, or `None` if none matches.
+    pub(super) fn apply_rules(&self, path: &str) -> Option<bool> {
+        find_last_rule(&self.matcher, path).map(|index| self.stored.rules[index].is_pinned)
+    }
+
+    /// Returns a selection of exactly the files that match `pattern`.
+    pub(super) fn from_pattern(pattern: &str) -> Result<Self> {
+        let rules = [("*", false), (pattern, true)].map(|(pattern, is_pinned)| SelectionRule {
+            pattern: pattern.into(),
+            is_pinned,
+        });
+        Self::compile(StoredSelection {
+            is_pinned_only: true,
+            is_compact: false,
+            rules: rules.into(),
+        })
+    }
+
+    pub(super) fn compute_digest(&self) -> [u8; 32] {
+        let encoding =
+            serde_json::to_vec(&self.stored).expect("strings and flags always serialize");
+        blake3::hash(&encoding).into()
+    }
+
+    fn compile(stored: StoredSelection) -> Result<Self> {
+        let reject = |pattern: &str, reason: String| WorkdirError::InvalidPattern {
+            pattern: pattern.chars().take(200).collect(),
+            reason,
+        };
+        let mut builder = GitignoreBuilder::new(".");
+        for (index, SelectionRule { pattern, .. }) in stored.rules.iter().enumerate() {
+            let reason = match pattern.as_str() {
+                _ if index == MAX_SELECTION_RULES => {
+                    format!("a selection has at most {MAX_SELECTION_RULES} rules")
+                }
+                _ if pattern.len() > MAX_PATTERN_BYTES => {
+                    format!("it is longer than {MAX_PATTERN_BYTES} bytes")
+                }
+                _ if pattern.trim().is_empty() => "it is empty".into(),
+                _ if pattern.starts_with(['!', '#']) => {
+                    "escape a leading `!` or `#` with a backslash".into()
+                }
+                // A glob's origin is the only way to learn which rule matched.
+                _ => match builder
+                    .add_line(Some(index.to_string().into()), &normalize_pattern(pattern))
+                {
+                    Ok(_) => continue,
+                    Err(error) => error.to_string(),
+                },
+            };
+            return Err(reject(pattern, reason).into());
+        }
+        let matcher = builder
+            .build()
+            .map_err(|error| reject("", error.to_string()))?;
+        Ok(Self { stored, matcher })
+    }
+}
+
+impl Repository {
+    /// Returns which files' content this device holds. At first that is all of it.
+    pub fn get_selection(&self) -> Result<Selection> {
+        Selection::compile(self.read_json(SELECTION_EXTENSION)?)
+    }
+
+    /// Selects the files that match `pattern`, for the next sync to fetch. If this is the first
+    /// rule, then from now on only pinned content is fetched.
+    pub fn pin(&self, pattern: &str) -> Result<Selection> {
+        self.add_selection_rule(pattern, true)
+    }
+
+    /// Stops fetching the files that match `pattern`. Those that are already here stay, and are
+    /// kept up to date, until they are evicted.
+    pub fn unpin(&self, pattern: &str) -> Result<Selection> {
+        self.add_selection_rule(pattern, false)
+    }
+
+    /// Sets whether files that are checked out may go without their blocks. See [`Repository::compact`].
+    pub fn set_compact(&self, is_compact: bool) -> Result<()> {
+        self.update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
+            stored.is_compact = is_compact;
+            Ok(())
+        })
+    }
+
+    /// Returns the value in this repository's file with `extension`, or the default if there is none.
+    pub(super) fn read_json<T: DeserializeOwned + Default>(&self, extension: &str) -> Result<T> {
+        let path = self
+            .get_device()
+            .get_layout()
+            .get_repository_path(&self.get_id(), extension);
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+            bytes => bytes
+                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+                .map_err(Error::from_io("read", &path)),
+        }
+    }
+
+    /// Applies `change` to that value, and stores it durably if `change` succeeds.
+    pub(super) fn update_json<T: DeserializeOwned + Serialize + Default, R>(
+        &self,
+        extension: &str,
+        change: impl FnOnce(&mut T) -> Result<R>,
+    ) -> Result<R> {
+        let get_path = |extension| {
+            self.get_device()
+                .get_layout()
+                .get_repository_path(&self.get_id(), extension)
+        };
+        let _lock = acquire_lock(&get_path("selection-lock"))?;
+        let mut value = self.read_json(extension)?;
+        let result = change(&mut value)?;
+        let bytes =
+            serde_json::to_vec(&value).expect("strings, numbers and flags always serialize");
+        replace_private_file(&get_path(extension), &bytes).map(|()| result)
+    }
+
+    fn add_selection_rule(&self, pattern: &str, is_pinned: bool) -> Result<Selection> {
+        self.update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
+            stored.is_pinned_only |= is_pinned && stored.rules.is_empty();
+            stored.rules.retain(|rule| rule.pattern != pattern);
+            stored.rules.push(SelectionRule {
+                pattern: pattern.into(),
+                is_pinned,
+            });
+            Selection::compile(stored.clone())
+        })
+    }
+}
+
+impl Workdir {
+    /// Returns whether `entry` belongs in the directory: the rules select it, or a version of it is there.
+    pub(super) fn is_selected(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
+        Ok(selection.contains(entry)
+            || self.state.get_record(&entry.path)?.is_some()
+            || entry.is_conflict() && self.state.get_record(&entry.base.source_path)?.is_some())
+    }
+}
+
+/// Returns the index of the last rule that matches `path` or one of its directories.
+fn find_last_rule(matcher: &Gitignore, path: &str) -> Option<usize> {
+    super::filesystem::list_ancestors(path)
+        .filter_map(
+            |ancestor| match matcher.matched(ancestor, ancestor.len() < path.len()) {
+                Match::Ignore(glob) => glob.from()?.to_str()?.parse().ok(),
+                _ => None,
+            },
+        )
+        .max()
+}
+
+/// Accepts the spellings that a shell's completion produces.
+fn normalize_pattern(pattern: &str) -> String {
+    match pattern.strip_prefix("./") {
+        _ if matches!(pattern, "." | "./" | "/") => "*".into(),
+        Some(rest) => format!("/{rest}"),
+        None => pattern.into(),
+    }
+}

@@ -1,0 +1,296 @@
+//! The database in `.gannet/`: each file's record, the paths that are behind the tree, and the
+//! journal of an unfinished commit or checkout.
+
+use std::path::Path;
+
+use gannet_core::{
+    BlockId,
+    codec::{DecodeError, Reader},
+};
+use gannet_store::{
+    StoreError,
+    sqlite::{Database, Schema},
+};
+use rusqlite::{Connection, OptionalExtension, Row};
+
+use super::{
+    filesystem::FileStat,
+    record::{Record, decode_stat},
+};
+use crate::{BlockContent, ContentRef, TreePath, content::Digest};
+
+type Result<T> = std::result::Result<T, StoreError>;
+
+const SCHEMA: Schema = Schema {
+    version: 1,
+    statements: &["
+        CREATE TABLE files (path TEXT PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
+        CREATE TABLE contents (
+            size INTEGER, digest BLOB, root BLOB NOT NULL, key BLOB NOT NULL, PRIMARY KEY (size, digest)) WITHOUT ROWID;
+        CREATE TABLE pending (path TEXT PRIMARY KEY, reason TEXT) WITHOUT ROWID;
+        CREATE TABLE variables (name INTEGER PRIMARY KEY, value BLOB NOT NULL);
+    "],
+    is_durable: false,
+};
+
+/// A single stored value.
+#[derive(Clone, Copy)]
+pub(super) enum Variable {
+    /// The tree cursor up to which every changed path is checked out or listed as pending.
+    CheckoutCursor = 1,
+    /// A tree cursor that covers the base of every record.
+    RecordCursor = 2,
+    /// The files of a commit that may or may not have reached the store.
+    CommitJournal = 3,
+    /// The renames of a checkout that may or may not have happened.
+    InstallJournal = 4,
+    /// The time and the number of the latest committed deletions.
+    RecentDeletions = 5,
+    /// Present once a checkout has found files whose base the store has lost.
+    HasLostBases = 6,
+}
+
+/// Changes that are applied in one transaction.
+#[derive(Default)]
+pub(super) struct StateUpdate {
+    /// Records to write, or with `None` to remove.
+    pub records: Vec<(TreePath, Option<Record>)>,
+    /// Paths that the next checkout must examine, each with the reason that stopped the last one.
+    pub pending: Vec<(TreePath, Option<String>)>,
+    /// Paths that are no longer pending.
+    pub settled: Vec<TreePath>,
+    pub variables: Vec<(Variable, Option<Vec<u8>>)>,
+}
+
+pub(super) struct State(Database);
+
+impl State {
+    pub fn open(path: &Path) -> Result<Self> {
+        Database::open(path, SCHEMA).map(Self)
+    }
+
+    pub fn get_variable(&self, variable: Variable) -> Result<Option<Vec<u8>>> {
+        self.0.read(|connection| {
+            let mut query =
+                connection.prepare_cached("SELECT value FROM variables WHERE name = ?")?;
+            Ok(query
+                .query_row([variable as i64], |row| row.get(0))
+                .optional()?)
+        })
+    }
+
+    /// Reads `variable` with `decode`.
+    pub fn decode_variable<T>(
+        &self,
+        variable: Variable,
+        decode: impl FnOnce(&mut Reader) -> std::result::Result<T, DecodeError>,
+    ) -> Result<Option<T>> {
+        self.get_variable(variable)?
+            .map(|bytes| decode(&mut Reader::new(bytes)).map_err(describe_damage))
+            .transpose()
+    }
+
+    /// Returns the record of each of `paths`.
+    pub fn get_records<'a>(
+        &self,
+        paths: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Vec<Option<Record>>> {
+        self.0.read(|connection| {
+            let mut query = connection.prepare_cached("SELECT record FROM files WHERE path = ?")?;
+            paths
+                .into_iter()
+                .map(|path| {
+                    let bytes = query.query_row([path], |row| row.get(0)).optional()?;
+                    bytes.map(decode_record).transpose()
+                })
+                .collect()
+        })
+    }
+
+    pub fn get_record(&self, path: &str) -> Result<Option<Record>> {
+        Ok(self.get_records([path])?.pop().flatten())
+    }
+
+    /// Visits every record in path order.
+    pub fn for_each_record(&self, mut visit: impl FnMut(TreePath, Record)) -> Result<()> {
+        self.for_each_row("", |path, record| {
+            visit(
+                TreePath::new_unchecked(path),
+                decode_record(record.to_vec())?,
+            );
+            Ok(())
+        })
+    }
+
+    /// Visits the metadata of every record at or below `path`, in path order. The empty path is the root.
+    pub fn for_each_stat(&self, path: &str, mut visit: impl FnMut(&str, FileStat)) -> Result<()> {
+        self.for_each_row(path, |path, record| {
+            let bytes = record
+                .first_chunk()
+                .ok_or_else(|| describe_damage("short record"))?;
+            visit(path, decode_stat(bytes));
+            Ok(())
+        })
+    }
+
+    pub fn has_records_below(&self, directory: &str) -> Result<bool> {
+        self.0.read(|connection| {
+            let sql = "SELECT 1 FROM files WHERE path > ?1 || '/' AND path < ?1 || '0'";
+            Ok(connection.prepare_cached(sql)?.exists([directory])?)
+        })
+    }
+
+    /// Returns whether any file of `size` bytes has been recorded with its content in blocks.
+    pub fn has_content_of_size(&self, size: u64) -> Result<bool> {
+        self.0.read(|connection| {
+            Ok(connection
+                .prepare_cached("SELECT 1 FROM contents WHERE size = ?")?
+                .exists([size as i64])?)
+        })
+    }
+
+    /// Returns the blocks that a file with this content was last recorded with, even if it is gone.
+    pub fn find_content(&self, size: u64, digest: &Digest) -> Result<Option<BlockContent>> {
+        self.0.read(|connection| {
+            let mut query = connection
+                .prepare_cached("SELECT root, key FROM contents WHERE size = ? AND digest = ?")?;
+            let content = query.query_row((size as i64, digest), |row| {
+                Ok(BlockContent {
+                    root: BlockId(row.get(0)?),
+                    key: row.get(1)?,
+                    digest: *digest,
+                })
+            });
+            Ok(content.optional()?)
+        })
+    }
+
+    pub fn count_records(&self) -> Result<u64> {
+        self.0.read(|connection| {
+            let count: i64 =
+                connection.query_row("SELECT count(*) FROM files", [], |row| row.get(0))?;
+            Ok(count as u64)
+        })
+    }
+
+    /// Returns the pending paths in order, with their reasons.
+    pub fn list_pending(&self) -> Result<Vec<(TreePath, Option<String>)>> {
+        self.0.read(|connection| {
+            let mut query = connection.prepare_cached("SELECT path, reason FROM pending")?;
+            let rows = query.query_map([], |row| {
+                Ok((
+                    TreePath::new_unchecked(row.get::<_, String>(0)?),
+                    row.get(1)?,
+                ))
+            })?;
+            Ok(rows.collect::<rusqlite::Result<_>>()?)
+        })
+    }
+
+    /// Applies `update` atomically. It survives a kill, and power loss only after [`Self::sync`].
+    pub fn apply(&self, update: &StateUpdate) -> Result<()> {
+        if update.records.is_empty()
+            && update.pending.is_empty()
+            && update.settled.is_empty()
+            && update.variables.is_empty()
+        {
+            return Ok(());
+        }
+        self.0
+            .write(|connection| Ok(write_update(connection, update)?))
+    }
+
+    pub fn set_variable(&self, variable: Variable, value: Option<Vec<u8>>) -> Result<()> {
+        self.apply(&StateUpdate {
+            variables: vec![(variable, value)],
+            ..StateUpdate::default()
+        })
+    }
+
+    /// Makes every applied update durable.
+    pub fn sync(&self) -> Result<()> {
+        self.0.sync_wal()
+    }
+
+    fn for_each_row(
+        &self,
+        path: &str,
+        mut visit: impl FnMut(&str, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        self.0.read(|connection| {
+            let mut query = connection.prepare_cached(match path {
+                "" => "SELECT path, record FROM files",
+                _ => {
+                    "SELECT path, record FROM files WHERE path >= ?1 AND path < ?1 || '0'
+                     AND (path = ?1 OR path > ?1 || '/') ORDER BY path"
+                }
+            })?;
+            let mut rows = match path {
+                "" => query.query([])?,
+                _ => query.query([path])?,
+            };
+            while let Some(row) = rows.next()? {
+                let (path, record) = get_columns(row)?;
+                visit(path, record)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Result<()> {
+    let mut replace = connection.prepare_cached("REPLACE INTO files VALUES (?, ?)")?;
+    let mut delete = connection.prepare_cached("DELETE FROM files WHERE path = ?")?;
+    let mut remember = connection.prepare_cached("REPLACE INTO contents VALUES (?, ?, ?, ?)")?;
+    let mut bytes = Vec::new();
+    for (path, record) in &update.records {
+        match record {
+            Some(record) => {
+                if let ContentRef::Blocks(content) = &record.content {
+                    remember.execute((
+                        record.stat.size as i64,
+                        content.digest,
+                        content.root.0,
+                        content.key,
+                    ))?;
+                }
+                bytes.clear();
+                record.encode(&mut bytes);
+                replace.execute((path.as_str(), &bytes))?
+            }
+            None => delete.execute([path.as_str()])?,
+        };
+    }
+    let mut settle = connection.prepare_cached("DELETE FROM pending WHERE path = ?")?;
+    for path in &update.settled {
+        settle.execute([path.as_str()])?;
+    }
+    let mut defer = connection.prepare_cached("REPLACE INTO pending VALUES (?, ?)")?;
+    for (path, reason) in &update.pending {
+        defer.execute((path.as_str(), reason))?;
+    }
+    for (variable, value) in &update.variables {
+        let name = *variable as i64;
+        match value {
+            Some(value) => {
+                connection.execute("REPLACE INTO variables VALUES (?, ?)", (name, value))?
+            }
+            None => connection.execute("DELETE FROM variables WHERE name = ?", [name])?,
+        };
+    }
+    Ok(())
+}
+
+fn get_columns<'a>(row: &'a Row) -> rusqlite::Result<(&'a str, &'a [u8])> {
+    Ok((row.get_ref(0)?.as_str()?, row.get_ref(1)?.as_blob()?))
+}
+
+fn decode_record(bytes: Vec<u8>) -> Result<Record> {
+    Record::decode(&mut Reader::new(bytes)).map_err(describe_damage)
+}
+
+fn describe_damage(cause: impl std::fmt::Display) -> StoreError {
+    StoreError::Damaged {
+        description: format!("working directory state: {cause}"),
+    }
+}

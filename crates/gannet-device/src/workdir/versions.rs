@@ -1,0 +1,130 @@
+//! Relates records to the tree and the history.
+
+use std::collections::{BTreeSet, HashMap};
+
+use super::{
+    Workdir,
+    record::{Fingerprint, Record},
+    state::{StateUpdate, Variable},
+};
+use crate::{Base, FileEntry, Result, Tree, TreeCursor, TreePath};
+
+/// A tree, with its conflict copies indexed by the path that they were written to.
+pub(super) struct LiveVersions {
+    pub tree: Tree,
+    conflict_copies: HashMap<TreePath, Vec<FileEntry>>,
+}
+
+impl LiveVersions {
+    pub fn new(tree: Tree) -> Result<Self> {
+        let conflicts = tree.list_conflicts()?.into_iter();
+        let conflict_copies = conflicts
+            .map(|conflict| (conflict.path, conflict.copies))
+            .collect();
+        Ok(Self {
+            tree,
+            conflict_copies,
+        })
+    }
+
+    /// Returns the copies of `path` that lost its name.
+    pub fn get_conflict_copies(&self, path: &str) -> &[FileEntry] {
+        self.conflict_copies.get(path).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the visible file at `path` and the conflict copies of `path`.
+    pub fn list_entries(&self, path: &TreePath) -> Result<Vec<FileEntry>> {
+        let copies = self.get_conflict_copies(path).iter().cloned();
+        Ok(self
+            .tree
+            .get_file(path)?
+            .into_iter()
+            .chain(copies)
+            .collect())
+    }
+
+    /// Returns whether any version of `base` is still visible under some name.
+    pub fn is_live(&self, base: &Base) -> Result<bool> {
+        let entries = self.list_entries(&base.source_path)?;
+        Ok(entries.iter().any(|entry| {
+            entry.base.source_path == base.source_path
+                && entry
+                    .base
+                    .versions
+                    .iter()
+                    .any(|version| base.versions.contains(version))
+        }))
+    }
+
+    /// Returns the versions that a changed file at `path` can be based on with no new operation,
+    /// if it has their content. There are none while its own base is live and must be superseded.
+    pub fn list_adoptable(
+        &self,
+        path: &TreePath,
+        record: Option<&Record>,
+    ) -> Result<Vec<FileEntry>> {
+        match record {
+            Some(record) if self.is_live(&record.base)? => Ok(Vec::new()),
+            _ => self.list_entries(path),
+        }
+    }
+}
+
+/// Returns the first of `entries` that has the content and the flag of `fingerprint`.
+pub(super) fn find_equal_entry<'a>(
+    entries: &'a [FileEntry],
+    fingerprint: &Fingerprint,
+) -> Option<&'a FileEntry> {
+    entries.iter().find(|entry| {
+        *entry.content.get_digest() == fingerprint.digest
+            && entry.executable == fingerprint.executable
+    })
+}
+
+impl Workdir {
+    /// Returns the files whose base the store does not have, because the device's home was restored
+    /// from a backup. Each may be the only copy of its content.
+    pub(super) fn find_lost_bases(&self) -> Result<BTreeSet<TreePath>> {
+        let cursor = self
+            .state
+            .decode_variable(Variable::RecordCursor, TreeCursor::decode)?;
+        if cursor.map_or(Ok(false), |cursor| self.repository.is_cursor_valid(&cursor))? {
+            return Ok(BTreeSet::new());
+        }
+        let mut bases = Vec::new();
+        self.state
+            .for_each_record(|path, record| bases.push((path, record.base.versions)))?;
+        if bases.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let missing = self.repository.find_missing_versions(
+            bases
+                .iter()
+                .flat_map(|(_, versions)| versions.iter().copied()),
+        )?;
+        let lost = bases
+            .into_iter()
+            .filter(|(_, versions)| versions.iter().all(|version| missing.contains(version)));
+        Ok(lost.map(|(path, _)| path).collect())
+    }
+}
+
+impl StateUpdate {
+    /// Stores `cursor` in `variable`.
+    pub(super) fn set_cursor(&mut self, variable: Variable, cursor: &TreeCursor) {
+        let mut bytes = Vec::new();
+        cursor.encode(&mut bytes);
+        self.variables.push((variable, Some(bytes)));
+    }
+
+    /// Notes that the records of this update are covered by `cursor`. While some base is lost, no
+    /// cursor covers them all, and each command looks the bases up.
+    pub(super) fn cover_records(&mut self, cursor: &TreeCursor, has_lost_bases: bool) {
+        if has_lost_bases {
+            self.variables.push((Variable::RecordCursor, None));
+        } else {
+            self.set_cursor(Variable::RecordCursor, cursor);
+            self.variables.push((Variable::HasLostBases, None));
+        }
+    }
+}

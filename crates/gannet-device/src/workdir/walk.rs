@@ -1,0 +1,349 @@
+//! Lists the regular files of a working directory, in parallel and in path order.
+
+use std::{collections::BTreeSet, fmt, ops::Bound};
+
+use gannet_store::StoreError;
+use rayon::prelude::*;
+
+use super::{
+    Workdir,
+    filesystem::{Directory, FileStat, Node, is_absent, list_ancestors, split_path},
+    ignore::{IGNORE_FILE_NAME, IgnoreRules},
+};
+use crate::{PathViolation, STATE_DIRECTORY_NAME, TreePath};
+
+/// The fewest entries of one directory that are worth a task of their own.
+const MIN_ENTRIES_PER_TASK: usize = 256;
+
+/// The part of the working directory that a scan examines.
+#[derive(Clone, Debug, Default)]
+pub struct Scope(Option<BTreeSet<String>>);
+
+/// Something in the working directory that is not committed. Tracked files at or below it count
+/// as unchanged, never as deleted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SkippedPath {
+    /// The path relative to the root, with invalid UTF-8 replaced.
+    pub path: String,
+    /// Why it is skipped.
+    pub reason: SkipReason,
+}
+
+/// Why a [`SkippedPath`] is not committed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SkipReason {
+    /// A symbolic link, which is neither followed nor synced.
+    #[error("symbolic links are not synced")]
+    Symlink,
+    /// A socket, FIFO or device.
+    #[error("sockets, FIFOs and devices are not synced")]
+    SpecialFile,
+    /// The working directory of another repository.
+    #[error("it is another working directory")]
+    NestedWorkdir,
+    /// The home of this device, which holds its secret key.
+    #[error("it is the home of this device")]
+    DeviceHome,
+    /// A name that a repository cannot hold.
+    #[error("{0}")]
+    InvalidName(PathViolation),
+    /// Reading it failed.
+    #[error("cannot read it: {0}")]
+    Unreadable(String),
+    /// It changed while it was read, or a process is still writing it. A later commit records it.
+    #[error("it is being written")]
+    BeingWritten,
+}
+
+/// A regular file that a walk found.
+pub(super) struct FoundFile {
+    pub path: TreePath,
+    pub stat: FileStat,
+    /// An ignored file is committed only if it is already tracked.
+    pub is_ignored: bool,
+}
+
+/// The result of a walk.
+#[derive(Default)]
+pub(super) struct Listing {
+    /// Runs of files, whose concatenation is in path order.
+    pub files: Vec<Vec<FoundFile>>,
+    /// Each with whether it is ignored, and therefore not worth reporting.
+    pub skipped: Vec<(SkippedPath, bool)>,
+}
+
+impl Scope {
+    /// Returns the whole working directory.
+    pub fn all() -> Self {
+        Self(None)
+    }
+
+    /// Returns the files and directories at `paths`, relative to the root. They need not exist.
+    pub fn from_paths<'a>(paths: impl IntoIterator<Item = &'a str>) -> Self {
+        let paths: BTreeSet<&str> = paths
+            .into_iter()
+            .map(|path| match split_path(path) {
+                (parent, IGNORE_FILE_NAME) => parent,
+                _ => path,
+            })
+            .collect();
+        let is_outermost = |path: &&str| {
+            !list_ancestors(path)
+                .skip(1)
+                .any(|other| paths.contains(other))
+        };
+        Self((!paths.contains("")).then(|| {
+            paths
+                .iter()
+                .copied()
+                .filter(is_outermost)
+                .map(String::from)
+                .collect()
+        }))
+    }
+
+    /// Returns disjoint paths that make up the scope. The empty path is the root.
+    pub(super) fn list_roots(&self) -> Vec<&str> {
+        match &self.0 {
+            Some(paths) => paths.iter().map(String::as_str).collect(),
+            None => vec![""],
+        }
+    }
+
+    pub(super) fn contains(&self, path: &str) -> bool {
+        self.0
+            .as_ref()
+            .is_none_or(|paths| list_ancestors(path).any(|path| paths.contains(path)))
+    }
+
+    fn has_paths_below(&self, directory: &str) -> bool {
+        let prefix = format!("{directory}/");
+        self.0.as_ref().is_some_and(|paths| {
+            let mut later =
+                paths.range::<str, _>((Bound::Included(prefix.as_str()), Bound::Unbounded));
+            later.next().is_some_and(|path| path.starts_with(&prefix))
+        })
+    }
+}
+
+impl SkipReason {
+    /// Returns whether the user must act for the path to be committed as they expect.
+    pub fn is_error(&self) -> bool {
+        matches!(self, Self::Unreadable(_))
+    }
+}
+
+impl fmt::Display for SkippedPath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.path, self.reason)
+    }
+}
+
+/// Lists the files of `scope`.
+pub(super) fn walk(workdir: &Workdir, scope: &Scope) -> Result<Listing, StoreError> {
+    let visit = Visit {
+        workdir,
+        scope,
+        path: "",
+        rules: None,
+        is_ignored: false,
+        is_in_scope: scope.0.is_none(),
+    };
+    visit.list_directory(&workdir.root)
+}
+
+/// One directory of a walk.
+#[derive(Clone, Copy)]
+struct Visit<'a> {
+    workdir: &'a Workdir,
+    scope: &'a Scope,
+    path: &'a str,
+    rules: Option<&'a IgnoreRules<'a>>,
+    is_ignored: bool,
+    /// Whether the whole directory is in the scope.
+    is_in_scope: bool,
+}
+
+/// A directory entry with a valid name.
+struct Entry {
+    path: TreePath,
+    node: std::io::Result<Option<Node>>,
+}
+
+impl Visit<'_> {
+    fn list_directory(&self, directory: &Directory) -> Result<Listing, StoreError> {
+        let prefix = match self.path {
+            "" => String::new(),
+            path => format!("{path}/"),
+        };
+        let mut listing = Listing::default();
+        let mut entries = Vec::new();
+        let (mut has_ignore_file, mut has_state_directory) = (false, false);
+        let listed = directory.for_each_name(|name, is_directory| {
+            let name = name.to_bytes();
+            has_ignore_file |= name == IGNORE_FILE_NAME.as_bytes();
+            if name == STATE_DIRECTORY_NAME.as_bytes() {
+                has_state_directory = true;
+                return;
+            }
+            match TreePath::from_bytes([prefix.as_bytes(), name].concat()) {
+                Ok(path) if self.includes(&path) => entries.push(Entry {
+                    path,
+                    node: Ok(is_directory.then_some(Node::Directory)),
+                }),
+                Ok(_) => {}
+                Err(error) => {
+                    let path = format!("{prefix}{}", String::from_utf8_lossy(name));
+                    listing.skip(path, SkipReason::InvalidName(error.reason), self.is_ignored);
+                }
+            }
+        });
+        if let Err(error) = listed {
+            return Ok(self.skip_directory(SkipReason::Unreadable(error.to_string())));
+        }
+        if self.workdir.home_path.as_deref() == Some(self.path) {
+            return Ok(self.skip_directory(SkipReason::DeviceHome));
+        }
+        if has_state_directory && !self.path.is_empty() {
+            return Ok(self.skip_directory(SkipReason::NestedWorkdir));
+        }
+        let rules =
+            match has_ignore_file.then(|| IgnoreRules::load(directory, prefix.len(), self.rules)) {
+                None => None,
+                Some(Ok(rules)) => rules,
+                Some(Err(error)) => {
+                    let cause = format!("{prefix}{IGNORE_FILE_NAME}: {error}");
+                    return Ok(self.skip_directory(SkipReason::Unreadable(cause)));
+                }
+            };
+        entries
+            .par_iter_mut()
+            .with_min_len(MIN_ENTRIES_PER_TASK)
+            .for_each(|entry| {
+                if !entry.is_directory() {
+                    entry.node = directory.get_node(&entry.path[prefix.len()..]);
+                }
+            });
+        entries.par_sort_unstable_by(|left, right| left.compare_order(right, prefix.len()));
+        let visit = Visit {
+            rules: rules.as_ref().or(self.rules),
+            ..*self
+        };
+        visit.add_entries(directory, entries, &mut listing)?;
+        Ok(listing)
+    }
+
+    fn add_entries(
+        &self,
+        directory: &Directory,
+        entries: Vec<Entry>,
+        listing: &mut Listing,
+    ) -> Result<(), StoreError> {
+        let subdirectories: Vec<_> = entries
+            .iter()
+            .filter(|entry| entry.is_directory())
+            .collect();
+        let mut sublistings = subdirectories
+            .par_iter()
+            .map(|entry| self.list_subdirectory(directory, &entry.path))
+            .collect::<Result<Vec<_>, _>>()?
+            .into_iter();
+        let mut files = Vec::with_capacity(entries.len() - sublistings.len());
+        for Entry { path, node } in entries {
+            let reason = match node {
+                Ok(Some(Node::File(stat))) => {
+                    if self.is_in_scope || self.scope.contains(&path) {
+                        let is_ignored = self.is_path_ignored(&path, false);
+                        files.push(FoundFile {
+                            path,
+                            stat,
+                            is_ignored,
+                        });
+                    }
+                    continue;
+                }
+                Ok(Some(Node::Directory)) => {
+                    let sublisting = sublistings.next().unwrap_or_default();
+                    if !files.is_empty() {
+                        listing.files.push(std::mem::take(&mut files));
+                    }
+                    listing.files.extend(sublisting.files);
+                    listing.skipped.extend(sublisting.skipped);
+                    continue;
+                }
+                Ok(None) => continue,
+                Ok(Some(Node::Symlink)) => SkipReason::Symlink,
+                Ok(Some(Node::Special)) => SkipReason::SpecialFile,
+                Err(error) => SkipReason::Unreadable(error.to_string()),
+            };
+            listing.skip(path.to_string(), reason, self.is_path_ignored(&path, false));
+        }
+        listing.files.push(files);
+        Ok(())
+    }
+
+    fn list_subdirectory(
+        &self,
+        parent: &Directory,
+        path: &TreePath,
+    ) -> Result<Listing, StoreError> {
+        let visit = Visit {
+            path,
+            is_ignored: self.is_path_ignored(path, true),
+            is_in_scope: self.is_in_scope || self.scope.contains(path),
+            ..*self
+        };
+        if visit.is_ignored && !self.workdir.state.has_records_below(path)? {
+            return Ok(Listing::default());
+        }
+        match parent.open_child(path.get_name()) {
+            Ok(directory) => visit.list_directory(&directory),
+            Err(error) if is_absent(&error) => Ok(visit.skip_directory(SkipReason::BeingWritten)),
+            Err(error) => Ok(visit.skip_directory(SkipReason::Unreadable(error.to_string()))),
+        }
+    }
+
+    fn includes(&self, path: &str) -> bool {
+        self.is_in_scope || self.scope.contains(path) || self.scope.has_paths_below(path)
+    }
+
+    fn is_path_ignored(&self, path: &str, is_directory: bool) -> bool {
+        self.is_ignored
+            || self
+                .rules
+                .is_some_and(|rules| rules.is_ignored(path, is_directory))
+    }
+
+    fn skip_directory(&self, reason: SkipReason) -> Listing {
+        let mut listing = Listing::default();
+        listing.skip(self.path.to_owned(), reason, false);
+        listing
+    }
+}
+
+impl Listing {
+    fn skip(&mut self, path: String, reason: SkipReason, is_ignored: bool) {
+        self.skipped
+            .push((SkippedPath { path, reason }, is_ignored));
+    }
+}
+
+impl Entry {
+    fn is_directory(&self) -> bool {
+        matches!(self.node, Ok(Some(Node::Directory)))
+    }
+
+    /// Orders siblings as the paths below them sort: a directory's name is followed by `/`.
+    fn compare_order(&self, other: &Self, prefix_length: usize) -> std::cmp::Ordering {
+        let [left, right] = [self, other].map(|entry| &entry.path.as_bytes()[prefix_length..]);
+        let length = left.len().min(right.len());
+        let get_next_byte = |entry: &Self, name: &[u8]| {
+            name.get(length)
+                .copied()
+                .or(entry.is_directory().then_some(b'/'))
+        };
+        left[..length]
+            .cmp(&right[..length])
+            .then_with(|| get_next_byte(self, left).cmp(&get_next_byte(other, right)))
+    }
+}

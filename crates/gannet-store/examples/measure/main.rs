@@ -6,7 +6,6 @@ mod blocks;
 #[path = "../../tests/common/mod.rs"]
 mod common;
 mod history;
-mod layouts;
 mod probe;
 
 use std::path::Path;
@@ -29,6 +28,6 @@ fn main() {
     match subject.as_str() {
         "history" => history::run(phase, directory, count),
         "blocks" => blocks::run(phase, directory, count),
-        layout => layouts::run(layout, phase, directory),
+        _ => panic!("unknown subject {subject}"),
     }
 }

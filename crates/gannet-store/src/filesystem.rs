@@ -4,6 +4,7 @@ use std::{
     fs::{self, File, OpenOptions, TryLockError},
     io,
     ops::Range,
+    os::unix::fs::FileExt,
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -14,6 +15,7 @@ pub(crate) const PAGE_BYTES: u64 = 4096;
 /// How long a write waits for another process's write.
 pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 
+const REWRITE_CHUNK_BYTES: u64 = 1 << 20;
 const MIN_LOCK_POLL_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -36,6 +38,45 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| *parent != Path::new(""));
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Makes the entry of `path` and those of all its ancestors durable.
+///
+/// Call it before first relying on a directory that another process may have created and died before it synced.
+pub fn sync_ancestors(path: &Path) -> io::Result<()> {
+    for ancestor in path
+        .canonicalize()?
+        .ancestors()
+        .filter(|ancestor| ancestor.parent().is_some())
+    {
+        match sync_parent(ancestor) {
+            // This user's processes created nothing in such a directory.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::PermissionDenied
+                        | io::ErrorKind::ReadOnlyFilesystem
+                        | io::ErrorKind::InvalidInput
+                ) =>
+            {
+                break;
+            }
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Writes `range` of `file` again with the same bytes, so that the next fsync covers it.
+///
+/// A failed fsync leaves its pages readable but marked clean, and later fsyncs skip them.
+pub(crate) fn rewrite_range(file: &File, range: Range<u64>) -> io::Result<()> {
+    for start in range.clone().step_by(REWRITE_CHUNK_BYTES as usize) {
+        let mut chunk = vec![0; REWRITE_CHUNK_BYTES.min(range.end - start) as usize];
+        file.read_exact_at(&mut chunk, start)?;
+        file.write_all_at(&chunk, start)?;
+    }
+    Ok(())
 }
 
 /// Returns the bytes that an unprivileged process can still write on the file system of `path`.

@@ -1,7 +1,7 @@
 //! A SQLite database that threads and processes share, and that costs no checkpoint to open or close.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, OpenOptions},
     io,
     path::{Path, PathBuf},
     sync::Once,
@@ -20,6 +20,7 @@ use crate::{
 const MAX_IDLE_CONNECTIONS: usize = 32;
 /// Every new process reads the whole write-ahead log, so the last one to exit checkpoints a longer one.
 const MAX_WAL_BYTES_AT_CLOSE: u64 = 512 << 10;
+const FAILURE_SUFFIX: &str = "-failed";
 const READER_CACHE_KIB: i64 = 1 << 10;
 const WRITER_CACHE_KIB: i64 = 32 << 10;
 
@@ -118,9 +119,10 @@ impl Database {
                 .transaction_with_behavior(TransactionBehavior::Immediate)
                 .map_err(|error| self.convert_error(error))?;
             let value = update(&transaction)?;
-            transaction
-                .commit()
-                .map_err(|error| self.convert_error(error))?;
+            transaction.commit().map_err(|error| {
+                self.record_failed_commit();
+                self.convert_error(error)
+            })?;
             Ok(value)
         })();
         if connection.is_autocommit() {
@@ -173,6 +175,7 @@ impl Database {
         self.connect(READER_CACHE_KIB)?
             .execute_batch("PRAGMA journal_mode = WAL")
             .map_err(|error| self.convert_error(error))?;
+        filesystem::sync_ancestors(&self.path).with_path("sync the directories of", &self.path)?;
         self.write(|connection| match get_version(connection)? {
             0 => {
                 for statements in self.schema.statements {
@@ -185,17 +188,39 @@ impl Database {
         })
     }
 
+    /// Leaves an empty file, which needs no disk block, that tells the next process to distrust the write-ahead log.
+    fn record_failed_commit(&self) {
+        if let Err(error) = File::create(self.get_sibling_path(FAILURE_SUFFIX)) {
+            tracing::warn!(%error, path = %self.path.display(), "cannot record a failed commit");
+        }
+    }
+
     /// Makes every commit durable: those of a database that does not fsync each, and one that SQLite
-    /// recovered from a process that was killed before its fsync.
+    /// recovered after its fsync failed or never ran.
     pub fn sync_wal(&self) -> Result<(), StoreError> {
         // SQLite holds no lock on this file, so closing a second descriptor releases none.
         let path = self.get_sibling_path("-wal");
-        match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            file => file
-                .and_then(|file| file.sync_data())
-                .with_path("sync", &path),
+        let wal = match OpenOptions::new().read(true).write(true).open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            wal => wal.with_path("open", &path)?,
+        };
+        let failure_path = self.get_sibling_path(FAILURE_SUFFIX);
+        if !failure_path.exists() {
+            return wal
+                .sync_data()
+                .with_path("sync", &path)
+                .inspect_err(|_| self.record_failed_commit());
         }
+        // The transaction keeps other writers out of the file.
+        self.write(|_| {
+            let rewrite = || filesystem::rewrite_range(&wal, 0..wal.metadata()?.len());
+            rewrite()
+                .and_then(|()| wal.sync_data())
+                .with_path("write", &path)?;
+            // Another process may have removed it first.
+            let _ = fs::remove_file(&failure_path);
+            Ok(())
+        })
     }
 
     fn convert_error(&self, error: rusqlite::Error) -> StoreError {

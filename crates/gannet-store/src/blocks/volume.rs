@@ -153,6 +153,8 @@ impl BlockStore {
     }
 
     fn register_volume(&self, marker: &str, stored_path: &str) -> Result<(), StoreError> {
+        let path = self.0.directory.join(stored_path).join(MARKER_FILE_NAME);
+        filesystem::sync_ancestors(&path).with_path("sync the directories of", &path)?;
         self.get_index().write(|connection| {
             connection.execute(
                 "INSERT INTO volumes (marker, path, is_online) VALUES (?1, ?2, 1) ON CONFLICT DO UPDATE SET path = ?2",
@@ -228,7 +230,6 @@ fn create_marker(volume_path: &Path) -> Result<String, StoreError> {
             file.sync_all()?;
             fs::rename(&temporary_path, &path)?;
         }
-        filesystem::sync_parent(&path)?;
         Ok(fs::read_to_string(&path)?.trim().into())
     };
     create().with_path("create", &path)

@@ -1,6 +1,6 @@
 //! Recovery: indexes the part of the log that the index lacks.
 
-use std::{ops::Range, os::unix::fs::FileExt};
+use std::ops::Range;
 
 use gannet_core::{HashedSegment, PeerKey, verify_batch};
 
@@ -12,12 +12,12 @@ use super::{
 use crate::{
     StoreError,
     error::IoContext,
+    filesystem,
     frame::{FrameScanner, HEADER_BYTES},
 };
 
 /// How many signatures one batch verifies.
 const VERIFY_BATCH_SEGMENTS: usize = 256;
-const REWRITE_CHUNK_BYTES: u64 = 1 << 20;
 
 /// What a replay does with a page that the device cannot read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,17 +65,8 @@ impl Transaction<'_> {
             file.set_len(end).with_path("truncate", path)?;
         }
         if last_group.is_complete {
-            // Its writer may have died before or after a failed fsync, which leaves pages marked clean
-            // that the disk lacks. Every earlier group was durable before this one was written.
-            for start in
-                (last_group.offset..last_group.contiguous_end).step_by(REWRITE_CHUNK_BYTES as usize)
-            {
-                let mut chunk =
-                    vec![0; REWRITE_CHUNK_BYTES.min(last_group.contiguous_end - start) as usize];
-                file.read_exact_at(&mut chunk, start)
-                    .with_path("read", path)?;
-                file.write_all_at(&chunk, start).with_path("write", path)?;
-            }
+            // Its fsync may have failed. Every earlier group was durable before this one was written.
+            filesystem::rewrite_range(file, last_group.offset..end).with_path("write", path)?;
         }
         file.sync_data().with_path("sync", path)?;
         self.log = LogWriter::new(file, path, end);

@@ -1,0 +1,40 @@
+//! Runs a range of simulation seeds.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Runs the seeded simulation and checks Gannet's promises.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// Runs only the first seed, and prints each step.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, trace } = Arguments::parse();
+    let result = match trace {
+        true => gannet_sim::run_seed(seed, true).map_err(|violation| (seed, violation)),
+        false => gannet_sim::run_seeds(seed..seed.saturating_add(count)),
+    };
+    match result {
+        Ok(counters) => {
+            for (name, count) in counters.iter() {
+                println!("{count:>12} {name}");
+            }
+            println!("no violation");
+            ExitCode::SUCCESS
+        }
+        Err((seed, violation)) => {
+            println!("violation at seed {seed}: {violation}");
+            ExitCode::FAILURE
+        }
+    }
+}

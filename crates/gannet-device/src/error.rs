@@ -132,6 +132,9 @@ pub enum Error {
     #[error("cannot widen the cutoff of device {key}: a higher-ranked member set it")]
     CannotWiden { key: DeviceKey },
 
+    /// A network call could not start.
+    #[error(transparent)]
+    Network(#[from] crate::network::NetworkError),
     /// A path is invalid.
     #[error(transparent)]
     Path(#[from] PathError),

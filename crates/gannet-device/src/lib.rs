@@ -30,6 +30,7 @@ mod home;
 mod keyring;
 mod keys;
 mod member;
+pub mod network;
 mod path;
 mod payload;
 mod registry;

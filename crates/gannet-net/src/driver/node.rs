@@ -71,6 +71,11 @@ impl Node {
         self
     }
 
+    /// Returns the key pair that authenticates the node.
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
+    }
+
     /// Returns the feed of repositories that gained operations. Connections publish their own writes.
     pub fn get_changes(&self) -> &ChangeFeed {
         &self.changes

@@ -143,6 +143,7 @@ impl RemoteOutcome {
     pub fn is_complete_relay_of(&self, repository: &RepositoryId) -> bool {
         self.status.kind == Some(PartyKind::Relay)
             && self.error.is_none()
+            && self.blocks.refused_root_count == 0
             && self.status.has_synced(repository)
     }
 }

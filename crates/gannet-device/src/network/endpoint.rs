@@ -1,0 +1,70 @@
+//! A device as a network node, and the tree updates that follow arriving operations.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use gannet_core::{RepositoryId, transfer};
+use gannet_net::{
+    blocks::{BlockService, Mode},
+    driver::{Node, PartyKind, run_blocking},
+    transport::Identity,
+};
+use rayon::prelude::*;
+
+use crate::{Device, Error, Result};
+
+/// Creates the node of `device` on the current runtime. Without `has_blocks`, the block store stays closed.
+pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Arc<Node>> {
+    let identity = Identity::from_seed(&device.get_secret()?.get_signing_seed());
+    let node = Node::new(
+        PartyKind::Device,
+        identity,
+        Arc::new(device.get_store()?.clone()),
+    );
+    if !has_blocks {
+        return Ok(Arc::new(node));
+    }
+    let (storage, device) = (Arc::new(device.get_block_store()?.clone()), device.clone());
+    let hook = move |repository: &RepositoryId| {
+        update_tree(&device, repository, true)
+            .map_err(|error| transfer::StorageError(error.to_string()))
+    };
+    Ok(Arc::new(node.with_blocks(BlockService::with_want_hook(
+        storage,
+        Mode::Device,
+        hook,
+    ))))
+}
+
+/// Brings the trees and wants of `repositories` up to date, and returns the failures.
+pub(super) async fn update_trees(
+    device: &Device,
+    node: &Node,
+    repositories: BTreeSet<RepositoryId>,
+) -> Vec<(RepositoryId, Error)> {
+    if repositories.is_empty() {
+        return Vec::new();
+    }
+    let (device, service) = (device.clone(), node.get_blocks().cloned());
+    let is_single = repositories.len() == 1;
+    let update = move |repository: RepositoryId| {
+        let result = update_tree(&device, &repository, service.is_some());
+        service
+            .iter()
+            .for_each(|service| service.refresh(repository));
+        result.err().map(|error| (repository, error))
+    };
+    run_blocking(move || match is_single {
+        true => repositories.into_iter().filter_map(update).collect(),
+        false => repositories.into_par_iter().filter_map(update).collect(),
+    })
+    .await
+}
+
+fn update_tree(device: &Device, id: &RepositoryId, has_blocks: bool) -> Result<()> {
+    match device.get_repository(id)? {
+        Some(repository) if repository.get_state()?.get_position() == 0 => Ok(()),
+        Some(repository) if has_blocks => repository.update_wants(),
+        Some(repository) => repository.get_tree().map(drop),
+        None => Ok(()),
+    }
+}

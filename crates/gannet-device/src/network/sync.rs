@@ -1,0 +1,371 @@
+//! One sync: commit, exchange operations and content with every remote, and update the files.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use gannet_core::{RepositoryId, transfer::BlockStorage};
+use gannet_net::driver::{
+    DEFAULT_IDLE_TIMEOUT, Node, RemoteOutcome, RemotePlan, Subscription, SyncDelegate,
+    SyncSettings, run_blocking, sync_remotes,
+};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Builder,
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use super::{
+    NetworkError, SyncEvent, SyncPhase, SyncProblem, SyncProgress, SyncReport,
+    endpoint::{create_node, update_trees},
+    plan::{group_remotes, inherit_settings},
+};
+use crate::{
+    Device, Error, RemoteConfig, Repository, Result,
+    workdir::{CommitOptions, FileProgress, Workdir},
+};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// The wait before a tree update during a transfer, so that each update takes a large batch.
+const TREE_UPDATE_DELAY: Duration = Duration::from_millis(50);
+/// The least wait between checkouts while content is still arriving.
+const MIN_CHECKOUT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Receives the events of a sync, from any thread. It must return quickly.
+pub type EventCallback<'a> = &'a (dyn Fn(SyncEvent) + Sync);
+
+/// What a sync covers and how long it may take.
+#[derive(Clone, Debug)]
+pub struct SyncOptions {
+    /// The one remote to use, instead of each repository's own.
+    pub only_remote: Option<RemoteConfig>,
+    /// Whether only operations are transferred.
+    pub no_content: bool,
+    /// The longest time on the network. Without it, a sync runs for as long as it makes progress.
+    pub timeout: Option<Duration>,
+    /// The longest time for which a remote may be silent, and for which a cut connection is retried.
+    pub idle_timeout: Duration,
+    /// Whether a remote that is down is tried until `timeout`, instead of once.
+    pub wait_for_remote: bool,
+    /// Confirms that a mass deletion in a working directory is intended.
+    pub allow_mass_deletion: bool,
+}
+
+/// The network part of a sync.
+struct Transfer<'a> {
+    device: &'a Device,
+    node: Arc<Node>,
+    /// The repositories whose content some remote may supply.
+    content_repositories: Arc<BTreeSet<RepositoryId>>,
+    changes: Subscription,
+    /// The repositories whose trees are due. It is locked during an update.
+    stale_trees: tokio::sync::Mutex<BTreeSet<RepositoryId>>,
+    tree_errors: Mutex<BTreeMap<RepositoryId, Error>>,
+    is_synced: watch::Sender<bool>,
+    on_event: EventCallback<'a>,
+}
+
+impl Default for SyncOptions {
+    fn default() -> Self {
+        Self {
+            only_remote: None,
+            no_content: false,
+            timeout: None,
+            idle_timeout: DEFAULT_IDLE_TIMEOUT,
+            wait_for_remote: false,
+            allow_mass_deletion: false,
+        }
+    }
+}
+
+/// Commits the working directories of `repositories`, syncs with all their remotes in parallel, and
+/// updates the working directories.
+///
+/// A failure of one repository or remote is a problem in the report, and the rest goes on.
+pub fn sync(
+    device: &Device,
+    repositories: &[Repository],
+    options: &SyncOptions,
+    on_event: EventCallback,
+) -> Result<SyncReport> {
+    let mut report = SyncReport::default();
+    let (mut remotes, mut directories) = (Vec::new(), BTreeMap::new());
+    let configs = device.get_registry().load()?;
+    for repository in repositories {
+        let id = repository.get_id();
+        let config = configs.get(&id).cloned().unwrap_or_default();
+        let selected = match &options.only_remote {
+            Some(remote) => vec![inherit_settings(remote, &config.remotes)],
+            None => config.remotes,
+        };
+        if selected.is_empty() {
+            report
+                .warnings
+                .push(SyncProblem::NoRemote { repository: id });
+        }
+        for mut remote in selected {
+            remote.operations_only |= options.no_content;
+            remotes.push((id, remote));
+        }
+        if let Some(root) = config.working_directory {
+            if let Err(error) = commit_directory(repository, &root, options, on_event) {
+                report.add_local_problem(id, error);
+            }
+            directories.insert(id, root);
+        }
+    }
+    let with_content = remotes.iter().filter(|(_, remote)| !remote.operations_only);
+    let content_repositories: BTreeSet<_> = with_content.map(|(id, _)| *id).collect();
+    let plans = group_remotes(remotes, options.idle_timeout);
+    if !plans.is_empty() {
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .map_err(NetworkError::Runtime)?;
+        let (outcomes, tree_errors) = runtime.block_on(async {
+            let transfer = Transfer::new(device, repositories, &content_repositories, on_event)?;
+            let outcomes = transfer.run(plans, options).await;
+            Ok::<_, Error>((outcomes, transfer.tree_errors.into_inner()))
+        })?;
+        report.add_outcomes(&outcomes);
+        for (repository, error) in tree_errors {
+            report.add_local_problem(repository, error);
+        }
+    }
+    let mut awaited_count = 0;
+    for repository in repositories {
+        let id = repository.get_id();
+        match finish_repository(
+            repository,
+            directories.contains_key(&id),
+            &mut report,
+            on_event,
+        ) {
+            Ok(count) => {
+                report.files_pending += count;
+                awaited_count += if content_repositories.contains(&id) {
+                    count
+                } else {
+                    0
+                };
+            }
+            Err(error) => report.add_local_problem(id, error),
+        }
+    }
+    if awaited_count > 0 {
+        report.problems.push(SyncProblem::FilesPending {
+            count: awaited_count,
+        });
+    }
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let bans = device.get_block_store()?.list_bans(now)?;
+    report.banned_peers = bans.into_iter().map(|(key, _)| key).collect();
+    Ok(report)
+}
+
+impl<'a> Transfer<'a> {
+    fn new(
+        device: &'a Device,
+        repositories: &[Repository],
+        content_repositories: &BTreeSet<RepositoryId>,
+        on_event: EventCallback<'a>,
+    ) -> Result<Self> {
+        let node = create_node(device, !content_repositories.is_empty())?;
+        let mut changes = node.get_changes().subscribe();
+        changes.add_topic(None);
+        Ok(Self {
+            device,
+            node,
+            content_repositories: Arc::new(content_repositories.clone()),
+            changes,
+            stale_trees: repositories
+                .iter()
+                .map(Repository::get_id)
+                .collect::<BTreeSet<_>>()
+                .into(),
+            tree_errors: Mutex::default(),
+            is_synced: watch::Sender::new(false),
+            on_event,
+        })
+    }
+
+    async fn run(&self, plans: Vec<RemotePlan>, options: &SyncOptions) -> Vec<RemoteOutcome> {
+        let counters: Vec<_> = plans
+            .iter()
+            .map(|plan| plan.options.counters.clone())
+            .collect();
+        let settings = SyncSettings {
+            timeout: options.timeout,
+            waits_for_remotes: options.wait_for_remote,
+        };
+        let report_progress = async {
+            loop {
+                sleep(PROGRESS_INTERVAL).await;
+                let phase = match *self.is_synced.borrow() {
+                    true => SyncPhase::Content,
+                    false => SyncPhase::Operations,
+                };
+                let blocks = self.node.get_blocks().map(|service| service.get_progress());
+                let traffic = counters.iter().map(|counters| &**counters);
+                let progress = SyncProgress::measure(phase, traffic, &blocks.unwrap_or_default());
+                (self.on_event)(SyncEvent::Progress(progress));
+            }
+        };
+        let follow_changes = async {
+            loop {
+                self.update_wants().await;
+                self.changes.wait_for_change().await;
+                sleep(TREE_UPDATE_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcomes = sync_remotes(&self.node, plans, settings, self) => outcomes,
+            never = report_progress => never,
+            never = follow_changes => never,
+            () = self.check_out_completed() => unreachable!("it never returns"),
+        }
+    }
+
+    /// Shows the files that have arrived while others are still moving. The final checkout reports any error.
+    async fn check_out_completed(&self) {
+        let Some(service) = self.node.get_blocks() else {
+            return pending().await;
+        };
+        drop(
+            self.is_synced
+                .subscribe()
+                .wait_for(|is_synced| *is_synced)
+                .await,
+        );
+        let (mut completions, mut due) =
+            (service.subscribe(), (*self.content_repositories).clone());
+        let mut interval = MIN_CHECKOUT_INTERVAL;
+        loop {
+            sleep(interval).await;
+            while !completions.is_empty() {
+                match completions.try_recv() {
+                    Ok(repository) => _ = due.insert(repository),
+                    Err(_) => due.clone_from(&self.content_repositories),
+                }
+            }
+            let start_time = Instant::now();
+            for id in std::mem::take(&mut due) {
+                let device = self.device.clone();
+                let check_out = move || {
+                    let repository = device.get_repository(&id).ok()??;
+                    Workdir::open_configured(&repository)
+                        .ok()??
+                        .checkout(None)
+                        .ok()
+                };
+                run_blocking(check_out).await;
+            }
+            interval = MIN_CHECKOUT_INTERVAL.max(start_time.elapsed());
+        }
+    }
+}
+
+impl SyncDelegate for Transfer<'_> {
+    fn handle_pushed(&self) {
+        (self.on_event)(SyncEvent::Pushed);
+    }
+
+    fn handle_synced(&self) {
+        self.is_synced.send_replace(true);
+        if self.tree_errors.lock().is_empty() {
+            (self.on_event)(SyncEvent::Synced);
+        }
+    }
+
+    async fn update_wants(&self) {
+        let mut stale_trees = self.stale_trees.lock().await;
+        stale_trees.extend(self.changes.take_changes());
+        let repositories = std::mem::take(&mut *stale_trees);
+        self.tree_errors
+            .lock()
+            .retain(|repository, _| !repositories.contains(repository));
+        let errors = update_trees(self.device, &self.node, repositories).await;
+        self.tree_errors.lock().extend(errors);
+    }
+
+    async fn has_pending_content(&self) -> bool {
+        let (device, repositories) = (self.device.clone(), self.content_repositories.clone());
+        let has_wants = move |repository: &RepositoryId| {
+            let store = device.get_block_store().ok();
+            store.is_some_and(|store| {
+                store
+                    .list_wants(repository, None, 1)
+                    .is_ok_and(|wants| !wants.is_empty())
+            })
+        };
+        run_blocking(move || repositories.iter().any(has_wants)).await
+    }
+}
+
+fn commit_directory(
+    repository: &Repository,
+    root: &std::path::Path,
+    options: &SyncOptions,
+    on_event: EventCallback,
+) -> Result<()> {
+    // Nothing can be committed until the first operations of a clone have arrived.
+    if repository.get_state()?.get_position() == 0 {
+        return Ok(());
+    }
+    let report = Workdir::open(repository, root)?.commit(&CommitOptions {
+        allow_mass_deletion: options.allow_mass_deletion,
+        is_before_sync: true,
+        progress: Some(&|progress| on_event(convert_progress(SyncPhase::Commit, progress))),
+        ..CommitOptions::default()
+    })?;
+    Ok(report.check()?)
+}
+
+/// Updates the working directory, and returns the number of files that wait for content.
+fn finish_repository(
+    repository: &Repository,
+    has_directory: bool,
+    report: &mut SyncReport,
+    on_event: EventCallback,
+) -> Result<u64> {
+    let id = repository.get_id();
+    if repository.get_state()?.get_position() == 0 {
+        return Ok(0);
+    }
+    if report.operations_received > 0 {
+        super::clone::adopt_shared_name(repository)?;
+    }
+    let workdir = has_directory
+        .then(|| Workdir::open_configured(repository))
+        .transpose()?;
+    let Some(workdir) = workdir.flatten() else {
+        let pending = repository.find_pending_files(&repository.get_tree()?, None)?;
+        return Ok(pending.waiting.len() as u64);
+    };
+    let checkout = workdir.checkout(Some(&|progress| {
+        on_event(convert_progress(SyncPhase::Checkout, progress))
+    }))?;
+    if let Err(error) = checkout.check() {
+        report.add_local_problem(id, error.into());
+    } else if let count @ 1.. = checkout.blocked.len() {
+        report.warnings.push(SyncProblem::FilesBlocked {
+            repository: id,
+            count,
+        });
+    }
+    Ok(checkout.waiting.len() as u64)
+}
+
+fn convert_progress(phase: SyncPhase, progress: FileProgress) -> SyncEvent {
+    SyncEvent::Progress(SyncProgress {
+        phase,
+        content_bytes_done: progress.done_bytes,
+        content_bytes_total: progress.total_bytes,
+        ..SyncProgress::default()
+    })
+}

@@ -63,14 +63,14 @@ pub trait BlockStorage: Send + Sync {
     fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, StorageError>;
 
     /// Lists at most `limit` complete roots that `remote` has neither acknowledged nor declined,
-    /// with their sequence numbers, in order of completion after `after_sequence`.
+    /// in order of completion after `after_sequence`. Also returns the sequence number to continue after.
     fn list_unacknowledged(
         &self,
         remote: &PeerKey,
         repository: &RepositoryId,
         after_sequence: u64,
         limit: usize,
-    ) -> Result<Vec<(u64, Root)>, StorageError>;
+    ) -> Result<(Vec<Root>, u64), StorageError>;
 
     /// Returns the bytes of blocks that are held.
     fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError>;
@@ -279,6 +279,18 @@ pub type LossTag = [u8; 4];
 pub fn compute_loss_tag(repository: &RepositoryId) -> LossTag {
     let hash = blake3::derive_key("gannet 1 loss tag", &repository.0);
     std::array::from_fn(|index| hash[index])
+}
+
+/// Splits up to `limit` numbered roots into the result of [`BlockStorage::list_unacknowledged`].
+/// A short page continues after `latest_sequence`, so that no acknowledged root is visited twice.
+pub fn finish_root_page(
+    rows: Vec<(u64, Root)>,
+    limit: usize,
+    latest_sequence: u64,
+) -> (Vec<Root>, u64) {
+    let last = rows.last().filter(|_| rows.len() == limit);
+    let sequence = last.map_or(latest_sequence, |(sequence, _)| *sequence);
+    (rows.into_iter().map(|(_, root)| root).collect(), sequence)
 }
 
 /// Visits each distinct manifest below `root` once, and measures the tree if no block is missing.

@@ -243,7 +243,7 @@ impl BlockStorage for BlockStore {
         repository: &RepositoryId,
         after_sequence: u64,
         limit: usize,
-    ) -> Result<Vec<(u64, Root)>, StorageError> {
+    ) -> Result<(Vec<Root>, u64), StorageError> {
         Ok(self.read_repository(repository, |connection, number| {
             remotes::list_unacknowledged(connection, remote, number, after_sequence, limit)
         })?)

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use gannet_core::{
     BlockId, PeerKey, RepositoryId,
-    transfer::{Ban, LossTag, RemoteRecord, Root, Stamp, compute_loss_tag},
+    transfer::{Ban, LossTag, RemoteRecord, Root, Stamp, compute_loss_tag, finish_root_page},
 };
 use rusqlite::{Connection, OptionalExtension, Row};
 
-use super::roots::read_root;
+use super::roots::{get_counters, read_root};
 use crate::{BlockStore, StoreError};
 
 impl BlockStore {
@@ -119,9 +119,9 @@ pub(super) fn list_unacknowledged(
     repository: i64,
     after_sequence: u64,
     limit: usize,
-) -> Result<Vec<(u64, Root)>, StoreError> {
+) -> Result<(Vec<Root>, u64), StoreError> {
     if repository < 0 {
-        return Ok(Vec::new());
+        return Ok((Vec::new(), after_sequence));
     }
     let remote = find_remote(connection, remote)?;
     let (cursor, _) = get_offer_cursor(connection, repository, remote)?;
@@ -131,7 +131,8 @@ pub(super) fn list_unacknowledged(
          ORDER BY sequence",
     )?;
     let rows = select.query_map((repository, cursor.max(after_sequence), remote), read_root)?;
-    Ok(rows.take(limit).collect::<Result<_, _>>()?)
+    let rows = rows.take(limit).collect::<Result<_, _>>()?;
+    Ok(finish_root_page(rows, limit, get_counters(connection)?.0))
 }
 
 pub(super) fn insert_acknowledgements(

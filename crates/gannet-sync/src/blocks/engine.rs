@@ -168,6 +168,7 @@ impl Engine {
             return Err(error.clone());
         }
         let scheduler = &mut self.shared.scheduler;
+        scheduler.note_writable(id);
         let message = (link.poll_answer())
             .or_else(|| scheduler.poll_request(id))
             .or_else(|| scheduler.poll_query(id))
@@ -295,6 +296,15 @@ impl Engine {
         if link.awaits_write(&self.shared) {
             self.links_awaiting_write.insert(id);
         }
+        self.wake_link(id);
+        self.apply_effects();
+    }
+
+    /// Has a link polled, and brings its timer forward if that is due.
+    fn wake_link(&mut self, id: LinkId) {
+        let Some(link) = self.links.get_mut(&id) else {
+            return;
+        };
         let scheduler = &self.shared.scheduler;
         let parked_timeout = link
             .offerer
@@ -314,15 +324,15 @@ impl Engine {
             link.timer = timer;
         }
         self.woken.insert(id);
-        self.apply_effects();
     }
 
     /// Delivers what the scheduler has produced for other links.
     fn apply_effects(&mut self) {
         let refusals = std::mem::take(&mut self.shared.scheduler.refusals);
         self.send_receipts(refusals, None);
-        let woken = std::mem::take(&mut self.shared.scheduler.woken);
-        self.woken.extend(woken);
+        for id in std::mem::take(&mut self.shared.scheduler.woken) {
+            self.wake_link(id);
+        }
     }
 
     fn send_receipts(

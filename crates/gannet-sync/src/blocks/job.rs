@@ -89,7 +89,8 @@ pub(super) struct Judgement {
 
 pub(super) struct OfferPage {
     pub repository: RepositoryId,
-    pub roots: Vec<(u64, Root)>,
+    pub roots: Vec<Root>,
+    pub sequence: u64,
     pub is_last: bool,
 }
 
@@ -199,11 +200,13 @@ pub(super) fn list_offers(
         if limit == 0 {
             break;
         }
-        let roots = storage.list_unacknowledged(remote, &repository, after_sequence, limit)?;
+        let (roots, sequence) =
+            storage.list_unacknowledged(remote, &repository, after_sequence, limit)?;
         limit -= roots.len();
         pages.push(OfferPage {
             repository,
             roots,
+            sequence,
             is_last: limit > 0,
         });
     }

@@ -51,6 +51,8 @@ pub(super) struct Link {
     /// Offers are not listed until the writer has finished this many writes, which drop lapsed acknowledgements.
     awaited_write_count: u64,
     stamp: Option<Stamp>,
+    /// The incarnation of the stamps that the peer has sent on this connection.
+    incarnation: Option<u64>,
     has_checked: bool,
     next_query_number: u64,
     unanswered_query_count: usize,
@@ -79,6 +81,7 @@ impl Link {
             offerer: Offerer::default(),
             awaited_write_count: 0,
             stamp: None,
+            incarnation: None,
             has_checked: false,
             next_query_number: 0,
             unanswered_query_count: 0,
@@ -228,7 +231,9 @@ impl Link {
                         shared,
                     );
                 }
-                update.inspect(|(stamp, _)| self.store_stamp(*stamp, shared));
+                update
+                    .map(|(stamp, _)| self.store_stamp(stamp, shared))
+                    .transpose()?;
                 self.become_ready(shared);
             }
             Message::Checked { .. } => {
@@ -507,7 +512,7 @@ impl Link {
             let stamp = stamp.ok_or(LinkError::UnexpectedMessage {
                 message: "acknowledgement without a stamp",
             })?;
-            self.store_stamp(stamp, shared);
+            self.store_stamp(stamp, shared)?;
         }
         let update = TransferUpdate::Acknowledge {
             remote: self.peer,
@@ -519,13 +524,20 @@ impl Link {
         Ok(())
     }
 
-    fn store_stamp(&mut self, stamp: Stamp, shared: &mut Shared) {
+    fn store_stamp(&mut self, stamp: Stamp, shared: &mut Shared) -> Result<(), LinkError> {
+        // Otherwise a real stamp could replace a false one and vouch for its acknowledgements.
+        if *self.incarnation.get_or_insert(stamp.incarnation) != stamp.incarnation {
+            return Err(LinkError::UnexpectedMessage {
+                message: "stamp of a second incarnation",
+            });
+        }
         let checked = self.stamp.replace(stamp);
         shared.scheduler.writer.add_update(TransferUpdate::Stamp {
             remote: self.peer,
             stamp,
             checked,
         });
+        Ok(())
     }
 
     fn drop_acknowledgements(

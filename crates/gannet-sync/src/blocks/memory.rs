@@ -11,7 +11,8 @@ use gannet_core::{
     block::VerifiedBlock,
     transfer::{
         BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError,
-        TransferBatch, TransferUpdate, Usage, Want, compute_loss_tag, measure_stored_tree,
+        TransferBatch, TransferUpdate, Usage, Want, compute_loss_tag, finish_root_page,
+        measure_stored_tree,
     },
 };
 
@@ -303,9 +304,9 @@ impl BlockStorage for MemoryStorage {
         repository: &RepositoryId,
         after_sequence: u64,
         limit: usize,
-    ) -> Result<Vec<(u64, Root)>, StorageError> {
+    ) -> Result<(Vec<Root>, u64), StorageError> {
         let state = self.lock();
-        Ok((state
+        let rows = (state
             .roots_by_sequence
             .range((*repository, after_sequence + 1)..(*repository, u64::MAX)))
         .filter(|(_, root)| {
@@ -315,7 +316,8 @@ impl BlockStorage for MemoryStorage {
         })
         .take(limit)
         .map(|((_, sequence), root)| (*sequence, *root))
-        .collect())
+        .collect();
+        Ok(finish_root_page(rows, limit, state.sequence))
     }
 
     fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError> {
@@ -365,15 +367,16 @@ impl BlockStorage for MemoryStorage {
             return Ok(None);
         };
         // No remote has the zero key, so this lists every root.
-        for (sequence, root) in
-            self.list_unacknowledged(&PeerKey::ZERO, &repository, 0, usize::MAX)?
+        for root in self
+            .list_unacknowledged(&PeerKey::ZERO, &repository, 0, usize::MAX)?
+            .0
         {
             if measure_stored_tree(self, &repository, root.id)?.is_none() {
                 let (mut state, key) = (self.lock(), (repository, root.id));
                 state.sequence += 1;
                 state.loss_cursor = state.sequence;
                 let loss_cursor = state.loss_cursor;
-                state.roots.remove(&key);
+                let sequence = state.roots.remove(&key).unwrap_or_default();
                 state.roots_by_sequence.remove(&(repository, sequence));
                 state.lost_roots.insert(key, loss_cursor);
                 state.add_want(key, root.tree_bytes);

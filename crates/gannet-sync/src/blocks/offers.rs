@@ -103,6 +103,7 @@ impl Offerer {
         for OfferPage {
             repository,
             roots,
+            sequence,
             is_last,
         } in pages
         {
@@ -112,11 +113,9 @@ impl Offerer {
             if is_last {
                 listing.remove(&repository);
             }
-            if let Some((sequence, _)) = roots.last() {
-                self.cursors.insert(repository, *sequence);
-            }
+            self.cursors.insert(repository, sequence);
             let mut offers: Vec<_> = (roots.into_iter())
-                .map(|(_, root)| Offer {
+                .map(|root| Offer {
                     repository,
                     id: root.id,
                     bytes: root.tree_bytes,

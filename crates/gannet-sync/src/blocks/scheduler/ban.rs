@@ -8,7 +8,7 @@ use super::{HolderState, Root, RootIndex, Scheduler};
 use crate::blocks::{LinkId, Mode, Verdict};
 
 /// Corrupt blocks within this interval count as one strike. It also covers the write of a ban.
-const STRIKE_INTERVAL: Duration = Duration::from_secs(60);
+const STRIKE_INTERVAL: Duration = Duration::from_secs(30);
 /// The wait before a banned device is probed. It doubles with each strike.
 const DEVICE_PROBE_DELAY: Duration = Duration::from_secs(30);
 /// The wait before a banned relay is probed. It doubles with each consecutive corrupt block.

@@ -245,7 +245,10 @@ impl Scheduler {
 
     fn queue_query(&mut self, link: LinkId, entry: QueryEntry) {
         self.get_holder(link, entry.root).pending_count += 1;
-        self.get_source(link).unsent_queries.push_back(entry);
+        let now = self.now;
+        let source = self.get_source(link);
+        source.unsent_queries.push_back(entry);
+        source.woken_at.get_or_insert(now);
         self.woken.insert(link);
     }
 
@@ -356,6 +359,6 @@ impl super::Source {
     }
 
     pub(super) fn is_healthy(&self, now: Duration) -> bool {
-        !self.meter.is_stalled() && !self.standing.is_banned(now)
+        !self.meter.is_stalled() && !self.is_blocked && !self.standing.is_banned(now)
     }
 }

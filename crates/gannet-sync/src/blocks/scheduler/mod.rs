@@ -150,6 +150,9 @@ struct Source {
     /// After losing requests to a faster source, it takes no new ones until this time.
     paused_until: Duration,
     saved_at: Duration,
+    /// Since when the link has had something to send that its socket has not taken.
+    woken_at: Option<Duration>,
+    is_blocked: bool,
     unsent_queries: VecDeque<QueryEntry>,
     queries: BTreeMap<u64, (RepositoryId, Vec<QueryEntry>)>,
     query_entry_count: usize,
@@ -376,6 +379,7 @@ impl Scheduler {
                 .filter(|_| has_candidates)
             {
                 source.ready.insert((priority, index));
+                source.woken_at.get_or_insert(self.now);
                 self.woken.insert(holder.link);
             }
         }

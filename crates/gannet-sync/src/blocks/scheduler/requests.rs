@@ -15,6 +15,8 @@ use crate::blocks::{
 /// How often a source with unanswered requests is examined, and a stalled one.
 const EXAMINATION_INTERVAL: Duration = Duration::from_millis(100);
 const STALLED_EXAMINATION_INTERVAL: Duration = Duration::from_millis(500);
+/// Nothing waits for a source whose socket has taken no message for this long.
+const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a block that is still arriving is stored.
 const PARTIAL_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A request moves to an idle source that would answer it in half the time, less this margin.
@@ -26,6 +28,12 @@ const MAX_EXAMINED_FLIGHTS: usize = 256;
 const RANDOM_CHOICE_COUNT: usize = 1024;
 
 impl Scheduler {
+    /// Notes that the socket of `link` can take a message.
+    pub fn note_writable(&mut self, link: LinkId) {
+        let source = self.get_source(link);
+        (source.woken_at, source.is_blocked) = (None, false);
+    }
+
     /// Returns the next `Cancel` or `Request` for `link`.
     pub fn poll_request(&mut self, link: LinkId) -> Option<Message> {
         let now = self.now;
@@ -150,6 +158,7 @@ impl Scheduler {
         [
             source.is_waiting().then_some(self.now + interval),
             source.can_requery().then_some(source.requery_at),
+            source.woken_at.map(|woken_at| woken_at + SEND_TIMEOUT),
             Some(source.paused_until),
             source.standing.get_next_change(self.now),
         ]
@@ -167,7 +176,11 @@ impl Scheduler {
             return source.meter.excuse_silence(now);
         }
         let has_stalled = source.is_waiting() && source.meter.detect_stall(now);
-        if has_stalled || source.standing.note_timeout(now) {
+        let is_blocked = source
+            .woken_at
+            .is_some_and(|woken_at| now >= woken_at + SEND_TIMEOUT);
+        let was_blocked = std::mem::replace(&mut source.is_blocked, is_blocked);
+        if has_stalled || (is_blocked && !was_blocked) || source.standing.note_timeout(now) {
             self.wake_source_roots(link);
         }
         let source = self.get_source(link);

@@ -1,0 +1,280 @@
+//! The transfer state on disk.
+
+use std::{fs, path::Path, time::Duration};
+
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    block::{VerifiedBlock, build_plain_tree},
+    transfer::{
+        Ban, BlockStorage, MAX_PARTIAL_BLOCKS, PartialBlock, Root, RootState, Stamp, TransferBatch,
+        TransferUpdate, compute_loss_tag,
+    },
+};
+use gannet_store::{BlockStore, BlockStoreOptions};
+
+const REPOSITORY: RepositoryId = RepositoryId([1; 32]);
+const REMOTE: PeerKey = PeerKey([2; 32]);
+
+fn open_store(directory: &Path) -> BlockStore {
+    BlockStore::open(directory, BlockStoreOptions::default()).unwrap()
+}
+
+/// Stores a complete tree of 5 data blocks and 3 manifests.
+fn add_file(store: &BlockStore, seed: u8) -> (Root, Vec<VerifiedBlock>) {
+    let blocks = build_plain_tree((0..5).map(|index| vec![seed; 100 + index]), 3);
+    store.put_blocks(&REPOSITORY, &blocks).unwrap();
+    let root = store
+        .measure_root(&REPOSITORY, blocks[7].get_id())
+        .unwrap()
+        .unwrap();
+    store.add_roots(&REPOSITORY, &[root]).unwrap();
+    (root, blocks)
+}
+
+fn apply_updates(store: &BlockStore, updates: impl IntoIterator<Item = TransferUpdate>) {
+    let updates = updates.into_iter().collect();
+    store
+        .write_batch(&TransferBatch {
+            updates,
+            ..TransferBatch::default()
+        })
+        .unwrap();
+}
+
+fn acknowledge(store: &BlockStore, root: Root, is_held: bool) {
+    apply_updates(
+        store,
+        [TransferUpdate::Acknowledge {
+            remote: REMOTE,
+            repository: REPOSITORY,
+            roots: vec![root.id],
+            is_held,
+        }],
+    );
+}
+
+fn list_offers(store: &BlockStore) -> Vec<Root> {
+    store
+        .list_unacknowledged(&REMOTE, &REPOSITORY, 0, 100)
+        .unwrap()
+        .0
+}
+
+fn list_want_ids(store: &BlockStore, after: Option<(u64, BlockId)>) -> Vec<BlockId> {
+    store
+        .list_wants(&REPOSITORY, after, 100)
+        .unwrap()
+        .iter()
+        .map(|want| want.id)
+        .collect()
+}
+
+#[test]
+fn acknowledgements_end_offers_until_they_lapse() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let roots = [1, 2, 3].map(|seed| add_file(&store, seed).0);
+    let count_not_held = || {
+        store
+            .count_not_held(&REPOSITORY, &[PeerKey::ZERO, REMOTE])
+            .unwrap()
+    };
+    acknowledge(&store, roots[1], true);
+    assert_eq!(
+        (list_offers(&store), count_not_held()),
+        (vec![roots[0], roots[2]], 16)
+    );
+    acknowledge(&store, roots[0], true);
+    acknowledge(&store, roots[2], false);
+    assert_eq!((list_offers(&store), count_not_held()), (vec![], 8));
+    assert_eq!(
+        store.list_holders(&REPOSITORY, &roots[0].id).unwrap(),
+        [REMOTE]
+    );
+    assert_eq!(store.list_holders(&REPOSITORY, &roots[2].id).unwrap(), []);
+    let later = add_file(&store, 4).0;
+    for (tag, expected) in [([0; 4], 1), (compute_loss_tag(&REPOSITORY), 4)] {
+        apply_updates(
+            &store,
+            [TransferUpdate::Lapse {
+                remote: REMOTE,
+                tags: Some(vec![tag]),
+                loss_cursor: None,
+            }],
+        );
+        assert_eq!(
+            (list_offers(&store).len(), list_offers(&store).last()),
+            (expected, Some(&later))
+        );
+    }
+}
+
+#[test]
+fn stamp_from_a_concurrent_connection_to_another_incarnation_lapses_everything() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let root = add_file(&store, 1).0;
+    let stamps = [1, 2, 3].map(|incarnation| Stamp {
+        incarnation,
+        sequence: 5,
+    });
+    let store_stamp = |stamp, checked| {
+        apply_updates(
+            &store,
+            [TransferUpdate::Stamp {
+                remote: REMOTE,
+                stamp,
+                checked,
+            }],
+        )
+    };
+    store_stamp(stamps[0], None);
+    acknowledge(&store, root, true);
+    store_stamp(stamps[1], Some(stamps[0]));
+    assert_eq!(list_offers(&store), []);
+    store_stamp(stamps[2], Some(stamps[0]));
+    assert_eq!(list_offers(&store), [root]);
+}
+
+#[test]
+fn stamp_survives_a_restart_but_not_a_rollback() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    add_file(&store, 1);
+    let earlier = store.issue_stamp().unwrap();
+    let paths = ["blocks.sqlite", "blocks.sqlite-wal"].map(|name| directory.path().join(name));
+    let backup = paths.clone().map(|path| fs::read(path).unwrap());
+    add_file(&store, 2);
+    let later = store.issue_stamp().unwrap();
+    drop(store);
+    assert_eq!(
+        open_store(directory.path()).contains_stamp(&later),
+        Ok(true)
+    );
+    paths
+        .iter()
+        .zip(backup)
+        .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let store = open_store(directory.path());
+    (3..6).for_each(|seed| drop(add_file(&store, seed)));
+    assert!(store.issue_stamp().unwrap().sequence > later.sequence);
+    assert_eq!(
+        [earlier, later].map(|stamp| store.contains_stamp(&stamp).unwrap()),
+        [true, false]
+    );
+}
+
+#[test]
+fn lost_block_makes_its_root_wanted_and_is_reported_until_it_is_regained() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let ((root, blocks), (intact, _)) = (add_file(&store, 1), add_file(&store, 2));
+    store
+        .delete_blocks(&REPOSITORY, &[blocks[2].get_id()])
+        .unwrap();
+    let get_states = || {
+        store
+            .get_root_states(&REPOSITORY, &[root.id, intact.id])
+            .unwrap()
+    };
+    assert_eq!(get_states(), [RootState::Wanted; 2]);
+    assert_eq!(store.list_losses(0).unwrap().0, [REPOSITORY]);
+    assert_eq!(
+        [(); 2].map(|()| store.reconcile_damage().unwrap()),
+        [Some(REPOSITORY), None]
+    );
+    store.set_wants(&REPOSITORY, &[]).unwrap();
+    assert_eq!(get_states(), [RootState::Wanted, RootState::Complete]);
+    let (repositories, loss_cursor) = store.list_losses(0).unwrap();
+    assert_eq!(
+        (repositories, store.list_losses(loss_cursor).unwrap().0),
+        (vec![REPOSITORY], vec![])
+    );
+    let batch = TransferBatch {
+        blocks: vec![(REPOSITORY, blocks[2].clone())],
+        roots: vec![(REPOSITORY, root)],
+        updates: Vec::new(),
+    };
+    store.write_batch(&batch).unwrap();
+    assert_eq!(
+        (get_states(), store.list_losses(0).unwrap().0),
+        (vec![RootState::Complete; 2], vec![])
+    );
+    assert_eq!(list_want_ids(&store, None), []);
+}
+
+#[test]
+fn wants_are_listed_smallest_first_and_exclude_complete_roots() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let (complete, ids) = (
+        add_file(&store, 1).0.id,
+        [1, 2, 3].map(|byte| BlockId([byte; 32])),
+    );
+    store
+        .set_wants(
+            &REPOSITORY,
+            &[(ids[0], 30), (ids[1], 10), (complete, 5), (ids[2], 10)],
+        )
+        .unwrap();
+    assert_eq!(list_want_ids(&store, None), [ids[1], ids[2], ids[0]]);
+    assert_eq!(list_want_ids(&store, Some((10, ids[1]))), [ids[2], ids[0]]);
+    store
+        .set_wants(&REPOSITORY, &[(ids[0], 30), (ids[0], 30)])
+        .unwrap();
+    assert_eq!(
+        (list_want_ids(&store, None), store.sum_wants(&REPOSITORY)),
+        (vec![ids[0]], Ok(30))
+    );
+}
+
+#[test]
+fn partial_blocks_survive_a_restart_and_are_bounded() {
+    let directory = tempfile::tempdir().unwrap();
+    let ids: Vec<_> = (0..=MAX_PARTIAL_BLOCKS as u8)
+        .map(|byte| BlockId([byte; 32]))
+        .collect();
+    let partial = PartialBlock {
+        prefix: vec![7; 100],
+        source: Some(REMOTE),
+    };
+    let updates = ids.iter().map(|id| TransferUpdate::Partial {
+        repository: REPOSITORY,
+        id: *id,
+        partial: Some(partial.clone()),
+    });
+    apply_updates(&open_store(directory.path()), updates);
+    let partials = open_store(directory.path())
+        .read_partial_blocks(&REPOSITORY, &ids[..2])
+        .unwrap();
+    assert_eq!(partials, [(ids[1], partial)]);
+}
+
+#[test]
+fn ban_is_listed_until_it_expires_or_is_removed() {
+    let directory = tempfile::tempdir().unwrap();
+    let ban = Ban {
+        strike_count: 2,
+        struck_at: Duration::from_secs(1000),
+    };
+    apply_updates(
+        &open_store(directory.path()),
+        [TransferUpdate::Ban {
+            remote: REMOTE,
+            ban,
+        }],
+    );
+    let store = open_store(directory.path());
+    assert_eq!(store.list_bans(ban.struck_at).unwrap(), [(REMOTE, ban)]);
+    assert_eq!(
+        store
+            .list_bans(ban.struck_at + 4 * Ban::FIRST_DURATION)
+            .unwrap(),
+        []
+    );
+    assert_eq!(
+        [(); 2].map(|()| store.remove_ban(&REMOTE).unwrap()),
+        [true, false]
+    );
+    assert_eq!(store.load_remote(&REMOTE).unwrap().ban, None);
+}

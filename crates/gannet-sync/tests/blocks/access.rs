@@ -1,0 +1,118 @@
+//! Grants, and peers that break the protocol.
+
+use bytes::Bytes;
+use gannet_core::{BlockId, PeerKey};
+use gannet_sync::blocks::{
+    Engine, LinkError, Mode, PeerKind, Verdict,
+    limits::MAX_MESSAGE_ENTRIES,
+    message::{Holding, Message},
+};
+
+use crate::{
+    checker::File,
+    world::{OTHER_REPOSITORY, REPOSITORY, SECOND, Shape, World},
+};
+
+const SHAPE: Shape = Shape::new(1000, 20);
+
+#[test]
+fn blocks_move_only_after_a_grant_and_stop_at_a_revocation() {
+    let mut world = World::new(1);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    let (download, upload) = (
+        world.add_file(100, 10_000, &[relay]),
+        world.add_file(1, 5000, &[device]),
+    );
+    world.add_want(device, &download);
+    let connection = world.dial(device, relay, SHAPE);
+    world.grant(connection, 0, REPOSITORY);
+    world.settle(&[connection]);
+    let report = world.get_report(connection);
+    assert_eq!(
+        (report.received_bytes, report.refusal),
+        (0, Some(Verdict::NotGranted))
+    );
+    world.grant(connection, 1, REPOSITORY);
+    world.run_for(2 * SECOND);
+    assert!(world.is_complete(relay, &upload) && world.get_report(connection).received_bytes > 0);
+    world.revoke(connection, 1, REPOSITORY);
+    world.settle(&[connection]);
+    assert!(!world.is_complete(device, &download));
+}
+
+#[test]
+fn block_of_another_repository_is_not_served_under_a_granted_one() {
+    let mut world = World::new(2);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    let file = world.insert_file(
+        File::from_payloads(OTHER_REPOSITORY, vec![vec![1; 5000]], 2),
+        &[relay],
+    );
+    world.add_want(
+        device,
+        &File {
+            repository: REPOSITORY,
+            ..file
+        },
+    );
+    assert_eq!(world.sync(device, relay, SHAPE).received_bytes, 0);
+}
+
+#[test]
+fn unsolicited_answers_are_errors() {
+    let (repository, roots) = (REPOSITORY, vec![BlockId::ZERO]);
+    for message in [
+        Message::Absent,
+        Message::Data {
+            block_bytes: 1,
+            piece: Bytes::from_static(b"x"),
+        },
+        Message::Checked {
+            tags: None,
+            update: None,
+        },
+        Message::Holdings {
+            query_number: 0,
+            stamp: None,
+            holdings: vec![Holding::Complete],
+        },
+        Message::Receipt {
+            repository,
+            verdict: Verdict::Declined,
+            stamp: None,
+            roots,
+        },
+    ] {
+        let mut engine = Engine::new(Mode::Relay, 0);
+        let link = engine.attach(PeerKey::ZERO, PeerKind::Inbound { has_token: false });
+        assert!(matches!(
+            engine.handle_message(link, message),
+            Err(LinkError::UnexpectedMessage { .. })
+        ));
+    }
+}
+
+#[test]
+fn questions_from_a_peer_that_reads_no_answers_are_bounded() {
+    let (repository, id) = (REPOSITORY, BlockId::ZERO);
+    for message in [
+        Message::Query {
+            repository,
+            ids: vec![id; MAX_MESSAGE_ENTRIES],
+        },
+        Message::Offer {
+            repository,
+            roots: vec![(id, 1); MAX_MESSAGE_ENTRIES],
+        },
+        Message::Request {
+            repository,
+            piece_bytes: 0,
+            blocks: vec![(id, 0); MAX_MESSAGE_ENTRIES],
+        },
+    ] {
+        let mut engine = Engine::new(Mode::Relay, 0);
+        let link = engine.attach(PeerKey::ZERO, PeerKind::Inbound { has_token: false });
+        let result = (0..9).try_for_each(|_| engine.handle_message(link, message.clone()));
+        assert!(matches!(result, Err(LinkError::TooManyOutstanding { .. })));
+    }
+}

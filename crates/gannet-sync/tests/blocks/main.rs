@@ -1,0 +1,11 @@
+//! A seeded simulation of block transfer: the production engine over modelled links and storage.
+//!
+//! `GANNET_BLOCK_SEEDS=FIRST..END` selects the seeds of the random test.
+
+mod access;
+mod bans;
+mod checker;
+mod fetching;
+mod random;
+mod uploads;
+mod world;

@@ -1,0 +1,221 @@
+//! Offers, acknowledgements and their lapse.
+
+use gannet_core::{RepositoryId, transfer::Quota};
+use gannet_sync::blocks::{MemoryStorage, Mode, Verdict};
+
+use crate::{
+    checker::File,
+    world::{Behavior, REPOSITORY, SECOND, Shape, World},
+};
+
+const SHAPE: Shape = Shape::new(10_000, 600);
+
+#[test]
+fn unchanged_sync_of_500_repositories_costs_one_round_trip_and_a_few_bytes() {
+    let mut world = World::new(1);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    for index in 0..500u32 {
+        let repository = RepositoryId(std::array::from_fn(|byte| (index >> (byte % 4 * 8)) as u8));
+        world.insert_file(
+            File::from_payloads(repository, vec![vec![7; 5000]], 2),
+            &[device],
+        );
+    }
+    let mut sync_all = || {
+        let connection = world.dial(device, relay, SHAPE);
+        for file in world.files.clone() {
+            (0..2).for_each(|side| world.grant(connection, 1 - side, file.repository));
+        }
+        let elapsed = world.settle(&[connection]);
+        world.close(connection);
+        (
+            elapsed,
+            world.connections[connection]
+                .ends
+                .iter()
+                .map(|end| end.sent_bytes)
+                .sum::<u64>(),
+        )
+    };
+    assert!(sync_all().1 > 500 * 5000);
+    let (elapsed, bytes) = sync_all();
+    assert!(elapsed < SHAPE.round_trip + SECOND / 50, "{elapsed:?}");
+    assert!(bytes <= 20, "{bytes}");
+}
+
+#[test]
+fn wiped_relay_is_refilled_by_a_member_that_is_not_the_author() {
+    let mut world = World::new(2);
+    let ([author, reader], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    let file = world.add_file(20, 5000, &[author]);
+    world.add_want(reader, &file);
+    world.sync(author, relay, SHAPE);
+    assert_eq!(world.sync(reader, relay, SHAPE).sent_bytes, 0);
+    world.restart(relay, Some(&MemoryStorage::default()));
+    assert_eq!(world.sync(reader, relay, SHAPE).sent_bytes, file.bytes);
+    assert!(world.is_complete(relay, &file));
+    assert_eq!(world.sync(author, relay, SHAPE).sent_bytes, 0);
+}
+
+#[test]
+fn rollback_is_detected_after_the_relay_has_grown_past_its_old_state() {
+    let mut world = World::new(3);
+    let ([first, second], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    world.add_file(1, 5000, &[first]);
+    world.sync(first, relay, SHAPE);
+    let backup = world.nodes[relay].storage.fork(0);
+    let file = world.add_file(1, 5000, &[first]);
+    world.sync(first, relay, SHAPE);
+    world.restart(relay, Some(&backup));
+    for _ in 0..5 {
+        world.add_file(1, 5000, &[second]);
+    }
+    world.sync(second, relay, SHAPE);
+    assert_eq!(world.sync(first, relay, SHAPE).sent_bytes, file.bytes);
+    assert!(world.is_complete(relay, &file));
+}
+
+#[test]
+fn relay_restart_keeps_acknowledgements() {
+    let mut world = World::new(4);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    world.add_file(1, 5000, &[device]);
+    world.sync(device, relay, SHAPE);
+    world.restart(relay, None);
+    world.sync(device, relay, SHAPE);
+    assert!(world.connections[1].ends[0].sent_bytes < 20);
+}
+
+#[test]
+fn lost_block_alone_is_refilled_at_the_next_sync_or_on_an_open_connection() {
+    let mut world = World::new(5);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    let file = world.add_file(20, 5000, &[device]);
+    world.sync(device, relay, SHAPE);
+    world.lose_block(relay, REPOSITORY, file.list_ids()[3]);
+    assert_eq!(world.sync(device, relay, SHAPE).sent_bytes, 5001);
+    let connection = world.connect(device, relay, SHAPE);
+    world.settle(&[connection]);
+    world.lose_block(relay, REPOSITORY, file.list_ids()[4]);
+    assert!(!world.is_complete(relay, &file));
+    world.wait_for_file(relay, &file);
+}
+
+#[test]
+fn device_fetches_its_damaged_block_again() {
+    let mut world = World::new(6);
+    let ([holder, fetcher], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    let file = world.add_file(20, 5000, &[holder, relay]);
+    world.nodes[holder]
+        .storage
+        .lose_block(REPOSITORY, file.list_ids()[3]);
+    world.add_want(fetcher, &file);
+    world.sync(fetcher, holder, SHAPE);
+    assert!(!world.is_complete(fetcher, &file));
+    world.restart(holder, None);
+    world.run_for(SECOND);
+    assert_eq!(world.sync(holder, relay, SHAPE).received_bytes, 5001);
+    world.sync(fetcher, holder, SHAPE);
+    assert!(world.is_complete(fetcher, &file));
+}
+
+#[test]
+fn false_acknowledgement_lapses_once_the_relay_is_honest() {
+    let mut world = World::new(7);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    let file = world.add_file(3, 5000, &[device]);
+    world.nodes[relay].behavior = Behavior::AcknowledgesFalsely;
+    world.sync(device, relay, SHAPE);
+    assert!(world.is_acknowledged(device, relay, &file) && !world.is_complete(relay, &file));
+    world.nodes[relay].behavior = Behavior::Honest;
+    world.sync(device, relay, SHAPE);
+    assert!(world.is_complete(relay, &file));
+}
+
+#[test]
+fn quota_refuses_what_does_not_fit_and_nothing_is_acknowledged_for_it() {
+    let mut world = World::new(8);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    world.nodes[relay].storage.set_quota(Quota {
+        repository_bytes: None,
+        total_bytes: Some(100_000),
+    });
+    let (small, oversized) = (
+        world.add_file(15, 5000, &[device]),
+        world.add_file(30, 5000, &[device]),
+    );
+    let report = world.sync(device, relay, SHAPE);
+    assert_eq!(
+        (report.refused_root_count, report.sent_bytes),
+        (1, small.bytes)
+    );
+    let overflowing = world.add_file(15, 5000, &[device]);
+    let report = world.sync(device, relay, SHAPE);
+    assert_eq!(
+        (report.refused_root_count, report.refusal),
+        (2, Some(Verdict::QuotaExceeded))
+    );
+    let acknowledged =
+        [small, oversized, overflowing].map(|file| world.is_acknowledged(device, relay, &file));
+    assert_eq!(acknowledged, [true, false, false]);
+}
+
+#[test]
+fn content_crosses_the_uplink_once_for_mirrored_relays() {
+    let mut world = World::new(9);
+    let ([device], relay, mirror) = (
+        world.add_devices(),
+        world.add_node(Mode::Relay),
+        world.add_node(Mode::Relay),
+    );
+    world.connect(mirror, relay, Shape::new(1_000_000, 30));
+    let files: Vec<_> = (0..600)
+        .map(|index| world.add_file(1 + index % 3, 5000, &[device]))
+        .collect();
+    let connections =
+        [relay, mirror].map(|remote| world.connect(device, remote, Shape::new(500, 600)));
+    world.settle(&connections);
+    assert!(
+        files
+            .iter()
+            .all(|file| world.is_acknowledged(device, relay, file)
+                && world.is_acknowledged(device, mirror, file))
+    );
+    assert_eq!(
+        world.get_progress(device).sent_bytes,
+        files.iter().map(|file| file.bytes).sum()
+    );
+}
+
+#[test]
+fn upload_fails_over_from_a_silent_relay() {
+    let mut world = World::new(10);
+    let ([device], relay, mirror) = (
+        world.add_devices(),
+        world.add_node(Mode::Relay),
+        world.add_node(Mode::Relay),
+    );
+    let between_relays = world.connect(mirror, relay, Shape::new(1_000_000, 30));
+    let file = world.add_file(100, 50_000, &[device]);
+    let first = world.connect(device, relay, SHAPE);
+    world.run_for(3 * SECOND);
+    world.connect(device, mirror, SHAPE);
+    world.set_silent(first, true);
+    world.set_silent(between_relays, true);
+    assert!(world.wait_for_file(mirror, &file) < 20 * SECOND);
+}
+
+#[test]
+fn peer_takes_what_it_wants_and_is_not_offered_the_rest_again() {
+    let mut world = World::new(11);
+    let [initiator, responder] = world.add_devices();
+    let [wanted, unwanted] = [(); 2].map(|()| world.add_file(3, 5000, &[initiator]));
+    world.add_want(responder, &wanted);
+    world.sync(initiator, responder, SHAPE);
+    assert!(
+        world.is_complete(responder, &wanted)
+            && !world.is_acknowledged(initiator, responder, &unwanted)
+    );
+    world.sync(initiator, responder, SHAPE);
+    assert!(world.connections[1].ends[0].sent_bytes < 20);
+}

@@ -1,0 +1,570 @@
+//! A discrete-event model of replicas, their storage jobs and the links between them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    transfer::{Ban, BlockStorage, Stamp},
+};
+use gannet_sync::blocks::{
+    Engine, Job, JobContext, LinkId, LinkReport, MemoryStorage, Mode, Outcome, PeerKind, Progress,
+    Verdict, message::Message,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::{File, check_storage, generate_payload};
+
+pub const REPOSITORY: RepositoryId = RepositoryId([1; 32]);
+pub const OTHER_REPOSITORY: RepositoryId = RepositoryId([2; 32]);
+pub const SECOND: Duration = Duration::from_secs(1);
+const START_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+/// How a node departs from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    Honest,
+    /// Flips a bit in every `period`th piece that ends a block, after `delay` such pieces.
+    Corrupt {
+        delay: u64,
+        period: u64,
+    },
+    /// Answers every offer with `Held` and a false stamp, and fetches nothing.
+    AcknowledgesFalsely,
+}
+
+/// A link's rate in bytes per second and its round-trip time.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub rate: u64,
+    pub round_trip: Duration,
+}
+
+impl Shape {
+    pub const fn new(kilobits_per_second: u64, round_trip_ms: u64) -> Self {
+        Self {
+            rate: kilobits_per_second * 125,
+            round_trip: Duration::from_millis(round_trip_ms),
+        }
+    }
+}
+
+pub struct Node {
+    pub key: PeerKey,
+    pub mode: Mode,
+    pub storage: MemoryStorage,
+    pub engine: Engine,
+    pub behavior: Behavior,
+    pub has_corrupted: bool,
+    sent_block_count: u64,
+    /// Counts restarts, so that the jobs of a killed process are discarded.
+    generation: u64,
+    timer: Option<Duration>,
+}
+
+/// One end of a connection, and the direction in which it sends.
+pub struct End {
+    pub node: usize,
+    pub link: Option<LinkId>,
+    pub granted: BTreeSet<RepositoryId>,
+    pub sent_bytes: u64,
+    pub requested_count: u64,
+    is_sending: bool,
+    /// Messages that have crossed the link and that the other end has not read.
+    arrived: VecDeque<Bytes>,
+    /// The repository and offset of each request that this end has to answer.
+    owed: VecDeque<(RepositoryId, usize)>,
+}
+
+pub struct Connection {
+    pub ends: [End; 2],
+    shape: Shape,
+    is_silent: bool,
+}
+
+enum Event {
+    Sent(usize, usize),
+    Arrived(usize, usize, Bytes),
+    RunJob(usize, u64, Job),
+    FinishJob(usize, u64, Outcome),
+    Timer(usize),
+}
+
+pub struct World {
+    pub rng: ChaCha8Rng,
+    pub nodes: Vec<Node>,
+    pub connections: Vec<Connection>,
+    pub files: Vec<File>,
+    /// A job starts, and later reports, after a random delay of up to this.
+    pub max_job_delay: Duration,
+    now: Duration,
+    events: BTreeMap<(Duration, u64), Event>,
+    event_count: u64,
+    ends: BTreeMap<(usize, LinkId), (usize, usize)>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            nodes: Vec::new(),
+            connections: Vec::new(),
+            files: Vec::new(),
+            max_job_delay: Duration::from_millis(1),
+            now: START_TIME,
+            events: BTreeMap::new(),
+            event_count: 0,
+            ends: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_node(&mut self, mode: Mode) -> usize {
+        let index = self.nodes.len();
+        self.nodes.push(Node {
+            key: PeerKey([index as u8 + 1; 32]),
+            mode,
+            storage: MemoryStorage::new(self.rng.random()),
+            engine: Engine::new(mode, self.rng.random()),
+            behavior: Behavior::Honest,
+            has_corrupted: false,
+            sent_block_count: 0,
+            generation: 0,
+            timer: None,
+        });
+        index
+    }
+
+    pub fn add_devices<const N: usize>(&mut self) -> [usize; N] {
+        std::array::from_fn(|_| self.add_node(Mode::Device))
+    }
+
+    /// Creates a file in [`REPOSITORY`] that `holders` hold.
+    pub fn add_file(&mut self, block_count: usize, block_bytes: usize, holders: &[usize]) -> File {
+        let payloads = (0..block_count)
+            .map(|_| generate_payload(&mut self.rng, block_bytes))
+            .collect();
+        self.insert_file(File::from_payloads(REPOSITORY, payloads, 256), holders)
+    }
+
+    pub fn insert_file(&mut self, file: File, holders: &[usize]) -> File {
+        for holder in holders {
+            let storage = &self.nodes[*holder].storage;
+            file.blocks
+                .iter()
+                .for_each(|block| storage.add_block(file.repository, block));
+            assert!(storage.add_root(file.repository, file.root));
+            self.update(*holder, |engine| engine.refresh(file.repository));
+        }
+        self.files.push(file.clone());
+        file
+    }
+
+    pub fn add_want(&mut self, node: usize, file: &File) {
+        self.nodes[node]
+            .storage
+            .add_want(file.repository, file.root, file.bytes);
+        self.update(node, |engine| engine.refresh(file.repository));
+    }
+
+    pub fn lose_block(&mut self, node: usize, repository: RepositoryId, id: BlockId) {
+        self.nodes[node].storage.lose_block(repository, id);
+        self.update(node, Engine::check_damage);
+    }
+
+    /// Connects two nodes, with no repository granted.
+    pub fn dial(&mut self, initiator: usize, responder: usize, shape: Shape) -> usize {
+        let index = self.connections.len();
+        let kind = if self.nodes[responder].mode == Mode::Relay {
+            PeerKind::Relay
+        } else {
+            PeerKind::Device
+        };
+        let inbound = PeerKind::Inbound {
+            has_token: self.nodes[initiator].mode == Mode::Relay,
+        };
+        let ends = [
+            (initiator, responder, kind),
+            (responder, initiator, inbound),
+        ]
+        .map(|(node, other, kind)| {
+            let key = self.nodes[other].key;
+            self.nodes[node].engine.set_time(self.now);
+            End {
+                node,
+                link: Some(self.nodes[node].engine.attach(key, kind)),
+                granted: BTreeSet::new(),
+                sent_bytes: 0,
+                requested_count: 0,
+                is_sending: false,
+                arrived: VecDeque::new(),
+                owed: VecDeque::new(),
+            }
+        });
+        for (side, end) in ends.iter().enumerate() {
+            self.ends
+                .insert((end.node, end.link.unwrap()), (index, side));
+        }
+        self.connections.push(Connection {
+            ends,
+            shape,
+            is_silent: false,
+        });
+        self.update(initiator, |_| {});
+        self.update(responder, |_| {});
+        index
+    }
+
+    /// Connects two nodes that grant each other [`REPOSITORY`].
+    pub fn connect(&mut self, initiator: usize, responder: usize, shape: Shape) -> usize {
+        let connection = self.dial(initiator, responder, shape);
+        self.grant(connection, 1, REPOSITORY);
+        self.grant(connection, 0, REPOSITORY);
+        connection
+    }
+
+    pub fn grant(&mut self, connection: usize, side: usize, repository: RepositoryId) {
+        self.connections[connection].ends[side]
+            .granted
+            .insert(repository);
+        self.update_end(connection, side, |engine, link| {
+            engine.grant(link, repository)
+        });
+    }
+
+    pub fn revoke(&mut self, connection: usize, side: usize, repository: RepositoryId) {
+        self.connections[connection].ends[side]
+            .granted
+            .remove(&repository);
+        self.update_end(connection, side, |engine, link| {
+            engine.revoke(link, repository)
+        });
+    }
+
+    /// Holds back, or releases, every message of a connection, without telling either end.
+    pub fn set_silent(&mut self, connection: usize, is_silent: bool) {
+        self.connections[connection].is_silent = is_silent;
+        for side in 0..2 {
+            self.update_end(connection, side, |_, _| {});
+            self.send(connection, side);
+            self.deliver(connection, side);
+        }
+    }
+
+    /// Detaches one end. The other learns nothing.
+    pub fn close_end(&mut self, connection: usize, side: usize) {
+        let end = &mut self.connections[connection].ends[side];
+        if let (node, Some(link)) = (end.node, end.link.take()) {
+            self.ends.remove(&(node, link));
+            self.update(node, |engine| engine.detach(link));
+        }
+    }
+
+    pub fn close(&mut self, connection: usize) {
+        (0..2).for_each(|side| self.close_end(connection, side));
+    }
+
+    /// Kills a node and restarts it on `storage`, or on its own.
+    pub fn restart(&mut self, index: usize, storage: Option<&MemoryStorage>) {
+        for end in self
+            .connections
+            .iter_mut()
+            .flat_map(|connection| &mut connection.ends)
+        {
+            end.link.take_if(|_| end.node == index);
+        }
+        self.ends.retain(|(node, _), _| *node != index);
+        let node = &mut self.nodes[index];
+        node.storage = storage.unwrap_or(&node.storage).fork(self.rng.random());
+        node.engine = Engine::new(node.mode, self.rng.random());
+        node.generation += 1;
+        self.update(index, Engine::check_damage);
+    }
+
+    /// Connects, waits until the initiator has settled, and closes.
+    pub fn sync(&mut self, initiator: usize, responder: usize, shape: Shape) -> LinkReport {
+        let connection = self.connect(initiator, responder, shape);
+        self.settle(&[connection]);
+        let report = self.get_report(connection);
+        self.close(connection);
+        report
+    }
+
+    /// Runs until the initiator of each of `connections` has settled, and returns how long that took.
+    pub fn settle(&mut self, connections: &[usize]) -> Duration {
+        let is_settled = |world: &Self, connection: &usize| {
+            let end = &world.connections[*connection].ends[0];
+            end.link
+                .is_none_or(|link| world.nodes[end.node].engine.is_settled(link))
+        };
+        self.wait_until(|world| {
+            connections
+                .iter()
+                .all(|connection| is_settled(world, connection))
+        })
+    }
+
+    pub fn wait_for_file(&mut self, node: usize, file: &File) -> Duration {
+        self.wait_until(|world| world.is_complete(node, file))
+    }
+
+    /// Runs until `condition` holds, checks every invariant, and returns how long it ran.
+    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !condition(self) {
+            assert!(
+                self.step(start + 3000 * SECOND),
+                "the condition is still false after {:?}",
+                self.now - start
+            );
+        }
+        self.check_invariants();
+        self.now - start
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.step(end) {}
+        self.now = end;
+    }
+
+    pub fn is_complete(&self, node: usize, file: &File) -> bool {
+        file.is_complete_in(&self.nodes[node].storage)
+    }
+
+    pub fn is_acknowledged(&self, node: usize, remote: usize, file: &File) -> bool {
+        self.nodes[node]
+            .storage
+            .is_acknowledged(self.nodes[remote].key, file.repository, file.root)
+    }
+
+    pub fn get_ban(&self, node: usize, remote: usize) -> Option<Ban> {
+        self.nodes[node]
+            .storage
+            .load_remote(&self.nodes[remote].key)
+            .unwrap()
+            .ban
+    }
+
+    pub fn get_report(&self, connection: usize) -> LinkReport {
+        let end = &self.connections[connection].ends[0];
+        self.nodes[end.node]
+            .engine
+            .get_report(end.link.unwrap())
+            .unwrap()
+    }
+
+    pub fn get_progress(&self, node: usize) -> Progress {
+        self.nodes[node].engine.get_progress()
+    }
+
+    pub fn check_invariants(&self) {
+        for (index, node) in self.nodes.iter().enumerate() {
+            check_storage(&node.storage, &self.files);
+            for other in (0..self.nodes.len()).filter(|other| !self.nodes[*other].has_corrupted) {
+                assert_eq!(
+                    self.get_ban(index, other),
+                    None,
+                    "node {index} banned honest node {other}"
+                );
+            }
+        }
+    }
+
+    fn step(&mut self, deadline: Duration) -> bool {
+        let Some(entry) = self
+            .events
+            .first_entry()
+            .filter(|entry| entry.key().0 <= deadline)
+        else {
+            return false;
+        };
+        self.now = entry.key().0;
+        match entry.remove() {
+            Event::Sent(connection, side) => {
+                self.connections[connection].ends[side].is_sending = false;
+                self.send(connection, side);
+                self.update_end(connection, side, |_, _| {});
+            }
+            Event::Arrived(connection, side, bytes) => {
+                self.connections[connection].ends[side]
+                    .arrived
+                    .push_back(bytes);
+                self.deliver(connection, side);
+            }
+            Event::RunJob(node, generation, job) if generation == self.nodes[node].generation => {
+                let outcome = job.run(JobContext {
+                    storage: &self.nodes[node].storage,
+                    update_wants: &|_| Ok(()),
+                });
+                self.schedule_job_event(Event::FinishJob(node, generation, outcome));
+            }
+            Event::FinishJob(node, generation, outcome)
+                if generation == self.nodes[node].generation =>
+            {
+                self.update(node, |engine| engine.handle_outcome(outcome));
+            }
+            Event::Timer(node) if self.nodes[node].timer == Some(self.now) => {
+                self.nodes[node].timer = None;
+                self.update(node, |_| {});
+            }
+            _ => {}
+        }
+        true
+    }
+
+    fn schedule(&mut self, time: Duration, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), event);
+    }
+
+    fn schedule_job_event(&mut self, event: Event) {
+        let delay = self.max_job_delay.mul_f64(self.rng.random::<f64>().powi(3));
+        self.schedule(self.now + delay, event);
+    }
+
+    fn update_end(
+        &mut self,
+        connection: usize,
+        side: usize,
+        change: impl FnOnce(&mut Engine, LinkId),
+    ) {
+        let end = &self.connections[connection].ends[side];
+        if let Some(link) = end.link {
+            self.update(end.node, |engine| change(engine, link));
+        }
+    }
+
+    /// Changes an engine, then acts on its output as the service does.
+    fn update(&mut self, index: usize, change: impl FnOnce(&mut Engine)) {
+        self.nodes[index].engine.set_time(self.now);
+        change(&mut self.nodes[index].engine);
+        loop {
+            let woken = self.nodes[index].engine.take_woken_links();
+            if woken.is_empty() {
+                break;
+            }
+            for link in woken {
+                if let Some(&(connection, side)) = self.ends.get(&(index, link)) {
+                    self.send(connection, side);
+                }
+            }
+        }
+        while let Some(job) = self.nodes[index].engine.poll_job() {
+            self.schedule_job_event(Event::RunJob(index, self.nodes[index].generation, job));
+        }
+        let node = &mut self.nodes[index];
+        if let Some(time) = node
+            .engine
+            .get_next_timeout()
+            .filter(|time| node.timer.is_none_or(|timer| *time < timer))
+        {
+            node.timer = Some(time);
+            self.schedule(time, Event::Timer(index));
+        }
+    }
+
+    fn send(&mut self, index: usize, side: usize) {
+        let connection = &mut self.connections[index];
+        let end = &mut connection.ends[side];
+        let Some(link) = end
+            .link
+            .filter(|_| !end.is_sending && !connection.is_silent)
+        else {
+            return;
+        };
+        let node = &mut self.nodes[end.node];
+        node.engine.set_time(self.now);
+        let Some(mut message) = node.engine.poll_message(link).unwrap() else {
+            return;
+        };
+        match &mut message {
+            Message::Request { blocks, .. } => end.requested_count += blocks.len() as u64,
+            Message::Absent => drop(end.owed.pop_front()),
+            Message::Data { block_bytes, piece } => {
+                let (repository, offset) = end.owed.front_mut().unwrap();
+                assert!(
+                    end.granted.contains(repository),
+                    "a block was served without a grant"
+                );
+                *offset += piece.len();
+                if *offset >= *block_bytes {
+                    end.owed.pop_front();
+                    node.corrupt_if_due(piece);
+                }
+            }
+            _ => {}
+        }
+        let bytes = message.encode();
+        end.sent_bytes += bytes.len() as u64;
+        end.is_sending = true;
+        let sent_at = self.now
+            + Duration::from_secs_f64((bytes.len() + 4) as f64 / connection.shape.rate as f64);
+        let arrives_at = sent_at + connection.shape.round_trip / 2;
+        self.schedule(sent_at, Event::Sent(index, side));
+        self.schedule(arrives_at, Event::Arrived(index, side, bytes));
+    }
+
+    /// Hands the messages that `side` has sent to the other end.
+    fn deliver(&mut self, index: usize, side: usize) {
+        while !self.connections[index].is_silent
+            && let Some(bytes) = self.connections[index].ends[side].arrived.pop_front()
+        {
+            let message = Message::decode(bytes).unwrap();
+            let receiver = &mut self.connections[index].ends[1 - side];
+            match &message {
+                Message::Request {
+                    repository, blocks, ..
+                } => {
+                    receiver
+                        .owed
+                        .extend(blocks.iter().map(|(_, offset)| (*repository, *offset)));
+                }
+                Message::Offer { repository, roots }
+                    if self.nodes[receiver.node].behavior == Behavior::AcknowledgesFalsely =>
+                {
+                    let receipt = Message::Receipt {
+                        repository: *repository,
+                        verdict: Verdict::Held,
+                        stamp: Some(Stamp {
+                            incarnation: 0,
+                            sequence: 1,
+                        }),
+                        roots: roots.iter().map(|(id, _)| *id).collect(),
+                    };
+                    self.schedule(self.now, Event::Arrived(index, 1 - side, receipt.encode()));
+                    continue;
+                }
+                _ => {}
+            }
+            let mut result = Ok(());
+            self.update_end(index, 1 - side, |engine, link| {
+                result = engine.handle_message(link, message)
+            });
+            if let Err(error) = result {
+                let sender = &self.nodes[self.connections[index].ends[side].node];
+                assert_eq!(sender.behavior, Behavior::AcknowledgesFalsely, "{error}");
+                self.close(index);
+            }
+        }
+    }
+}
+
+impl Node {
+    fn corrupt_if_due(&mut self, piece: &mut Bytes) {
+        if let Behavior::Corrupt { delay, period } = self.behavior {
+            self.sent_block_count += 1;
+            if self.sent_block_count > delay
+                && self.sent_block_count.is_multiple_of(period)
+                && !piece.is_empty()
+            {
+                let mut bytes = piece.to_vec();
+                bytes[0] ^= 1;
+                (*piece, self.has_corrupted) = (bytes.into(), true);
+            }
+        }
+    }
+}

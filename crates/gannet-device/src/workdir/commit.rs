@@ -14,6 +14,7 @@ use super::{
     examine::{Alternatives, Examiner, Verdict},
     filesystem::{DirectoryCache, FileStat, Node, is_absent},
     install::decode_path,
+    reach_fault_point,
     record::{Fingerprint, Record},
     scan::Candidate,
     state::{StateUpdate, Variable},
@@ -433,11 +434,13 @@ impl Committer<'_> {
             workdir
                 .state
                 .set_variable(Variable::CommitJournal, Some(encode_journal(&files)))?;
+            reach_fault_point()?;
             self.report.written_count += files.len();
             self.report.deleted_count += edits.len() - files.len();
             let commit = self
                 .examiner
                 .use_writer(|writer| writer.commit(edits, self.options.message.unwrap_or("")))?;
+            reach_fault_point()?;
             self.report.operation_ids.extend(commit.operation_ids);
             let mut bases = commit.bases;
             for WrittenFile {

@@ -24,6 +24,7 @@ use super::{
         CAN_SYNC_FILE_SYSTEM, Directory, DirectoryCache, FileStat, Node, has_writer, is_absent,
         list_ancestors, split_path, sync_file_system,
     },
+    reach_fault_point,
     record::{Fingerprint, Record},
     state::{StateUpdate, Variable},
 };
@@ -103,10 +104,12 @@ impl<'a> Installer<'a> {
             false => sync_file_system(&self.staging),
         }
         .map_err(self.workdir.describe_io("sync the new files of"))?;
+        reach_fault_point()?;
         let mut journal = Vec::new();
         journal.write_list(&steps, encode_step);
         state.set_variable(Variable::InstallJournal, Some(journal))?;
         state.sync()?;
+        reach_fault_point()?;
 
         let mut destinations = Destinations::new(self.workdir);
         let mut outcomes = Vec::with_capacity(steps.len());
@@ -125,7 +128,9 @@ impl<'a> Installer<'a> {
                 }
             });
         }
+        reach_fault_point()?;
         self.finish(&destinations, update)?;
+        reach_fault_point()?;
         self.clear_staging()?;
         Ok(outcomes)
     }
@@ -141,9 +146,16 @@ impl<'a> Installer<'a> {
             Ok(parent) => parent,
             Err(obstacle) => return Ok(Err(obstacle)),
         };
+        if let Some(old) = &step.old
+            && let Err(obstacle) = check_unmodified(directory, name, old, |stat| *stat == old.stat)
+        {
+            return Ok(Err(obstacle));
+        }
+        reach_fault_point()?;
         if let Err(obstacle) = self.swap_files(step, &slot, directory, name) {
             return Ok(Err(obstacle));
         }
+        reach_fault_point()?;
         if let Some(old) = &step.old
             && let Err(obstacle) = self.check_displaced(&slot, old)
         {
@@ -174,20 +186,18 @@ impl<'a> Installer<'a> {
         directory: &Directory,
         name: &str,
     ) -> Result<(), Obstacle> {
-        let Some(old) = &step.old else {
-            return match self.staging.rename_new(slot, directory, name) {
+        let renamed = match (&step.old, &step.new) {
+            (Some(_), Some(_)) => self.staging.exchange(slot, directory, name),
+            (Some(_), None) => directory.rename_new(name, &self.staging, slot),
+            (None, _) => match self.staging.rename_new(slot, directory, name) {
                 Err(_) if matches!(directory.get_node(name), Ok(Some(Node::Directory))) => {
                     remove_empty_tree(directory, name, 0).map_err(|_| Obstacle::Directory)?;
-                    Ok(self.staging.rename_new(slot, directory, name)?)
+                    self.staging.rename_new(slot, directory, name)
                 }
-                result => Ok(result?),
-            };
+                result => result,
+            },
         };
-        check_unmodified(directory, name, old, |stat| *stat == old.stat)?;
-        Ok(match step.new {
-            Some(_) => self.staging.exchange(slot, directory, name),
-            None => directory.rename_new(name, &self.staging, slot),
-        }?)
+        Ok(renamed?)
     }
 
     /// Checks the file that a step displaced, which no process can open by its name any more.
@@ -222,7 +232,10 @@ impl<'a> Installer<'a> {
             if self.staging.rename_new(slot, directory, name).is_ok() {
                 return Ok(true);
             }
-            if is_unused(directory, name) && self.staging.exchange(slot, directory, name).is_ok() {
+            let is_replaceable = is_unused(directory, name);
+            reach_fault_point()?;
+            if is_replaceable && self.staging.exchange(slot, directory, name).is_ok() {
+                reach_fault_point()?;
                 if !matches!(self.staging.get_node(slot), Ok(None))
                     && !is_unused(&self.staging, slot)
                 {

@@ -21,6 +21,8 @@ mod scan;
 mod selection;
 mod state;
 mod status;
+#[cfg(test)]
+mod tests;
 mod versions;
 mod walk;
 mod wants;
@@ -289,6 +291,13 @@ impl<'a> ProgressCounter<'a> {
             total_bytes: self.total_bytes,
         });
     }
+}
+
+/// Marks a point between two steps of a commit or a checkout. Tests edit files and crash there.
+fn reach_fault_point() -> Result<()> {
+    #[cfg(test)]
+    tests::run_fault_hook()?;
+    Ok(())
 }
 
 fn write_marker(state_path: &Path, repository: &RepositoryId) -> io::Result<()> {

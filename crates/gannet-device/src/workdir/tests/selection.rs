@@ -1,0 +1,196 @@
+//! Pinning, evicting and compacting.
+
+use super::*;
+
+const SIZE: usize = 600_000;
+
+fn evict(replica: &Replica, pattern: &str, options: EvictOptions) -> Result<EvictReport> {
+    replica
+        .get_repository()
+        .evict(Some(&replica.workdir), pattern, &options)
+}
+
+fn get_states(replica: &Replica) -> Vec<FileState> {
+    let entries = replica
+        .get_repository()
+        .get_tree()
+        .unwrap()
+        .list_files(None)
+        .unwrap();
+    replica
+        .get_repository()
+        .get_file_states(&entries, Some(&replica.workdir))
+        .unwrap()
+}
+
+fn read_content(replica: &Replica, path: &str) -> Result<Vec<u8>> {
+    let entry = replica
+        .get_repository()
+        .get_tree()?
+        .get_file(&parse_path(path))?
+        .unwrap();
+    let mut output = Vec::new();
+    replica
+        .get_repository()
+        .write_content(&entry, &mut output)
+        .map(|()| output)
+}
+
+#[test]
+fn first_pin_limits_fetching_to_pinned_and_inline_files() {
+    let [source, tablet] = create_replicas();
+    source.write_file("a/video", generate_bytes(1, SIZE));
+    source.write_file("b/video", generate_bytes(2, SIZE));
+    source.write_file("note", "text");
+    source.commit();
+    tablet.get_repository().pin("a/").unwrap();
+    tablet.pull_operations(&source);
+    assert_eq!(
+        get_states(&tablet),
+        [
+            FileState::Waiting,
+            FileState::NotSelected,
+            FileState::Complete
+        ]
+    );
+    tablet.pull(&source);
+    assert_eq!(tablet.checkout().written_count, 2);
+    assert!(matches!(
+        read_content(&tablet, "b/video"),
+        Err(Error::Workdir(WorkdirError::ContentNotSelected { .. }))
+    ));
+    assert_eq!(tablet.commit().operation_ids, []);
+    tablet.get_repository().pin("./b/video").unwrap();
+    converge(&source, &tablet);
+}
+
+#[test]
+fn unpinned_file_is_kept_up_to_date_until_it_is_evicted() {
+    let [source, tablet] = create_replicas();
+    source.write_file("video", generate_bytes(1, SIZE));
+    converge(&source, &tablet);
+    tablet.get_repository().unpin("video").unwrap();
+    source.write_file("video", generate_bytes(2, SIZE));
+    converge(&source, &tablet);
+    let preview = evict(
+        &tablet,
+        "video",
+        EvictOptions {
+            dry_run: true,
+            ..EvictOptions::default()
+        },
+    )
+    .unwrap();
+    assert_eq!(tablet.read_files().len(), 1);
+    assert_eq!(
+        evict(&tablet, "video", EvictOptions::default())
+            .unwrap()
+            .freed_bytes,
+        preview.freed_bytes
+    );
+    tablet.pull(&source);
+    tablet.checkout();
+    assert_eq!(
+        (tablet.read_files().len(), tablet.count_block_bytes()),
+        (0, 0)
+    );
+    assert_eq!(get_states(&tablet), [FileState::NotSelected]);
+    assert_eq!(tablet.commit().operation_ids, []);
+    tablet.get_repository().pin("video").unwrap();
+    converge(&source, &tablet);
+}
+
+#[test]
+fn evict_needs_another_device_for_content_authored_here() {
+    let [author, other] = create_replicas();
+    author.write_file("video", generate_bytes(1, SIZE));
+    author.commit();
+    let trust_relay = EvictOptions {
+        trust_relay: true,
+        dry_run: true,
+    };
+    let is_refused = |options| {
+        matches!(
+            evict(&author, "video", options),
+            Err(Error::Workdir(WorkdirError::OnlyCopy { .. }))
+        )
+    };
+    assert!(is_refused(trust_relay));
+    let entry = author
+        .get_repository()
+        .get_tree()
+        .unwrap()
+        .list_files(None)
+        .unwrap()
+        .remove(0);
+    author.record_holder(PeerKey([9; 32]), entry.content.get_root().unwrap());
+    assert!(is_refused(EvictOptions::default()) && !is_refused(trust_relay));
+    assert_eq!(get_states(&author), [FileState::Complete]);
+    other.pull(&author);
+    assert_eq!(
+        evict(&author, "video", EvictOptions::default())
+            .unwrap()
+            .file_count,
+        1
+    );
+    assert_eq!(author.count_block_bytes(), 0);
+}
+
+#[test]
+fn evict_keeps_uncommitted_edits_and_shared_blocks() {
+    let [source, tablet] = create_replicas();
+    let bytes = generate_bytes(1, 4 << 20);
+    source.write_file("evicted/longer", &bytes);
+    source.write_file("evicted/edited", generate_bytes(2, SIZE));
+    source.write_file("kept", &bytes[..3 << 20]);
+    converge(&source, &tablet);
+    tablet.write_file("evicted/edited", "edit");
+    let report = evict(&tablet, "evicted", EvictOptions::default()).unwrap();
+    assert_eq!((report.file_count, report.blocked.len()), (1, 1));
+    assert!(tablet.read_files().keys().eq(["evicted/edited", "kept"]));
+    tablet.remove_file("kept");
+    assert!(read_content(&tablet, "kept").unwrap() == bytes[..3 << 20]);
+}
+
+#[test]
+fn compact_drops_only_blocks_with_another_copy_and_does_not_fetch_them_again() {
+    let [source, laptop] = create_replicas();
+    source.write_file("received", generate_bytes(1, 4 << 20));
+    converge(&source, &laptop);
+    laptop.write_file("authored", generate_bytes(2, SIZE));
+    laptop.commit();
+    let report = laptop
+        .get_repository()
+        .compact(&laptop.workdir, &EvictOptions::default())
+        .unwrap();
+    assert_eq!((report.file_count, report.retained_bytes), (1, SIZE as u64));
+    converge(&source, &laptop);
+    assert!(laptop.count_block_bytes() < SIZE as u64 + 1000);
+    assert_eq!(get_states(&laptop), [FileState::Complete; 2]);
+    assert!(read_content(&laptop, "received").unwrap() == generate_bytes(1, 4 << 20));
+    laptop.remove_file("received");
+    laptop
+        .get_repository()
+        .restore(Some(&laptop.workdir), None, None)
+        .unwrap();
+    converge(&source, &laptop);
+    assert_eq!(laptop.read_files().len(), 2);
+}
+
+#[test]
+fn malformed_pattern_changes_nothing() {
+    let [local] = create_replicas();
+    for pattern in ["", "!a", "[z-a]"] {
+        assert!(matches!(
+            local.get_repository().pin(pattern),
+            Err(Error::Workdir(WorkdirError::InvalidPattern { .. }))
+        ));
+    }
+    assert!(
+        local
+            .get_repository()
+            .get_selection()
+            .unwrap()
+            .is_everything()
+    );
+}

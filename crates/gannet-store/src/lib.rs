@@ -8,6 +8,6 @@ pub mod history;
 pub mod sqlite;
 mod transfer;
 
-pub use blocks::{BlockCursor, BlockStore, BlockStoreOptions, BlockWriter};
+pub use blocks::{BlockStore, BlockStoreOptions, BlockWriter};
 pub use error::StoreError;
 pub use history::{BatchResult, Store, Subscription};

@@ -4,8 +4,12 @@ mod common;
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
-use common::{copy_directory, create_blocks, flip_bit, list_files};
-use gannet_core::{RepositoryId, block::VerifiedBlock};
+use common::{create_blocks, flip_bit, list_files};
+use gannet_core::{
+    RepositoryId,
+    block::VerifiedBlock,
+    transfer::{BlockStorage, TransferBatch},
+};
 use gannet_store::{BlockStore, BlockStoreOptions, StoreError};
 use tempfile::tempdir;
 
@@ -55,6 +59,29 @@ fn blocks_survive_reopening_and_stay_in_their_repository() {
 }
 
 #[test]
+fn one_batch_stores_the_same_blocks_in_two_repositories() {
+    let directory = tempdir().unwrap();
+    let store = open_store(directory.path());
+    let blocks = create_blocks(1, 5, 1000);
+    let pairs = blocks
+        .iter()
+        .flat_map(|block| [FIRST, SECOND].map(|repository| (repository, block.clone())));
+    store
+        .write_batch(&TransferBatch {
+            blocks: pairs.collect(),
+            ..Default::default()
+        })
+        .unwrap();
+    for repository in [FIRST, SECOND] {
+        assert_eq!(count_held(&store, &repository, &blocks), 5);
+        assert_eq!(
+            store.get_repository_usage(&repository).unwrap().byte_count,
+            5000
+        );
+    }
+}
+
+#[test]
 fn unflushed_blocks_are_invisible_and_leave_no_bytes() {
     let directory = tempdir().unwrap();
     let store = open_store(directory.path());
@@ -91,7 +118,6 @@ fn deleting_blocks_one_by_one_frees_their_space_and_keeps_the_rest() {
     let store = open_store(directory.path());
     let blocks = create_blocks(1, 100, 5000);
     store.put_blocks(&FIRST, &blocks).unwrap();
-    let cursor = store.get_cursor(&FIRST).unwrap();
     for block in &blocks[1..99] {
         assert_eq!(
             store
@@ -102,19 +128,18 @@ fn deleting_blocks_one_by_one_frees_their_space_and_keeps_the_rest() {
         );
     }
     assert!(get_allocated_bytes(directory.path()) <= 32 << 10);
-    assert!(!store.is_cursor_valid(&FIRST, &cursor).unwrap());
+    assert_eq!(store.list_losses(0).unwrap().0, [FIRST]);
     BlockStore::repair(directory.path(), BlockStoreOptions::default()).unwrap();
     assert_eq!(count_held(&store, &FIRST, &blocks), 2);
 }
 
 #[test]
-fn damaged_block_is_dropped_and_invalidates_only_its_repository() {
+fn damaged_block_is_dropped_and_reported_for_its_repository_only() {
     let directory = tempdir().unwrap();
     let store = open_store(directory.path());
     let blocks = create_blocks(1, 3, 5000);
     store.put_blocks(&FIRST, &blocks).unwrap();
     store.put_blocks(&SECOND, &blocks).unwrap();
-    let cursors = [FIRST, SECOND].map(|repository| store.get_cursor(&repository).unwrap());
     flip_bit(&list_files(directory.path(), ".pack")[0], 1000, 0);
     let result = store.read_block(&FIRST, &blocks[0].get_id());
     assert!(
@@ -122,28 +147,9 @@ fn damaged_block_is_dropped_and_invalidates_only_its_repository() {
         "{result:?}"
     );
     assert_eq!(count_held(&store, &FIRST, &blocks), 2);
-    assert!(!store.is_cursor_valid(&FIRST, &cursors[0]).unwrap());
-    assert!(store.is_cursor_valid(&SECOND, &cursors[1]).unwrap());
+    assert_eq!(store.list_losses(0).unwrap().0, [FIRST]);
     store.put_blocks(&FIRST, &blocks).unwrap();
     assert_eq!(count_held(&store, &FIRST, &blocks), 3);
-}
-
-#[test]
-fn cursor_survives_growth_but_not_a_rollback_that_grows_past_it() {
-    let (directory, backup) = (tempdir().unwrap(), tempdir().unwrap());
-    let blocks = create_blocks(1, 6, 100);
-    let store = open_store(directory.path());
-    store.put_blocks(&FIRST, &blocks[..1]).unwrap();
-    let early = store.get_cursor(&FIRST).unwrap();
-    copy_directory(directory.path(), backup.path());
-    store.put_blocks(&FIRST, &blocks[1..2]).unwrap();
-    let late = store.get_cursor(&FIRST).unwrap();
-    let restored = open_store(backup.path());
-    blocks[2..]
-        .chunks(1)
-        .for_each(|chunk| restored.put_blocks(&FIRST, chunk).unwrap());
-    assert!(restored.is_cursor_valid(&FIRST, &early).unwrap());
-    assert!(!restored.is_cursor_valid(&FIRST, &late).unwrap());
 }
 
 #[test]
@@ -202,11 +208,10 @@ fn lost_volume_takes_only_its_blocks_and_may_return() {
         .unwrap();
     let store = open_with(&second_volume);
     store.put_blocks(&FIRST, &blocks[4..]).unwrap();
-    let cursor = store.get_cursor(&FIRST).unwrap();
 
     fs::rename(&first_volume, &moved).unwrap();
     assert_eq!(count_held(&store, &FIRST, &blocks), 6);
-    assert!(!store.is_cursor_valid(&FIRST, &cursor).unwrap());
+    assert_eq!(store.list_losses(0).unwrap().0, [FIRST]);
     store.put_blocks(&FIRST, &blocks[..2]).unwrap();
     assert_eq!(store.get_usage().unwrap().block_count, 8);
 

@@ -17,7 +17,7 @@ use gannet_core::{
 };
 use gannet_disk::{Disk, Fault, PowerLoss};
 use gannet_store::{BlockStore, BlockStoreOptions, Store, StoreError};
-use tempfile::{TempDir, tempdir};
+use tempfile::{TempDir, tempdir, tempdir_in};
 
 /// Passes the store kind, the directory and the number of steps to [`run_workload`].
 const WORKLOAD_VARIABLE: &str = "GANNET_TEST_WORKLOAD";
@@ -192,7 +192,8 @@ struct Machine {
 
 impl Machine {
     fn new(kind: &'static str) -> Self {
-        let directory = tempdir().unwrap();
+        // The disk is simulated, so a memory file system only makes the test faster.
+        let directory = tempdir_in("/dev/shm").or_else(|_| tempdir()).unwrap();
         Self {
             kind,
             disk: Disk::create(directory.path()).unwrap(),

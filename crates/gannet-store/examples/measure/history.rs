@@ -17,6 +17,8 @@ const CHANGE_OVERHEAD_BYTES: usize = 58;
 /// Generates single-segment writes to the storm's repositories.
 struct Fleet {
     generators: Vec<Mutex<Generator>>,
+    /// Whether each segment is one small operation, which gives the full index with a small log.
+    is_minimal: bool,
 }
 
 impl Fleet {
@@ -25,6 +27,7 @@ impl Fleet {
             generators: (0..repository_count as u64)
                 .map(|seed| Mutex::new(Generator::new(seed, WRITER_COUNT)))
                 .collect(),
+            is_minimal: false,
         }
     }
 
@@ -46,7 +49,9 @@ impl Fleet {
                 .iter()
                 .map(|length| length + CHANGE_OVERHEAD_BYTES)
                 .collect();
-            self.generators[index].lock().create_signed(&lengths, 0)
+            self.generators[index]
+                .lock()
+                .create_signed(if self.is_minimal { &[16] } else { &lengths }, 0)
         };
         let (segments, _) = verify_batch(indexes.into_iter().map(create_signed).collect());
         segments
@@ -61,7 +66,7 @@ impl Fleet {
 
 pub fn run(phase: &str, directory: &Path, count: Option<usize>) {
     match phase {
-        "load" => load(directory, count.unwrap_or(3_500_000)),
+        "load" | "load-index" => load(directory, count.unwrap_or(3_500_000), phase == "load-index"),
         "ingest" => ingest(directory),
         "commit" => commit(directory),
         _ => serve(phase, directory),
@@ -70,10 +75,13 @@ pub fn run(phase: &str, directory: &Path, count: Option<usize>) {
     std::process::exit(0);
 }
 
-fn load(directory: &Path, segment_count: usize) {
+fn load(directory: &Path, segment_count: usize, is_minimal: bool) {
     let (store, fleet, weights) = (
         Store::open(directory).unwrap(),
-        Fleet::new(REPOSITORY_COUNT),
+        Fleet {
+            is_minimal,
+            ..Fleet::new(REPOSITORY_COUNT)
+        },
         create_repository_weights(),
     );
     let (sender, receiver) = mpsc::sync_channel(16);

@@ -1,4 +1,4 @@
-//! The block index: locations, usage counters and cursors.
+//! The block index: locations and usage counters.
 
 use std::ops::Range;
 
@@ -6,7 +6,7 @@ use gannet_core::{BlockId, RepositoryId, block::MAX_BLOCK_BYTES};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::{
-    BlockCursor, BlockUsage,
+    BlockUsage,
     pack::{BLOCK_HEADER_BYTES, Pack},
 };
 use crate::StoreError;
@@ -27,9 +27,6 @@ pub(super) const SCHEMA: &str = "
     CREATE TABLE block_usage (
         repository INTEGER NOT NULL, volume INTEGER NOT NULL, block_count INTEGER NOT NULL,
         byte_count INTEGER NOT NULL, PRIMARY KEY (repository, volume)) WITHOUT ROWID;
-    CREATE TABLE block_commits (
-        repository INTEGER NOT NULL, sequence INTEGER NOT NULL, nonce INTEGER NOT NULL,
-        PRIMARY KEY (repository, sequence)) WITHOUT ROWID;
     CREATE TABLE scrub_position (only_row INTEGER PRIMARY KEY, repository BLOB NOT NULL, block BLOB NOT NULL);
 ";
 
@@ -118,11 +115,11 @@ pub(super) fn list_repositories(connection: &Connection) -> Result<Vec<Repositor
 }
 
 /// Names durable records of `pack`, and returns those whose block was already held.
-pub(super) fn insert_blocks(
+pub(super) fn insert_blocks<'a>(
     connection: &Connection,
     repository: &RepositoryId,
     pack: &Pack,
-    records: &[BlockRecord],
+    records: impl IntoIterator<Item = &'a BlockRecord>,
 ) -> Result<Vec<BlockRecord>, StoreError> {
     let number = get_repository_number(connection, repository)?;
     let mut insert =
@@ -151,7 +148,6 @@ pub(super) fn insert_blocks(
     }
     if block_count > 0 {
         add_usage(connection, number, pack, block_count, byte_count)?;
-        append_commit(connection, number)?;
     }
     Ok(duplicates)
 }
@@ -179,47 +175,12 @@ pub(super) fn remove_block(
     Ok(location)
 }
 
-/// Invalidates the repository's cursors. Every transaction that loses or deletes a block calls it.
+/// Has the repository's roots rechecked, which lapses their acknowledgements. Every transaction that loses or deletes a block calls it.
 pub(super) fn record_loss(
     connection: &Connection,
     repository: &RepositoryId,
 ) -> Result<(), StoreError> {
-    let number = get_repository_number(connection, repository)?;
-    connection
-        .prepare_cached("DELETE FROM block_commits WHERE repository = ?1")?
-        .execute([number])?;
-    crate::transfer::mark_damaged(connection, number)?;
-    append_commit(connection, number)
-}
-
-pub(crate) fn get_cursor(
-    connection: &Connection,
-    repository: &RepositoryId,
-) -> Result<BlockCursor, StoreError> {
-    let mut statement = connection.prepare_cached(
-        "SELECT sequence, nonce FROM block_commits
-         WHERE repository = (SELECT number FROM block_repositories WHERE id = ?1) ORDER BY sequence DESC LIMIT 1",
-    )?;
-    let cursor = statement.query_row([&repository.0], |row| {
-        Ok(BlockCursor {
-            sequence: row.get(0)?,
-            nonce: row.get::<_, i64>(1)? as u64,
-        })
-    });
-    Ok(cursor.optional()?.unwrap_or_default())
-}
-
-pub(crate) fn is_cursor_valid(
-    connection: &Connection,
-    repository: &RepositoryId,
-    cursor: &BlockCursor,
-) -> Result<bool, StoreError> {
-    let mut statement = connection.prepare_cached(
-        "SELECT 1 FROM block_commits
-         WHERE repository = (SELECT number FROM block_repositories WHERE id = ?1) AND sequence = ?2 AND nonce = ?3",
-    )?;
-    Ok(*cursor == BlockCursor::default()
-        || statement.exists((&repository.0, cursor.sequence as i64, cursor.nonce as i64))?)
+    crate::transfer::mark_damaged(connection, get_repository_number(connection, repository)?)
 }
 
 pub(crate) fn get_usage(connection: &Connection) -> Result<BlockUsage, StoreError> {
@@ -317,16 +278,6 @@ fn add_usage(
     connection
         .prepare_cached("UPDATE packs SET block_count = block_count + ?2 WHERE number = ?1")?
         .execute([pack.number, block_count])?;
-    Ok(())
-}
-
-fn append_commit(connection: &Connection, repository_number: i64) -> Result<(), StoreError> {
-    connection
-        .prepare_cached(
-            "INSERT INTO block_commits
-             VALUES (?1, 1 + ifnull((SELECT max(sequence) FROM block_commits WHERE repository = ?1), 0), ?2)",
-        )?
-        .execute([repository_number, rand::random()])?;
     Ok(())
 }
 

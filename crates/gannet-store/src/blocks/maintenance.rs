@@ -38,7 +38,7 @@ pub struct BlockRepairReport {
 }
 
 impl BlockStore {
-    /// Deletes `blocks`, frees their disk space and returns what was removed. It invalidates the repository's cursors.
+    /// Deletes `blocks`, frees their disk space and returns what was removed.
     pub fn delete_blocks(
         &self,
         repository: &RepositoryId,

@@ -64,15 +64,6 @@ impl Default for BlockStoreOptions {
     }
 }
 
-/// Names a state of one repository's blocks. It stays valid for as long as no block of that state is lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct BlockCursor {
-    /// The number of the commit, or 0 for the state with no blocks.
-    pub sequence: u64,
-    /// A random value that tells the commit from one with the same number after a rollback.
-    pub nonce: u64,
-}
-
 /// An amount of stored blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BlockUsage {
@@ -187,23 +178,6 @@ impl BlockStore {
     /// Returns the repositories that have ever had a block here.
     pub fn list_repositories(&self) -> Result<Vec<RepositoryId>, StoreError> {
         self.get_index().read(index::list_repositories)
-    }
-
-    /// Returns the cursor of the repository's current blocks.
-    pub fn get_cursor(&self, repository: &RepositoryId) -> Result<BlockCursor, StoreError> {
-        self.get_index()
-            .read(|connection| index::get_cursor(connection, repository))
-    }
-
-    /// Returns whether every block that the repository had at `cursor` is still held, as far as is known.
-    /// It is false after a rollback, a wipe, a lost volume, a damaged block or a deletion.
-    pub fn is_cursor_valid(
-        &self,
-        repository: &RepositoryId,
-        cursor: &BlockCursor,
-    ) -> Result<bool, StoreError> {
-        self.get_index()
-            .read(|connection| index::is_cursor_valid(connection, repository, cursor))
     }
 
     /// Returns what the whole store holds on online volumes.

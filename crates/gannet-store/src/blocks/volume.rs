@@ -43,8 +43,8 @@ pub(super) struct Volume {
 impl BlockStore {
     /// Takes offline each volume whose marker file is gone, brings back each whose marker is there again, and lists all.
     ///
-    /// Opening the store, a failed read and a scrub all do this. Losing a volume invalidates the
-    /// cursors of the repositories that had blocks on it.
+    /// Opening the store, a failed read and a scrub all do this. Losing a volume counts as a loss
+    /// in each repository that had blocks on it.
     pub fn check_volumes(&self) -> Result<Vec<VolumeStatus>, StoreError> {
         let mut statuses = Vec::new();
         for mut volume in self.list_volumes()? {

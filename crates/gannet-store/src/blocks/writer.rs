@@ -1,6 +1,6 @@
 //! Streams blocks into a pack, and commits many of them with one fsync of the pack and one of the index.
 
-use std::{collections::HashSet, os::unix::fs::FileExt};
+use std::{collections::BTreeMap, os::unix::fs::FileExt};
 
 use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock};
 use parking_lot::Mutex;
@@ -35,8 +35,8 @@ pub struct BlockWriter {
 #[derive(Debug)]
 struct Batch {
     lease: PackLease,
-    records: Vec<BlockRecord>,
-    ids: HashSet<BlockId>,
+    repositories: BTreeMap<RepositoryId, PendingBlocks>,
+    block_count: usize,
     block_bytes: u64,
     /// The volume's space above the reserve when the batch began.
     usable_bytes: u64,
@@ -45,7 +45,15 @@ struct Batch {
     written_length: u64,
     writeback_offset: u64,
     /// Whether the index may name the records, so that they must not be truncated.
-    is_synced: bool,
+    may_be_indexed: bool,
+}
+
+/// One repository's part of a batch.
+#[derive(Debug, Default)]
+struct PendingBlocks {
+    /// In key order, so that inserting them visits each index page once.
+    records: BTreeMap<BlockId, BlockRecord>,
+    block_bytes: u64,
 }
 
 impl BlockWriter {
@@ -61,14 +69,27 @@ impl BlockWriter {
     ///
     /// A refusal for a quota or the reserve affects only this block. After a failed write, every later call fails.
     pub fn put(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
+        self.put_into(&self.repository, block)
+    }
+
+    /// Like [`Self::put`] for another repository, so that several share one commit.
+    pub(crate) fn put_into(
+        &self,
+        repository: &RepositoryId,
+        block: &VerifiedBlock,
+    ) -> Result<(), StoreError> {
         let id = block.get_id();
-        if self.store.has_block(&self.repository, &id)? {
+        if self.store.has_block(repository, &id)? {
             return Ok(());
         }
         let length = block.as_bytes().len() as u64;
         let mut state = self.batch.lock();
         if let Some(batch) = get_batch(&mut state)? {
-            if batch.ids.contains(&id) {
+            if batch
+                .repositories
+                .get(repository)
+                .is_some_and(|pending| pending.records.contains_key(&id))
+            {
                 return Ok(());
             }
             if !batch.has_room(length) {
@@ -78,16 +99,20 @@ impl BlockWriter {
         let slot = get_batch(&mut state)?;
         let options = self.store.get_options();
         if options.quota_bytes.is_some() || options.repository_quota_bytes.is_some() {
-            let added_bytes = length + slot.as_ref().map_or(0, |batch| batch.block_bytes);
-            self.store
-                .get_index()
-                .read(|connection| self.check_quotas(connection, added_bytes))?;
+            let pending = slot
+                .as_ref()
+                .and_then(|batch| batch.repositories.get(repository));
+            let repository_bytes = length + pending.map_or(0, |pending| pending.block_bytes);
+            let total_bytes = length + slot.as_ref().map_or(0, |batch| batch.block_bytes);
+            self.store.get_index().read(|connection| {
+                self.check_quotas(connection, repository, repository_bytes, total_bytes)
+            })?;
         }
         let batch = match slot {
             Some(batch) => batch,
             None => slot.insert(Batch::begin(&self.store, length)?),
         };
-        let result = batch.append(&self.repository, block);
+        let result = batch.append(repository, block);
         result.inspect_err(|error| *state = Err(error.clone()))
     }
 
@@ -131,48 +156,53 @@ impl BlockWriter {
         update: impl FnOnce(&Connection) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         batch.write_buffer()?;
-        batch
-            .lease
-            .file
-            .0
-            .sync_data()
-            .with_path("sync", &batch.lease.path)?;
-        // Inserting in key order visits each index page once.
-        batch.records.sort_unstable_by_key(|record| record.id);
-        let pack = batch.lease.pack.clone();
-        let (duplicates, value) = self.store.get_index().write(|connection| {
-            let duplicates =
-                index::insert_blocks(connection, &self.repository, &pack, &batch.records)?;
-            // Concurrent writers each passed the check in `put` alone.
-            self.check_quotas(connection, 0)?;
-            pack::extend_pack(connection, &pack, batch.written_length)?;
+        let PackLease {
+            pack, path, file, ..
+        } = &batch.lease;
+        file.0.sync_data().with_path("sync", path)?;
+        let mut duplicates = Vec::new();
+        let value = self.store.get_index().write(|connection| {
+            for (repository, pending) in &batch.repositories {
+                duplicates.push((
+                    repository,
+                    index::insert_blocks(connection, repository, pack, pending.records.values())?,
+                ));
+                // Concurrent writers each passed the check in `put` alone.
+                self.check_quotas(connection, repository, 0, 0)?;
+            }
+            pack::extend_pack(connection, pack, batch.written_length)?;
             let value = update(connection)?;
-            batch.is_synced = true;
-            Ok::<_, StoreError>((duplicates, value))
+            batch.may_be_indexed = true;
+            Ok::<_, StoreError>(value)
         })?;
-        if !duplicates.is_empty()
-            && let Err(error) = self
-                .store
-                .free_records(&self.repository, &pack, &duplicates)
-        {
-            tracing::warn!(%error, "duplicate blocks keep their disk space");
+        for (repository, records) in duplicates.iter().filter(|(_, records)| !records.is_empty()) {
+            if let Err(error) = self.store.free_records(repository, pack, records) {
+                tracing::warn!(%error, "duplicate blocks keep their disk space");
+            }
         }
         Ok(value)
     }
 
-    fn check_quotas(&self, connection: &Connection, added_bytes: u64) -> Result<(), StoreError> {
+    /// Fails unless `repository` may grow by `repository_bytes`, and the store by `total_bytes`.
+    fn check_quotas(
+        &self,
+        connection: &Connection,
+        repository: &RepositoryId,
+        repository_bytes: u64,
+        total_bytes: u64,
+    ) -> Result<(), StoreError> {
         let options = self.store.get_options();
         if let Some(quota_bytes) = options.quota_bytes
-            && index::get_usage(connection)?.byte_count + added_bytes > quota_bytes
+            && index::get_usage(connection)?.byte_count + total_bytes > quota_bytes
         {
             return Err(StoreError::QuotaExceeded { quota_bytes });
         }
         if let Some(quota_bytes) = options.repository_quota_bytes
-            && index::get_repository_usage(connection, &self.repository)?.byte_count + added_bytes
+            && index::get_repository_usage(connection, repository)?.byte_count + repository_bytes
                 > quota_bytes
         {
             return Err(StoreError::RepositoryQuotaExceeded {
-                repository: self.repository,
+                repository: *repository,
                 quota_bytes,
             });
         }
@@ -185,14 +215,14 @@ impl Batch {
         let (volume, usable_bytes) = store.select_volume(BLOCK_HEADER_BYTES + first_block_bytes)?;
         let lease = store.lease_pack(&volume)?;
         Ok(Self {
-            records: Vec::new(),
-            ids: HashSet::new(),
+            repositories: BTreeMap::new(),
+            block_count: 0,
             block_bytes: 0,
             usable_bytes,
             buffer: Vec::new(),
             written_length: lease.indexed_length,
             writeback_offset: lease.indexed_length,
-            is_synced: false,
+            may_be_indexed: false,
             lease,
         })
     }
@@ -205,7 +235,7 @@ impl Batch {
         let batch_bytes =
             self.get_length() - self.lease.indexed_length + BLOCK_HEADER_BYTES + block_bytes;
         batch_bytes <= MAX_UNCOMMITTED_BYTES.min(self.usable_bytes)
-            && self.records.len() < MAX_UNCOMMITTED_BLOCKS
+            && self.block_count < MAX_UNCOMMITTED_BLOCKS
     }
 
     fn append(
@@ -230,8 +260,10 @@ impl Batch {
             }
         }
         self.block_bytes += record.length;
-        self.ids.insert(record.id);
-        self.records.push(record);
+        self.block_count += 1;
+        let pending = self.repositories.entry(*repository).or_default();
+        pending.block_bytes += record.length;
+        pending.records.insert(record.id, record);
         Ok(())
     }
 
@@ -261,7 +293,7 @@ impl Batch {
 impl Drop for Batch {
     fn drop(&mut self) {
         // After a failed fsync the page cache can hold bytes that the disk never will, so nobody may adopt them.
-        if !self.is_synced
+        if !self.may_be_indexed
             && let Err(error) = self.lease.file.0.set_len(self.lease.indexed_length)
         {
             tracing::warn!(%error, path = %self.lease.path.display(), "cannot truncate uncommitted blocks");

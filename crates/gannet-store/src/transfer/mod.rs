@@ -313,20 +313,10 @@ impl BlockStorage for BlockStore {
     }
 
     fn write_batch(&self, batch: &TransferBatch) -> Result<(), StorageError> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        let writer = self.create_writer(&RepositoryId::ZERO);
         for (repository, block) in &batch.blocks {
-            groups.entry(repository).or_default().push(block);
+            writer.put_into(repository, block)?;
         }
-        while let Some((repository, blocks)) = groups.pop_first() {
-            let writer = self.create_writer(repository);
-            blocks.into_iter().try_for_each(|block| writer.put(block))?;
-            if groups.is_empty() {
-                return Ok(writer.flush_with(|connection| self.apply_batch(connection, batch))?);
-            }
-            writer.flush()?;
-        }
-        Ok(self
-            .get_index()
-            .write(|connection| self.apply_batch(connection, batch))?)
+        Ok(writer.flush_with(|connection| self.apply_batch(connection, batch))?)
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use gannet_core::{AdmissionError, DeviceKey, MalformedSegment, RepositoryId, Role, StorageError};
 use gannet_store::StoreError;
 
-use crate::{MIN_ID_PREFIX_DIGITS, PathError, TreePath};
+use crate::{BundleDefect, MIN_ID_PREFIX_DIGITS, PathError, TreePath};
 
 /// The result of a library call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -152,6 +152,12 @@ pub enum Error {
     /// Several operations have this prefix.
     #[error("several operation ids start with {operation}; give more digits")]
     AmbiguousOperation { operation: String },
+    /// A file cannot be applied as a bundle.
+    #[error("cannot apply {}: {defect}", path.display())]
+    Bundle { path: PathBuf, defect: BundleDefect },
+    /// Writing a bundle would replace another kind of file.
+    #[error("{} exists and is not a bundle; choose another name", path.display())]
+    BundleTargetExists { path: PathBuf },
     /// A segment breaks a rule of the format.
     #[error(transparent)]
     Malformed(#[from] MalformedSegment),

@@ -21,6 +21,7 @@
 //! [`History`](gannet_core::History) and a caller's random generator.
 
 mod author;
+mod bundle;
 mod change;
 pub mod content;
 mod device;
@@ -42,6 +43,7 @@ mod verify;
 pub mod workdir;
 
 pub use author::*;
+pub use bundle::{BundleDefect, BundleReport, read_bundle_repository};
 pub use change::*;
 pub use device::{Device, InitOptions};
 pub use error::{Error, Result};

@@ -4,6 +4,9 @@ use gannet_store::{BlockStore, BlockStoreOptions, Store};
 
 use crate::{Device, Error, Repository, Result, Tree, tree::reset_index};
 
+/// The roots that a repair checks per transaction.
+const ROOT_PAGE_COUNT: usize = 4096;
+
 /// The result of [`Device::verify`] or [`Device::repair`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerifyReport {
@@ -60,6 +63,9 @@ impl Device {
         }
         let needs_sync = !repaired.is_empty();
         for repository in self.list_repositories()? {
+            if blocks.is_index_rebuilt || blocks.recovered_block_count > 0 {
+                register_all_roots(&repository)?;
+            }
             if let Err(error) = verify_tree(&repository) {
                 while self.take_idle_tree(&repository.get_id()).is_some() {}
                 reset_index(&repository.get_index_path())?;
@@ -85,6 +91,21 @@ impl VerifyReport {
             }
             result => result.map(Some),
         }
+    }
+}
+
+/// Records each root that the history names, and whose blocks are all held, as complete.
+fn register_all_roots(repository: &Repository) -> Result<()> {
+    let store = repository.get_device().get_store()?;
+    let mut position = 0;
+    loop {
+        let page = store.list_roots(&repository.get_id(), position, ROOT_PAGE_COUNT)?;
+        let Some(&(last_position, _)) = page.last() else {
+            return Ok(());
+        };
+        position = last_position;
+        let roots: Vec<_> = page.into_iter().map(|(_, root)| root).collect();
+        repository.register_complete_roots(&roots)?;
     }
 }
 

@@ -14,6 +14,8 @@ pub struct Status {
     pub history_digest: [u8; 32],
     /// The operations that no relay has acknowledged as durable.
     pub operations_not_held: u64,
+    /// The blocks of complete content that no relay has acknowledged as durable.
+    pub blocks_not_held: u64,
     /// The effective operations that wait for an epoch key.
     pub operations_pending: u64,
     /// The operations that revocations exclude from the tree.
@@ -37,10 +39,12 @@ pub struct RemoteStatus {
     pub is_relay: bool,
     /// The operations that it has not acknowledged as durable.
     pub operations_not_held: u64,
+    /// The blocks of complete content that it has not acknowledged as durable.
+    pub blocks_not_held: u64,
 }
 
 impl Repository {
-    /// Returns the state of the history and the tree. Its cost does not grow with the history.
+    /// Returns the state of the history and the tree. [`Repository::find_pending_files`] has that of the content.
     pub fn get_status(&self) -> Result<Status> {
         let tree = self.get_tree()?;
         let (store, state) = (self.0.device.get_store()?, self.get_state()?);
@@ -53,21 +57,26 @@ impl Repository {
                 keys.push((key, None));
             }
         }
-        let (mut remotes, mut relay_holdings) = (Vec::new(), Vec::new());
+        let blocks = self.0.device.get_block_store()?;
+        let (mut remotes, mut relay_keys, mut relay_holdings) =
+            (Vec::new(), Vec::new(), Vec::new());
         for (key, config) in keys {
             let checkpoint = store.get_checkpoint(&key, &self.0.id)?;
             let held = [checkpoint.get_held(store, &state)?];
             // Only a relay issues tickets.
             let is_relay = checkpoint.ticket.is_some();
-            if config.is_some() || (is_relay && held[0] != Coverage::default()) {
+            let is_listed = config.is_some() || (is_relay && held[0] != Coverage::default());
+            if is_listed {
                 remotes.push(RemoteStatus {
                     key,
                     config,
                     is_relay,
                     operations_not_held: Coverage::count_uncovered(&held, store, &state)?,
+                    blocks_not_held: blocks.count_not_held(&self.0.id, &[key])?,
                 });
             }
-            if is_relay {
+            if is_relay && is_listed {
+                relay_keys.push(key);
                 relay_holdings.extend(held);
             }
         }
@@ -75,6 +84,7 @@ impl Repository {
             operation_count: state.get_totals().operation_count,
             history_digest: state.compute_history_digest(),
             operations_not_held: Coverage::count_uncovered(&relay_holdings, store, &state)?,
+            blocks_not_held: blocks.count_not_held(&self.0.id, &relay_keys)?,
             operations_pending: tree.count_pending_operations(),
             operations_revoked: Effectiveness::new(&state).count_excluded(&state),
             conflicts: tree.list_conflicts()?,

@@ -1,0 +1,181 @@
+//! Taking operations and blocks from a bundle, through the verification and admission of a sync.
+
+use std::{collections::HashMap, mem, path::Path};
+
+use bytes::Bytes;
+use gannet_core::{
+    BlockId, HashedSegment, SegmentDecoder, StreamVerifier, block::VerifiedBlock, codec::Reader,
+};
+use gannet_store::BlockWriter;
+
+use super::{
+    BundleDefect, BundleReport,
+    format::{BundleReader, RecordKind},
+};
+use crate::{Error, Repository, Result};
+
+/// The bytes of segments that share one signature batch and one fsync.
+const SEGMENT_BATCH_BYTES: usize = 2 << 20;
+
+struct Application<'a> {
+    repository: &'a Repository,
+    reader: BundleReader,
+    report: BundleReport,
+    decoder: SegmentDecoder,
+    verifier: StreamVerifier,
+    segments: Vec<HashedSegment>,
+    segment_bytes: usize,
+    block_writer: BlockWriter,
+    /// The children of accepted manifests that have not been read yet, with their levels.
+    expected_blocks: HashMap<BlockId, Option<u8>>,
+    roots: Vec<BlockId>,
+    /// The first block that failed its hash. Later ones are still taken.
+    block_error: Option<Error>,
+}
+
+impl Repository {
+    /// Takes what is new from the bundle at `path`, which it only reads.
+    ///
+    /// A truncated bundle, or one of another repository, changes nothing. Of a damaged one, everything
+    /// that verifies up to the damage is kept. A block is taken only if an admitted operation refers to it.
+    pub fn apply_bundle(
+        &self,
+        path: &Path,
+        on_progress: &dyn Fn(&BundleReport),
+    ) -> Result<BundleReport> {
+        let reader = BundleReader::open(path)?;
+        if reader.repository != self.get_id() {
+            let (actual, expected) = (reader.repository, self.get_id());
+            return Err(BundleDefect::WrongRepository { actual, expected }.into_error(path));
+        }
+        let mut application = Application {
+            repository: self,
+            report: BundleReport {
+                total_bytes: reader.length,
+                ..BundleReport::default()
+            },
+            reader,
+            decoder: SegmentDecoder::default(),
+            verifier: StreamVerifier::default(),
+            segments: Vec::new(),
+            segment_bytes: 0,
+            block_writer: self
+                .get_device()
+                .get_block_store()?
+                .create_writer(&self.get_id()),
+            expected_blocks: HashMap::new(),
+            roots: Vec::new(),
+            block_error: None,
+        };
+        let read_result = application.read_records(on_progress);
+        let append_result = application.append_segments();
+        let flush_result = application.flush_blocks();
+        append_result.and(read_result).and(flush_result)?;
+        application.block_error.map_or(Ok(application.report), Err)
+    }
+}
+
+impl Application<'_> {
+    fn read_records(&mut self, on_progress: &dyn Fn(&BundleReport)) -> Result<()> {
+        while let Some((kind, record)) = self.reader.read_record()? {
+            match kind {
+                RecordKind::Segment => self.add_segment(record)?,
+                RecordKind::Block => self.add_block(record)?,
+            }
+            self.report.byte_count = self.reader.offset;
+            on_progress(&self.report);
+        }
+        Ok(())
+    }
+
+    fn add_segment(&mut self, record: Bytes) -> Result<()> {
+        self.segment_bytes += record.len();
+        let mut input = Reader::new(record);
+        let segment = (self.decoder.decode(&mut input))
+            .and_then(|segment| input.finish().map(|()| segment))
+            .map_err(|error| self.reader.report_damage(error))?;
+        let hashed = segment.hash(self.repository.get_id());
+        self.segments
+            .push(hashed.map_err(|error| self.reader.report_damage(error))?);
+        if self.segment_bytes >= SEGMENT_BATCH_BYTES {
+            self.append_segments()?;
+        }
+        Ok(())
+    }
+
+    fn append_segments(&mut self) -> Result<()> {
+        if self.segments.is_empty() {
+            return Ok(());
+        }
+        self.segment_bytes = 0;
+        let state = self.repository.get_state()?;
+        let (segments, rejection) = self.verifier.verify(&state, mem::take(&mut self.segments));
+        match self.repository.append_segments(segments) {
+            Err(Error::Admission(rejection)) => return Err(self.reader.report_damage(rejection)),
+            result => self.report.operation_count += result?,
+        }
+        rejection.map_or(Ok(()), |rejection| {
+            Err(self.reader.report_damage(rejection))
+        })
+    }
+
+    fn add_block(&mut self, record: Bytes) -> Result<()> {
+        self.append_segments()?;
+        let (device, repository) = (self.repository.get_device(), self.repository.get_id());
+        let mut input = Reader::new(record);
+        let id = BlockId(
+            input
+                .read_array()
+                .map_err(|error| self.reader.report_damage(error))?,
+        );
+        let block = match VerifiedBlock::verify(&id, input.into_remainder()) {
+            Ok(block) => block,
+            Err(error) => {
+                self.block_error
+                    .get_or_insert_with(|| self.reader.report_damage(error));
+                return Ok(());
+            }
+        };
+        let level = match (
+            self.expected_blocks.remove(&id),
+            device.get_store()?.has_root(&repository, &id)?,
+        ) {
+            (_, true) => {
+                self.roots.push(id);
+                None
+            }
+            (Some(level), false) => level,
+            (None, false) => return Ok(()),
+        };
+        let links = block.list_links(level).into_iter();
+        self.expected_blocks
+            .extend(links.map(|link| (link.id, link.level)));
+        if !device.get_block_store()?.has_block(&repository, &id)? {
+            self.block_writer.put(&block)?;
+            self.report.block_count += 1;
+        }
+        Ok(())
+    }
+
+    fn flush_blocks(&mut self) -> Result<()> {
+        self.block_writer.flush()?;
+        self.repository.register_complete_roots(&self.roots)
+    }
+}
+
+impl Repository {
+    /// Records those of `roots` whose blocks are all held as complete.
+    pub(crate) fn register_complete_roots(&self, roots: &[BlockId]) -> Result<()> {
+        let (id, blocks) = (self.get_id(), self.get_device().get_block_store()?);
+        let mut complete_roots = Vec::new();
+        for (root, is_complete) in roots.iter().zip(blocks.are_complete(&id, roots)?) {
+            if !is_complete {
+                complete_roots.extend(blocks.measure_root(&id, *root)?);
+            }
+        }
+        if !complete_roots.is_empty() {
+            blocks.add_roots(&id, &complete_roots)?;
+        }
+        Ok(())
+    }
+}

@@ -20,6 +20,34 @@ fn compute_utilization(bytes: u64, rate: u64, elapsed: Duration) -> f64 {
     utilization
 }
 
+fn assert_faster(elapsed: Duration, bound: Duration) {
+    println!("elapsed {elapsed:?}");
+    assert!(elapsed < bound);
+}
+
+#[test]
+fn window_grows_to_fill_a_long_fast_link() {
+    let mut world = World::new(13);
+    let [fetcher, holder] = world.add_devices();
+    let file = world.add_file(800, BLOCK_BYTES, &[holder]);
+    world.add_want(fetcher, &file);
+    let shape = Shape::new(100_000, 600);
+    world.connect(fetcher, holder, shape);
+    let elapsed = world.wait_for_file(fetcher, &file);
+    assert!(compute_utilization(file.bytes, shape.rate, elapsed) > 0.75);
+}
+
+#[test]
+fn small_file_arrives_from_a_relay_in_one_round_trip() {
+    let mut world = World::new(14);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    let file = world.add_file(1, 5000, &[relay]);
+    world.add_want(device, &file);
+    let connection = world.connect(device, relay, Shape::new(10_000, 600));
+    assert_faster(world.settle(&[connection]), Duration::from_millis(650));
+    assert!(world.is_complete(device, &file) && world.is_acknowledged(device, relay, &file));
+}
+
 #[test]
 fn sources_of_different_speeds_are_all_filled() {
     let mut world = World::new(1);
@@ -75,10 +103,9 @@ fn notes_overtake_a_video_that_is_already_arriving() {
         .map(|_| world.add_file(1, 5000, &[holder]))
         .collect();
     notes.iter().for_each(|note| world.add_want(fetcher, note));
-    assert!(
-        world.wait_until(|world| notes.iter().all(|note| world.is_complete(fetcher, note)))
-            < 3 * SECOND
-    );
+    let elapsed =
+        world.wait_until(|world| notes.iter().all(|note| world.is_complete(fetcher, note)));
+    assert_faster(elapsed, 3 * SECOND);
     assert!(!world.is_complete(fetcher, &video));
 }
 
@@ -94,7 +121,7 @@ fn requests_of_a_silent_source_move_within_seconds_and_blame_nobody() {
     );
     world.run_for(SECOND / 2);
     world.set_silent(silent, true);
-    assert!(world.settle(&[silent, other]) < 3 * SECOND);
+    assert_faster(world.settle(&[silent, other]), 3 * SECOND);
     assert!(world.is_complete(fetcher, &file));
 }
 

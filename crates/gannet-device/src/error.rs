@@ -138,6 +138,15 @@ pub enum Error {
     /// A path is invalid.
     #[error(transparent)]
     Path(#[from] PathError),
+    /// An item of [`Repository::apply`](crate::Repository::apply) is invalid. Nothing was appended.
+    #[error("cannot apply the item at index {index}")]
+    ApplyItem { index: usize, source: Box<Error> },
+    /// A local file is a directory, a device or a pipe.
+    #[error("{} is not a regular file", path.display())]
+    NotRegularFile { path: PathBuf },
+    /// A local file was written while it was read.
+    #[error("{} changed while it was read", path.display())]
+    FileChanged { path: PathBuf },
     /// One commit writes a path twice.
     #[error("the commit writes {path:?} more than once")]
     DuplicatePath { path: TreePath },

@@ -132,9 +132,11 @@ fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
     file.sync_all()
 }
 
+pub(crate) use platform::is_executable;
+
 #[cfg(unix)]
 mod platform {
-    use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+    use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 
     use super::*;
 
@@ -145,10 +147,18 @@ mod platform {
     pub fn restrict_file(options: &mut OpenOptions) -> &mut OpenOptions {
         options.mode(0o600)
     }
+
+    pub fn is_executable(metadata: &fs::Metadata) -> bool {
+        metadata.permissions().mode() & 0o100 != 0
+    }
 }
 
 /// Elsewhere, new files inherit the access rules of the user's profile directory.
 #[cfg(not(unix))]
 mod platform {
     pub use std::convert::{identity as restrict_directory, identity as restrict_file};
+
+    pub fn is_executable(_: &std::fs::Metadata) -> bool {
+        false
+    }
 }

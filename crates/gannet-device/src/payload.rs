@@ -23,7 +23,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
 /// Below this size, a zstd frame saves too few bytes to pay for its time.
 const MIN_COMPRESSED_BYTES: usize = 1024;
 const COMPRESSION_LEVEL: i32 = 1;
-const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+pub(crate) const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 const FORMAT_RAW: u8 = 0;
 const FORMAT_ZSTD: u8 = 1;

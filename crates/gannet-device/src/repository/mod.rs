@@ -1,5 +1,6 @@
 //! One repository on one device.
 
+mod apply;
 mod members;
 mod read;
 mod status;
@@ -15,6 +16,7 @@ use gannet_net::url::RemoteUrl;
 use parking_lot::Mutex;
 
 pub use self::{
+    apply::{ApplyItem, FileSource},
     read::LogOptions,
     status::{RemoteStatus, Status},
     writer::{Commit, RepositoryWriter},

@@ -14,8 +14,8 @@ use gannet_store::filesystem::LockedFile;
 
 use super::Repository;
 use crate::{
-    Author, Base, Edit, EpochKey, FileData, Result, Transaction, TreePath, WrittenOperation,
-    derive_changes, home::acquire_lock,
+    Author, Base, Edit, EpochKey, FileData, Result, Transaction, Tree, TreePath, WrittenOperation,
+    derive_changes, home::acquire_lock, payload::NANOSECONDS_PER_SECOND,
 };
 
 /// Exceeds the encoding of a locator.
@@ -121,24 +121,7 @@ impl RepositoryWriter {
         message: &str,
     ) -> Result<Vec<OperationId>> {
         let tree = self.repository.get_tree()?;
-        let time_s = get_unix_time_s();
-        let mut written_bases = HashMap::<TreePath, Option<Base>>::new();
-        self.run_transaction(|transaction| {
-            let mut operation_ids = Vec::new();
-            for (path, file) in files {
-                let base = match written_bases.insert(path.clone(), None) {
-                    Some(base) => base,
-                    None => tree.get_file(&path)?.map(|entry| entry.base),
-                };
-                let changes = derive_changes([Edit { path, file, base }])?;
-                for operation in transaction.commit_changes(changes, message, time_s)? {
-                    operation_ids.push(operation.locator.id);
-                    written_bases
-                        .extend(list_bases(operation).map(|(path, base)| (path, Some(base))));
-                }
-            }
-            Ok(operation_ids)
-        })
+        self.run_transaction(|transaction| overwrite_files(transaction, &tree, files, message))
     }
 
     /// Runs `build` in a transaction, and appends its operations if it succeeds.
@@ -211,10 +194,39 @@ fn list_bases(operation: WrittenOperation) -> impl Iterator<Item = (TreePath, Ba
         })
 }
 
+/// Adds one operation per file to `transaction`, on top of `tree`.
+pub(super) fn overwrite_files(
+    transaction: &mut Transaction,
+    tree: &Tree,
+    files: impl IntoIterator<Item = (TreePath, Option<FileData>)>,
+    message: &str,
+) -> Result<Vec<OperationId>> {
+    let time_s = get_unix_time_s();
+    let mut written_bases = HashMap::<TreePath, Option<Base>>::new();
+    let mut operation_ids = Vec::new();
+    for (path, file) in files {
+        let base = match written_bases.insert(path.clone(), None) {
+            Some(base) => base,
+            None => tree.get_file(&path)?.map(|entry| entry.base),
+        };
+        let changes = derive_changes([Edit { path, file, base }])?;
+        for operation in transaction.commit_changes(changes, message, time_s)? {
+            operation_ids.push(operation.locator.id);
+            written_bases.extend(list_bases(operation).map(|(path, base)| (path, Some(base))));
+        }
+    }
+    Ok(operation_ids)
+}
+
 /// Returns the wall clock in seconds since the Unix epoch. Nothing but display depends on it.
 pub(super) fn get_unix_time_s() -> i64 {
-    match SystemTime::now().duration_since(UNIX_EPOCH) {
-        Ok(elapsed) => elapsed.as_secs() as i64,
-        Err(error) => -(error.duration().as_secs() as i64),
+    convert_to_unix_ns(SystemTime::now()).div_euclid(NANOSECONDS_PER_SECOND)
+}
+
+/// Returns `time` in nanoseconds since the Unix epoch, saturated.
+pub(super) fn convert_to_unix_ns(time: SystemTime) -> i64 {
+    match time.duration_since(UNIX_EPOCH) {
+        Ok(elapsed) => elapsed.as_nanos().try_into().unwrap_or(i64::MAX),
+        Err(error) => -error.duration().as_nanos().try_into().unwrap_or(i64::MAX),
     }
 }

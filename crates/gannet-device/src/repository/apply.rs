@@ -1,0 +1,133 @@
+//! Appending one operation per item, for instruments and applications.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use gannet_core::{OperationId, Role};
+
+use super::{
+    Repository,
+    writer::{convert_to_unix_ns, get_unix_time_s, overwrite_files},
+};
+use crate::{
+    Error, FileData, MAX_INLINE_BYTES, Result, TreePath, content::Importer, home::is_executable,
+    payload::NANOSECONDS_PER_SECOND,
+};
+
+/// One operation of [`Repository::apply`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ApplyItem {
+    /// The path in the repository.
+    pub path: TreePath,
+    /// Its new content.
+    pub source: FileSource,
+}
+
+/// Where an [`ApplyItem`] takes its content from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FileSource {
+    /// These bytes, with the current time.
+    Bytes(Bytes),
+    /// This local file, with its modification time. It is streamed.
+    File(PathBuf),
+    /// Nowhere: the path is deleted.
+    Delete,
+}
+
+impl Repository {
+    /// Appends one operation per item, durably, all or none, and returns their ids.
+    ///
+    /// Each replaces whatever is visible at its path by then. It does not touch the working directory.
+    pub fn apply(&self, items: Vec<ApplyItem>, message: &str) -> Result<Vec<OperationId>> {
+        if items.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut writer = self.lock()?;
+        let tree = self.get_tree()?;
+        writer.run_transaction(|transaction| {
+            transaction.require_role(Role::Writer)?;
+            let epoch_key = transaction.get_epoch_key()?;
+            // Whole seconds cost four bytes less in each operation.
+            let now_ns = get_unix_time_s().saturating_mul(NANOSECONDS_PER_SECOND);
+            let needs_blocks = items.iter().any(|item| match &item.source {
+                FileSource::Bytes(bytes) => bytes.len() > MAX_INLINE_BYTES,
+                source => matches!(source, FileSource::File(_)),
+            });
+            let importer = needs_blocks
+                .then(|| Importer::new(self, &epoch_key))
+                .transpose()?;
+            let mut files = Vec::with_capacity(items.len());
+            for (index, ApplyItem { path, source }) in items.into_iter().enumerate() {
+                let file = import_source(importer.as_ref(), source, now_ns).map_err(|error| {
+                    let source = Box::new(error);
+                    Error::ApplyItem { index, source }
+                })?;
+                files.push((path, file));
+            }
+            let operation_ids = overwrite_files(transaction, &tree, files, message)?;
+            importer.as_ref().map(Importer::flush).transpose()?;
+            Ok(operation_ids)
+        })
+    }
+}
+
+/// `importer` is absent only if no source needs blocks.
+fn import_source(
+    importer: Option<&Importer>,
+    source: FileSource,
+    now_ns: i64,
+) -> Result<Option<FileData>> {
+    match (source, importer) {
+        (FileSource::Bytes(bytes), Some(importer)) if bytes.len() > MAX_INLINE_BYTES => {
+            let (content, size) = importer.import(&mut &bytes[..])?;
+            Ok(Some(FileData {
+                content,
+                size,
+                mtime_ns: now_ns,
+                executable: false,
+            }))
+        }
+        (FileSource::Bytes(bytes), _) => Ok(Some(FileData::new_inline(bytes, now_ns))),
+        (FileSource::File(path), importer) => {
+            import_file(importer.expect("a file source needs blocks"), &path).map(Some)
+        }
+        (FileSource::Delete, _) => Ok(None),
+    }
+}
+
+fn import_file(importer: &Importer, path: &Path) -> Result<FileData> {
+    // Checked before opening, because opening a FIFO blocks.
+    if !path
+        .metadata()
+        .map_err(Error::from_io("read", path))?
+        .is_file()
+    {
+        return Err(Error::NotRegularFile { path: path.into() });
+    }
+    let mut file = File::open(path).map_err(Error::from_io("read", path))?;
+    let read_stat = |file: &File| {
+        let stat = file.metadata().and_then(|metadata| {
+            Ok((
+                metadata.len(),
+                metadata.modified()?,
+                is_executable(&metadata),
+            ))
+        });
+        stat.map_err(Error::from_io("read", path))
+    };
+    let stat @ (_, mtime, executable) = read_stat(&file)?;
+    let (content, size) = importer.import(&mut file)?;
+    if read_stat(&file)? != stat {
+        return Err(Error::FileChanged { path: path.into() });
+    }
+    let mtime_ns = convert_to_unix_ns(mtime);
+    Ok(FileData {
+        content,
+        size,
+        mtime_ns,
+        executable,
+    })
+}

@@ -1,0 +1,10 @@
+//! Tests of the device library through its public API.
+
+mod bundle;
+mod device;
+mod home;
+mod membership;
+mod node;
+mod order;
+mod reference;
+mod tree;

@@ -1,0 +1,210 @@
+//! Shows that the checkers can fail: puts one deliberate fault at a time into a copy of the production
+//! code, and requires a checker to catch it.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, ExitCode},
+};
+
+use clap::Parser;
+
+/// Checks that each deliberate fault in the production code is caught.
+#[derive(Parser)]
+struct Arguments {
+    /// Runs only the faults whose name contains this text.
+    #[arg(default_value = "")]
+    filter: String,
+}
+
+struct Mutation {
+    name: &'static str,
+    /// Relative to `crates/`.
+    path: &'static str,
+    original: &'static str,
+    replacement: &'static str,
+    /// The `cargo` arguments of the checker, and the text that it prints when it fails.
+    checker: (&'static str, &'static str),
+}
+
+const SIMULATION: (&str, &str) = (
+    "run -q -p gannet-sim --bin gannet-sim -- --count 20000",
+    "violation at seed",
+);
+const ADMISSION: &str = "gannet-core/src/admission.rs";
+const RESPONDER: &str = "gannet-sync/src/session/responder/exchange.rs";
+const INITIATOR: &str = "gannet-sync/src/session/initiator/exchange.rs";
+
+const fn simulate(
+    name: &'static str,
+    path: &'static str,
+    original: &'static str,
+    replacement: &'static str,
+) -> Mutation {
+    Mutation {
+        name,
+        path,
+        original,
+        replacement,
+        checker: SIMULATION,
+    }
+}
+
+const MUTATIONS: &[Mutation] = &[
+    simulate(
+        "skip the signature check",
+        "gannet-core/src/verification.rs",
+        "match create_batch_item(&self, author).verify_single() {",
+        "match Ok::<(), ()>(()) {",
+    ),
+    simulate(
+        "skip the batch signature check",
+        "gannet-core/src/verification.rs",
+        "verifier.verify(rand::rng()).is_ok()",
+        "true",
+    ),
+    simulate(
+        "skip the predecessor check",
+        ADMISSION,
+        "let (point, depth) = require(dependency)?;",
+        "let Ok((point, depth)) = require(dependency) else { continue };",
+    ),
+    simulate(
+        "store held operations again",
+        ADMISSION,
+        "hashed.drop_leading(held_count);",
+        "",
+    ),
+    simulate(
+        "drop the cursor digest",
+        "gannet-sync/src/session/responder/mod.rs",
+        "if !state.has_cursor(history, &cursor)? {",
+        "if cursor.position > state.get_position() {",
+    ),
+    simulate(
+        "drop the tip check",
+        RESPONDER,
+        "if !holds_stated_tips || ",
+        "if ",
+    ),
+    simulate(
+        "drop the check of presumptions",
+        RESPONDER,
+        " || !is_presumption_confirmed",
+        "",
+    ),
+    simulate(
+        "drop the snapshot limit on presumption",
+        RESPONDER,
+        "self.sender.extend(state);",
+        "for tip in &self.stated_tips { for (branch, _) in state.iter_log_branches(&tip.log) { self.sender.get_coverage_mut().insert(&state, Point { branch, sequence: tip.sequence }); } } self.sender.extend(state);",
+    ),
+    simulate(
+        "take the cursor before the push",
+        RESPONDER,
+        "self.sender.extend(state);",
+        "",
+    ),
+    simulate(
+        "acknowledge a push that is not durable",
+        RESPONDER,
+        "Message::End if is_pushing => self.has_ended = true,",
+        "Message::End if is_pushing => { self.has_ended = true; self.stated_tips.clear(); self.presumed.clear(); self.receiver = Receiver::new(self.get_repository(), None); }",
+    ),
+    simulate(
+        "skip the digest check",
+        INITIATOR,
+        "if checksum.compute_digest() != digest {",
+        "if false {",
+    ),
+    simulate(
+        "count a concurrent commit as held",
+        "gannet-sync/src/session/initiator/ledger.rs",
+        "if entry.position <= cursor.position {",
+        "if false {",
+    ),
+    simulate(
+        "accept a revoked grant as proof",
+        "gannet-sync/src/session/access.rs",
+        "&& state.get_grant(&GrantId(id.0)).is_none()",
+        "",
+    ),
+    simulate(
+        "lose a change notice",
+        "gannet-sync/src/session/responder/mod.rs",
+        "self.changed.insert(repository);",
+        "if self.exchanges.is_empty() { self.changed.insert(repository); }",
+    ),
+    simulate(
+        "rank grants by arrival order",
+        "gannet-core/src/membership.rs",
+        "grant.depth,\n",
+        "grant.record_index,\n",
+    ),
+];
+
+fn main() -> std::io::Result<ExitCode> {
+    let filter = Arguments::parse().filter;
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let copy = root.join("target/mutations");
+    fs::create_dir_all(&copy)?;
+    let status = Command::new("cp")
+        .current_dir(&root)
+        .args(["-R", "Cargo.toml", "Cargo.lock", "crates"])
+        .arg(&copy)
+        .status()?;
+    assert!(status.success(), "copying the workspace failed");
+
+    let mut missed_count = 0;
+    for mutation in MUTATIONS
+        .iter()
+        .filter(|mutation| mutation.name.contains(&filter))
+    {
+        let path = copy.join("crates").join(mutation.path);
+        let source = fs::read_to_string(&path)?;
+        fs::write(
+            &path,
+            source.replacen(mutation.original, mutation.replacement, 1),
+        )?;
+        let (arguments, failure_text) = mutation.checker;
+        let output = Command::new("cargo")
+            .current_dir(&copy)
+            .args(arguments.split(' '))
+            .output()?;
+        fs::write(&path, source)?;
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        match stdout.lines().find(|line| line.contains(failure_text)) {
+            Some(line) => println!("caught  {}: {line:.150}", mutation.name),
+            None => {
+                missed_count += 1;
+                println!("MISSED  {}", mutation.name);
+                if !output.status.success() {
+                    println!("{}", String::from_utf8_lossy(&output.stderr));
+                }
+            }
+        }
+    }
+    Ok(if missed_count == 0 {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+#[test]
+fn each_mutation_matches_exactly_one_location() {
+    for mutation in MUTATIONS {
+        let source = fs::read_to_string(
+            Path::new(env!("CARGO_MANIFEST_DIR"))
+                .join("..")
+                .join(mutation.path),
+        )
+        .unwrap();
+        assert_eq!(
+            source.matches(mutation.original).count(),
+            1,
+            "{}",
+            mutation.name
+        );
+    }
+}

@@ -167,6 +167,22 @@ impl Plan {
         }
     }
 
+    /// Returns the index of each file that the device `device_index` uploads (`true`) or fetches.
+    pub fn list_file_transfers(&self, device_index: usize) -> Vec<(usize, bool)> {
+        let fetched_repository = self.find_fetched_repository(device_index);
+        let select_transfer = |(index, file): (usize, &FilePlan)| match self
+            .is_file_holder(file, device_index)
+        {
+            true => (file.placement == FilePlacement::Author).then_some((index, true)),
+            false => (fetched_repository == Some(file.repository_index)).then_some((index, false)),
+        };
+        self.files
+            .iter()
+            .enumerate()
+            .filter_map(select_transfer)
+            .collect()
+    }
+
     fn add_group(&mut self, group_index: usize, sampler: &WeightedSampler) {
         let workload = &self.workload;
         let group = &workload.groups[group_index];

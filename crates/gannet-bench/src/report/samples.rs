@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::statistics::{Distribution, MIN_P99_SAMPLE_COUNT, compute_fraction};
 use crate::plan::Plan;
+use crate::workload::Group;
 
 /// The storm target: sync time is at most this multiple of the baseline, plus [`TARGET_SLACK_MS`].
 const TARGET_BASELINE_RATIO: f64 = 1.5;
@@ -34,12 +35,14 @@ pub struct Sample {
     pub is_in_first_window: bool,
     /// Whether it is unfinished because the end of the run truncated its first window.
     pub is_truncated: bool,
-    /// Floor bytes of the site's upload sets, with duplicates counted once.
+    /// Floor bytes of the upload set, without what an earlier device of the site also has to upload.
+    pub upload_bytes: u64,
+    /// Floor bytes of the download set.
+    pub download_bytes: u64,
+    /// The sum of `upload_bytes` over the site's samples that started in the same window.
     pub site_upload_bytes: u64,
-    /// Floor bytes of the site's download sets.
+    /// The same sum of `download_bytes`.
     pub site_download_bytes: u64,
-    /// This device's part of the two site totals.
-    pub floor_bytes: u64,
     /// The link floor.
     pub floor_ms: f64,
     /// Time to move the site's floor bytes on one new TCP connection.
@@ -103,6 +106,20 @@ pub struct Summary {
     pub wire_bytes: u64,
     pub floor_bytes: u64,
     pub file_bytes: u64,
+}
+
+/// Sets the site totals and the floor of the `samples` of one site of `group`.
+pub fn assign_floors(group: &Group, samples: &mut [Sample]) {
+    samples.sort_by_key(|sample| (sample.window_index, sample.device_index));
+    for samples in samples.chunk_by_mut(|left, right| left.window_index == right.window_index) {
+        let upload_bytes = samples.iter().map(|sample| sample.upload_bytes).sum();
+        let download_bytes = samples.iter().map(|sample| sample.download_bytes).sum();
+        for sample in samples {
+            sample.site_upload_bytes = upload_bytes;
+            sample.site_download_bytes = download_bytes;
+            sample.floor_ms = group.compute_floor_s(upload_bytes, download_bytes) * 1000.0;
+        }
+    }
 }
 
 /// Summarizes `samples` and `traffic` for each connecting group of `plan`.
@@ -200,7 +217,10 @@ fn summarize_samples(all_samples: Vec<&Sample>, traffic: Vec<&DeviceTraffic>) ->
         baseline_ratio_max: baseline_ratio.get_max(),
         last_completion_s: collect(|sample| sample.end_s.or(Some(f64::INFINITY))).get_max(),
         wire_bytes: traffic.iter().map(|entry| entry.wire_bytes).sum(),
-        floor_bytes: all_samples.iter().map(|sample| sample.floor_bytes).sum(),
+        floor_bytes: all_samples
+            .iter()
+            .map(|sample| sample.upload_bytes + sample.download_bytes)
+            .sum(),
         file_bytes: traffic.iter().map(|entry| entry.file_bytes).sum(),
     }
 }

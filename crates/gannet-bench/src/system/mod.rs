@@ -1,5 +1,8 @@
 //! Linux facilities: processes, cores, memory and the page cache.
 
 pub mod cores;
+pub mod doubles;
 pub mod files;
+pub mod gateway;
 pub mod process;
+pub mod server;

@@ -9,7 +9,7 @@ const MAX_ITEM_COUNT: u64 = 1_000_000;
 /// Upper bound of the scaled history size and of other operation counts.
 const MAX_OPERATION_COUNT: u64 = 2_000_000_000;
 /// Largest payload that fits in one operation beside its header and dependencies.
-const MAX_PAYLOAD_BYTES: u64 = 60_000;
+const MAX_PAYLOAD_BYTES: u64 = 50_000;
 /// Upper bound of a file's size.
 const MAX_FILE_BYTES: u64 = 1 << 40;
 /// Upper bound of every time, about three years.
@@ -19,7 +19,7 @@ const MAX_WINDOW_COUNT: f64 = 100_000.0;
 /// Upper bound of a Zipf exponent; above it the smallest weights underflow.
 const MAX_SKEW: f64 = 20.0;
 /// Bounds of a link's capacity.
-const BANDWIDTH_KBIT_S: (f64, f64) = (0.001, 1e9);
+const BANDWIDTH_KBIT_S: (f64, f64) = (1.0, 1e9);
 
 type Check = Result<(), WorkloadError>;
 

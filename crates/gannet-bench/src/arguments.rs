@@ -1,0 +1,206 @@
+//! The command line of `gannet-bench`.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand, value_parser};
+use gannet_bench::shapes::Shape;
+
+/// Gannet's load generator. docs/benchmarks.md describes the workload format and the method.
+#[derive(Parser)]
+#[command(name = "gannet-bench", version)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+    /// Print the result as one JSON object, on the last line of stdout
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// The `gannet` binary [default: the one beside this program]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub gannet: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a workload on this machine; the exit status is 1 if a promise was broken
+    Run(RunArguments),
+    /// Time a catch-up, small reconnects and a large file between real processes
+    Shapes(ShapesArguments),
+    /// Write one relay's share of a workload's history, and print the command that serves it
+    PrepareRelay(PrepareRelayArguments),
+    /// Run one host's share of a workload's devices against relays on other hosts
+    RunHost(RunHostArguments),
+    /// Combine the record.json of each host, compare the histories and print the report
+    Merge(MergeArguments),
+    /// Load relays with one host's share of a workload's devices, in a closed loop
+    Saturate(SaturateArguments),
+    /// Add up the saturation.json of each host
+    MergeSaturation {
+        #[arg(required = true, value_name = "FILE")]
+        records: Vec<PathBuf>,
+    },
+    /// The relay that can withhold and corrupt, which `run` starts
+    #[command(hide = true)]
+    Relay {
+        #[arg(long)]
+        data: PathBuf,
+        #[arg(long)]
+        identity: PathBuf,
+        #[arg(long)]
+        listen: SocketAddr,
+    },
+}
+
+#[derive(Args)]
+pub struct WorkloadArguments {
+    /// The workload file
+    #[arg(value_name = "WORKLOAD.toml")]
+    pub workload: PathBuf,
+    /// Where to put data, logs and results: an empty directory, or one of an earlier run
+    #[arg(long, value_name = "DIR")]
+    pub directory: PathBuf,
+    /// Override a key: a top-level key, a group key for all groups, group.NAME.KEY or fault.INDEX.KEY
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub overrides: Vec<String>,
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    pub workload: WorkloadArguments,
+    /// Keep a copy of setup's output here, and reuse it for the same workload and build
+    #[arg(long, value_name = "DIR")]
+    pub cache: Option<PathBuf>,
+    /// Keep the stores after a run without violations
+    #[arg(long)]
+    pub keep_data: bool,
+    /// Use a byte proxy instead of per-packet links
+    #[arg(long)]
+    pub force_proxy: bool,
+    /// Do not measure the transport baseline
+    #[arg(long)]
+    pub skip_baseline: bool,
+    /// End the measured phase once every file is uploaded or visible
+    #[arg(long)]
+    pub stop_after_files: bool,
+}
+
+#[derive(Args)]
+pub struct ShapesArguments {
+    /// Where to put data and logs: an empty directory, or one of an earlier run
+    #[arg(long, value_name = "DIR")]
+    pub directory: PathBuf,
+    /// The shapes to measure
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "catch-up,cut,reconnect,capacity,bulk"
+    )]
+    pub only: Vec<Shape>,
+    /// How often each timed command runs
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
+    pub repeats: u16,
+    /// The operations of the catch-up
+    #[arg(long, default_value_t = 300_000)]
+    pub operation_count: u64,
+    /// The size of the large file; four times as much disk is needed
+    #[arg(long, default_value_t = 4_000_000_000)]
+    pub file_bytes: u64,
+}
+
+#[derive(Args)]
+pub struct PrepareRelayArguments {
+    #[command(flatten)]
+    pub workload: WorkloadArguments,
+    /// Which relay this is, from 0
+    #[arg(long, default_value_t = 0)]
+    pub relay_index: usize,
+    /// The number of relays over which the repositories are spread, not counting mirrors
+    #[arg(long, default_value_t = 1)]
+    pub relay_count: usize,
+    /// The address to listen on
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    pub listen: SocketAddr,
+    /// Prepare that relay's mirror instead of the relay itself
+    #[arg(long, requires = "follow")]
+    pub mirror: bool,
+    /// The address of the other one of a relay and its mirror, which this one follows
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    pub follow: Option<SocketAddr>,
+}
+
+#[derive(Args)]
+pub struct HostArguments {
+    #[command(flatten)]
+    pub workload: WorkloadArguments,
+    /// Which host this is, from 0
+    #[arg(long)]
+    pub host_index: usize,
+    /// The number of hosts that run devices
+    #[arg(long)]
+    pub host_count: usize,
+    /// The relays' addresses, in order of their indexes
+    #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
+    pub relays: Vec<SocketAddr>,
+    /// Time 0 in seconds since the Unix epoch: the same on every host, and after the slowest setup
+    #[arg(long, value_name = "SECONDS")]
+    pub start_time: u32,
+}
+
+#[derive(Args)]
+pub struct RunHostArguments {
+    #[command(flatten)]
+    pub host: HostArguments,
+    /// The address of each relay's mirror
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
+    pub mirrors: Vec<SocketAddr>,
+    /// The time after the measured phase for all hosts to push, before the final sync
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    pub push_seconds: u32,
+    /// Use a byte proxy instead of per-packet links
+    #[arg(long)]
+    pub force_proxy: bool,
+    /// Do not measure the transport baseline
+    #[arg(long)]
+    pub skip_baseline: bool,
+}
+
+#[derive(Args)]
+pub struct MergeArguments {
+    /// The record.json of every host
+    #[arg(required = true, value_name = "FILE")]
+    pub records: Vec<PathBuf>,
+    /// Count only samples that were in progress at or after this time
+    #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
+    pub from: f64,
+    /// Count only samples that started before this time
+    #[arg(long, value_name = "SECONDS")]
+    pub until: Option<f64>,
+    /// Write the plot of sync time against the link floor to this file
+    #[arg(long, value_name = "FILE.svg")]
+    pub plot: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct SaturateArguments {
+    #[command(flatten)]
+    pub host: HostArguments,
+    /// The syncs that this host keeps in progress
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
+    pub concurrency: u16,
+    /// The initial period, which is not counted
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    pub warmup_seconds: u32,
+    /// The counted period
+    #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    pub seconds: u32,
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    let mut addresses = text
+        .to_socket_addrs()
+        .map_err(|error| format!("{error}; expected HOST:PORT"))?;
+    addresses
+        .next()
+        .ok_or_else(|| "the host name has no address".to_owned())
+}

@@ -1,0 +1,150 @@
+//! The report as a table for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Report, Summary};
+
+const COLUMN_TITLES: [&str; 12] = [
+    "samples",
+    "1st win",
+    "target",
+    "push p99",
+    "sync p50",
+    "sync p99",
+    "base p99",
+    "/floor 50",
+    "/floor 99",
+    "/base 50",
+    "/base 99",
+    "wire/floor",
+];
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let (conditions, relay) = (&self.conditions, &self.relay);
+        writeln!(
+            formatter,
+            "scale {}, {} full and {} simulated devices, overrides {:?}; setup {:.1} s, measured {:.1} s",
+            self.scale,
+            self.full_device_count,
+            self.simulated_device_count,
+            self.overrides,
+            conditions.setup_seconds,
+            conditions.measured_seconds,
+        )?;
+        write_row(
+            formatter,
+            "times in ms; * p99 is the maximum",
+            COLUMN_TITLES.map(String::from),
+        )?;
+        for group in &self.groups {
+            for (kind, summary) in [("full", &group.full), ("simulated", &group.simulated)] {
+                if let Some(summary) = summary {
+                    write_row(
+                        formatter,
+                        &format!("{} ({kind})", group.name.escape_debug()),
+                        format_cells(summary),
+                    )?;
+                }
+            }
+        }
+        for files in &self.files {
+            writeln!(
+                formatter,
+                "{} {}: {} of {} files, {} bytes, p50 {} s, max {} s",
+                files.group.escape_debug(),
+                files.direction,
+                files.completed_count,
+                files.transfer_count,
+                files.file_bytes,
+                format_value(files.elapsed_p50_s, 1),
+                format_value(files.elapsed_max_s, 1),
+            )?;
+        }
+        for source in self.sources.iter().filter(|source| source.served_bytes > 0) {
+            writeln!(
+                formatter,
+                "holder {}: served {} bytes, {} repeated, {} corrupt",
+                source.device_index,
+                source.served_bytes,
+                source.repeated_bytes,
+                source.corrupt_bytes,
+            )?;
+        }
+        writeln!(
+            formatter,
+            "relay: {:.2} CPU s, peak RSS {} MB, read {} MB, wrote {} MB, disk {} MB, starts {:.0?} ms; device peak RSS {} MB",
+            relay.relay_cpu_seconds,
+            relay.relay_peak_rss_bytes / 1_000_000,
+            relay.relay_disk_read_bytes / 1_000_000,
+            relay.relay_disk_write_bytes / 1_000_000,
+            relay.relay_disk_usage_bytes / 1_000_000,
+            relay.relay_start_ms,
+            conditions.device_peak_rss_bytes / 1_000_000,
+        )?;
+        writeln!(
+            formatter,
+            "timings {}: core utilization up to {:.0}%, windows up to {} ms late, {:.2}% of packets late",
+            if self.are_timings_valid {
+                "valid"
+            } else {
+                "INVALID"
+            },
+            conditions.max_core_utilization * 100.0,
+            conditions.max_window_lateness_ms,
+            conditions.late_packet_fraction * 100.0,
+        )?;
+        for item in &self.not_enforced {
+            writeln!(formatter, "not enforced: {item}")?;
+        }
+        for (message, count) in &self.sync_errors {
+            writeln!(formatter, "{count} syncs ended with: {message}")?;
+        }
+        for description in &self.violation_descriptions {
+            writeln!(formatter, "violation: {description}")?;
+        }
+        write!(
+            formatter,
+            "{} violations; {} histories compared",
+            self.violations, self.compared_history_count
+        )
+    }
+}
+
+fn write_row(
+    formatter: &mut Formatter<'_>,
+    title: &str,
+    cells: [String; COLUMN_TITLES.len()],
+) -> fmt::Result {
+    write!(formatter, "{title:<33}")?;
+    cells
+        .iter()
+        .try_for_each(|cell| write!(formatter, " {cell:>9}"))?;
+    writeln!(formatter)
+}
+
+fn format_cells(summary: &Summary) -> [String; COLUMN_TITLES.len()] {
+    let wire_ratio = summary.wire_bytes as f64 / (summary.floor_bytes + summary.file_bytes) as f64;
+    [
+        format!(
+            "{}{}",
+            summary.sample_count,
+            if summary.is_p99_maximum { "*" } else { "" }
+        ),
+        format_value(summary.first_window_fraction, 4),
+        format_value(summary.within_target_fraction, 3),
+        format_value(summary.push_p99_ms, 0),
+        format_value(summary.sync_p50_ms, 0),
+        format_value(summary.sync_p99_ms, 0),
+        format_value(summary.baseline_p99_ms, 0),
+        format_value(summary.floor_ratio_p50, 2),
+        format_value(summary.floor_ratio_p99, 2),
+        format_value(summary.baseline_ratio_p50, 2),
+        format_value(summary.baseline_ratio_p99, 2),
+        format!("{wire_ratio:.2}"),
+    ]
+}
+
+fn format_value(value: Option<f64>, decimal_count: usize) -> String {
+    value.map_or("-".to_owned(), |value| format!("{value:.decimal_count$}"))
+}

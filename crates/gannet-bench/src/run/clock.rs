@@ -1,0 +1,48 @@
+//! The time of the measured phase.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+/// Seconds since time 0, and how far the generator fell behind its schedule.
+#[derive(Default)]
+pub struct Clock {
+    origin: OnceLock<Instant>,
+    max_lateness_ms: AtomicU64,
+}
+
+impl Clock {
+    /// Sets time 0. Later calls have no effect.
+    pub fn start_at(&self, origin: Instant) {
+        self.origin.get_or_init(|| origin);
+    }
+
+    /// Returns the seconds from time 0 to `time`; it waits until time 0 is set.
+    pub fn convert_to_seconds(&self, time: Instant) -> f64 {
+        time.saturating_duration_since(*self.origin.wait())
+            .as_secs_f64()
+    }
+
+    /// Returns the seconds since time 0.
+    pub fn read_seconds(&self) -> f64 {
+        self.convert_to_seconds(Instant::now())
+    }
+
+    /// Returns how long it is until `time_s`, or zero if that has passed.
+    pub fn compute_time_until(&self, time_s: f64) -> Duration {
+        (*self.origin.wait() + Duration::from_secs_f64(time_s))
+            .saturating_duration_since(Instant::now())
+    }
+
+    /// Records that something due at `time_s` happens now.
+    pub fn record_lateness(&self, time_s: f64) {
+        let lateness_ms = (self.read_seconds() - time_s) * 1000.0;
+        self.max_lateness_ms
+            .fetch_max(lateness_ms as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the largest recorded lateness.
+    pub fn get_max_lateness_ms(&self) -> u64 {
+        self.max_lateness_ms.load(Ordering::Relaxed)
+    }
+}

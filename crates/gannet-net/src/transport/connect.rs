@@ -33,7 +33,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// TCP is then as quick as UDP and needs less CPU time.
 const LOCAL_NETWORK_RTT: Duration = Duration::from_millis(1);
 /// The shortest time for which an open TCP connection waits for UDP's handshake.
-const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(20);
+const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(50);
 
 /// How a client connects. A [`Listener`](super::Listener) accepts all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,7 +43,7 @@ pub enum Protocol {
     Auto,
     /// Only Noise over UDP. It gains nothing over `Auto`, and is for diagnosing a network.
     Udp,
-    /// Only Noise over TCP. It saves the wait of half a round trip where UDP is known to be dropped,
+    /// Only Noise over TCP. It saves the wait of a round trip where UDP is known to be dropped,
     /// and suits a network that throttles UDP. It is off by default because it takes about three
     /// times as long on a lossy link. See `journal/transport.md`.
     Tcp,
@@ -148,7 +148,8 @@ impl Dialer {
         }
     }
 
-    /// Opens TCP and UDP together. TCP sends only if UDP has failed or is half a round trip late.
+    /// Opens TCP and UDP together. TCP sends only if UDP has failed or is a round trip late.
+    /// A shorter wait duplicates first flights on a shared uplink, where the answer is only queued.
     async fn race_protocols(&self) -> Result<Established, TransportError> {
         let start_time = Instant::now();
         let mut dial = pin!(tcp::dial_any(self.addresses.clone()));
@@ -158,7 +159,7 @@ impl Dialer {
         let udp_failed = Notify::new();
         let mut tcp_attempt = pin!(async {
             let stream = dial.await;
-            let delay = (start_time.elapsed() / 2).max(MIN_FALLBACK_DELAY);
+            let delay = start_time.elapsed().max(MIN_FALLBACK_DELAY);
             let _ = timeout(delay, udp_failed.notified()).await;
             self.run_tcp_attempt(stream?).await
         });

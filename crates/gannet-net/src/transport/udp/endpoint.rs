@@ -96,7 +96,6 @@ impl Endpoint {
     }
 
     pub fn handle_datagram(&mut self, datagram: Datagram) {
-        self.counters.add_received(datagram.bytes.len());
         let arrival_time = datagram
             .arrival_time
             .saturating_duration_since(self.start_time);
@@ -105,6 +104,7 @@ impl Endpoint {
             Ok(_) => return,
             Err(error) => return self.fail(error),
         };
+        self.counters.add_received(packet.size);
         if self.cipher.is_confirmed() {
             self.flow.validate_address();
             self.end_validation(Ok(()));

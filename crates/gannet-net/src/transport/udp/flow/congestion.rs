@@ -54,6 +54,8 @@ pub(super) struct RateController {
     rate: f64,
     /// This connection's share of the capacity that packet spacing shows.
     capacity: Option<f64>,
+    /// Whether a delivery rate has been measured since the capacity became known.
+    is_rate_confirmed: bool,
     /// The smallest delays seen, which are those of the path without a queue.
     base: Delays,
     /// The first sample of the current measurement interval, and the smallest delays after it.
@@ -95,6 +97,7 @@ impl RateController {
         Self {
             rate: MAX_RATE,
             capacity: None,
+            is_rate_confirmed: false,
             base: Delays::UNKNOWN,
             interval: None,
             loss_fraction: 0.0,
@@ -136,12 +139,13 @@ impl RateController {
         if is_first_sample {
             self.rate = STARTUP_WINDOW_BYTES / control_rtt;
         }
-        if let (None, Some(capacity)) = (self.capacity, capacity) {
+        if let Some(capacity) = capacity.filter(|_| !self.is_rate_confirmed) {
             self.rate = capacity.min(MAX_JUMP_WINDOW_BYTES / control_rtt);
-            self.interval = None;
+            self.interval.take_if(|_| self.capacity.is_none());
         }
         self.capacity = capacity.or(self.capacity);
         if let Some(interval) = self.complete_interval(&sample) {
+            self.is_rate_confirmed = self.capacity.is_some();
             let queue_delay = self.compute_queue_delay(interval.min_delays);
             self.rate = self.compute_rate(&sample, &interval, queue_delay);
             self.compete_for_full_queue(&sample, &interval, queue_delay);

@@ -33,7 +33,8 @@ pub(super) struct Frame {
 pub(super) enum Body {
     /// Nothing. The packet elicits no acknowledgement.
     Empty,
-    Ping,
+    /// Only elicits an acknowledgement.
+    Ping { padding_bytes: usize },
     /// Bytes of the stream. With `is_final`, the stream ends after them.
     Stream {
         offset: u64,
@@ -47,9 +48,7 @@ pub(super) enum Body {
         symbol: Bytes,
     },
     /// The sender has forgotten the connection after writing `final_offset` bytes.
-    Close {
-        final_offset: u64,
-    },
+    Close { final_offset: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -83,7 +82,7 @@ impl Frame {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let kind = match self.body {
             Body::Empty => 0,
-            Body::Ping => 1,
+            Body::Ping { .. } => 1,
             Body::Stream { is_final, .. } => 2 + u8::from(is_final),
             Body::Repair { .. } => 4,
             Body::Close { .. } => 5,
@@ -98,7 +97,8 @@ impl Frame {
             ack.encode(output);
         }
         match &self.body {
-            Body::Empty | Body::Ping => {}
+            Body::Empty => {}
+            Body::Ping { padding_bytes } => output.resize(output.len() + padding_bytes, 0),
             Body::Stream { offset, bytes, .. } => {
                 output.write_varint(*offset);
                 output.write_raw(bytes);
@@ -124,7 +124,9 @@ impl Frame {
         let ack = ack.transpose()?;
         let body = match flags >> KIND_SHIFT {
             0 => reader.finish().map(|()| Body::Empty)?,
-            1 => reader.finish().map(|()| Body::Ping)?,
+            1 => Body::Ping {
+                padding_bytes: reader.len(),
+            },
             kind @ (2 | 3) => Body::Stream {
                 offset: reader.read_bounded("stream offset", MAX_NUMBER)?,
                 bytes: reader.into_remainder(),

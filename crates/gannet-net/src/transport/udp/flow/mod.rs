@@ -193,7 +193,7 @@ impl Flow {
             self.handle_ack(ack, time)?;
         }
         match frame.body.clone() {
-            Body::Empty | Body::Ping => {
+            Body::Empty | Body::Ping { .. } => {
                 if time > self.last_stream_arrival_time + PAUSE_DURATION {
                     self.receive_buffer.release_memory();
                 }

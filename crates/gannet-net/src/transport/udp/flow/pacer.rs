@@ -1,62 +1,71 @@
-//! A token bucket that spreads packets at the congestion controller's rate.
+//! A token bucket that spreads trains of packets at the congestion controller's rate.
+//!
+//! A train costs one wake-up and one system call, and its spacing on arrival measures the link.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use super::{MAX_DATAGRAM_BYTES, congestion::RateController};
 
 const PACKET_BYTES: f64 = MAX_DATAGRAM_BYTES as f64;
-/// The bucket holds this much time at the pacing rate, which covers a late timer.
-const MAX_BURST_SECONDS: f64 = 0.003;
-/// Until the link is measured, packets leave in trains of this many, so that their spacing measures it.
-const TRAIN_PACKETS: std::ops::Range<f64> = 4.0..10.0;
+/// Beyond one train, the bucket holds this much time at the pacing rate, which covers a late timer.
+const TIMER_SLACK_SECONDS: f64 = 0.002;
+/// A train holds the packets of this fraction of a round trip, within `TRAIN_PACKETS`.
+const TRAIN_RTT_FRACTION: f64 = 1.0 / 16.0;
+const TRAIN_PACKETS: RangeInclusive<f64> = 1.0..=16.0;
+/// The shortest train, and the size of the bucket, until the link is measured.
+const UNMEASURED_PACKETS: RangeInclusive<f64> = 4.0..=10.0;
 
 pub(super) struct Pacer {
     token_bytes: f64,
     refill_time: Duration,
-    /// The tokens that the next packet waits for.
-    threshold_bytes: f64,
+    /// Whether the last train used up the tokens, so that the next waits for enough of them.
+    is_between_trains: bool,
 }
 
 impl Pacer {
     pub fn new() -> Self {
         Self {
-            token_bytes: TRAIN_PACKETS.end * PACKET_BYTES,
+            token_bytes: UNMEASURED_PACKETS.end() * PACKET_BYTES,
             refill_time: Duration::ZERO,
-            threshold_bytes: 0.0,
+            is_between_trains: false,
         }
     }
 
     /// Adds the tokens earned until `now`.
     pub fn refill(&mut self, now: Duration, controller: &RateController) {
         let rate = controller.get_rate();
-        let min_burst_packets = if controller.has_capacity() {
-            1.0
-        } else {
-            TRAIN_PACKETS.end
-        };
-        let limit = (rate * MAX_BURST_SECONDS).max(min_burst_packets * PACKET_BYTES);
+        let mut limit = compute_train_bytes(controller) + rate * TIMER_SLACK_SECONDS;
+        if !controller.has_capacity() {
+            limit = limit.max(UNMEASURED_PACKETS.end() * PACKET_BYTES);
+        }
         let earned = rate * now.saturating_sub(self.refill_time).as_secs_f64();
         self.token_bytes = (self.token_bytes + earned).min(limit);
-        self.refill_time = now;
-        if controller.has_capacity() {
-            self.threshold_bytes = 0.0;
-        }
+        self.refill_time = self.refill_time.max(now);
     }
 
     /// Returns when the next packet may leave. It is the time of the last refill if it may leave now.
     pub fn get_send_time(&self, controller: &RateController) -> Duration {
-        let missing_bytes = (self.threshold_bytes - self.token_bytes).max(0.0);
-        let wait_us = (missing_bytes / controller.get_rate() * 1e6).ceil();
+        if !self.is_between_trains {
+            return self.refill_time;
+        }
+        let missing_bytes = compute_train_bytes(controller) - PACKET_BYTES - self.token_bytes;
+        let wait_us = (missing_bytes.max(0.0) / controller.get_rate() * 1e6).ceil();
         self.refill_time + Duration::from_micros(wait_us as u64)
     }
 
-    pub fn consume(&mut self, byte_count: usize, controller: &RateController) {
+    pub fn consume(&mut self, byte_count: usize) {
         self.token_bytes -= byte_count as f64;
-        let is_train_over = self.token_bytes < 0.0 && !controller.has_capacity();
-        self.threshold_bytes = if is_train_over {
-            (TRAIN_PACKETS.start - 1.0) * PACKET_BYTES
-        } else {
-            0.0
-        };
+        self.is_between_trains = self.token_bytes < 0.0;
     }
+}
+
+fn compute_train_bytes(controller: &RateController) -> f64 {
+    let rtt = controller.get_min_rtt().unwrap_or_default().as_secs_f64();
+    let packet_count = controller.get_rate() * rtt * TRAIN_RTT_FRACTION / PACKET_BYTES;
+    let min_count = if controller.has_capacity() {
+        TRAIN_PACKETS
+    } else {
+        UNMEASURED_PACKETS
+    };
+    packet_count.clamp(*min_count.start(), *TRAIN_PACKETS.end()) * PACKET_BYTES
 }

@@ -155,7 +155,7 @@ fn link_with_almost_no_buffer_is_filled_without_heavy_loss() {
 
 #[test]
 fn server_sends_at_most_three_times_what_an_unvalidated_address_sent() {
-    for request_bytes in [60, 500, 1200] {
+    for request_bytes in [60, 500, 1232] {
         let mut server = Flow::new(Role::Server);
         deliver_body(
             &mut server,

@@ -18,6 +18,10 @@ const SERVER_FIRST_FLIGHT_BYTES: usize = 10 * MAX_DATAGRAM_BYTES;
 const MIN_IN_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 /// Until a client's address is validated, a server sends at most this many times the bytes received.
 const AMPLIFICATION_FACTOR: u64 = 3;
+/// The packets of the shortest train that measures a link.
+const MIN_TRAIN_PACKETS: usize = 3;
+/// A client pads its first flight to this size, so that the server may answer with such a train.
+const MIN_FIRST_FLIGHT_BYTES: u64 = 1450;
 /// A bound on a packet without stream data or a repair symbol, while the address is not validated.
 const SMALL_PACKET_BYTES: usize = 160;
 /// A packet counts as back to back if it leaves within this time of the previous one.
@@ -155,9 +159,20 @@ impl Flow {
             }
         }
         let is_due = |deadline: Option<Duration>| deadline.is_some_and(|deadline| deadline <= now);
-        let body = if is_due(self.get_probe_deadline()) {
+        let state = &self.transmission;
+        let is_flight_complete =
+            self.send_buffer.get_sent_offset() > 0 && state.first_unprotected_number.is_none();
+        let missing_bytes = MIN_FIRST_FLIGHT_BYTES.saturating_sub(state.total_bytes) as usize;
+        let body = if self.is_in_first_flight() && is_flight_complete && missing_bytes > 0 {
+            let overhead_bytes = MAX_DATAGRAM_BYTES - capacity;
+            Body::Ping {
+                padding_bytes: missing_bytes
+                    .saturating_sub(overhead_bytes)
+                    .min(symbol_bytes),
+            }
+        } else if is_due(self.get_probe_deadline()) {
             self.record_probe(now);
-            Body::Ping
+            Body::Ping { padding_bytes: 0 }
         } else if is_due(self.received_packets.get_ack_deadline()) {
             Body::Empty
         } else {
@@ -171,9 +186,17 @@ impl Flow {
         let state = &self.transmission;
         let unacknowledged_bytes =
             self.send_buffer.get_written_offset() - self.send_buffer.get_acknowledged_offset();
-        if !self.has_amplification_budget(
-            MAX_DATAGRAM_BYTES.min(unacknowledged_bytes as usize + SMALL_PACKET_BYTES),
-        ) {
+        // A server saves its budget until the start of its stream can leave as one train.
+        let sent_packet_count = self
+            .send_buffer
+            .get_sent_offset()
+            .div_ceil(MAX_DATAGRAM_BYTES as u64);
+        let packet_count = MIN_TRAIN_PACKETS
+            .saturating_sub(sent_packet_count as usize)
+            .max(1);
+        let needed_bytes = (packet_count * MAX_DATAGRAM_BYTES)
+            .min(unacknowledged_bytes as usize + packet_count * SMALL_PACKET_BYTES);
+        if !self.has_amplification_budget(needed_bytes) {
             return None;
         }
         let send_time = self.pacer.get_send_time(&self.controller);
@@ -185,8 +208,7 @@ impl Flow {
             return Some((send_time, Work::SendRepair));
         }
         // A client's first flight holds its request, so it is protected even if more data waits.
-        let is_first_flight =
-            self.role == Role::Client && self.sent_packets.get_round_trip().is_none();
+        let is_first_flight = self.is_in_first_flight();
         let is_tail = state.first_unprotected_number.is_some() && (!has_data || is_first_flight);
         // The wait lets a writer that only paused continue.
         let wait = self.get_max_ack_delay() / 4 + Duration::from_millis(1);
@@ -251,7 +273,7 @@ impl Flow {
         state.next_number += 1;
         if frame.body.elicits_ack() {
             state.last_send_time = Some(now);
-            self.pacer.consume(size, &self.controller);
+            self.pacer.consume(size);
             self.sent_packets.insert(SentPacket {
                 number: state.next_number - 1,
                 time: now,
@@ -300,6 +322,10 @@ impl Flow {
         (self.role == Role::Client).then_some(self.last_arrival_time.max(last_send_time) + interval)
     }
 
+    fn is_in_first_flight(&self) -> bool {
+        self.role == Role::Client && self.sent_packets.get_round_trip().is_none()
+    }
+
     fn get_in_flight_limit(&self) -> usize {
         match (self.sent_packets.get_round_trip(), self.role) {
             (None, Role::Client) => CLIENT_FIRST_FLIGHT_BYTES,
@@ -324,7 +350,7 @@ fn create_frame(ack: Option<Ack>, body: Body) -> Frame {
     Frame {
         ack,
         is_back_to_back: false,
-        is_urgent: body == Body::Ping,
+        is_urgent: matches!(body, Body::Ping { .. }),
         body,
     }
 }

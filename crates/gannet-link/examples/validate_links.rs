@@ -49,9 +49,13 @@ fn main() -> Result<()> {
         })
     })?;
     println!("{:?}", emulator.get_health());
-    for (site_count, relay_kbit_s) in [(4000, 1_000_000), (4000, 2_000_000), (200, 10_000_000)] {
+    for (site_count, relay_kbit_s, thread_count) in [
+        (4000, 1_000_000, 6),
+        (200, 2_000_000, 6),
+        (200, 10_000_000, 8),
+    ] {
         // Each thread has a namespace of its own.
-        thread::spawn(move || measure_shared_link(site_count, relay_kbit_s))
+        thread::spawn(move || measure_shared_link(site_count, relay_kbit_s, thread_count))
             .join()
             .map_err(|_| "a measurement panicked")??;
     }
@@ -148,8 +152,7 @@ fn send_datagrams(
 }
 
 /// Downloads over TCP to `site_count` sites at once, and reports the rate on the relay's link.
-fn measure_shared_link(site_count: u64, relay_kbit_s: u64) -> Result<()> {
-    let thread_count = (relay_kbit_s as usize / 1_000_000).clamp(2, 4);
+fn measure_shared_link(site_count: u64, relay_kbit_s: u64, thread_count: usize) -> Result<()> {
     let emulator = Emulator::start(&EmulatorConfig {
         thread_count,
         ..EmulatorConfig::default()

@@ -47,6 +47,10 @@ pub struct Arguments {
     /// The capacity of the relay's link.
     #[arg(long, default_value_t = 2_000_000)]
     relay_kbit_s: u64,
+    /// The emulator's threads. Clients and the server have twice as many together.
+    #[arg(long, default_value_t = 2)]
+    thread_count: usize,
+    /// Seeds sizes, arrivals and loss.
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -62,12 +66,13 @@ struct Site {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let emulator = Emulator::start(&EmulatorConfig {
         seed: arguments.seed,
+        thread_count: arguments.thread_count,
         ..EmulatorConfig::default()
     })?;
     let unenforced = emulator.list_unenforced_properties();
     ensure!(unenforced.is_empty(), "not enforced: {unenforced:?}");
     let relay = emulator.add_link(LinkParameters::for_relay(arguments.relay_kbit_s));
-    let reports = crate::build_runtime(4)?.block_on(async {
+    let reports = crate::build_runtime(2 * arguments.thread_count)?.block_on(async {
         let listen_address = (emulator.get_listen_address(), 0).into();
         let port = arguments
             .candidate

@@ -506,7 +506,9 @@ fn bit_rot_in_the_index_is_an_error_once_and_never_a_wrong_tree() {
     home.reopen_after(|directory| {
         // SQLite's own checksums cover the write-ahead log, but not the database file.
         let connection = rusqlite::Connection::open(directory.join(&name)).unwrap();
-        connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+        connection
+            .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")
+            .unwrap();
         drop(connection);
         corrupt_files(directory, &name, &files[500].version.0[..8]);
     });

@@ -76,6 +76,33 @@ fn rollback_is_detected_after_the_relay_has_grown_past_its_old_state() {
 }
 
 #[test]
+fn receipt_from_before_a_rollback_that_arrives_after_it_does_not_stick() {
+    let mut world = World::new(12);
+    let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    world.add_file(1, 5000, &[device]);
+    world.sync(device, relay, SHAPE);
+    let backup = world.nodes[relay].storage.fork(0);
+    let file = world.add_file(1, 5000, &[device]);
+    let old = world.connect(device, relay, SHAPE);
+    world.wait_for_file(relay, &file);
+    world.run_for(SECOND / 10);
+    world.set_silent(old, true);
+    world.restart(relay, Some(&backup));
+    let new = world.dial(device, relay, SHAPE);
+    world.settle(&[new]);
+    world.set_silent(old, false);
+    world.run_for(SECOND);
+    assert!(world.is_acknowledged(device, relay, &file) && !world.is_complete(relay, &file));
+    world.close(old);
+    world.add_file(1, 5000, &[device]);
+    (0..2).for_each(|side| world.grant(new, 1 - side, REPOSITORY));
+    world.settle(&[new]);
+    world.close(new);
+    world.sync(device, relay, SHAPE);
+    assert!(world.is_complete(relay, &file));
+}
+
+#[test]
 fn relay_restart_keeps_acknowledgements() {
     let mut world = World::new(4);
     let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
@@ -93,6 +120,7 @@ fn lost_block_alone_is_refilled_at_the_next_sync_or_on_an_open_connection() {
     let file = world.add_file(20, 5000, &[device]);
     world.sync(device, relay, SHAPE);
     world.lose_block(relay, REPOSITORY, file.list_ids()[3]);
+    world.run_for(SECOND);
     assert_eq!(world.sync(device, relay, SHAPE).sent_bytes, 5001);
     let connection = world.connect(device, relay, SHAPE);
     world.settle(&[connection]);

@@ -135,6 +135,9 @@ pub enum Error {
     /// A network call could not start.
     #[error(transparent)]
     Network(#[from] crate::network::NetworkError),
+    /// The daemon could not start.
+    #[error(transparent)]
+    Daemon(#[from] crate::daemon::DaemonError),
     /// A path is invalid.
     #[error(transparent)]
     Path(#[from] PathError),

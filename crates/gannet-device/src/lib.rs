@@ -24,6 +24,7 @@ mod author;
 mod bundle;
 mod change;
 pub mod content;
+pub mod daemon;
 mod device;
 mod error;
 mod history;

@@ -1,24 +1,35 @@
 //! The `gannet` command line: argument parsing, output, progress and hints.
-#![allow(dead_code, unused_imports)]
 
+mod apply_input;
 mod arguments;
 mod commands;
+mod context;
+mod error;
 mod ui;
 
+use std::process::ExitCode;
+
 use clap::Parser;
+use tracing::level_filters::LevelFilter;
 
-use crate::arguments::{Arguments, Command};
+use crate::{arguments::Arguments, ui::Ui};
 
-fn main() -> anyhow::Result<()> {
+fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let ui = &mut ui::Ui::new(&arguments.global);
-    match arguments.command {
-        Command::Demo(arguments) => commands::demo::run_demo(ui, &arguments),
-        Command::Completions { shell } => commands::reference::print_completions(ui, shell),
-        Command::GenerateManual { output_directory } => {
-            commands::reference::write_manual(&output_directory)
-        }
-        Command::GenerateReference => commands::reference::print_reference(ui),
-        _ => todo!(),
+    let global = &arguments.global;
+    if global.verbose {
+        ui::start_logging(LevelFilter::DEBUG, global.json);
+    } else if arguments.command.is_server() {
+        let level = if global.quiet {
+            LevelFilter::WARN
+        } else {
+            LevelFilter::INFO
+        };
+        ui::start_logging(level, global.json);
+    }
+    let mut ui = Ui::new(global);
+    match commands::run_command(&mut ui, arguments).and_then(|()| Ok(ui.flush()?)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => error::report_error(&mut ui, &error),
     }
 }

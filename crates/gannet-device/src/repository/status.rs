@@ -43,6 +43,14 @@ pub struct RemoteStatus {
     pub blocks_not_held: u64,
 }
 
+impl RemoteStatus {
+    /// Returns its configured name, or else the start of its key.
+    pub fn get_name(&self) -> String {
+        (self.config.as_ref())
+            .map_or_else(|| format!("{:.12}", self.key), |config| config.name.clone())
+    }
+}
+
 impl Repository {
     /// Returns the state of the history and the tree. [`Repository::find_pending_files`] has that of the content.
     pub fn get_status(&self) -> Result<Status> {

@@ -52,9 +52,9 @@ pub struct DiffArguments {
 pub struct RestoreArguments {
     /// The file or directory to restore; `.` is everything below the current directory
     pub path: String,
-    /// The operation id or id prefix, from `gannet log`
+    /// The operation id or id prefix, from `gannet log` [default: only undo uncommitted deletions]
     #[arg(long, value_name = "OPERATION")]
-    pub at: String,
+    pub at: Option<String>,
 }
 
 #[derive(Debug, Args)]
@@ -76,6 +76,24 @@ pub struct PatternArguments {
 pub struct EvictArguments {
     #[command(flatten)]
     pub selection: PatternArguments,
+    #[command(flatten)]
+    pub eviction: EvictionArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct CompactArguments {
+    /// Hold the blocks again, from the next sync on
+    #[arg(long, conflicts_with_all = ["dry_run", "trust_relay"])]
+    pub off: bool,
+    #[command(flatten)]
+    pub eviction: EvictionArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct EvictionArguments {
+    /// Count a relay's acknowledgement as a copy, even of content that this device authored
+    #[arg(long)]
+    pub trust_relay: bool,
     /// Show what would be freed and change nothing
     #[arg(long)]
     pub dry_run: bool,

@@ -62,6 +62,31 @@ pub struct GlobalArguments {
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    #[command(flatten)]
+    Device(DeviceCommand),
+    /// Run a relay: an always-on replica that holds no key to any repository
+    ///
+    /// Prints the relay's URL once it accepts connections. The URL's token permits creating
+    /// repositories, so give it only to those who may.
+    Relay(RelayArguments),
+    /// Show devices that are never online together converging, with real processes on loopback
+    Demo(DemoArguments),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell to complete for
+        shell: clap_complete::Shell,
+    },
+    /// Write one manual page per command into a directory
+    #[command(hide = true)]
+    GenerateManual { output_directory: PathBuf },
+    /// Print the command reference as Markdown
+    #[command(hide = true)]
+    GenerateReference,
+}
+
+// The commands that use a device home. A doc comment here would replace the help text.
+#[derive(Debug, Subcommand)]
+pub enum DeviceCommand {
     /// Print this device's public key, creating it on first use
     Id,
     /// Create a repository, offline
@@ -77,8 +102,7 @@ pub enum Command {
     /// List this device's repositories
     Repositories,
     /// Grant, revoke and list access
-    #[command(subcommand)]
-    Member(MemberCommand),
+    Member(MemberArguments),
     /// Add, remove, configure and list relays and peers
     #[command(subcommand)]
     Remote(RemoteCommand),
@@ -115,6 +139,9 @@ pub enum Command {
     /// Recheck every signature, predecessor and block on disk
     Verify(VerifyArguments),
     /// Hold the content of matching files on this device, from the next sync on
+    ///
+    /// A device holds every file until its first `pin`, `unpin` or `evict`. If that is a `pin`, it
+    /// fetches only pinned files from then on. Later rules override earlier ones.
     Pin(PatternArguments),
     /// Stop fetching the content of matching files; what is here stays until `gannet evict`
     Unpin(PatternArguments),
@@ -123,6 +150,11 @@ pub enum Command {
     /// Refuses to drop the only known copy. A relay's word alone is no copy of content that this
     /// device authored.
     Evict(EvictArguments),
+    /// Drop the store's second copy of the working files, and earlier versions
+    ///
+    /// The working files stay. Only blocks with a known copy elsewhere are dropped, and this device
+    /// can no longer serve them to peers.
+    Compact(CompactArguments),
     /// List and remove bans of peers that served corrupt content
     #[command(subcommand, alias = "bans")]
     Ban(BanCommand),
@@ -131,26 +163,20 @@ pub enum Command {
     Bundle(BundleCommand),
     /// Watch working directories, commit and sync automatically, and serve peers
     Daemon(DaemonArguments),
+    /// Print the private URL of the running daemon's status page
+    StatusPage,
     /// Serve this device's repositories to their members, in the foreground
     Serve(ServeArguments),
-    /// Run a relay: an always-on replica that holds no key to any repository
-    ///
-    /// Prints the relay's URL once it accepts connections. The URL's token permits creating
-    /// repositories, so give it only to those who may.
-    Relay(RelayArguments),
-    /// Show devices that are never online together converging, with real processes on loopback
-    Demo(DemoArguments),
-    /// Print a shell's completion script
-    Completions {
-        /// The shell to complete for
-        shell: clap_complete::Shell,
-    },
-    /// Write one manual page per command into a directory
-    #[command(hide = true)]
-    GenerateManual { output_directory: PathBuf },
-    /// Print the command reference as Markdown
-    #[command(hide = true)]
-    GenerateReference,
+}
+
+impl Command {
+    /// Returns whether the command runs until it is stopped, and therefore logs what it does.
+    pub fn is_server(&self) -> bool {
+        matches!(
+            self,
+            Self::Relay(_) | Self::Device(DeviceCommand::Daemon(_) | DeviceCommand::Serve(_))
+        )
+    }
 }
 
 #[cfg(test)]

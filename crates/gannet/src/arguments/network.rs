@@ -8,6 +8,7 @@ use std::{
 
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, value_parser};
+use gannet_relay::{DEFAULT_MAX_CONNECTION_COUNT, DEFAULT_SCRUB_BYTES_PER_SECOND};
 
 /// The largest `--timeout`, one week, which keeps deadline arithmetic from overflowing.
 const MAX_TIMEOUT_SECONDS: f64 = 604_800.0;
@@ -48,6 +49,12 @@ pub struct TransferArguments {
     /// Stop after this long, keeping what has arrived, and exit with status 3
     #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
     pub timeout: Option<Duration>,
+    /// Keep trying an unreachable remote until the timeout
+    #[arg(long, requires = "timeout")]
+    pub wait: bool,
+    /// Print {"event": "pushed"} and {"event": "synced"} on stderr as the operations complete
+    #[arg(long)]
+    pub events: bool,
 }
 
 #[derive(Debug, Subcommand)]
@@ -124,9 +131,9 @@ pub struct DaemonArguments {
     /// Serve peers at HOST:PORT; port 0 picks a free port
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
     pub listen: Option<SocketAddr>,
-    /// Announce this device and find members on the local network with mDNS
+    /// Do not use mDNS, which otherwise finds members on the networks that --listen covers
     #[arg(long)]
-    pub discover: bool,
+    pub no_discovery: bool,
     /// The loopback port of the status page [default: a free port]
     #[arg(long, value_name = "PORT")]
     pub status_port: Option<u16>,
@@ -159,7 +166,16 @@ pub struct RelayArguments {
     /// The total size of blocks to accept, such as `80TB` [default: unlimited]
     #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
     pub block_quota: Option<u64>,
-    /// Follow another relay continuously, given its URL with token; may be repeated
+    /// The size of blocks to accept per repository [default: unlimited]
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
+    pub repository_quota: Option<u64>,
+    /// The most connections served at once; further ones are told to retry
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTION_COUNT)]
+    pub max_connections: usize,
+    /// Bytes per second at which stored blocks are reread and verified; 0 turns that off
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count, default_value_t = DEFAULT_SCRUB_BYTES_PER_SECOND)]
+    pub scrub_rate: u64,
+    /// Follow another relay, or one repository on it, given its URL with token; may be repeated
     #[arg(long = "mirror", value_name = "URL")]
     pub mirrors: Vec<String>,
     /// Serve Prometheus metrics and a health check over HTTP at HOST:PORT

@@ -12,6 +12,9 @@ pub struct InitArguments {
     /// The repository's name [default: the directory's name]
     #[arg(long)]
     pub name: Option<String>,
+    /// The name under which other members see this device [default: your user name]
+    #[arg(long, value_name = "NAME")]
+    pub member_name: Option<String>,
     /// A relay to sync with, as printed by `gannet relay`; may be repeated
     #[arg(long = "relay", value_name = "URL")]
     pub relays: Vec<String>,
@@ -21,6 +24,15 @@ pub struct InitArguments {
     /// A public key, from `gannet --home OFFLINE_DIR id`, that outranks every member
     #[arg(long, value_name = "KEY")]
     pub recovery_key: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct MemberArguments {
+    #[command(subcommand)]
+    pub command: MemberCommand,
+    /// Act with the recovery key that `gannet --home DIR id` created
+    #[arg(long, global = true, value_name = "DIR")]
+    pub recovery_home: Option<PathBuf>,
 }
 
 #[derive(Debug, Subcommand)]
@@ -49,6 +61,9 @@ pub enum MemberCommand {
 pub struct RemoveMemberArguments {
     /// The device's public key, a prefix of it, or its name
     pub key: String,
+    /// The last operation that stays in effect, or `none` [default: all that this device holds]
+    #[arg(long, value_name = "OPERATION")]
+    pub cutoff: Option<String>,
     /// For a device already removed: put its operations that arrived since then into effect
     #[arg(long)]
     pub widen_cutoff: bool,

@@ -67,7 +67,8 @@ fn write_command(output: &mut impl Write, command: &Command) -> Result<()> {
         "```text\n{}\n```\n\n{description}",
         usage.trim_start_matches("Usage: ")
     )?;
-    let is_specific = |argument: &&Arg| !argument.is_global_set() && argument.get_id() != "help";
+    let is_specific =
+        |argument: &&Arg| argument.get_help_heading().is_none() && argument.get_id() != "help";
     write_argument_table(output, command.get_arguments().filter(is_specific))
 }
 

@@ -15,13 +15,13 @@ use std::{
 
 use anstyle::{AnsiColor, Style};
 use clap::ColorChoice;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 pub use self::{
     escape::escape_text,
     format::{format_count, format_size, format_time},
     logging::start_logging,
-    progress::{Progress, ProgressHandle},
+    progress::Progress,
 };
 use crate::arguments::GlobalArguments;
 
@@ -32,6 +32,7 @@ pub const WARNING: Style = AnsiColor::Yellow.on_default();
 pub const FAILURE: Style = AnsiColor::Red.on_default();
 pub const HINT: Style = AnsiColor::Cyan.on_default();
 
+const MAX_SIMILAR_WARNINGS: usize = 10;
 const STDOUT_BUFFER_BYTES: usize = 64 * 1024;
 
 /// The output streams of one command.
@@ -72,19 +73,25 @@ impl Ui {
         print_text: impl FnOnce(&mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
         if self.is_json {
-            self.print_json(json)
+            self.write_json(json).and_then(|()| writeln!(self.stdout))
         } else {
             print_text(self)
         }?;
         self.stdout.flush()
     }
 
-    pub fn print_json(&mut self, value: impl Serialize) -> io::Result<()> {
-        writeln!(
-            self.stdout,
-            "{}",
-            escape::escape_json(&serde_json::to_string(&value)?)
-        )
+    fn write_json(&mut self, value: impl Serialize) -> io::Result<()> {
+        self.stdout
+            .write_all(escape::escape_json(&serde_json::to_string(&value)?).as_bytes())
+    }
+
+    /// Starts a result that is streamed item by item. With `--json` it is `{field: [item, ...]}`.
+    pub fn start_list(&mut self, field: &'static str) -> ListPrinter<'_> {
+        ListPrinter {
+            ui: self,
+            field,
+            is_empty: true,
+        }
     }
 
     pub fn print_line(&mut self, line: impl Display) -> io::Result<()> {
@@ -121,6 +128,19 @@ impl Ui {
         self.print_diagnostic(WARNING, format_args!("warning: {line}"));
     }
 
+    /// Prints the first few of many similar warnings, and the number of the others.
+    pub fn print_warnings(&mut self, lines: impl ExactSizeIterator<Item = impl Display>) {
+        let omitted_count = lines.len().saturating_sub(MAX_SIMILAR_WARNINGS);
+        lines
+            .take(MAX_SIMILAR_WARNINGS)
+            .for_each(|line| self.print_warning(line));
+        if omitted_count > 0 {
+            self.print_warning(format_args!(
+                "and {omitted_count} more; `gannet status --verbose` lists them"
+            ));
+        }
+    }
+
     /// Prints to stderr, whatever `--quiet` says.
     pub fn print_diagnostic(&mut self, style: Style, line: impl Display) {
         // Keeps the two streams in order. A failure on stdout recurs in the final flush, and one
@@ -132,6 +152,46 @@ impl Ui {
     pub fn start_progress(&self, label: &str) -> Progress {
         Progress::start(!self.is_quiet && io::stderr().is_terminal(), label)
     }
+}
+
+/// Prints a list of any length in constant memory.
+pub struct ListPrinter<'a> {
+    ui: &'a mut Ui,
+    field: &'static str,
+    is_empty: bool,
+}
+
+impl ListPrinter<'_> {
+    pub fn print_item<T: Serialize>(
+        &mut self,
+        build_json: impl FnOnce() -> T,
+        print_text: impl FnOnce(&mut Ui) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if !self.ui.is_json {
+            return print_text(self.ui);
+        }
+        match std::mem::take(&mut self.is_empty) {
+            true => write!(self.ui.stdout, "{{\"{}\":[", self.field),
+            false => self.ui.stdout.write_all(b","),
+        }?;
+        self.ui.write_json(build_json())
+    }
+
+    pub fn finish(self) -> io::Result<()> {
+        match (self.ui.is_json, self.is_empty) {
+            (false, _) => Ok(()),
+            (true, true) => writeln!(self.ui.stdout, "{{\"{}\":[]}}", self.field),
+            (true, false) => self.ui.stdout.write_all(b"]}\n"),
+        }
+    }
+}
+
+/// Serializes an id or a key as its text.
+pub fn serialize_as_text<S: Serializer>(
+    value: &impl Display,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
 }
 
 fn render_line(style: Style, is_colored: bool, line: impl Display) -> String {

@@ -18,26 +18,22 @@ const BAR_TEMPLATE: &str =
 
 /// Shows progress until it is dropped.
 pub struct Progress {
-    handle: ProgressHandle,
+    bar: Option<ProgressBar>,
     renderer: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
 }
-
-/// Reports to a [`Progress`] from any thread.
-#[derive(Clone)]
-pub struct ProgressHandle(Option<ProgressBar>);
 
 impl Progress {
     pub(super) fn start(is_visible: bool, label: &str) -> Self {
         if !is_visible {
             return Self {
-                handle: ProgressHandle(None),
+                bar: None,
                 renderer: None,
             };
         }
         let bar = ProgressBar::hidden()
             .with_style(build_style(SPINNER_TEMPLATE))
             .with_message(escape_text(label).into_owned());
-        let handle = ProgressHandle(Some(bar.clone()));
+        let shared_bar = Some(bar.clone());
         let (stop_sender, stop_receiver) = mpsc::channel();
         let renderer = thread::spawn(move || {
             let is_running =
@@ -51,30 +47,14 @@ impl Progress {
             }
         });
         Self {
-            handle,
+            bar: shared_bar,
             renderer: Some((stop_sender, renderer)),
         }
     }
 
-    pub fn get_handle(&self) -> ProgressHandle {
-        self.handle.clone()
-    }
-}
-
-impl Drop for Progress {
-    fn drop(&mut self) {
-        if let Some((stop_sender, renderer)) = self.renderer.take() {
-            drop(stop_sender);
-            // A panic in the renderer has been printed and must not hide the command's result.
-            let _ = renderer.join();
-        }
-    }
-}
-
-impl ProgressHandle {
     /// Shows a bar, or a spinner while `total_bytes` is 0.
     pub fn update(&self, label: &str, completed_bytes: u64, total_bytes: u64) {
-        let Some(bar) = &self.0 else { return };
+        let Some(bar) = &self.bar else { return };
         if (total_bytes > 0) != bar.length().is_some_and(|length| length > 0) {
             bar.set_style(build_style(if total_bytes > 0 {
                 BAR_TEMPLATE
@@ -91,6 +71,16 @@ impl ProgressHandle {
             bar.reset_eta();
         }
         bar.set_message(escape_text(label).into_owned());
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        if let Some((stop_sender, renderer)) = self.renderer.take() {
+            drop(stop_sender);
+            // A panic in the renderer has been printed and must not hide the command's result.
+            let _ = renderer.join();
+        }
     }
 }
 

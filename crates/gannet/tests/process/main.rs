@@ -4,4 +4,9 @@
 
 pub mod harness;
 
+mod bad_input;
+mod convergence;
+mod daemon;
+mod history;
 mod reference;
+mod status_page;

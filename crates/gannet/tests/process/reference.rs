@@ -51,7 +51,7 @@ fn invalid_usage_exits_with_status_2() {
         &["synchronize"][..],
         &["sync", "--timeout", "0"],
         &["sync", "--timeout", "1e300"],
-        &["restore", "notes.txt"],
+        &["restore"],
         &["member", "add", "KEY", "--role", "owner"],
         &["relay", "--data", "data", "--listen", "7447"],
         &["demo", "--devices", "1"],

@@ -9,7 +9,7 @@ use std::{
 
 use serde_json::Value;
 
-use super::{Output, Process, Relay, build_command, read_files};
+use super::{Output, Process, Relay, build_command, read_files, wait_until};
 
 /// Runs commands with its own home, in its working directory.
 pub struct Device {
@@ -130,6 +130,23 @@ impl Device {
         let mut server = self.spawn(&["serve", "--listen", "127.0.0.1:0"]);
         let url = server.read_url();
         (server, url)
+    }
+
+    /// Starts `gannet daemon` with `arguments` and waits until it watches the working directories.
+    #[track_caller]
+    pub fn start_daemon(&self, arguments: &[&str]) -> Process {
+        let mut daemon = self.spawn(&[&["daemon"], arguments].concat());
+        daemon.wait_for_log("daemon started");
+        daemon
+    }
+
+    /// Waits until the working directory has `path` with the `expected` content.
+    #[track_caller]
+    pub fn wait_for_file(&self, path: &str, expected: impl AsRef<[u8]>) {
+        let description = format!("{} has the expected {path}", self.name);
+        wait_until(&description, || {
+            self.read_file(path).as_deref() == Some(expected.as_ref())
+        });
     }
 
     /// Writes a file in the working directory, creating its parent directories.

@@ -10,8 +10,10 @@
 //! assert_converged(&[&alice, &bob]);
 //! ```
 
+mod browser;
 mod device;
 mod files;
+mod namespace;
 mod process;
 mod relay;
 
@@ -26,8 +28,10 @@ pub use rustix::process::Signal;
 use tempfile::TempDir;
 
 pub use self::{
+    browser::Browser,
     device::Device,
     files::{copy_directory, generate_bytes, list_files, read_files},
+    namespace::Namespace,
     process::{Output, Process},
     relay::Relay,
 };
@@ -105,6 +109,22 @@ pub fn build_command() -> Command {
         .env_remove("NO_COLOR")
         .env("TZ", "UTC");
     command
+}
+
+/// Returns `None` unless `command` succeeds, so that a test can be skipped on a machine that lacks
+/// a tool or a permission. With `GANNET_TEST_NO_SKIP` set, as in CI, it panics instead.
+pub fn check_prerequisite(command: &[&str]) -> Option<()> {
+    let result = Command::new(command[0]).args(&command[1..]).output();
+    if result.as_ref().is_ok_and(|output| output.status.success()) {
+        return Some(());
+    }
+    let message = format!("`{}` failed: {result:?}", command.join(" "));
+    assert!(
+        std::env::var_os("GANNET_TEST_NO_SKIP").is_none(),
+        "{message}"
+    );
+    eprintln!("SKIPPED: {message}");
+    None
 }
 
 /// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].

@@ -87,6 +87,21 @@ impl Process {
         stdout.lines().next().unwrap().to_owned()
     }
 
+    /// Waits until stderr contains `expected`.
+    #[track_caller]
+    pub fn wait_for_log(&mut self, expected: &str) {
+        wait_until(&format!("the log contains {expected:?}"), || {
+            let was_running = self.is_running();
+            let is_logged = self.read_stderr().contains(expected);
+            assert!(
+                was_running || is_logged,
+                "{} exited early",
+                self.description
+            );
+            is_logged
+        });
+    }
+
     /// Returns what the process has written to stderr so far.
     pub fn read_stderr(&self) -> String {
         String::from_utf8_lossy(&fs::read(self.stderr.path()).unwrap()).into_owned()

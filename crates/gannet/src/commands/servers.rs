@@ -1,0 +1,133 @@
+//! `relay`, `serve`, `daemon` and `status-page`: commands that run until SIGINT or SIGTERM.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Context as _, Result};
+use gannet_device::{
+    daemon::{self, Daemon, DaemonOptions},
+    network::{LiveNetwork, LiveOptions},
+};
+use gannet_net::url::RemoteUrl;
+use gannet_relay::{Relay, RelayConfig};
+use serde_json::json;
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{Signal, SignalKind, signal},
+};
+
+use crate::{
+    arguments::{DaemonArguments, RelayArguments, ServeArguments},
+    context::Context,
+    error::CommandError,
+    ui::Ui,
+};
+
+pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
+    let config = RelayConfig {
+        identity_path: arguments.identity,
+        volumes: arguments.volumes,
+        block_quota_bytes: arguments.block_quota,
+        repository_quota_bytes: arguments.repository_quota,
+        mirrors: arguments
+            .mirrors
+            .iter()
+            .map(|url| url.parse())
+            .collect::<Result<_, _>>()
+            .context("invalid --mirror")?,
+        metrics_address: arguments.metrics,
+        max_connection_count: arguments.max_connections,
+        scrub_bytes_per_second: arguments.scrub_rate,
+        ..RelayConfig::new(arguments.data, arguments.listen)
+    };
+    let stop_signals = StopSignals::register()?;
+    let relay = Relay::start(config)?;
+    let url = relay.get_url().to_string_with_token();
+    let metrics_address = relay.get_metrics_address();
+    ui.print_result(
+        json!({"url": url, "metrics_address": metrics_address}),
+        |ui| ui.print_line(&url),
+    )?;
+    stop_signals.wait();
+    Ok(())
+}
+
+pub fn serve_peers(context: &mut Context, arguments: &ServeArguments) -> Result<()> {
+    let stop_signals = StopSignals::register()?;
+    let options = LiveOptions {
+        listen_address: Some(arguments.listen),
+        follow_remotes: false,
+    };
+    let network = LiveNetwork::start(&context.device, options, |_| {})?;
+    print_url(context.ui, network.get_url())?;
+    stop_signals.wait();
+    Ok(())
+}
+
+pub fn run_daemon(context: &mut Context, arguments: &DaemonArguments) -> Result<()> {
+    let stop_signals = StopSignals::register()?;
+    let options = DaemonOptions {
+        listen_address: arguments.listen,
+        uses_discovery: !arguments.no_discovery,
+        status_page_port: (!arguments.no_status_page).then(|| arguments.status_port.unwrap_or(0)),
+    };
+    let daemon = Daemon::start(&context.device, &options)?;
+    print_url(context.ui, daemon.get_url())?;
+    // The URL holds the page's token, so it stays out of logs.
+    if let Some(url) =
+        daemon::read_page_url(&context.device)?.filter(|_| io::stderr().is_terminal())
+    {
+        context.ui.print_note(format_args!("Status page: {url}"));
+    }
+    tracing::info!("daemon started");
+    stop_signals.wait();
+    Ok(())
+}
+
+pub fn print_status_page_url(context: &mut Context) -> Result<()> {
+    let message = format!(
+        "no daemon serves a status page for {}",
+        context.device.get_home().display()
+    );
+    let url = daemon::read_page_url(&context.device)?
+        .ok_or_else(|| CommandError::new(message, "start one with `gannet daemon`"))?;
+    Ok(context
+        .ui
+        .print_result(json!({"url": url}), |ui| ui.print_line(&url))?)
+}
+
+fn print_url(ui: &mut Ui, url: Option<&RemoteUrl>) -> io::Result<()> {
+    let url = url.map(ToString::to_string);
+    ui.print_result(json!({"url": url}), |ui| {
+        url.iter().try_for_each(|url| ui.print_line(url))
+    })
+}
+
+/// Catches SIGINT and SIGTERM from its creation on, so that a server always shuts down in order.
+struct StopSignals {
+    signals: [Signal; 2],
+    runtime: Runtime,
+}
+
+impl StopSignals {
+    fn register() -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_io().build()?;
+        let signals = {
+            let _context = runtime.enter();
+            [
+                signal(SignalKind::interrupt())?,
+                signal(SignalKind::terminate())?,
+            ]
+        };
+        Ok(Self { signals, runtime })
+    }
+
+    fn wait(mut self) {
+        let [interrupt, terminate] = &mut self.signals;
+        self.runtime.block_on(async {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+        });
+    }
+}

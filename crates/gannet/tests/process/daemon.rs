@@ -1,0 +1,195 @@
+//! The daemon commits and syncs by itself, beside other commands.
+
+use std::fs;
+
+use crate::harness::{
+    Environment, Namespace, Signal, assert_converged, generate_bytes, wait_until,
+};
+
+#[test]
+fn edits_renames_and_deletions_reach_the_other_device() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    alice.write_file("before-start.txt", "early");
+    let daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    bob.wait_for_file("before-start.txt", "early");
+
+    let scan = generate_bytes(1, 2_000_000);
+    alice.write_file("new/nested/scan.bin", &scan);
+    bob.wait_for_file("new/nested/scan.bin", &scan);
+    fs::rename(bob.directory.join("new"), bob.directory.join("renamed")).unwrap();
+    alice.wait_for_file("renamed/nested/scan.bin", &scan);
+    bob.write_file("renamed/nested/notes.md", "text");
+    alice.wait_for_file("renamed/nested/notes.md", "text");
+    alice.remove_file("before-start.txt");
+    wait_until("the deletions arrive", || {
+        bob.read_file("before-start.txt").is_none() && !alice.directory.join("new").exists()
+    });
+
+    for daemon in daemons {
+        daemon.stop(Signal::TERM).assert_status(0);
+    }
+    assert_converged(&[&alice, &bob]);
+    assert_eq!(alice.read_files().len(), 2);
+}
+
+#[test]
+fn commands_work_beside_the_daemon() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = ["alice", "bob"].map(|name| environment.create_device(name));
+    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    alice
+        .run(&["daemon"])
+        .assert_status(1)
+        .assert_stderr_contains("already running");
+
+    let url = alice.init(&relay);
+    alice.add_member(&bob, "writer");
+    wait_until("the daemon pushes the grant", || {
+        alice.get_status()["operations_not_held"] == 0
+    });
+    bob.run_ok(&["clone", &url, "."]);
+    alice
+        .run_with_input(&["apply"], r#"{"path": "reading.txt", "text": "7.5"}"#)
+        .assert_status(0);
+    alice.wait_for_file("reading.txt", "7.5");
+    bob.wait_for_file("reading.txt", "7.5");
+
+    for index in 0..10 {
+        bob.write_file("count.txt", index.to_string());
+        for command in ["commit", "sync", "status", "log", "verify"] {
+            bob.run_ok(&[command]);
+        }
+    }
+    alice.wait_for_file("count.txt", "9");
+    assert_eq!(alice.read_files().len(), 2, "a conflict copy appeared");
+    assert_eq!(
+        alice.run_json(&["log", "count.txt"])["operations"]
+            .as_array()
+            .unwrap()
+            .len(),
+        10
+    );
+}
+
+#[test]
+fn work_done_while_the_relay_is_down_is_sent_when_it_returns() {
+    let environment = Environment::new();
+    let mut relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    relay.kill();
+    alice.write_file("notes.md", "offline");
+    wait_until("the daemon commits", || {
+        alice.get_status()["operations_not_held"] == 1
+    });
+
+    relay.restart();
+
+    bob.wait_for_file("notes.md", "offline");
+}
+
+#[test]
+fn a_listening_daemon_serves_peers_and_updates_its_directory() {
+    let environment = Environment::new();
+    let mut relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    relay.kill();
+    let mut daemon = alice.start_daemon(&["--listen", "127.0.0.1:0"]);
+    let scan = generate_bytes(1, 1_000_000);
+    bob.write_file("scan.bin", &scan);
+
+    bob.run_ok(&["sync", &daemon.read_url()]);
+
+    alice.wait_for_file("scan.bin", &scan);
+}
+
+#[test]
+fn a_mass_deletion_waits_for_confirmation() {
+    let environment = Environment::new();
+    let alice = environment.create_device("alice");
+    for index in 0..500 {
+        alice.write_file(&format!("data/{index}.txt"), "text");
+    }
+    alice.run_ok(&["init"]);
+    alice.commit();
+    let count_files = || alice.run_json(&["ls"])["files"].as_array().unwrap().len();
+    let mut daemon = alice.start_daemon(&[]);
+
+    fs::remove_dir_all(alice.directory.join("data")).unwrap();
+
+    daemon.wait_for_log("--allow-mass-deletion");
+    assert_eq!(count_files(), 500);
+    alice
+        .run(&["commit"])
+        .assert_status(1)
+        .assert_stderr_contains("--allow-mass-deletion");
+    alice.run_ok(&["commit", "--allow-mass-deletion"]);
+    assert_eq!(count_files(), 0);
+}
+
+#[test]
+fn a_directory_that_disappears_and_returns_is_watched_again() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let [mut daemon, _other_daemon] = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    alice.write_file("notes.md", "text");
+    bob.wait_for_file("notes.md", "text");
+    let elsewhere = environment.get_path("elsewhere");
+
+    fs::rename(&alice.directory, &elsewhere).unwrap();
+    daemon.wait_for_log("cannot watch");
+    fs::write(elsewhere.join("written-elsewhere.txt"), "1").unwrap();
+    fs::rename(&elsewhere, &alice.directory).unwrap();
+
+    bob.wait_for_file("written-elsewhere.txt", "1");
+    alice.write_file("written-later.txt", "2");
+    bob.wait_for_file("written-later.txt", "2");
+    assert_eq!(bob.read_files().len(), 3);
+}
+
+#[test]
+fn members_find_each_other_on_a_network_with_no_uplink() {
+    let Some([first_host, second_host]) = Namespace::create_pair() else {
+        return;
+    };
+    let environment = Environment::new();
+    let mut relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    relay.kill();
+    let outsider = environment.create_device("outsider");
+    outsider.run_ok(&["init"]);
+    let scan = generate_bytes(1, 1_000_000);
+    alice.write_file("scan.bin", &scan);
+    bob.write_file("notes.md", "text");
+    let mut daemons = [
+        (&first_host, &alice),
+        (&second_host, &bob),
+        (&second_host, &outsider),
+    ]
+    .map(|(host, device)| host.spawn(device, &["daemon", "--listen", "0.0.0.0:0"]));
+    for daemon in &mut daemons {
+        daemon.wait_for_log("daemon started");
+    }
+
+    first_host.connect("192.0.2.1/24");
+    second_host.connect("192.0.2.2/24");
+
+    daemons[0].wait_for_log("network changed");
+    bob.wait_for_file("scan.bin", &scan);
+    alice.wait_for_file("notes.md", "text");
+    assert!(
+        !daemons[0].read_stderr().contains(&outsider.get_key()[..12]),
+        "a non-member was contacted"
+    );
+    assert_eq!(
+        outsider.run_json(&["repositories"])["repositories"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
+}

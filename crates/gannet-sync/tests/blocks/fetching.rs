@@ -70,6 +70,20 @@ fn sources_of_different_speeds_are_all_filled() {
 }
 
 #[test]
+fn slow_source_gives_up_a_long_pipeline_of_small_files() {
+    let mut world = World::new(15);
+    let [fetcher, slow, fast] = world.add_devices();
+    let files: Vec<_> = (0..1500)
+        .map(|_| world.add_file(1, 4100, &[slow, fast]))
+        .collect();
+    files.iter().for_each(|file| world.add_want(fetcher, file));
+    let first = world.connect(fetcher, slow, Shape::new(100, 20));
+    world.run_for(2 * SECOND);
+    let second = world.connect(fetcher, fast, FAST);
+    assert_faster(world.settle(&[first, second]), 4 * SECOND);
+}
+
+#[test]
 fn small_files_fill_a_long_link_in_both_directions() {
     let mut world = World::new(2);
     let ([author, reader], relay) = (world.add_devices(), world.add_node(Mode::Relay));

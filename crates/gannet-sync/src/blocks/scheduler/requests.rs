@@ -403,17 +403,16 @@ impl Scheduler {
         let mut backlog_bytes = source.flight_bytes;
         let mut added_bytes = BTreeMap::<LinkId, u64>::new();
         let mut indexes = Vec::new();
-        for (index, flight) in source
+        let live_flights = source
             .flights
             .iter()
             .enumerate()
-            .rev()
-            .take(MAX_EXAMINED_FLIGHTS)
-        {
+            .filter(|(_, flight)| !flight.is_cancelled);
+        for (index, flight) in live_flights.rev().take(MAX_EXAMINED_FLIGHTS) {
             let own_time = estimate_duration(backlog_bytes, rate);
             backlog_bytes -= flight.estimated_bytes;
-            if flight.is_cancelled || own_time < REASSIGNMENT_MARGIN {
-                continue;
+            if own_time < REASSIGNMENT_MARGIN {
+                break;
             }
             let fastest = (self.list_alternatives(link, &flight.key))
                 .map(|other| (other, &self.sources[&other]))

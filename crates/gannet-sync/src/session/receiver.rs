@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use gannet_core::{
-    HashedSegment, History, PeerKey, RepositoryId, SegmentDecoder, StreamVerifier, Write,
-    WriteOutcome, codec::Reader,
+    Body, HashedSegment, History, OperationId, PeerKey, RepositoryId, SegmentDecoder,
+    StreamVerifier, Write, WriteOutcome, codec::Reader,
 };
 
 use super::{Channel, ExchangeError};
@@ -52,7 +52,10 @@ impl Receiver {
             .map_err(|error| self.error = Some(error))
             .ok()?;
         self.decoder.remember(segment.get_last_locator());
-        self.queued_bytes += byte_count;
+        // Tiny operations and dictionary references take far more memory than wire bytes.
+        self.queued_bytes += byte_count
+            + segment.get_ids().len() * size_of::<(Body, OperationId)>()
+            + size_of_val(segment.get_segment().dependencies.as_slice());
         self.queued.push(segment);
         self.queued.last()
     }

@@ -42,7 +42,7 @@ impl Fleet {
             .collect()
     }
 
-    /// Signs one segment of each repository in `indexes`. A fleet that was just created forks each log at its start.
+    /// Signs one segment of each repository in `indexes`.
     fn create_writes(&self, rng: &mut SmallRng, indexes: Vec<usize>) -> Vec<Write> {
         let create_signed = |index: usize| {
             let lengths: Vec<_> = draw_payload_lengths(rng)
@@ -67,6 +67,7 @@ impl Fleet {
 pub fn run(phase: &str, directory: &Path, count: Option<usize>) {
     match phase {
         "load" | "load-index" => load(directory, count.unwrap_or(3_500_000), phase == "load-index"),
+        "push" => push(directory),
         "ingest" => ingest(directory),
         "commit" => commit(directory),
         _ => serve(phase, directory),
@@ -146,24 +147,45 @@ fn serve(phase: &str, directory: &Path) {
             .map(read_page)
             .sum()
     };
-    let mut rng: SmallRng = rand::make_rng();
-    let mut writes = Vec::new();
-    if phase == "push" {
-        fleet
-            .generators
-            .iter()
-            .for_each(|generator| generator.lock().rng = rand::make_rng());
-        let indexes = (0..19_200).map(|_| rng.sample(&weights)).collect();
-        writes = fleet.create_writes(&mut rng, indexes);
-    }
-    let writes = Mutex::new(writes.into_iter());
     measure(phase, || match phase {
         "storm" => run_timed(8, 30_000, |rng| {
             read_latest(rng.sample(&weights), draw_range(rng, 1, 60) as u64)
         }),
         "catch-up" => run_timed(1, 50, |rng| read_latest(rng.sample(&weights), 350)),
         "clone" => run_timed(1, 1, |_| read_latest(3, 17_500)),
-        "push" => run_timed(64, 19_200, |_| {
+        _ => panic!("unknown phase {phase}"),
+    });
+}
+
+/// Has 64 clients push one segment at a time. Like a session, each first gets the repository's state.
+fn push(directory: &Path) {
+    let (fleet, weights) = (Fleet::new(REPOSITORY_COUNT), create_repository_weights());
+    let store = Store::open(directory).unwrap();
+    for mut generator in fleet.generators.iter().map(Mutex::lock) {
+        let state = store.get_state_or_empty(&generator.repository).unwrap();
+        generator.resume(&state);
+    }
+    drop(store);
+    let mut rng: SmallRng = rand::make_rng();
+    let indexes = (0..19_200).map(|_| rng.sample(&weights)).collect();
+    let writes = fleet.create_writes(&mut rng, indexes);
+    let get_repository = |write: &Write| match write {
+        Write::Append { repository, .. } | Write::Checkpoint { repository, .. } => *repository,
+    };
+    let upcoming = Mutex::new(
+        writes
+            .iter()
+            .map(get_repository)
+            .collect::<Vec<_>>()
+            .into_iter(),
+    );
+    let writes = Mutex::new(writes.into_iter());
+    evict_files(directory);
+    let store = Store::open(directory).unwrap();
+    measure("push", || {
+        run_timed(64, 19_200, |_| {
+            let repository = upcoming.lock().next().unwrap();
+            store.get_state(&repository).unwrap();
             let (sender, receiver) = mpsc::channel();
             let mut writes = writes.lock();
             store.submit(vec![writes.next().unwrap()], move |result| {
@@ -172,8 +194,7 @@ fn serve(phase: &str, directory: &Path) {
             drop(writes);
             assert_eq!(receiver.recv().unwrap().unwrap()[0].rejection, None);
             0
-        }),
-        _ => panic!("unknown phase {phase}"),
+        })
     });
 }
 

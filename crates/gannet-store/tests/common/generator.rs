@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use gannet_core::{
     BlockId, Body, Changes, DeviceKey, EpochId, Genesis, Grant, GrantId, HashedSegment, Locator,
-    Origin, PeerKey, RepositoryId, Role, SegmentBuilder, VerifiedSegment,
+    Origin, PeerKey, RepositoryId, RepositoryState, Role, SegmentBuilder, VerifiedSegment,
 };
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 
@@ -68,6 +68,27 @@ impl Generator {
             writers,
             recent: VecDeque::new(),
         }
+    }
+
+    /// Makes each writer continue its log in `state`.
+    pub fn resume(&mut self, state: &RepositoryState) {
+        let mut branches: Vec<_> = state.iter_branches().collect();
+        branches.sort_by_key(|(_, branch)| branch.last_position);
+        for (key, origin) in &mut self.writers {
+            let author = Some(get_device_key(key).signing);
+            if let Some((_, branch)) = branches
+                .iter()
+                .find(|(index, _)| state.get_branch_author(*index) == author)
+            {
+                *origin = Origin::After(branch.tip);
+            }
+        }
+        self.recent = branches
+            .iter()
+            .rev()
+            .take(DEPENDENCY_DISTANCE)
+            .map(|(_, branch)| branch.tip)
+            .collect();
     }
 
     /// Returns `count` segments of one to four operations by random writers. Some name a root block.

@@ -14,7 +14,7 @@ use crate::StoreError;
 
 pub const SCHEMA: &str = "
     CREATE TABLE log_length (only_row INTEGER PRIMARY KEY, value BLOB NOT NULL);
-    CREATE TABLE repositories (id BLOB PRIMARY KEY, number INTEGER NOT NULL, value BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE repositories (id BLOB PRIMARY KEY, number INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE segments (
         repository INTEGER NOT NULL, position INTEGER NOT NULL, value BLOB NOT NULL,
         PRIMARY KEY (repository, position)) WITHOUT ROWID;
@@ -40,6 +40,8 @@ pub const SCHEMA: &str = "
 ";
 
 const CHECKSUM_BYTES: usize = 4;
+/// The key of a repository's summary in `segments`. It follows the last segment, so an append changes both in one page.
+const SUMMARY_POSITION: i64 = i64::MAX;
 
 /// Selects the rows of the repository whose id is the first parameter.
 macro_rules! select_rows {
@@ -98,11 +100,14 @@ pub fn list_repositories(
     prefix: &[u8],
     limit: usize,
 ) -> Result<Vec<RepositoryId>, StoreError> {
-    let mut statement = connection
-        .prepare_cached("SELECT id, number, value FROM repositories WHERE id >= ?1 ORDER BY id")?;
+    let mut statement =
+        connection.prepare_cached("SELECT id FROM repositories WHERE id >= ?1 ORDER BY id")?;
     let rows = statement.query_and_then([prefix], |row| {
         let repository = RepositoryId(row.get(0)?);
-        unseal::<Summary>(row.get(2)?, &repository, row.get(1)?).map(|_| repository)
+        // The summary's checksum covers the id.
+        get_summary(connection, &repository)?
+            .map(|_| repository)
+            .ok_or_else(|| report_damage(&repository))
     })?;
     rows.take(limit).collect()
 }
@@ -111,10 +116,13 @@ pub fn get_summary(
     connection: &Connection,
     repository: &RepositoryId,
 ) -> Result<Option<Summary>, StoreError> {
-    let mut statement =
-        connection.prepare_cached("SELECT value, number FROM repositories WHERE id = ?1")?;
+    let mut statement = connection.prepare_cached(
+        "SELECT (SELECT value FROM segments WHERE repository = number AND position = ?2), number FROM repositories WHERE id = ?1",
+    )?;
     let row = statement
-        .query_row([&repository.0], |row| Ok((row.get(0)?, row.get(1)?)))
+        .query_row((&repository.0, SUMMARY_POSITION), |row| {
+            Ok((row.get(0)?, row.get(1)?))
+        })
         .optional()?;
     row.map(|(value, number)| unseal(value, repository, number))
         .transpose()
@@ -127,21 +135,25 @@ pub fn put_summary(
 ) -> Result<(), StoreError> {
     connection
         .prepare_cached(
-            "INSERT INTO repositories VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET value = ?3",
+            "INSERT INTO segments VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET value = ?3",
         )?
         .execute((
-            &repository.0,
             summary.number,
+            SUMMARY_POSITION,
             seal(summary, repository, summary.number),
         ))?;
     Ok(())
 }
 
-/// Returns a repository number that no segment has.
-pub fn find_unused_number(connection: &Connection) -> Result<u64, StoreError> {
-    let mut statement =
-        connection.prepare_cached("SELECT ifnull(max(repository), 0) + 1 FROM segments")?;
-    Ok(statement.query_row([], |row| row.get(0))?)
+/// Gives `repository` a number that no segment has. The caller inserts a segment next.
+pub fn insert_repository(
+    connection: &Connection,
+    repository: &RepositoryId,
+) -> Result<u64, StoreError> {
+    let mut statement = connection.prepare_cached(
+        "INSERT INTO repositories SELECT ?1, ifnull(max(repository), 0) + 1 FROM segments RETURNING number",
+    )?;
+    Ok(statement.query_row([&repository.0], |row| row.get(0))?)
 }
 
 pub fn load_state(
@@ -236,10 +248,10 @@ pub fn list_rows(
     let mut statement = connection.prepare_cached(select_rows!(
         "value",
         "segments",
-        "AND position > ?2 ORDER BY position"
+        "AND position > ?2 AND position < ?3 ORDER BY position"
     ))?;
     let values = statement
-        .query_map((&repository.0, after), |row| row.get(0))?
+        .query_map((&repository.0, after, SUMMARY_POSITION), |row| row.get(0))?
         .take(limit);
     values
         .zip(after + 1..)

@@ -283,8 +283,7 @@ impl Sink<'_, '_> {
         } = admission;
         let connection = self.transaction.connection;
         if self.rows.stored.number == 0 {
-            self.rows.stored.number = index::find_unused_number(connection)?;
-            index::put_summary(connection, repository, &self.rows.stored)?;
+            self.rows.stored.number = index::insert_repository(connection, repository)?;
         }
         let range = match self.stored_range {
             // A replay that follows a repair can trim a segment further, which then needs a new frame.

@@ -63,10 +63,10 @@ fn assert_damage(error: impl Into<StoreError>) {
 #[test]
 fn history_never_returns_flipped_data_and_repair_loses_at_most_one_segment() {
     let directory = tempdir().unwrap();
-    let mut generator = Generator::new(1, 3);
+    let mut generator = Generator::new(1, 2);
     let repository = generator.repository;
-    let segments = [generator.setup.clone(), generator.create_segments(24)].concat();
-    for (index, batch) in segments.chunks(5).enumerate() {
+    let segments = [generator.setup.clone(), generator.create_segments(39)].concat();
+    for (index, batch) in segments.chunks(8).enumerate() {
         Store::open(directory.path())
             .unwrap()
             .append(repository, batch.to_vec())
@@ -93,7 +93,7 @@ fn history_never_returns_flipped_data_and_repair_loses_at_most_one_segment() {
         let store = Store::open(directory).unwrap();
         assert_eq!(store.verify().unwrap().errors, [""; 0]);
         let state = store.get_state_or_empty(&repository).unwrap();
-        assert!(state.get_position() + report.orphan_count >= 24);
+        assert!(state.get_position() + report.orphan_count >= 39);
         let is_missing = |segment: &&gannet_core::VerifiedSegment| {
             state
                 .locate(&store, &segment.get_last_locator())
@@ -111,7 +111,7 @@ fn history_never_returns_flipped_data_and_repair_loses_at_most_one_segment() {
                     .collect(),
             )
             .unwrap();
-        assert_eq!(read_history(&store, &repository).unwrap().len(), 25);
+        assert_eq!(read_history(&store, &repository).unwrap().len(), 40);
     });
 }
 

@@ -84,7 +84,7 @@ fn two_handles_match_the_model_under_forks_duplicates_and_gaps() {
         let mut model = MemoryHistory::default();
         let mut streams = Vec::new();
         for index in 0..3 {
-            let mut generator = Generator::new(10 * seed + index, 4);
+            let mut generator = Generator::new(10 * seed + index, 1 + 2 * index as usize);
             let prefix = [generator.setup.clone(), generator.create_segments(10)].concat();
             let mut fork = generator.clone();
             fork.rng = SmallRng::seed_from_u64(rng.random());
@@ -128,7 +128,7 @@ fn two_handles_match_the_model_under_forks_duplicates_and_gaps() {
                     Some(repository)
                 );
                 for (branch, sequence) in
-                    (0..10).flat_map(|branch| (0..40).map(move |sequence| (branch, sequence)))
+                    (0..10).flat_map(|branch| (0..110).map(move |sequence| (branch, sequence)))
                 {
                     assert_eq!(
                         store.find_entry(&repository, branch, sequence).unwrap(),

@@ -22,7 +22,7 @@ pub const SCHEMA: &str = "
         repository INTEGER NOT NULL, branch INTEGER NOT NULL, last_sequence INTEGER NOT NULL, position INTEGER NOT NULL,
         PRIMARY KEY (repository, branch, last_sequence)) WITHOUT ROWID;
     CREATE TABLE branches (
-        repository INTEGER NOT NULL, ordinal INTEGER NOT NULL, value BLOB NOT NULL,
+        repository INTEGER NOT NULL, ordinal INTEGER NOT NULL, value BLOB, recent_sequences BLOB NOT NULL,
         PRIMARY KEY (repository, ordinal)) WITHOUT ROWID;
     CREATE TABLE membership (
         repository INTEGER NOT NULL, ordinal INTEGER NOT NULL, value BLOB NOT NULL,
@@ -195,9 +195,7 @@ pub fn put_branch(
 ) -> Result<(), StoreError> {
     let value = seal(branch, repository, index.into());
     connection
-        .prepare_cached(
-            "INSERT INTO branches VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET value = ?3",
-        )?
+        .prepare_cached("UPDATE branches SET value = ?3 WHERE repository = ?1 AND ordinal = ?2")?
         .execute((number, index, value))?;
     Ok(())
 }
@@ -222,19 +220,22 @@ pub fn insert_segment(
     number: u64,
     row: &SegmentRow,
 ) -> Result<(), StoreError> {
-    let SegmentEntry {
-        position,
-        branch,
-        last_sequence,
-        ..
-    } = row.entry;
+    let position = row.entry.position;
     connection
         .prepare_cached("INSERT INTO segments VALUES (?1, ?2, ?3)")?
         .execute((number, position, seal(row, repository, position)))?;
-    connection
-        .prepare_cached("INSERT INTO sequences VALUES (?1, ?2, ?3, ?4)")?
-        .execute((number, branch, last_sequence, position))?;
     Ok(())
+}
+
+/// Returns the entry at `position`, which must be stored.
+pub fn get_entry(
+    connection: &Connection,
+    repository: &RepositoryId,
+    position: u64,
+) -> Result<SegmentEntry, StoreError> {
+    let row = list_rows(connection, repository, position.saturating_sub(1), 1)?.pop();
+    row.map(|row| row.entry)
+        .ok_or_else(|| report_damage(repository))
 }
 
 /// Returns up to `limit` rows above the position `after`. A row that is out of place fails its checksum.
@@ -279,30 +280,6 @@ pub fn locate_entries(
         ranges.extend(rows.into_iter().map(|row| row.range));
     }
     Ok(ranges)
-}
-
-pub fn find_entry(
-    connection: &Connection,
-    repository: &RepositoryId,
-    branch: BranchIndex,
-    sequence: u64,
-) -> Result<Option<SegmentEntry>, StoreError> {
-    let mut statement = connection.prepare_cached(select_rows!(
-        "position, (SELECT value FROM segments s WHERE s.repository = q.repository AND s.position = q.position)",
-        "sequences q",
-        "AND branch = ?2 AND last_sequence >= ?3 ORDER BY last_sequence LIMIT 1"
-    ))?;
-    let parameters = (&repository.0, branch, sequence.min(i64::MAX as u64));
-    let Some((position, value)) = statement
-        .query_row(parameters, |row| Ok((row.get(0)?, row.get(1)?)))
-        .optional()?
-    else {
-        return Ok(None);
-    };
-    match unseal::<SegmentRow>(value, repository, position)?.entry {
-        entry if entry.branch == branch && entry.last_sequence >= sequence => Ok(Some(entry)),
-        _ => Err(report_damage(repository)),
-    }
 }
 
 pub fn insert_root(

@@ -8,6 +8,7 @@ mod log;
 mod queue;
 mod repair;
 mod replay;
+mod sequences;
 mod transaction;
 
 use std::{
@@ -255,7 +256,8 @@ impl SegmentSource for Store {
         branch: BranchIndex,
         sequence: u64,
     ) -> Result<Option<SegmentEntry>, StorageError> {
-        Ok(self.read(|connection| index::find_entry(connection, repository, branch, sequence))?)
+        Ok(self
+            .read(|connection| sequences::find_entry(connection, repository, branch, sequence))?)
     }
 
     fn read_segments(

@@ -19,6 +19,7 @@ use super::{
     index::{self, SegmentRow, Summary},
     log::{LogWriter, SegmentRecord},
     replay::ReplayMode,
+    sequences,
 };
 use crate::{StoreError, error::IoContext, filesystem::LockedFile};
 
@@ -296,6 +297,7 @@ impl Sink<'_, '_> {
         };
         let number = self.rows.stored.number;
         index::insert_segment(connection, repository, number, &SegmentRow { entry, range })?;
+        sequences::insert_entry(connection, repository, number, &entry)?;
         for root in iter_roots(segment.get_segment()) {
             index::insert_root(connection, number, root, entry.position)?;
         }
@@ -323,7 +325,7 @@ impl SegmentSource for Sink<'_, '_> {
         branch: BranchIndex,
         sequence: u64,
     ) -> Result<Option<SegmentEntry>, StorageError> {
-        Ok(index::find_entry(
+        Ok(sequences::find_entry(
             self.transaction.connection,
             repository,
             branch,

@@ -147,7 +147,7 @@ async fn run_initiator(
         if !remote_hello.is_terminated()
             && let Ok(hello) = remote_hello.try_recv()
         {
-            client.handle_hello(&hello);
+            client.handle_hello(&hello)?;
         }
         client.handle_events(events).await?;
         if !client.due.is_empty() && client.kind.is_some() {
@@ -160,7 +160,7 @@ async fn run_initiator(
         tokio::select! {
             biased;
             error = &mut failed_transfer => return Err(error),
-            Ok(hello) = &mut remote_hello, if !remote_hello.is_terminated() => client.handle_hello(&hello),
+            Ok(hello) = &mut remote_hello, if !remote_hello.is_terminated() => client.handle_hello(&hello)?,
             result = client.runner.wait_for_work(expectation) => result?,
             () = client.subscription.wait_for_change() => {}
             () = context.sync_request.notified() => client.request_all().await?,
@@ -219,7 +219,10 @@ impl Client<'_> {
             .update_status(|status| status.pending_count = count);
     }
 
-    fn handle_hello(&mut self, hello: &Hello) {
+    fn handle_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
+        if self.context.node.kind == PartyKind::Relay && !hello.is_token_accepted {
+            return Err(ConnectionError::TokenRejected);
+        }
         self.is_token_accepted = hello.is_token_accepted;
         // A key that has or had a grant is a device, whatever it claims.
         if self.kind != Some(PartyKind::Device) {
@@ -232,6 +235,7 @@ impl Client<'_> {
             status.error = None;
             status.link = self.link.clone();
         });
+        Ok(())
     }
 
     fn set_kind(&mut self, kind: Option<PartyKind>) {

@@ -51,6 +51,9 @@ pub enum ConnectionError {
         /// The remote's version.
         actual: u64,
     },
+    /// A mirror's token is not that of the followed relay.
+    #[error("the relay did not accept the token in the mirror URL")]
+    TokenRejected,
     /// The remote sent something before its hello, or a second hello.
     #[error("the remote did not start with exactly one hello")]
     MissingHello,
@@ -100,6 +103,7 @@ impl ConnectionError {
         match self {
             Self::Transport(error) => error.is_retryable(),
             Self::Storage(_)
+            | Self::TokenRejected
             | Self::UnsupportedVersion { .. }
             | Self::Refused(CloseReason::UnsupportedVersion { .. }) => false,
             _ => true,

@@ -314,7 +314,7 @@ impl RemoteContext {
                     _ => Duration::ZERO,
                 };
             if self.policy == RetryPolicy::Live && (was_connected || attempt_index == 0) {
-                tracing::info!(remote = %self.plan.url, %error, "remote is disconnected");
+                tracing::warn!(remote = %self.plan.url, %error, "remote is disconnected");
             }
             self.update_status(|status| {
                 status.state = ConnectionState::Connecting;

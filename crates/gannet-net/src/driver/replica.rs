@@ -26,6 +26,11 @@ pub trait Replica: History + Send + Sync {
 
     /// Returns the ids of the stored repositories.
     fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError>;
+
+    /// Returns the replica that is served to the initiator `peer`, if that is not this one.
+    fn select_view(&self, _peer: &PeerKey) -> Option<Arc<dyn Replica>> {
+        None
+    }
 }
 
 /// A [`Replica`] in memory, for tests and load generators.

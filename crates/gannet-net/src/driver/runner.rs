@@ -49,6 +49,7 @@ pub(super) struct SessionRunner<S> {
 struct Worker<S> {
     session: S,
     node: Arc<Node>,
+    replica: Arc<dyn Replica>,
     status: Arc<WireStatus>,
     /// The subscription that is not told of this session's writes.
     excluded_subscription: Option<SubscriptionId>,
@@ -76,6 +77,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         Self {
             worker: Some(Box::new(Worker {
                 session,
+                replica: node.replica.clone(),
                 node,
                 status: status.clone(),
                 excluded_subscription,
@@ -95,6 +97,10 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
             next_check_time: now,
             bytes_at_idle: 0,
         }
+    }
+
+    pub(super) fn set_replica(&mut self, replica: Arc<dyn Replica>) {
+        self.get_worker().replica = replica;
     }
 
     pub(super) fn get_session(&mut self) -> &mut S {
@@ -232,7 +238,7 @@ impl<S: Session> Worker<S> {
         can_send: bool,
         reservation: Option<OwnedSemaphorePermit>,
     ) -> Result<Vec<S::Event>, ConnectionError> {
-        let replica = self.node.replica.clone();
+        let replica = self.replica.clone();
         while let Some(oldest) = self.pending_writes.front_mut()
             && !oldest.is_empty()
             && let Ok(result) = oldest.try_recv()
@@ -272,7 +278,7 @@ impl<S: Session> Worker<S> {
 
     /// The callback announces the changes, so that this happens even if the connection has ended.
     fn submit_writes(&mut self, reservation: Option<OwnedSemaphorePermit>) {
-        let writes = self.session.poll_writes(&*self.node.replica);
+        let writes = self.session.poll_writes(&*self.replica);
         if writes.is_empty() {
             return;
         }
@@ -303,9 +309,7 @@ impl<S: Session> Worker<S> {
             }
             drop(sender.send(result));
         };
-        self.node
-            .replica
-            .submit_writes(writes, Box::new(on_complete));
+        self.replica.submit_writes(writes, Box::new(on_complete));
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
 use gannet_core::PeerKey;
 use gannet_sync::{
     blocks::PeerKind,
-    session::{Policy, Responder, ResponderEvent, Session},
+    session::{Access, Policy, Responder, ResponderEvent, Session},
 };
 use tokio::{
     sync::{oneshot, watch},
@@ -46,6 +46,15 @@ pub trait Authorizer: Send + Sync + 'static {
 
     /// Returns the rules for the initiator `key` that sent `hello`, and whether its token is valid.
     fn authorize(&self, key: &PeerKey, hello: &Hello) -> (Self::Policy, bool);
+}
+
+/// The same access for every initiator, and no token.
+impl Authorizer for Access {
+    type Policy = Self;
+
+    fn authorize(&self, _key: &PeerKey, _hello: &Hello) -> (Self, bool) {
+        (*self, false)
+    }
 }
 
 /// Serves a [`Node`]'s repositories to the initiators that connect.
@@ -205,6 +214,9 @@ impl<A: Authorizer> Server<A> {
         let queues = (endpoints.session_sender, endpoints.session_receiver);
         let session = Responder::new(key, policy);
         let mut runner = SessionRunner::new(node.clone(), session, queues, endpoints.status, None);
+        if let Some(view) = node.replica.select_view(&key) {
+            runner.set_replica(view);
+        }
         let (mut is_authorized, mut is_stopping) = (has_token, false);
         let (mut busy_since, mut has_completed) = (None, false);
         loop {

@@ -1,0 +1,8 @@
+//! Devices and relays in one process, on real sockets and disks.
+
+mod harness;
+mod interruptions;
+mod liars;
+mod mirrors;
+mod peers;
+mod relay;

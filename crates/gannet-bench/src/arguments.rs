@@ -106,6 +106,9 @@ pub struct ShapesArguments {
     /// The size of the large file; four times as much disk is needed
     #[arg(long, default_value_t = 4_000_000_000)]
     pub file_bytes: u64,
+    /// The number of small files
+    #[arg(long, default_value_t = 100_000)]
+    pub file_count: usize,
 }
 
 #[derive(Args)]

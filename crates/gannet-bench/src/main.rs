@@ -189,6 +189,7 @@ fn run_shapes(global: &Arguments, arguments: &ShapesArguments) -> Result<()> {
         repeat_count: arguments.repeats.into(),
         operation_count: arguments.operation_count,
         file_bytes: arguments.file_bytes,
+        file_count: arguments.file_count,
     })?;
     match global.json {
         true => println!("{}", figures.to_json()),

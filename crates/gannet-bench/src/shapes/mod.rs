@@ -41,6 +41,10 @@ pub enum Shape {
     Capacity,
     /// One large file from device to device on loopback
     Bulk,
+    /// Many files of 1 to 64 KiB from device to device on loopback
+    SmallFiles,
+    /// A twentieth of those files at 10 Mbit/s and a round trip of 600 ms, in both directions
+    SmallFilesLink,
 }
 
 /// What to measure.
@@ -57,6 +61,8 @@ pub struct ShapeOptions {
     pub operation_count: u64,
     /// The size of the large file.
     pub file_bytes: u64,
+    /// The number of small files.
+    pub file_count: usize,
 }
 
 /// Named figures in order of first measurement, each with the values of all repeats.
@@ -118,6 +124,8 @@ fn measure_on_testbed(options: &ShapeOptions) -> Result<Figures> {
             Shape::Reconnect => reconnect::measure_reconnects(&testbed, &mut figures)?,
             Shape::Capacity => reconnect::measure_capacity(&testbed, &mut figures)?,
             Shape::Bulk => bulk::measure_bulk(&testbed, &mut figures)?,
+            Shape::SmallFiles => bulk::measure_small_files(&testbed, &mut figures)?,
+            Shape::SmallFilesLink => bulk::measure_small_files_on_link(&testbed, &mut figures)?,
         }
         remove_directory(&options.layout.get_data_directory())?;
     }

@@ -77,10 +77,12 @@ fn slow_source_gives_up_a_long_pipeline_of_small_files() {
         .map(|_| world.add_file(1, 4100, &[slow, fast]))
         .collect();
     files.iter().for_each(|file| world.add_want(fetcher, file));
-    let first = world.connect(fetcher, slow, Shape::new(100, 20));
-    world.run_for(2 * SECOND);
-    let second = world.connect(fetcher, fast, FAST);
-    assert_faster(world.settle(&[first, second]), 4 * SECOND);
+    world.connect(fetcher, slow, Shape::new(100, 20));
+    world.run_for(8 * SECOND);
+    world.connect(fetcher, fast, FAST);
+    let elapsed =
+        world.wait_until(|world| world.get_progress(fetcher).remaining_download_bytes == 0);
+    assert_faster(elapsed, 2 * SECOND);
 }
 
 #[test]

@@ -196,10 +196,12 @@ fn content_crosses_the_uplink_once_for_mirrored_relays() {
         world.add_node(Mode::Relay),
         world.add_node(Mode::Relay),
     );
-    world.connect(mirror, relay, Shape::new(1_000_000, 30));
-    let files: Vec<_> = (0..600)
+    world.connect(mirror, relay, Shape::new(5000, 30));
+    let mut files: Vec<_> = (0..600)
         .map(|index| world.add_file(1 + index % 3, 5000, &[device]))
         .collect();
+    // The mirror is still fetching this one when the device offers it.
+    files.push(world.add_file(50, 100_000, &[device]));
     let connections =
         [relay, mirror].map(|remote| world.connect(device, remote, Shape::new(500, 600)));
     world.settle(&connections);

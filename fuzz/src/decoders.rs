@@ -1,0 +1,100 @@
+//! Targets for the public decoders. What decodes must also survive a round trip.
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use gannet_core::{block::VerifiedBlock, codec::Reader, *};
+use gannet_device::{DeviceSecret, Payload, TreePath};
+use gannet_net::{
+    driver::{ControlMessage, FrameDecoder},
+    url::RemoteUrl,
+};
+
+pub fn fuzz_segment(input: &[u8]) {
+    let mut reader = Reader::new(input.to_vec());
+    let mut decoder = SegmentDecoder::default();
+    while let Ok(segment) = decoder.decode(&mut reader) {
+        assert_eq!(Segment::decode(segment.encode()).as_ref(), Ok(&segment));
+        if let Ok(hashed) = segment.hash(RepositoryId([1; 32])) {
+            assert!(hashed.get_segment().encode().len() <= MAX_ENCODED_SEGMENT_BYTES);
+            decoder.remember(hashed.get_last_locator());
+        }
+    }
+}
+
+pub fn fuzz_stored_rows(input: &[u8]) {
+    fn check<T: Encoded + PartialEq + Debug>(input: &[u8]) {
+        if let Ok(value) = T::from_bytes(input.to_vec()) {
+            assert_eq!(T::from_bytes(value.to_bytes()), Ok(value));
+        }
+    }
+    check::<Branch>(input);
+    check::<Checkpoint>(input);
+    check::<MembershipRecord>(input);
+    check::<SegmentEntry>(input);
+    check::<Totals>(input);
+}
+
+pub fn fuzz_block(input: &[u8]) {
+    if let Ok(block) = VerifiedBlock::new(input.to_vec()) {
+        assert!(block.parse().is_ok() || block.list_links(None).is_empty());
+    }
+    if let Ok(message) =
+        gannet_sync::blocks::message::Message::decode(Bytes::copy_from_slice(input))
+    {
+        assert!(gannet_sync::blocks::message::Message::decode(message.encode()).is_ok());
+    }
+}
+
+pub fn fuzz_connection(input: &[u8]) {
+    let (mut decoder, mut messages) = (FrameDecoder::default(), Vec::new());
+    let _ = input
+        .chunks(input.len() % 13 + 1)
+        .try_for_each(|chunk| decoder.decode(chunk, &mut messages));
+    assert!(
+        messages
+            .iter()
+            .map(|(_, message)| message.len())
+            .sum::<usize>()
+            <= input.len()
+    );
+    if let Ok(message) = ControlMessage::decode(Bytes::copy_from_slice(input)) {
+        assert!(ControlMessage::decode(message.encode()).is_ok());
+    }
+}
+
+pub fn fuzz_payload(input: &[u8]) {
+    let roots = [BlockId([1; 32]), BlockId([2; 32])];
+    for root_count in 0..=roots.len() {
+        if let Ok(payload) = Payload::decode(Bytes::copy_from_slice(input), &roots[..root_count]) {
+            let (encoding, roots) = payload.encode();
+            assert_eq!(Payload::decode(encoding.into(), &roots).ok(), Some(payload));
+        }
+    }
+}
+
+pub fn fuzz_text(input: &[u8]) {
+    let Ok(text) = std::str::from_utf8(input) else {
+        return;
+    };
+    for candidate in [
+        text.to_owned(),
+        format!("gannet://{text}?pin={}", PeerKey([0x58; 32])),
+    ] {
+        if let Ok(url) = candidate.parse::<RemoteUrl>() {
+            assert!(
+                url.to_string_with_token()
+                    .parse::<RemoteUrl>()
+                    .is_ok_and(|parsed| parsed == url)
+            );
+        }
+    }
+    if let Ok(path) = text.parse::<TreePath>() {
+        assert!(
+            !path
+                .split('/')
+                .any(|component| matches!(component, "" | "." | ".." | ".gannet"))
+        );
+    }
+    let _ = (text.parse::<DeviceKey>(), text.parse::<DeviceSecret>());
+}

@@ -1,0 +1,31 @@
+//! One libFuzzer binary for all targets. `GANNET_FUZZ_TARGET` selects one; without it, they are listed.
+
+#![no_main]
+
+mod decoders;
+mod session;
+
+use std::sync::LazyLock;
+
+type Target = fn(&[u8]);
+
+const TARGETS: &[(&str, Target)] = &[
+    ("block", decoders::fuzz_block),
+    ("connection", decoders::fuzz_connection),
+    ("payload", decoders::fuzz_payload),
+    ("segment", decoders::fuzz_segment),
+    ("session", session::fuzz_session),
+    ("stored_rows", decoders::fuzz_stored_rows),
+    ("text", decoders::fuzz_text),
+];
+
+static TARGET: LazyLock<Target> = LazyLock::new(|| {
+    let name = std::env::var("GANNET_FUZZ_TARGET").unwrap_or_default();
+    let Some((_, target)) = TARGETS.iter().find(|(candidate, _)| *candidate == name) else {
+        TARGETS.iter().for_each(|(name, _)| println!("{name}"));
+        std::process::exit(0);
+    };
+    *target
+});
+
+libfuzzer_sys::fuzz_target!(init: LazyLock::force(&TARGET), |input: &[u8]| TARGET(input));

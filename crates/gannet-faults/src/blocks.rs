@@ -5,11 +5,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gannet_core::{BlockId, PeerKey, RepositoryId, transfer::*};
 
-use crate::Faults;
+/// Block storage that asks a filter, for each block that is read, whether to flip a bit in it.
+pub struct FilteredStorage<F> {
+    inner: Arc<dyn BlockStorage>,
+    should_corrupt: F,
+}
 
-pub struct FaultyBlocks {
-    pub inner: Arc<dyn BlockStorage>,
-    pub faults: Faults,
+impl<F: Fn(&BlockId, &Bytes) -> bool + Send + Sync> FilteredStorage<F> {
+    /// Wraps `inner`.
+    pub fn new(inner: Arc<dyn BlockStorage>, should_corrupt: F) -> Self {
+        Self {
+            inner,
+            should_corrupt,
+        }
+    }
 }
 
 macro_rules! delegate {
@@ -20,16 +29,18 @@ macro_rules! delegate {
     };
 }
 
-impl BlockStorage for FaultyBlocks {
+impl<F: Fn(&BlockId, &Bytes) -> bool + Send + Sync> BlockStorage for FilteredStorage<F> {
     fn read_block(
         &self,
         repository: &RepositoryId,
         id: &BlockId,
     ) -> Result<Option<Bytes>, StorageError> {
         let mut block = self.inner.read_block(repository, id)?;
-        block
-            .iter_mut()
-            .for_each(|bytes| self.faults.corrupt(bytes));
+        if let Some(bytes) = &mut block
+            && (self.should_corrupt)(id, bytes)
+        {
+            crate::flip_bit(bytes);
+        }
         Ok(block)
     }
 

@@ -81,8 +81,10 @@ impl SegmentSource for FaultyHistory {
             source.read_segments(repository, entries)
         })?;
         for body in segments.iter_mut().flat_map(|segment| &mut segment.bodies) {
-            if let Body::Changes(changes) = body {
-                self.faults.corrupt(&mut changes.ciphertext);
+            if let Body::Changes(changes) = body
+                && self.faults.draw_corruption()
+            {
+                crate::flip_bit(&mut changes.ciphertext);
             }
         }
         Ok(segments)

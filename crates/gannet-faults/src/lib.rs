@@ -16,6 +16,7 @@ use std::{
     sync::Arc,
 };
 
+pub use blocks::FilteredStorage;
 use bytes::Bytes;
 use gannet_core::{PeerKey, RepositoryId, RepositoryState, StorageError};
 use gannet_net::{
@@ -106,16 +107,16 @@ impl Faults {
     /// Returns `storage` with these faults in front of it.
     pub fn decorate(&self, storage: Storage) -> Storage {
         self.0.lock().history = Some(storage.history.clone());
+        let faults = self.clone();
         Storage {
             history: Arc::new(history::FaultyHistory::new(storage.history, self.clone())),
-            blocks: Arc::new(blocks::FaultyBlocks {
-                inner: storage.blocks,
-                faults: self.clone(),
-            }),
+            blocks: Arc::new(FilteredStorage::new(storage.blocks, move |_, _| {
+                faults.draw_corruption()
+            })),
         }
     }
 
-    /// Serves each of `repositories` as it is now, plus what the initiator itself pushes. Pushes are
+    /// Serves exactly `repositories` as each was when it entered this set, plus what the initiator itself pushes. Pushes are
     /// acknowledged, and stored unless [`Self::discard_pushes`] is set.
     pub fn withhold(
         &self,
@@ -123,6 +124,15 @@ impl Faults {
     ) -> Result<(), StorageError> {
         let history = self.0.lock().history.clone();
         let history = history.ok_or_else(|| StorageError::new("no storage is decorated yet"))?;
+        let repositories: HashSet<_> = repositories.into_iter().collect();
+        self.0
+            .lock()
+            .frozen
+            .retain(|repository, _| repositories.contains(repository));
+        self.0
+            .lock()
+            .overlays
+            .retain(|(_, repository), _| repositories.contains(repository));
         for repository in repositories {
             let state = history.get_state_or_empty(&repository)?;
             self.0.lock().frozen.entry(repository).or_insert(state);
@@ -157,16 +167,12 @@ impl Faults {
         self.0.lock().corrupted_count
     }
 
-    /// Flips a bit of `bytes` if the draw says so.
-    fn corrupt(&self, bytes: &mut Bytes) {
+    fn draw_corruption(&self) -> bool {
         let mut state = self.0.lock();
         let probability = state.corruption_probability;
-        if !bytes.is_empty() && probability > 0.0 && state.rng.random_bool(probability) {
-            let mut copy = bytes.to_vec();
-            copy[state.rng.random_range(0..bytes.len())] ^= 1 << state.rng.random_range(0..8);
-            *bytes = copy.into();
-            state.corrupted_count += 1;
-        }
+        let is_corrupt = state.rng.random_bool(probability);
+        state.corrupted_count += u64::from(is_corrupt);
+        is_corrupt
     }
 }
 
@@ -193,4 +199,18 @@ fn create_runtime() -> Runtime {
         .enable_all()
         .build();
     runtime.expect("a test process can start two threads")
+}
+
+/// Flips one bit, which the content of `bytes` selects.
+fn flip_bit(bytes: &mut Bytes) {
+    let mut copy = bytes.to_vec();
+    let selector = copy
+        .iter()
+        .rev()
+        .take(4)
+        .fold(0, |value, byte| value << 8 | usize::from(*byte));
+    if let Some(byte) = copy.get_mut(selector / 8 % bytes.len().max(1)) {
+        *byte ^= 1 << (selector % 8);
+    }
+    *bytes = copy.into();
 }

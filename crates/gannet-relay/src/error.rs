@@ -71,7 +71,7 @@ pub enum RelayError {
         /// The operating system's error.
         cause: io::Error,
     },
-    /// Threads or signal handlers cannot be created.
+    /// Threads cannot be created.
     #[error("cannot start the relay's runtime: {0}")]
     Runtime(io::Error),
 }

@@ -20,7 +20,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Runtime},
-    signal::unix::{SignalKind, signal},
     sync::oneshot,
     task::JoinHandle,
 };
@@ -182,19 +181,6 @@ impl Relay {
     /// Returns the bound address of the metrics server, if there is one.
     pub fn get_metrics_address(&self) -> Option<SocketAddr> {
         self.metrics_address
-    }
-
-    /// Calls `on_ready` once SIGINT and SIGTERM are handled, serves until one arrives, and shuts down.
-    pub fn run_until_signal(self, on_ready: impl FnOnce(&Self)) -> Result<(), RelayError> {
-        self.runtime.block_on(async {
-            let mut interrupt = signal(SignalKind::interrupt()).map_err(RelayError::Runtime)?;
-            let mut terminate = signal(SignalKind::terminate()).map_err(RelayError::Runtime)?;
-            on_ready(&self);
-            tokio::select! {
-                _ = interrupt.recv() => Ok(()),
-                _ = terminate.recv() => Ok(()),
-            }
-        })
     }
 }
 

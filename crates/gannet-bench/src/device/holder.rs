@@ -9,6 +9,7 @@ use bytes::Bytes;
 use gannet_core::transfer::BlockStorage;
 use gannet_core::{BlockId, PeerKey};
 use gannet_device::DeviceSecret;
+use gannet_faults::FilteredStorage;
 use gannet_net::blocks::{BlockService, Mode};
 use gannet_net::driver::{Authorizer, ConnectionOptions, Hello, Node, PartyKind, Replica, Server};
 use gannet_net::transport::{Identity, Listener};
@@ -18,7 +19,6 @@ use tokio::runtime::Runtime;
 
 use super::Environment;
 use crate::report::SourceTraffic;
-use crate::system::doubles::FilteredStorage;
 
 /// The most connections that one holder serves.
 const MAX_CONNECTION_COUNT: usize = 10_000;

@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use gannet_core::{StorageError, codec::DecodeError};
 use gannet_sync::session::{ExchangeError, SessionError};
 
-use super::{CloseReason, PROTOCOL_VERSION};
+use super::{CloseReason, MAX_UNAUTHORIZED_BYTES, PROTOCOL_VERSION, server::OVERLOADED};
 use crate::{
     blocks::{LinkError, TransferError},
     transport::TransportError,
@@ -51,6 +51,9 @@ pub enum ConnectionError {
         /// The remote's version.
         actual: u64,
     },
+    /// The remote has no access, and such remotes have together sent more than their limit.
+    #[error("unauthorized connections have sent more than {MAX_UNAUTHORIZED_BYTES} bytes")]
+    UnauthorizedInput,
     /// A mirror's token is not that of the followed relay.
     #[error("the relay did not accept the token in the mirror URL")]
     TokenRejected,
@@ -121,6 +124,7 @@ impl ConnectionError {
             Self::UnsupportedVersion { .. } => Some(CloseReason::UnsupportedVersion {
                 supported: PROTOCOL_VERSION,
             }),
+            Self::UnauthorizedInput => Some(OVERLOADED),
             // The cause names local paths, so it stays in the local log.
             Self::Storage(_) | Self::Blocks(TransferError::Link(LinkError::Storage(_))) => {
                 Some(CloseReason::Failed {

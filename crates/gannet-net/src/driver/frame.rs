@@ -11,13 +11,17 @@ use gannet_core::codec::{DecodeError, Reader, Writer};
 
 /// The largest message of the session and block lanes.
 pub const MAX_LANE_MESSAGE_BYTES: usize = 256 * 1024;
+const _: () = assert!(
+    gannet_sync::session::MAX_FRAME_BYTES <= MAX_LANE_MESSAGE_BYTES
+        && gannet_sync::blocks::limits::MAX_MESSAGE_BYTES <= MAX_LANE_MESSAGE_BYTES
+);
 /// The largest message of the control lane.
 const MAX_CONTROL_MESSAGE_BYTES: usize = 1024;
 /// The largest frame payload.
 const MAX_FRAME_PAYLOAD_BYTES: usize = 16 * 1024;
 const HEADER_BYTES: usize = 3;
 /// The longest varint that is read as a message length.
-const MAX_LENGTH_PREFIX_BYTES: usize = 4;
+const MAX_LENGTH_PREFIX_BYTES: usize = 10;
 
 /// An independent, ordered sequence of messages on a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,7 +178,10 @@ impl MessageAssembler {
 
     fn read_length_byte(&mut self, lane: Lane, byte: u8) -> Result<(), DecodeError> {
         self.prefix.push(byte);
-        if byte < 0x80 || self.prefix.len() == MAX_LENGTH_PREFIX_BYTES {
+        if byte >= 0x80 && self.prefix.len() == MAX_LENGTH_PREFIX_BYTES {
+            return Err(DecodeError::InvalidVarint);
+        }
+        if byte < 0x80 {
             let limit = match lane {
                 Lane::Control => MAX_CONTROL_MESSAGE_BYTES,
                 Lane::Session | Lane::Blocks => MAX_LANE_MESSAGE_BYTES,

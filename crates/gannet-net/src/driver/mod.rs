@@ -20,6 +20,7 @@ mod server;
 mod stall;
 mod sync;
 mod throttle;
+mod unauthorized;
 mod wire;
 
 pub use changes::{ChangeFeed, Subscription};
@@ -34,4 +35,5 @@ pub use replica::{MemoryReplica, Replica, WriteCallback};
 pub use scheduler::run_blocking;
 pub use server::{Authorizer, MAX_CONNECTIONS_PER_KEY, Server};
 pub use sync::{FAILOVER_TIMEOUT, RemoteOutcome, SyncDelegate, SyncSettings, sync_remotes};
+pub use unauthorized::MAX_UNAUTHORIZED_BYTES;
 pub use wire::{Wire, WireEndpoints, WireStatus, refuse_connection};

@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     BlockLane, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement, Node, Peer,
     Wire, WireEndpoints, refuse_connection, runner::SessionRunner, stall::Expectation,
+    unauthorized::UnauthorizedInput,
 };
 use crate::{
     blocks::{BlockLink, TransferError},
@@ -34,8 +35,10 @@ use crate::{
 pub const MAX_CONNECTIONS_PER_KEY: usize = 64;
 /// The most refusals that are being delivered. Further connections are closed without a reason.
 const MAX_PENDING_REFUSALS: usize = 1024;
-/// The least time that a refused initiator is asked to wait.
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// What a refused initiator is told.
+pub(super) const OVERLOADED: CloseReason = CloseReason::Overloaded {
+    retry_delay: Duration::from_secs(1),
+};
 /// The time for which open exchanges may continue after a shutdown begins.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -64,6 +67,7 @@ pub struct Server<A> {
     options: ConnectionOptions,
     max_connection_count: usize,
     connection_count: AtomicUsize,
+    unauthorized_bytes: Arc<AtomicUsize>,
 }
 
 impl<A: Authorizer> Server<A> {
@@ -80,6 +84,7 @@ impl<A: Authorizer> Server<A> {
             options,
             max_connection_count,
             connection_count: AtomicUsize::new(0),
+            unauthorized_bytes: Arc::default(),
         })
     }
 
@@ -119,9 +124,9 @@ impl<A: Authorizer> Server<A> {
                         *counts_by_key.entry(key).or_default() += 1;
                     } else {
                         (self.node.monitor)(Measurement::Overloaded);
-                        let reason = CloseReason::Overloaded { retry_delay: OVERLOAD_RETRY_DELAY };
+
                         if refusals.len() < MAX_PENDING_REFUSALS {
-                            refusals.spawn(refuse_connection(connection, reason));
+                            refusals.spawn(refuse_connection(connection, OVERLOADED));
                         }
                     }
                 }
@@ -154,6 +159,8 @@ impl<A: Authorizer> Server<A> {
     ) {
         let (key, address) = (connection.get_peer_key(), connection.get_remote_address());
         let (wire, endpoints, close) = Wire::new(self.options.clone());
+        let input = UnauthorizedInput::new(self.unauthorized_bytes.clone());
+        *endpoints.status.unauthorized_input.lock() = Some(input);
         let session = async {
             let result = self.run_responder(key, endpoints, stop).await;
             let reason = match &result {
@@ -213,7 +220,13 @@ impl<A: Authorizer> Server<A> {
         let mut subscription = node.changes.subscribe();
         let queues = (endpoints.session_sender, endpoints.session_receiver);
         let session = Responder::new(key, policy);
-        let mut runner = SessionRunner::new(node.clone(), session, queues, endpoints.status, None);
+        let mut runner = SessionRunner::new(
+            node.clone(),
+            session,
+            queues,
+            endpoints.status.clone(),
+            None,
+        );
         if let Some(view) = node.replica.select_view(&key) {
             runner.set_replica(view);
         }
@@ -249,6 +262,9 @@ impl<A: Authorizer> Server<A> {
                         (node.monitor)(Measurement::ExchangeFailed(&error));
                     }
                 }
+            }
+            if is_authorized {
+                endpoints.status.unauthorized_input.lock().take();
             }
             let is_idle = runner.get_session().is_idle();
             if is_idle {

@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf},
     sync::{Notify, mpsc, oneshot},
@@ -23,6 +24,7 @@ use super::{
     CloseReason, ConnectionError, ConnectionOptions, ControlMessage, Counter, FrameDecoder,
     FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, create_lane_queue,
     throttle::{INITIAL_WRITE_BYTES, Throttle, adapt_write_size},
+    unauthorized::UnauthorizedInput,
 };
 use crate::transport::{
     ByteCounters, Connection, ConnectionReader, ConnectionWriter, TransportError,
@@ -80,6 +82,8 @@ pub struct WireStatus {
     pub(super) session_bytes_sent: Counter,
     /// Session bytes that were read, those of incomplete messages included.
     pub(super) session_bytes_received: Counter,
+    /// Present while the remote has no access.
+    pub(super) unauthorized_input: Mutex<Option<UnauthorizedInput>>,
     /// Whether the reader waits for the socket, and not for a local queue or limit.
     is_reading: AtomicBool,
     keepalive_interval: OnceLock<Duration>,
@@ -120,6 +124,7 @@ impl Wire {
             write_bytes: INITIAL_WRITE_BYTES.into(),
             session_bytes_sent: Counter::default(),
             session_bytes_received: Counter::default(),
+            unauthorized_input: Mutex::default(),
             is_reading: AtomicBool::new(true),
             keepalive_interval: OnceLock::new(),
             keepalive_interval_known: Notify::new(),
@@ -265,6 +270,9 @@ impl Inbound {
             status.session_bytes_received.add(session_bytes);
             if byte_count == 0 {
                 return Err(ConnectionError::Closed);
+            }
+            if let Some(input) = &mut *status.unauthorized_input.lock() {
+                input.add(byte_count)?;
             }
             for (lane, message) in messages {
                 self.deliver_message(lane, message, status).await?;

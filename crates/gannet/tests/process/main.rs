@@ -9,4 +9,6 @@ mod convergence;
 mod daemon;
 mod history;
 mod reference;
+#[cfg(target_os = "linux")]
+mod relay_limits;
 mod status_page;

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use gannet_core::AdmissionError;
 use gannet_device::Error as DeviceError;
 
 use crate::{
@@ -114,7 +115,7 @@ fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
         NotMember { .. } | Revoked { .. } | InsufficientRole { .. } => {
             "ask an admin to run `gannet member add` with the key from `gannet id`, then sync both devices"
         }
-        InvalidAgreementKey { .. } | Malformed(_) => KEY_HINT,
+        InvalidAgreementKey { .. } | Admission(AdmissionError::InvalidKey(_)) => KEY_HINT,
         RecoveryKeyIsDeviceKey => "create one with `gannet --home OFFLINE_DIR id`",
         UnknownMember { .. } => "`gannet member list` lists the members",
         AlreadyRemoved { .. } => "to put its later operations into effect, add --widen-cutoff",

@@ -196,7 +196,8 @@ fn an_unknown_store_version_is_refused_and_left_unchanged() {
     fixture.relay.stop().assert_status(0);
     let mut databases = Vec::new();
     for path in crate::harness::list_files(fixture.environment.get_path("").as_path()) {
-        if fs::read(&path).unwrap().starts_with(b"SQLite format 3") {
+        // Closing a database removes its side files.
+        if fs::read(&path).is_ok_and(|content| content.starts_with(b"SQLite format 3")) {
             rusqlite::Connection::open(&path)
                 .unwrap()
                 .pragma_update(None, "user_version", 9999)

@@ -114,7 +114,7 @@ fn input_past_each_limit_is_refused_with_its_cause() {
             after_hello(announce(Lane::Blocks, MAX_LANE_MESSAGE_BYTES + 1)),
             "above the limit",
         ),
-        (after_hello(huge_length), "varint"),
+        (after_hello(huge_length), "above the limit"),
         (
             after_hello(encode_session([(1, create_open(1)), (1, segment)])),
             "above the limit",

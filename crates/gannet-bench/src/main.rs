@@ -54,7 +54,7 @@ fn run_command(global: &Arguments) -> Result<usize> {
             data,
             identity,
             listen,
-        } => gannet_bench::system::doubles::run_relay_double(data, identity, *listen)?,
+        } => gannet_bench::run::double::run_relay_double(data, identity, *listen)?,
     }
     Ok(0)
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use gannet_core::{History, RepositoryId, RepositoryState, Write};
 use gannet_device::workdir::Workdir;
 use gannet_device::{Author, Device, DeviceSecret, RemoteConfig, Repository, RepositoryConfig};
+use gannet_faults::Storage;
 use parking_lot::Mutex;
 
 use super::holder::HolderServer;
@@ -74,14 +75,13 @@ impl FullDevice {
         let environment = &self.environment;
         if self.is_corruptible {
             let device = Device::open(&self.gannet.home)?;
-            let (replica, blocks) = (
-                Arc::new(device.get_store()?.clone()),
-                Arc::new(device.get_block_store()?.clone()),
-            );
-            let server =
-                HolderServer::start(environment, self.index, &self.secret, replica, blocks, port)?;
+            let storage = Storage {
+                history: Arc::new(device.get_store()?.clone()),
+                blocks: Arc::new(device.get_block_store()?.clone()),
+            };
+            let server = HolderServer::start(environment, self.index, &self.secret, storage, port)?;
             server.set_corrupting(self.is_corrupting);
-            return Ok(self.corruptible_server.insert(server).port);
+            return Ok(self.corruptible_server.insert(server).get_port());
         }
         let address = SocketAddr::new(environment.listen_address, port).to_string();
         let mut command = self.gannet.create_command(&["serve", "--listen", &address]);

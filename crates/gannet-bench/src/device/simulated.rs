@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use gannet_core::transfer::{BlockStorage, RootState};
 use gannet_core::{BlockId, History, RepositoryId, RepositoryState};
 use gannet_device::{Author, DeviceSecret};
+use gannet_faults::Storage;
 use gannet_net::blocks::{BlockService, MemoryStorage, Mode};
 use gannet_net::driver::{
     Node, PartyKind, RemoteOutcome, RemotePlan, SyncDelegate, SyncSettings, sync_remotes,
@@ -170,12 +171,14 @@ impl SimulatedDevice {
             &self.environment,
             self.index,
             &self.secret,
-            self.history.clone(),
-            self.blocks.clone(),
+            Storage {
+                history: self.history.clone(),
+                blocks: self.blocks.clone(),
+            },
             port,
         )?;
         server.set_corrupting(self.is_corrupting);
-        Ok(self.server.insert(server).port)
+        Ok(self.server.insert(server).get_port())
     }
 }
 

@@ -3,6 +3,7 @@
 mod assembly;
 mod baseline;
 mod clock;
+pub mod double;
 mod faults;
 mod files;
 mod measure;

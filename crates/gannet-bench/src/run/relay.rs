@@ -9,10 +9,10 @@ use anyhow::{Context, Result};
 use gannet_net::url::RemoteUrl;
 
 use super::Run;
+use super::double::RelayFaults;
 use crate::report::RelayFigures;
 use crate::report::statistics::round_figure;
 use crate::setup::Layout;
-use crate::system::doubles::RelayFaults;
 use crate::system::files::{evict_from_page_cache, measure_disk_usage, remove_directory};
 use crate::system::process::Usage;
 use crate::system::server::Server;

@@ -303,9 +303,7 @@ fn format_name(file_index: usize) -> String {
 impl BlockSink for HolderSink {
     fn put_block(&self, block: &VerifiedBlock) -> Result<(), ContentError> {
         for writer in &self.writers {
-            writer
-                .put(block)
-                .map_err(|error| ContentError::Storage(error))?;
+            writer.put(block).map_err(ContentError::Storage)?;
         }
         if let Some(memory) = &self.memory {
             memory.lock().push(block.clone());

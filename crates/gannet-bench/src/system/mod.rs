@@ -1,7 +1,6 @@
 //! Linux facilities: processes, cores, memory and the page cache.
 
 pub mod cores;
-pub mod doubles;
 pub mod files;
 pub mod gateway;
 pub mod process;

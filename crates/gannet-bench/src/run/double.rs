@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 /// The active faults of the relay double. It reads one JSON line of them from stdin at each change.
 #[derive(Debug, Default, Deserialize, Serialize)]
-pub struct RelayFaults {
+pub(super) struct RelayFaults {
     /// The ids of the repositories that are served as they were when they entered this list.
     pub withheld_repositories: Vec<[u8; 32]>,
     /// The probability with which each operation and block that is sent has a bit flipped.

@@ -19,7 +19,7 @@ use crate::{
 const PATHS: [&str; 6] = ["a", "a/b", "a/b/c.txt", "a.txt", "d.txt", "e/f"];
 const TEXTS: [&str; 4] = ["", "x", "y", "z"];
 const ROLES: [Role; 4] = [Role::Reader, Role::Writer, Role::Admin, Role::Admin];
-const NODE_COUNT: u8 = 6;
+const REPLICA_COUNT: u8 = 6;
 
 /// The operations of devices that edit, sync, fork, grant and revoke at random.
 struct Scenario {
@@ -153,7 +153,7 @@ impl Scenario {
     /// Returns the generator and a node with every operation. A burst writes up to `burst_limit` operations.
     fn run(seed: u64, step_count: usize, burst_limit: usize) -> (ChaCha8Rng, Node) {
         let mut creator = Node::create_repository(0);
-        let mut nodes: Vec<_> = (1..NODE_COUNT)
+        let mut nodes: Vec<_> = (1..REPLICA_COUNT)
             .map(|number| Node::new(number, creator.get_repository()))
             .collect();
         nodes[0] = creator.add_node(1, Role::Admin);

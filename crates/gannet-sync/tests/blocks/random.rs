@@ -12,7 +12,7 @@ use crate::{
 };
 
 const DEVICE_COUNT: usize = 4;
-const NODE_COUNT: usize = DEVICE_COUNT + 2;
+const REPLICA_COUNT: usize = DEVICE_COUNT + 2;
 const RELAY: usize = DEVICE_COUNT;
 
 #[test]
@@ -34,14 +34,16 @@ fn random_faults_never_break_an_invariant_and_content_converges() {
 fn run_seed(seed: u64) {
     let mut world = World::new(seed);
     world.max_job_delay = Duration::from_millis(*[1, 50, 1000].choose(&mut world.rng).unwrap());
-    for index in 0..NODE_COUNT {
+    for index in 0..REPLICA_COUNT {
         world.add_node(if index < DEVICE_COUNT {
             Mode::Device
         } else {
             Mode::Relay
         });
     }
-    let mut backups: Vec<_> = (0..NODE_COUNT).map(|_| MemoryStorage::default()).collect();
+    let mut backups: Vec<_> = (0..REPLICA_COUNT)
+        .map(|_| MemoryStorage::default())
+        .collect();
     let mut payloads = vec![Vec::new()];
     for _ in 0..120 {
         apply_random_action(&mut world, &mut backups, &mut payloads);
@@ -58,7 +60,7 @@ fn apply_random_action(
     payloads: &mut Vec<Vec<u8>>,
 ) {
     let (node, device) = (
-        world.rng.random_range(0..NODE_COUNT),
+        world.rng.random_range(0..REPLICA_COUNT),
         world.rng.random_range(0..DEVICE_COUNT),
     );
     let repository = *[REPOSITORY, OTHER_REPOSITORY]
@@ -169,7 +171,7 @@ fn check_convergence(world: &mut World) {
             "device {device} lacks a file"
         );
     }
-    for node in 0..NODE_COUNT {
+    for node in 0..REPLICA_COUNT {
         let progress = world.get_progress(node);
         assert_eq!(
             (progress.remaining_download_bytes, progress.offered_bytes),

@@ -34,6 +34,8 @@ pub struct RelayConfig {
     pub scrub_bytes_per_second: u64,
     /// The longest time for which a connection may be silent.
     pub idle_timeout: Duration,
+    /// Whether all stored data is checked, and the indexes rebuilt where needed, before serving.
+    pub should_repair: bool,
 }
 
 impl RelayConfig {
@@ -51,6 +53,7 @@ impl RelayConfig {
             max_connection_count: DEFAULT_MAX_CONNECTION_COUNT,
             scrub_bytes_per_second: DEFAULT_SCRUB_BYTES_PER_SECOND,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
+            should_repair: false,
         }
     }
 

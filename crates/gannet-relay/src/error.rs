@@ -58,7 +58,7 @@ pub enum RelayError {
         authority: String,
     },
     /// A store cannot be opened.
-    #[error(transparent)]
+    #[error("cannot open the store{}", if .0.is_damage() { "; start the relay once with --repair" } else { "" })]
     Store(#[from] gannet_store::StoreError),
     /// The listening address cannot be used.
     #[error(transparent)]

@@ -78,13 +78,26 @@ impl Relay {
         let mirror_plans = plan_mirrors(&config, &identity)?;
         let lock = lock_directory(directory)?;
         let max_connection_count = config.max_connection_count.min(raise_descriptor_limit());
-        let store = Store::open(directory)?;
+
         let block_options = BlockStoreOptions {
             volumes: config.volumes.clone(),
             quota_bytes: config.block_quota_bytes,
             repository_quota_bytes: config.repository_quota_bytes,
             ..BlockStoreOptions::default()
         };
+        if config.should_repair {
+            let history = Store::repair(directory)?;
+            let blocks = BlockStore::repair(directory, block_options.clone())?;
+            let (dropped_count, recovered_count) =
+                (blocks.dropped_blocks.len(), blocks.recovered_block_count);
+            tracing::info!(
+                ?history,
+                dropped_count,
+                recovered_count,
+                "repaired the history and the blocks"
+            );
+        }
+        let store = Store::open(directory)?;
         let block_store = BlockStore::open(directory, block_options)?;
         let storage = decorate(Storage {
             history: Arc::new(store.clone()),

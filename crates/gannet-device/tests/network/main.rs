@@ -6,3 +6,4 @@ mod liars;
 mod mirrors;
 mod peers;
 mod relay;
+mod relay_storage;

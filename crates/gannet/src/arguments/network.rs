@@ -176,11 +176,20 @@ pub struct RelayArguments {
     #[arg(long, value_name = "BYTES", value_parser = parse_byte_count, default_value_t = DEFAULT_SCRUB_BYTES_PER_SECOND)]
     pub scrub_rate: u64,
     /// Follow another relay, or one repository on it, given its URL with token; may be repeated
-    #[arg(long = "mirror", value_name = "URL")]
+    #[arg(
+        long = "mirror",
+        value_name = "URL",
+        env = "GANNET_MIRRORS",
+        value_delimiter = ',',
+        hide_env_values = true
+    )]
     pub mirrors: Vec<String>,
     /// Serve Prometheus metrics and a health check over HTTP at HOST:PORT
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address)]
     pub metrics: Option<SocketAddr>,
+    /// Before serving, reread everything, drop what is damaged and rebuild the indexes
+    #[arg(long)]
+    pub repair: bool,
 }
 
 #[derive(Debug, Args)]

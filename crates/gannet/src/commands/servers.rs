@@ -37,6 +37,7 @@ pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
         metrics_address: arguments.metrics,
         max_connection_count: arguments.max_connections,
         scrub_bytes_per_second: arguments.scrub_rate,
+        should_repair: arguments.repair,
         ..RelayConfig::new(arguments.data, arguments.listen)
     };
     let stop_signals = StopSignals::register()?;

@@ -38,10 +38,26 @@ impl Image {
             fs::remove_dir_all(&self.directory)?;
         }
         fs::create_dir(&self.directory)?;
+self.sync_tree(root)
+}
+
+/// Makes the whole tree at `root` durable.
+pub fn sync_tree(&self, root: &Path) -> io::Result<()> {
         for (key, path) in list_tree(root)? {
-            match key.starts_with('d') {
-                true => self.sync_directory(&path)?,
-                false => self.sync_file(&File::open(path)?, true)?,
+            let synced = match key.starts_with('d') {
+                true => self.sync_directory(&path),
+                false => File::open(&path).and_then(|file| {
+    let synced = self.sync_file(&file, true);
+    if is_open_database(&path) {
+        // Closing the descriptor would release this process's SQLite locks on the file.
+        std::mem::forget(file);
+    }
+    synced
+}),
+            };
+            match synced {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
             }
         }
         Ok(())
@@ -158,6 +174,12 @@ impl Image {
         fs::write(&temporary_path, bytes)?;
         fs::rename(temporary_path, self.directory.join(name))
     }
+}
+
+/// Returns whether `path` is a SQLite database in WAL mode or its shared-memory file.
+fn is_open_database(path: &Path) -> bool {
+    let path = path.to_string_lossy();
+    path.ends_with("-shm") || Path::new(&format!("{path}-shm")).exists()
 }
 
 fn tear_entries(durable: &mut Entries, current: Entries, rng: &mut StdRng) {

@@ -25,6 +25,7 @@ enum Call {
         length: off_t,
     },
     Sync,
+    SyncFileSystem,
 }
 
 #[unsafe(no_mangle)]
@@ -101,6 +102,14 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     // SAFETY: the call takes no pointer.
     intercept(descriptor, Call::Sync, 0, |_| unsafe {
         libc::syscall(libc::SYS_fdatasync, descriptor)
+    }) as c_int
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn syncfs(descriptor: c_int) -> c_int {
+    // SAFETY: the call takes no pointer.
+    intercept(descriptor, Call::SyncFileSystem, 0, |_| unsafe {
+        libc::syscall(libc::SYS_syncfs, descriptor)
     }) as c_int
 }
 
@@ -192,7 +201,9 @@ fn simulate(
             disk.image.mark_dirty(&file, length as u64..u64::MAX)?;
             perform(0)
         }
-        (Call::Sync, _) if fault == Some(Fault::IgnoreSync) => Ok(0),
+        (Call::Sync | Call::SyncFileSystem, _) if fault == Some(Fault::IgnoreSync) => Ok(0),
+(Call::SyncFileSystem, Some(code)) => Err(code),
+(Call::SyncFileSystem, None) => Ok(disk.image.sync_tree(&disk.get_path()).map(|()| 0)?),
         (Call::Sync, error_code) => {
             let path = get_descriptor_path(descriptor);
             // SAFETY: the call takes no pointer.

@@ -111,6 +111,12 @@ impl Disk {
         fs::write(self.directory.join("fault"), "")
     }
 
+    /// Makes everything durable, including what processes that are not attached wrote.
+    pub fn sync_all(&self) -> io::Result<()> {
+        let _lock = self.lock()?;
+        self.image.sync_tree(&self.get_path())
+    }
+
     /// Replaces the tree with what survives power loss. Every attached process must have exited.
     pub fn lose_power(&self, mode: PowerLoss) -> io::Result<()> {
         let (path, survivor) = (self.get_path(), self.directory.join("survivor"));

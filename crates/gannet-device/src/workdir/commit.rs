@@ -12,8 +12,8 @@ use rayon::prelude::*;
 use super::{
     Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
     examine::{Alternatives, Examiner, Verdict},
-    filesystem::{DirectoryCache, FileStat, Node, is_absent},
-    install::decode_path,
+    filesystem::{DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path, sync_file_system},
+    install::{decode_path, should_sync_separately},
     reach_fault_point,
     record::{Fingerprint, Record},
     scan::Candidate,
@@ -32,6 +32,8 @@ const MAX_BATCH_MEMORY_BYTES: u64 = 32 << 20;
 const EDIT_OVERHEAD_BYTES: u64 = 1024;
 /// The file content after which a transaction ends, so that an interrupted commit keeps its progress.
 const MAX_BATCH_CONTENT_BYTES: u64 = 4 << 30;
+/// The age at which the kernel has written a change to disk by itself.
+const WRITEBACK_TIME_NS: i64 = 60_000_000_000;
 /// Deleting this many files is a mass deletion if it is also more than half of them.
 const MIN_MASS_DELETION_COUNT: u64 = 20;
 /// Deleting this many files is a mass deletion however many remain.
@@ -424,7 +426,11 @@ impl Committer<'_> {
             return Ok(workdir.state.apply(&update)?);
         }
         if !edits.is_empty() {
-            if let Some(importer) = self.examiner.importer.get() {
+            self.report.written_count += files.len();
+self.report.deleted_count += edits.len() - files.len();
+let commit = std::thread::scope(|scope| {
+    scope.spawn(|| sync_working_files(workdir, &files, self.examiner.clock_ns));
+    if let Some(importer) = self.examiner.importer.get() {
                 let roots: HashSet<_> = files
                     .iter()
                     .filter_map(|file| file.content.get_root())
@@ -435,11 +441,8 @@ impl Committer<'_> {
                 .state
                 .set_variable(Variable::CommitJournal, Some(encode_journal(&files)))?;
             reach_fault_point()?;
-            self.report.written_count += files.len();
-            self.report.deleted_count += edits.len() - files.len();
-            let commit = self
-                .examiner
-                .use_writer(|writer| writer.commit(edits, self.options.message.unwrap_or("")))?;
+            self.examiner.use_writer(|writer| writer.commit(edits, self.options.message.unwrap_or("")))
+})?;
             reach_fault_point()?;
             self.report.operation_ids.extend(commit.operation_ids);
             let mut bases = commit.bases;
@@ -470,6 +473,26 @@ impl Committer<'_> {
             !self.lost_bases.is_empty(),
         );
         Ok(workdir.state.apply(&update)?)
+    }
+}
+
+/// Makes the recently written `files` durable. Otherwise power loss could truncate or remove one
+/// after its version was saved, and the next commit would publish that as an edit.
+fn sync_working_files(workdir: &Workdir, files: &[WrittenFile], clock_ns: i64) {
+    let is_recent = |file: &&WrittenFile| file.stat == file.stat.to_untrusted() || clock_ns.saturating_sub(file.stat.ctime_ns) < WRITEBACK_TIME_NS;
+    let paths: Vec<_> = files.iter().filter(is_recent).map(|file| file.path.as_str()).collect();
+    let parents: BTreeSet<_> = paths.iter().flat_map(|path| list_ancestors(path)).map(|path| split_path(path).0).collect();
+    // The versions are safe in the store either way, so a failure does not fail the commit.
+    if !should_sync_separately(paths.len().max(parents.len())) {
+        let _ = sync_file_system(&workdir.root);
+        return;
+    }
+    let mut directories = DirectoryCache::new(&workdir.root);
+    for path in paths {
+        let _ = directories.open_parent(path).and_then(|(directory, name)| directory.open_file(name)?.0.sync_all());
+    }
+    for parent in parents {
+        let _ = workdir.root.open_descendant(parent).and_then(|directory| directory.sync());
     }
 }
 

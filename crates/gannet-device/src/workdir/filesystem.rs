@@ -5,7 +5,6 @@ use std::{
     ffi::CStr,
     fs::File,
     io,
-    os::fd::{AsFd, OwnedFd},
     path::Path,
     time::{Duration, UNIX_EPOCH},
 };
@@ -43,7 +42,7 @@ pub(super) enum Node {
 
 /// An open directory.
 #[derive(Debug)]
-pub(super) struct Directory(OwnedFd);
+pub(super) struct Directory(File);
 
 /// The space of one file system.
 #[derive(Clone, Copy, Debug)]
@@ -104,9 +103,7 @@ impl Directory {
     pub fn open(path: &Path) -> io::Result<Self> {
         Ok(Self(rustix::fs::open(
             path,
-            DIRECTORY_FLAGS,
-            Mode::empty(),
-        )?))
+            DIRECTORY_FLAGS, Mode::empty())?.into()))
     }
 
     /// Opens the subdirectory `name`.
@@ -114,10 +111,7 @@ impl Directory {
         let flags = DIRECTORY_FLAGS | OFlags::NOFOLLOW;
         Ok(Self(rustix::fs::openat(
             &self.0,
-            name,
-            flags,
-            Mode::empty(),
-        )?))
+            name, flags, Mode::empty())?.into()))
     }
 
     /// Opens the directory at the relative `path`, which may be empty.
@@ -257,7 +251,7 @@ impl Directory {
 
     /// Makes this directory's entries durable.
     pub fn sync(&self) -> io::Result<()> {
-        Ok(rustix::fs::fsync(&self.0)?)
+        self.0.sync_all()
     }
 
     /// Returns the space of this directory's file system.
@@ -351,8 +345,14 @@ mod platform {
     pub const CAN_SYNC_FILE_SYSTEM: bool = true;
 
     /// Makes every earlier write to the file system of `directory` durable.
+    /// It goes through the C library, as every fsync does, so that a simulated disk sees it.
+#[allow(unsafe_code)]
     pub fn sync_file_system(directory: &Directory) -> io::Result<()> {
-        Ok(rustix::fs::syncfs(directory.0.as_fd())?)
+        // SAFETY: the call takes no pointer, and `directory` keeps the descriptor open.
+        match unsafe { libc::syncfs(directory.0.as_raw_fd()) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 
     /// Returns whether some process is known to have `file` open for writing or mapped writable.
@@ -386,7 +386,7 @@ mod platform {
     pub const CAN_SYNC_FILE_SYSTEM: bool = false;
 
     pub fn sync_file_system(directory: &Directory) -> io::Result<()> {
-        Ok(rustix::fs::fsync(directory.0.as_fd())?)
+        directory.sync()
     }
 
     pub fn has_writer(_: &File) -> bool {

@@ -224,9 +224,7 @@ impl<'a> Installer<'a> {
         let is_unused = |directory: &Directory, name| {
             new.is_some()
                 && read_fingerprint(directory, name).ok() == Some(new)
-                && directory
-                    .open_file(name)
-                    .is_ok_and(|(file, _)| !has_writer(&file))
+                && is_closed(directory, name)
         };
         if let Ok((directory, name)) = destinations.prepare_parent(path) {
             if self.staging.rename_new(slot, directory, name).is_ok() {
@@ -306,30 +304,19 @@ impl<'a> Installer<'a> {
     ) -> Result<bool> {
         let slot = entry.slot.to_string();
         let new = entry.new.as_ref().map(Record::get_fingerprint);
-        match (read_fingerprint(&self.staging, &slot), new) {
-            (Ok(None), None) => Ok(false),
-            (Ok(None), Some(_)) => {
-                // The staged file is gone, so it was renamed. If the destination nevertheless is
-                // absent or as it was, the old record makes the next checkout repeat the step,
-                // where the new one would commit a deletion or a reversal.
-                let mut directories = DirectoryCache::new(&self.workdir.root);
-                let current = directories
-                    .open_parent(&entry.path)
-                    .and_then(|(directory, name)| read_fingerprint(directory, name));
-                Ok(current.is_ok_and(|current| current.is_some() && current != entry.old))
-            }
-            (Ok(staged), _) if staged == new || entry.old.is_none() => Ok(false),
-            (Ok(staged), _)
-                if staged == entry.old
-                    && self
-                        .staging
-                        .open_file(&slot)
-                        .is_ok_and(|(file, _)| !has_writer(&file)) =>
-            {
-                Ok(true)
-            }
-            _ => Ok(!self.put_back(&entry.path, &slot, new, destinations)?),
-        }
+        let is_reproducible = |staged: &Option<Fingerprint>| {
+            staged.is_none() || *staged == new || entry.old.is_none() || *staged == entry.old && is_closed(&self.staging, &slot)
+        };
+        let Some(staged) = read_fingerprint(&self.staging, &slot).ok().filter(is_reproducible) else {
+            return Ok(!self.put_back(&entry.path, &slot, new, destinations)?);
+        };
+        let current = match DirectoryCache::new(&self.workdir.root).open_parent(&entry.path) {
+            Ok((directory, name)) => read_fingerprint(directory, name).ok().flatten(),
+            Err(_) => None,
+        };
+        // The destination is asked first, since power loss may keep half of a rename. In doubt the
+        // old record stays: the step is then repeated, where the new one could commit a reversal.
+        Ok(current == new || current != entry.old && staged != new && (staged.is_some() || current.is_some()))
     }
 
     /// Makes the renames durable, then replaces the journal with `update`.
@@ -392,6 +379,10 @@ fn read_fingerprint(directory: &Directory, name: &str) -> io::Result<Option<Fing
     }
     let (file, stat) = directory.open_file(name)?;
     Fingerprint::compute(&file, &stat).map(Some)
+}
+
+fn is_closed(directory: &Directory, name: &str) -> bool {
+    directory.open_file(name).is_ok_and(|(file, _)| !has_writer(&file))
 }
 
 fn distrust(record: Record) -> Record {

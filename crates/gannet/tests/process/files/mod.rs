@@ -1,0 +1,21 @@
+//! The working directory never loses work.
+
+mod edits;
+#[cfg(target_os = "linux")]
+mod faults;
+#[cfg(target_os = "linux")]
+mod random_operations;
+mod selection;
+mod transfer;
+
+use crate::harness::Device;
+
+fn count_operations(device: &Device) -> u64 {
+    device.get_status()["operation_count"].as_u64().unwrap()
+}
+
+fn list_paths(device: &Device) -> Vec<String> {
+    let listing = device.run_json(&["ls"]);
+    let files = listing["files"].as_array().unwrap().iter();
+    files.map(|file| file["path"].as_str().unwrap().to_owned()).collect()
+}

@@ -38,22 +38,22 @@ impl Image {
             fs::remove_dir_all(&self.directory)?;
         }
         fs::create_dir(&self.directory)?;
-self.sync_tree(root)
-}
+        self.sync_tree(root)
+    }
 
-/// Makes the whole tree at `root` durable.
-pub fn sync_tree(&self, root: &Path) -> io::Result<()> {
+    /// Makes the whole tree at `root` durable.
+    pub fn sync_tree(&self, root: &Path) -> io::Result<()> {
         for (key, path) in list_tree(root)? {
             let synced = match key.starts_with('d') {
                 true => self.sync_directory(&path),
                 false => File::open(&path).and_then(|file| {
-    let synced = self.sync_file(&file, true);
-    if is_open_database(&path) {
-        // Closing the descriptor would release this process's SQLite locks on the file.
-        std::mem::forget(file);
-    }
-    synced
-}),
+                    let synced = self.sync_file(&file, true);
+                    if is_open_database(&path) {
+                        // Closing the descriptor would release this process's SQLite locks on the file.
+                        std::mem::forget(file);
+                    }
+                    synced
+                }),
             };
             match synced {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}

@@ -202,8 +202,8 @@ fn simulate(
             perform(0)
         }
         (Call::Sync | Call::SyncFileSystem, _) if fault == Some(Fault::IgnoreSync) => Ok(0),
-(Call::SyncFileSystem, Some(code)) => Err(code),
-(Call::SyncFileSystem, None) => Ok(disk.image.sync_tree(&disk.get_path()).map(|()| 0)?),
+        (Call::SyncFileSystem, Some(code)) => Err(code),
+        (Call::SyncFileSystem, None) => Ok(disk.image.sync_tree(&disk.get_path()).map(|()| 0)?),
         (Call::Sync, error_code) => {
             let path = get_descriptor_path(descriptor);
             // SAFETY: the call takes no pointer.

@@ -12,7 +12,9 @@ use rayon::prelude::*;
 use super::{
     Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
     examine::{Alternatives, Examiner, Verdict},
-    filesystem::{DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path, sync_file_system},
+    filesystem::{
+        DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path, sync_file_system,
+    },
     install::{decode_path, should_sync_separately},
     reach_fault_point,
     record::{Fingerprint, Record},
@@ -427,22 +429,23 @@ impl Committer<'_> {
         }
         if !edits.is_empty() {
             self.report.written_count += files.len();
-self.report.deleted_count += edits.len() - files.len();
-let commit = std::thread::scope(|scope| {
-    scope.spawn(|| sync_working_files(workdir, &files, self.examiner.clock_ns));
-    if let Some(importer) = self.examiner.importer.get() {
-                let roots: HashSet<_> = files
-                    .iter()
-                    .filter_map(|file| file.content.get_root())
-                    .collect();
-                importer.flush_selected(|root| roots.contains(root))?;
-            }
-            workdir
-                .state
-                .set_variable(Variable::CommitJournal, Some(encode_journal(&files)))?;
-            reach_fault_point()?;
-            self.examiner.use_writer(|writer| writer.commit(edits, self.options.message.unwrap_or("")))
-})?;
+            self.report.deleted_count += edits.len() - files.len();
+            let commit = std::thread::scope(|scope| {
+                scope.spawn(|| sync_working_files(workdir, &files, self.examiner.clock_ns));
+                if let Some(importer) = self.examiner.importer.get() {
+                    let roots: HashSet<_> = files
+                        .iter()
+                        .filter_map(|file| file.content.get_root())
+                        .collect();
+                    importer.flush_selected(|root| roots.contains(root))?;
+                }
+                workdir
+                    .state
+                    .set_variable(Variable::CommitJournal, Some(encode_journal(&files)))?;
+                reach_fault_point()?;
+                self.examiner
+                    .use_writer(|writer| writer.commit(edits, self.options.message.unwrap_or("")))
+            })?;
             reach_fault_point()?;
             self.report.operation_ids.extend(commit.operation_ids);
             let mut bases = commit.bases;
@@ -479,9 +482,20 @@ let commit = std::thread::scope(|scope| {
 /// Makes the recently written `files` durable. Otherwise power loss could truncate or remove one
 /// after its version was saved, and the next commit would publish that as an edit.
 fn sync_working_files(workdir: &Workdir, files: &[WrittenFile], clock_ns: i64) {
-    let is_recent = |file: &&WrittenFile| file.stat == file.stat.to_untrusted() || clock_ns.saturating_sub(file.stat.ctime_ns) < WRITEBACK_TIME_NS;
-    let paths: Vec<_> = files.iter().filter(is_recent).map(|file| file.path.as_str()).collect();
-    let parents: BTreeSet<_> = paths.iter().flat_map(|path| list_ancestors(path)).map(|path| split_path(path).0).collect();
+    let is_recent = |file: &&WrittenFile| {
+        file.stat == file.stat.to_untrusted()
+            || clock_ns.saturating_sub(file.stat.ctime_ns) < WRITEBACK_TIME_NS
+    };
+    let paths: Vec<_> = files
+        .iter()
+        .filter(is_recent)
+        .map(|file| file.path.as_str())
+        .collect();
+    let parents: BTreeSet<_> = paths
+        .iter()
+        .flat_map(|path| list_ancestors(path))
+        .map(|path| split_path(path).0)
+        .collect();
     // The versions are safe in the store either way, so a failure does not fail the commit.
     if !should_sync_separately(paths.len().max(parents.len())) {
         let _ = sync_file_system(&workdir.root);
@@ -489,10 +503,15 @@ fn sync_working_files(workdir: &Workdir, files: &[WrittenFile], clock_ns: i64) {
     }
     let mut directories = DirectoryCache::new(&workdir.root);
     for path in paths {
-        let _ = directories.open_parent(path).and_then(|(directory, name)| directory.open_file(name)?.0.sync_all());
+        let _ = directories
+            .open_parent(path)
+            .and_then(|(directory, name)| directory.open_file(name)?.0.sync_all());
     }
     for parent in parents {
-        let _ = workdir.root.open_descendant(parent).and_then(|directory| directory.sync());
+        let _ = workdir
+            .root
+            .open_descendant(parent)
+            .and_then(|directory| directory.sync());
     }
 }
 

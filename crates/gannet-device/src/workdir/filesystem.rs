@@ -101,17 +101,17 @@ impl FileStat {
 impl Directory {
     /// Opens `path`, which the user chose and which may therefore contain symbolic links.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self(rustix::fs::open(
-            path,
-            DIRECTORY_FLAGS, Mode::empty())?.into()))
+        Ok(Self(
+            rustix::fs::open(path, DIRECTORY_FLAGS, Mode::empty())?.into(),
+        ))
     }
 
     /// Opens the subdirectory `name`.
     pub fn open_child(&self, name: &str) -> io::Result<Self> {
         let flags = DIRECTORY_FLAGS | OFlags::NOFOLLOW;
-        Ok(Self(rustix::fs::openat(
-            &self.0,
-            name, flags, Mode::empty())?.into()))
+        Ok(Self(
+            rustix::fs::openat(&self.0, name, flags, Mode::empty())?.into(),
+        ))
     }
 
     /// Opens the directory at the relative `path`, which may be empty.
@@ -346,7 +346,7 @@ mod platform {
 
     /// Makes every earlier write to the file system of `directory` durable.
     /// It goes through the C library, as every fsync does, so that a simulated disk sees it.
-#[allow(unsafe_code)]
+    #[allow(unsafe_code)]
     pub fn sync_file_system(directory: &Directory) -> io::Result<()> {
         // SAFETY: the call takes no pointer, and `directory` keeps the descriptor open.
         match unsafe { libc::syncfs(directory.0.as_raw_fd()) } {

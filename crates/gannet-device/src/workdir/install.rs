@@ -305,9 +305,15 @@ impl<'a> Installer<'a> {
         let slot = entry.slot.to_string();
         let new = entry.new.as_ref().map(Record::get_fingerprint);
         let is_reproducible = |staged: &Option<Fingerprint>| {
-            staged.is_none() || *staged == new || entry.old.is_none() || *staged == entry.old && is_closed(&self.staging, &slot)
+            staged.is_none()
+                || *staged == new
+                || entry.old.is_none()
+                || *staged == entry.old && is_closed(&self.staging, &slot)
         };
-        let Some(staged) = read_fingerprint(&self.staging, &slot).ok().filter(is_reproducible) else {
+        let Some(staged) = read_fingerprint(&self.staging, &slot)
+            .ok()
+            .filter(is_reproducible)
+        else {
             return Ok(!self.put_back(&entry.path, &slot, new, destinations)?);
         };
         let current = match DirectoryCache::new(&self.workdir.root).open_parent(&entry.path) {
@@ -316,7 +322,8 @@ impl<'a> Installer<'a> {
         };
         // The destination is asked first, since power loss may keep half of a rename. In doubt the
         // old record stays: the step is then repeated, where the new one could commit a reversal.
-        Ok(current == new || current != entry.old && staged != new && (staged.is_some() || current.is_some()))
+        Ok(current == new
+            || current != entry.old && staged != new && (staged.is_some() || current.is_some()))
     }
 
     /// Makes the renames durable, then replaces the journal with `update`.
@@ -382,7 +389,9 @@ fn read_fingerprint(directory: &Directory, name: &str) -> io::Result<Option<Fing
 }
 
 fn is_closed(directory: &Directory, name: &str) -> bool {
-    directory.open_file(name).is_ok_and(|(file, _)| !has_writer(&file))
+    directory
+        .open_file(name)
+        .is_ok_and(|(file, _)| !has_writer(&file))
 }
 
 fn distrust(record: Record) -> Record {

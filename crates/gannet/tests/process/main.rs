@@ -7,6 +7,7 @@ pub mod harness;
 mod bad_input;
 mod convergence;
 mod daemon;
+mod files;
 mod history;
 mod reference;
 #[cfg(target_os = "linux")]

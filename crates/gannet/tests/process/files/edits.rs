@@ -34,7 +34,11 @@ fn edits_made_during_a_sync_survive_a_remote_replace_delete_and_rename() {
     alice.write_file("replaced", "remote");
     alice.write_file("created", "remote");
     alice.remove_file("deleted");
-    fs::rename(alice.directory.join("renamed"), alice.directory.join("moved")).unwrap();
+    fs::rename(
+        alice.directory.join("renamed"),
+        alice.directory.join("moved"),
+    )
+    .unwrap();
     alice.run_ok(&["sync"]);
 
     // The stopped relay holds the sync between its commit and its checkout.
@@ -42,9 +46,13 @@ fn edits_made_during_a_sync_survive_a_remote_replace_delete_and_rename() {
     bob.write_file("marker", "");
     let operation_count = count_operations(&bob);
     let sync = bob.spawn(&["sync", "--timeout", "120"]);
-    wait_until("the sync's commit", || count_operations(&bob) > operation_count);
+    wait_until("the sync's commit", || {
+        count_operations(&bob) > operation_count
+    });
     let edited_paths = ["replaced", "deleted", "renamed", "created"];
-    edited_paths.iter().for_each(|path| bob.write_file(path, format!("edit of {path}")));
+    edited_paths
+        .iter()
+        .for_each(|path| bob.write_file(path, format!("edit of {path}")));
     relay.get_process().send_signal(Signal::CONT);
     sync.wait().assert_status(0);
     for path in edited_paths {
@@ -54,9 +62,22 @@ fn edits_made_during_a_sync_survive_a_remote_replace_delete_and_rename() {
 
     sync_all(&[&bob, &alice]);
     assert_converged(&[&alice, &bob]);
-    let mut texts: Vec<_> = alice.read_files().into_values().map(|bytes| String::from_utf8(bytes).unwrap()).collect();
+    let mut texts: Vec<_> = alice
+        .read_files()
+        .into_values()
+        .map(|bytes| String::from_utf8(bytes).unwrap())
+        .collect();
     texts.sort();
-    let expected = ["", "edit of created", "edit of deleted", "edit of renamed", "edit of replaced", "remote", "remote", "renamed"];
+    let expected = [
+        "",
+        "edit of created",
+        "edit of deleted",
+        "edit of renamed",
+        "edit of replaced",
+        "remote",
+        "remote",
+        "renamed",
+    ];
     assert_eq!(texts, expected);
 }
 
@@ -74,17 +95,29 @@ fn file_that_is_rewritten_or_grows_during_commits_is_never_mixed() {
     thread::scope(|scope| {
         let _guard = StopGuard(&is_stopped);
         scope.spawn(|| {
-            for generation in (1..=u8::MAX).cycle().take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
-                let file = File::options().write(true).open(device.directory.join("rewritten")).unwrap();
+            for generation in (1..=u8::MAX)
+                .cycle()
+                .take_while(|_| !is_stopped.load(Ordering::Relaxed))
+            {
+                let file = File::options()
+                    .write(true)
+                    .open(device.directory.join("rewritten"))
+                    .unwrap();
                 for index in 0..PIECE_COUNT {
-                    file.write_all_at(&[generation; PIECE_BYTES], (index * PIECE_BYTES) as u64).unwrap();
+                    file.write_all_at(&[generation; PIECE_BYTES], (index * PIECE_BYTES) as u64)
+                        .unwrap();
                 }
                 drop(file);
-                let mut file = File::options().append(true).open(device.directory.join("growing")).unwrap();
+                let mut file = File::options()
+                    .append(true)
+                    .open(device.directory.join("growing"))
+                    .unwrap();
                 (0..10).for_each(|_| file.write_all(&[generation; 10]).unwrap());
                 drop(file);
                 // The varying pause lets some commits finish between two rewrites.
-                thread::sleep(std::time::Duration::from_millis(u64::from(generation % 16) * 2));
+                thread::sleep(std::time::Duration::from_millis(
+                    u64::from(generation % 16) * 2,
+                ));
             }
         });
         for _ in 0..40 {
@@ -112,7 +145,9 @@ fn thousands_of_files_copied_in_during_syncs_arrive_whole() {
                 let directory = alice.directory.join((index / 100).to_string());
                 fs::create_dir_all(&directory).unwrap();
                 let mut file = File::create(directory.join(index.to_string())).unwrap();
-                generate_file(index).chunks(100).for_each(|piece| file.write_all(piece).unwrap());
+                generate_file(index)
+                    .chunks(100)
+                    .for_each(|piece| file.write_all(piece).unwrap());
             }
         });
         while !copier.is_finished() {
@@ -121,7 +156,10 @@ fn thousands_of_files_copied_in_during_syncs_arrive_whole() {
             for (path, bytes) in bob.read_files() {
                 let index = path.split_once('/').unwrap().1.parse().unwrap();
                 // A file exists, empty, just before its creator counts as a writer.
-                assert!(bytes.is_empty() || bytes == generate_file(index), "{path} is partial");
+                assert!(
+                    bytes.is_empty() || bytes == generate_file(index),
+                    "{path} is partial"
+                );
             }
         }
     });
@@ -149,14 +187,20 @@ fn unreadable_directory_or_file_is_an_error_and_no_deletion() {
     let commit = || {
         // Root reads everything unless this thread, and so its child, gives that up. Others cannot and need not.
         #[cfg(target_os = "linux")]
-        for capability in [rustix::thread::CapabilitySet::DAC_OVERRIDE, rustix::thread::CapabilitySet::DAC_READ_SEARCH] {
+        for capability in [
+            rustix::thread::CapabilitySet::DAC_OVERRIDE,
+            rustix::thread::CapabilitySet::DAC_READ_SEARCH,
+        ] {
             let _ = rustix::thread::remove_capability_from_bounding_set(capability);
         }
         device.run(&["commit"])
     };
     let output = thread::scope(|scope| scope.spawn(commit).join().unwrap());
     set_modes([0o700, 0o700, 0o600]);
-    output.assert_status(1).assert_stderr_contains("closed").assert_stderr_contains("3 unreadable");
+    output
+        .assert_status(1)
+        .assert_stderr_contains("closed")
+        .assert_stderr_contains("3 unreadable");
     assert_eq!(list_paths(&device), [&paths[..], &["readable"]].concat());
 }
 
@@ -165,12 +209,16 @@ fn mass_deletion_waits_for_confirmation_and_is_undone_from_history() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
-    (0..50).for_each(|index| alice.write_file(&format!("data/{index}"), generate_bytes(index, 5000)));
+    (0..50)
+        .for_each(|index| alice.write_file(&format!("data/{index}"), generate_bytes(index, 5000)));
     let operation = alice.commit();
     sync_all(&[&alice, &bob]);
     let expected = alice.read_files();
     fs::remove_dir_all(alice.directory.join("data")).unwrap();
-    alice.run(&["sync"]).assert_status(1).assert_stderr_contains("--allow-mass-deletion");
+    alice
+        .run(&["sync"])
+        .assert_status(1)
+        .assert_stderr_contains("--allow-mass-deletion");
     bob.run_ok(&["sync"]);
     assert!(bob.read_files() == expected);
 
@@ -201,12 +249,17 @@ fn missing_or_restored_directory_is_no_edit() {
     // An unmounted disk leaves an empty mount point.
     fs::remove_dir_all(&bob.directory).unwrap();
     fs::create_dir(&bob.directory).unwrap();
-    bob.run(&["sync", "--all"]).assert_status(1).assert_stderr_contains("mount");
+    bob.run(&["sync", "--all"])
+        .assert_status(1)
+        .assert_stderr_contains("mount");
     assert_eq!(fs::read_dir(&bob.directory).unwrap().count(), 0);
 
     copy_directory(&backup, &bob.directory);
     sync_all(&[&bob, &alice]);
-    assert_eq!((count_operations(&alice), bob.read_files()), (operation_count, expected));
+    assert_eq!(
+        (count_operations(&alice), bob.read_files()),
+        (operation_count, expected)
+    );
 }
 
 #[test]
@@ -217,9 +270,16 @@ fn rename_of_case_alone_keeps_the_content() {
     alice.write_file("data/notes", "text");
     sync_all(&[&alice, &bob]);
     fs::rename(alice.directory.join("data"), alice.directory.join("Data")).unwrap();
-    fs::rename(alice.directory.join("Data/notes"), alice.directory.join("Data/NOTES")).unwrap();
+    fs::rename(
+        alice.directory.join("Data/notes"),
+        alice.directory.join("Data/NOTES"),
+    )
+    .unwrap();
     sync_all(&[&alice, &bob]);
-    assert_eq!(bob.read_files(), [("Data/NOTES".into(), "text".into())].into());
+    assert_eq!(
+        bob.read_files(),
+        [("Data/NOTES".into(), "text".into())].into()
+    );
 }
 
 #[test]
@@ -233,22 +293,37 @@ fn file_that_cannot_take_its_name_stays_listed_and_nothing_leaves_the_directory(
     symlink(".gannet", bob.directory.join("state")).unwrap();
     let _socket = UnixListener::bind(bob.directory.join("socket")).unwrap();
     let paths = ["escape/file", "socket", "state/repository"];
-    paths.iter().for_each(|path| alice.write_file(path, "remote"));
+    paths
+        .iter()
+        .for_each(|path| alice.write_file(path, "remote"));
     sync_all(&[&alice, &bob]);
 
     let status = bob.get_status();
     for list in ["blocked", "skipped"] {
         let items = status[list].as_array().unwrap();
-        assert_eq!(items.iter().filter(|item| item["reason"].is_string()).count(), 3);
+        assert_eq!(
+            items
+                .iter()
+                .filter(|item| item["reason"].is_string())
+                .count(),
+            3
+        );
     }
     assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
     assert_eq!(list_paths(&alice), paths);
-    for path in ["../outside/file", "/file", ".gannet/repository", "a/.GANNET/b"] {
+    for path in [
+        "../outside/file",
+        "/file",
+        ".gannet/repository",
+        "a/.GANNET/b",
+    ] {
         let line = serde_json::json!({"path": path, "text": ""}).to_string();
         alice.run_with_input(&["apply"], line).assert_status(1);
     }
 
-    ["escape", "state", "socket"].iter().for_each(|path| bob.remove_file(path));
+    ["escape", "state", "socket"]
+        .iter()
+        .for_each(|path| bob.remove_file(path));
     sync_all(&[&bob, &alice]);
     assert_converged(&[&alice, &bob]);
 }

@@ -24,7 +24,13 @@ impl Fixture {
         let relay = environment.start_relay("relay");
         let disk = Disk::create(&environment.get_path("disk")).unwrap();
         let [remote, local] = environment.create_team(&relay, ["remote", "disk/data/local"]);
-        Self { remote, local, disk, _relay: relay, _environment: environment }
+        Self {
+            remote,
+            local,
+            disk,
+            _relay: relay,
+            _environment: environment,
+        }
     }
 
     /// Runs a command on `local` with `fault` at its write or fsync number `call_index`, and returns
@@ -40,7 +46,13 @@ impl Fixture {
 
     /// Interrupts a checkout at each call in turn. After `recover`, no file may be partial, and
     /// finishing the checkout must write no operation.
-    fn check_each_checkout_call(&self, fault: Fault, extra_file_count: u64, step: usize, recover: impl Fn(Output, u64)) {
+    fn check_each_checkout_call(
+        &self,
+        fault: Fault,
+        extra_file_count: u64,
+        step: usize,
+        recover: impl Fn(Output, u64),
+    ) {
         let Self { remote, local, .. } = self;
         for call_index in (0..).step_by(step) {
             let old_files = local.read_files();
@@ -56,8 +68,15 @@ impl Fixture {
             remote.write_file("replaced", format!("newer {call_index}"));
             remote.run_ok(&["sync"]);
             local.run_ok(&["sync"]);
-            assert_eq!(count_operations(local), count_operations(remote), "call {call_index}");
-            assert!(local.read_files() == remote.read_files(), "call {call_index}");
+            assert_eq!(
+                count_operations(local),
+                count_operations(remote),
+                "call {call_index}"
+            );
+            assert!(
+                local.read_files() == remote.read_files(),
+                "call {call_index}"
+            );
         }
     }
 }
@@ -71,19 +90,30 @@ pub(super) fn run_on_disk(device: &Device, disk: &Disk, arguments: &[&str]) -> O
 
 /// Replaces some files, deletes one and creates one in a new directory.
 fn write_generation(device: &Device, generation: u64, extra_file_count: u64) {
-    if let Some(path) = device.read_files().into_keys().find(|path| path.contains('/')) {
+    if let Some(path) = device
+        .read_files()
+        .into_keys()
+        .find(|path| path.contains('/'))
+    {
         device.remove_file(&path);
     }
-    device.write_file(&format!("{generation}/nested/file"), format!("created {generation}"));
+    device.write_file(
+        &format!("{generation}/nested/file"),
+        format!("created {generation}"),
+    );
     device.write_file("replaced", format!("replaced {generation}"));
     device.write_file("large", generate_bytes(generation, 6000));
-    (0..extra_file_count).for_each(|index| device.write_file(&format!("extra-{index}"), generation.to_string()));
+    (0..extra_file_count)
+        .for_each(|index| device.write_file(&format!("extra-{index}"), generation.to_string()));
 }
 
 #[track_caller]
 fn assert_old_or_new(actual: &Files, old: &Files, new: &Files) {
     for path in actual.keys().chain(old.keys()) {
-        assert!([old.get(path), new.get(path)].contains(&actual.get(path)), "{path} is neither old nor new");
+        assert!(
+            [old.get(path), new.get(path)].contains(&actual.get(path)),
+            "{path} is neither old nor new"
+        );
     }
 }
 
@@ -102,13 +132,23 @@ fn kill_during_a_checkout_shows_no_partial_file_and_writes_no_operation() {
 #[test]
 fn power_loss_during_a_checkout_shows_no_partial_file_and_writes_no_operation() {
     let fixture = Fixture::new();
-    fixture.check_each_checkout_call(Fault::Kill, 0, 2, |_, call_index| fixture.disk.lose_power(choose_power_loss(call_index)).unwrap());
+    fixture.check_each_checkout_call(Fault::Kill, 0, 2, |_, call_index| {
+        fixture
+            .disk
+            .lose_power(choose_power_loss(call_index))
+            .unwrap()
+    });
 }
 
 #[test]
 fn power_loss_during_a_checkout_with_shared_fsyncs_shows_no_partial_file() {
     let fixture = Fixture::new();
-    fixture.check_each_checkout_call(Fault::Kill, 40, 5, |_, call_index| fixture.disk.lose_power(choose_power_loss(call_index)).unwrap());
+    fixture.check_each_checkout_call(Fault::Kill, 40, 5, |_, call_index| {
+        fixture
+            .disk
+            .lose_power(choose_power_loss(call_index))
+            .unwrap()
+    });
 }
 
 #[test]
@@ -130,12 +170,20 @@ fn full_disk_or_kill_during_a_commit_records_no_short_file_and_resumes() {
             let old_files = local.read_files();
             write_generation(local, call_index + 1000 * fault as u64, 0);
             let new_files = local.read_files();
-            if fixture.run_with_fault(&["commit"], fault, call_index).is_none() {
+            if fixture
+                .run_with_fault(&["commit"], fault, call_index)
+                .is_none()
+            {
                 break;
             }
             let paths = super::list_paths(local).into_iter();
-            let committed = paths.map(|path| (path.clone(), local.run_ok(&["cat", &path]).stdout)).collect();
-            assert!([&old_files, &new_files].contains(&&committed), "call {call_index}");
+            let committed = paths
+                .map(|path| (path.clone(), local.run_ok(&["cat", &path]).stdout))
+                .collect();
+            assert!(
+                [&old_files, &new_files].contains(&&committed),
+                "call {call_index}"
+            );
             local.write_file("replaced", "edited again");
             local.commit();
             assert_eq!(local.get_status()["conflicts"], serde_json::json!([]));
@@ -155,7 +203,11 @@ fn committed_file_survives_power_loss_and_is_no_edit_afterwards() {
         disk.lose_power(choose_power_loss(generation)).unwrap();
         local.run_ok(&["sync"]);
         let actual = local.read_files();
-        assert!(expected.iter().all(|(path, bytes)| actual.get(path) == Some(bytes)));
+        assert!(
+            expected
+                .iter()
+                .all(|(path, bytes)| actual.get(path) == Some(bytes))
+        );
         assert_eq!(local.get_status()["conflicts"], serde_json::json!([]));
     }
 }

@@ -17,5 +17,7 @@ fn count_operations(device: &Device) -> u64 {
 fn list_paths(device: &Device) -> Vec<String> {
     let listing = device.run_json(&["ls"]);
     let files = listing["files"].as_array().unwrap().iter();
-    files.map(|file| file["path"].as_str().unwrap().to_owned()).collect()
+    files
+        .map(|file| file["path"].as_str().unwrap().to_owned())
+        .collect()
 }

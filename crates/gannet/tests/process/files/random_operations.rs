@@ -42,7 +42,17 @@ impl Ledger {
     /// Returns the write that each file of `device` shows, and fails if one shows none.
     fn identify_files(&self, device: &Device) -> BTreeMap<String, usize> {
         let files = device.read_files().into_iter();
-        files.map(|(path, bytes)| (path.clone(), *self.written.get(&bytes).unwrap_or_else(|| panic!("{path} is partial")))).collect()
+        files
+            .map(|(path, bytes)| {
+                (
+                    path.clone(),
+                    *self
+                        .written
+                        .get(&bytes)
+                        .unwrap_or_else(|| panic!("{path} is partial")),
+                )
+            })
+            .collect()
     }
 
     /// Deletes whatever keeps a file from being created at `path`.
@@ -64,8 +74,11 @@ impl Ledger {
     /// Returns the writes that `files` wrongly lacks, and those that it wrongly has.
     fn find_violations(&self, files: &BTreeMap<String, usize>) -> (Vec<usize>, Vec<usize>) {
         let shown: BTreeSet<_> = files.values().copied().collect();
-        let lost = (0..self.written.len()).filter(|index| !shown.contains(index) && !self.discarded.contains(index));
-        let resurrected = shown.intersection(&self.discarded).filter(|index| !self.renamed.contains(index));
+        let lost = (0..self.written.len())
+            .filter(|index| !shown.contains(index) && !self.discarded.contains(index));
+        let resurrected = shown
+            .intersection(&self.discarded)
+            .filter(|index| !self.renamed.contains(index));
         (lost.collect(), resurrected.copied().collect())
     }
 }
@@ -97,7 +110,10 @@ fn run_seed(seed: u64) {
                 device.remove_file(path);
             }
             (4, Some((path, index))) => {
-                let (target, temporary_path) = (device.directory.join(new_path), environment.get_path("moving"));
+                let (target, temporary_path) = (
+                    device.directory.join(new_path),
+                    environment.get_path("moving"),
+                );
                 fs::rename(device.directory.join(path), &temporary_path).unwrap();
                 ledger.clear_path(device, new_path);
                 fs::create_dir_all(target.parent().unwrap()).unwrap();
@@ -111,25 +127,40 @@ fn run_seed(seed: u64) {
                 commits.push((device, device.commit(), content));
             }
             // Exit status 3 means that the author of some content was killed before uploading it.
-            (6..9, _) => assert!(matches!(device.run(&["sync", "--allow-mass-deletion"]).exit_status, Some(0 | 3))),
+            (6..9, _) => assert!(matches!(
+                device.run(&["sync", "--allow-mass-deletion"]).exit_status,
+                Some(0 | 3)
+            )),
             _ => {
-                disk.set_fault(Fault::Kill, rng.random_range(0..130)).unwrap();
+                disk.set_fault(Fault::Kill, rng.random_range(0..130))
+                    .unwrap();
                 let output = run_on_disk(device, &disk, &["sync", "--allow-mass-deletion"]);
-                assert!(matches!(output.exit_status, None | Some(0 | 3)), "{}", output.stderr);
+                assert!(
+                    matches!(output.exit_status, None | Some(0 | 3)),
+                    "{}",
+                    output.stderr
+                );
             }
         }
     }
     let devices: Vec<_> = devices.iter().collect();
-    devices.iter().for_each(|device| drop(device.run(&["sync", "--allow-mass-deletion"])));
+    devices
+        .iter()
+        .for_each(|device| drop(device.run(&["sync", "--allow-mass-deletion"])));
     let operation_count = count_operations(devices[2]);
     sync_all(&devices);
     assert_converged(&devices);
     assert_eq!(count_operations(devices[0]), operation_count);
-    assert_eq!(ledger.find_violations(&ledger.identify_files(devices[0])), (vec![], vec![]));
+    assert_eq!(
+        ledger.find_violations(&ledger.identify_files(devices[0])),
+        (vec![], vec![])
+    );
     for (device, operation, content) in commits {
         let listing = device.run_json(&["ls", "--at", &operation]);
         let mut files = listing["files"].as_array().unwrap().iter();
-        let path = files.find(|file| file["size"] == content.len()).unwrap()["path"].as_str().unwrap();
+        let path = files.find(|file| file["size"] == content.len()).unwrap()["path"]
+            .as_str()
+            .unwrap();
         assert!(device.run_ok(&["cat", path, "--at", &operation]).stdout == content);
     }
 }
@@ -138,7 +169,9 @@ fn run_seed(seed: u64) {
 fn random_operations_with_syncs_and_kills_lose_nothing() {
     let seeds = std::env::var(SEEDS_VARIABLE).unwrap_or("0,2".into());
     let (first, count) = seeds.split_once(',').unwrap();
-    (first.parse().unwrap()..).take(count.parse().unwrap()).for_each(run_seed);
+    (first.parse().unwrap()..)
+        .take(count.parse().unwrap())
+        .for_each(run_seed);
 }
 
 #[test]

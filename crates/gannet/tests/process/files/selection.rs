@@ -9,14 +9,20 @@ const SIZE: usize = 8_000_000;
 
 /// Returns the disk space that the device's home and working directory occupy.
 fn measure_disk_use(device: &Device) -> usize {
-    let paths = list_files(&device.home).into_iter().chain(list_files(&device.directory));
-    paths.map(|path| path.metadata().unwrap().blocks() as usize * 512).sum()
+    let paths = list_files(&device.home)
+        .into_iter()
+        .chain(list_files(&device.directory));
+    paths
+        .map(|path| path.metadata().unwrap().blocks() as usize * 512)
+        .sum()
 }
 
 fn list_states(device: &Device) -> Vec<String> {
     let listing = device.run_json(&["ls"]);
     let files = listing["files"].as_array().unwrap().iter();
-    files.map(|file| file["state"].as_str().unwrap().to_owned()).collect()
+    files
+        .map(|file| file["state"].as_str().unwrap().to_owned())
+        .collect()
 }
 
 #[test]
@@ -24,9 +30,14 @@ fn ignore_file_with_crlf_and_a_byte_order_mark_applies_on_every_device() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
-    alice.write_file(".gannetignore", "\u{feff}*.tmp\r\n\r\n!keep.tmp\r\ncache/\r\n");
+    alice.write_file(
+        ".gannetignore",
+        "\u{feff}*.tmp\r\n\r\n!keep.tmp\r\ncache/\r\n",
+    );
     sync_all(&[&alice, &bob]);
-    ["a.tmp", "keep.tmp", "x/cache/a"].iter().for_each(|path| bob.write_file(path, ""));
+    ["a.tmp", "keep.tmp", "x/cache/a"]
+        .iter()
+        .for_each(|path| bob.write_file(path, ""));
     sync_all(&[&bob, &alice]);
     assert_eq!(list_paths(&alice), [".gannetignore", "keep.tmp"]);
 }
@@ -42,16 +53,22 @@ fn tablet_lists_everything_fetches_on_demand_and_evicts() {
     tablet.run_ok(&["pin", "a/"]);
     laptop.run_ok(&["sync", "--no-content"]);
     tablet.run(&["sync"]).assert_status(3);
-    assert_eq!(list_states(&tablet), ["waiting", "not_selected", "complete"]);
+    assert_eq!(
+        list_states(&tablet),
+        ["waiting", "not_selected", "complete"]
+    );
     sync_all(&[&laptop, &tablet]);
     assert!(tablet.read_files().keys().eq(["a/video", "note"]));
-    assert_eq!(tablet.run(&["cat", "b/video"]).assert_status(3).stdout, []);
+    assert_eq!(tablet.run(&["cat", "b/video"]).assert_status(3).stdout, b"");
 
     let full_use = measure_disk_use(&tablet);
     tablet.run_ok(&["evict", "a/"]);
     tablet.run_ok(&["sync"]);
     assert!(measure_disk_use(&tablet) < full_use - SIZE * 18 / 10);
-    assert_eq!(list_states(&tablet), ["not_selected", "not_selected", "complete"]);
+    assert_eq!(
+        list_states(&tablet),
+        ["not_selected", "not_selected", "complete"]
+    );
     laptop.run_ok(&["sync"]);
     assert_eq!(laptop.read_files().len(), 3);
 
@@ -67,9 +84,15 @@ fn author_evicts_only_after_another_device_holds_the_content() {
     let [author, other] = environment.create_team(&relay, ["author", "other"]);
     author.write_file("video", generate_bytes(1, SIZE));
     author.commit();
-    author.run(&["evict", "video"]).assert_status(1).assert_stderr_contains("no other known copy");
+    author
+        .run(&["evict", "video"])
+        .assert_status(1)
+        .assert_stderr_contains("no other known copy");
     sync_all(&[&author, &other]);
-    author.run(&["evict", "video"]).assert_status(1).assert_stderr_contains("only a relay");
+    author
+        .run(&["evict", "video"])
+        .assert_status(1)
+        .assert_stderr_contains("only a relay");
     assert_eq!(list_states(&author), ["complete"]);
     let (_server, url) = other.serve();
     author.run_ok(&["sync", &url]);

@@ -7,7 +7,11 @@ use crate::harness::*;
 /// Syncs `source` and then `target`, and returns the larger of the two transfers in bytes.
 fn measure_transfer(source: &Device, target: &Device) -> u64 {
     let sent = source.run_json(&["sync"])["bytes_sent"].as_u64().unwrap();
-    sent.max(target.run_json(&["sync"])["bytes_received"].as_u64().unwrap())
+    sent.max(
+        target.run_json(&["sync"])["bytes_received"]
+            .as_u64()
+            .unwrap(),
+    )
 }
 
 #[test]
@@ -23,7 +27,11 @@ fn insertion_rename_and_copy_move_only_new_blocks_after_a_removal() {
     sync_all(&[&alice, &bob]);
 
     fs::rename(bob.directory.join("data"), bob.directory.join("renamed")).unwrap();
-    fs::copy(bob.directory.join("renamed/small"), bob.directory.join("copy")).unwrap();
+    fs::copy(
+        bob.directory.join("renamed/small"),
+        bob.directory.join("copy"),
+    )
+    .unwrap();
     assert!(measure_transfer(&bob, &alice) < 20_000);
     bytes.splice(15_000_000..15_000_000, [7; 1000]);
     alice.write_file("renamed/large", &bytes);

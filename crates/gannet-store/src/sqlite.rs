@@ -224,6 +224,21 @@ impl Database {
     }
 
     fn convert_error(&self, error: rusqlite::Error) -> StoreError {
+        if error.sqlite_error_code() == Some(rusqlite::ErrorCode::SystemIoFailure) {
+            // SQLite reports a full disk in this way too, if an fsync or a resize meets it.
+            let is_full = self
+                .path
+                .parent()
+                .is_some_and(|parent| matches!(filesystem::get_free_bytes(parent), Ok(0)));
+            let cause = if is_full {
+                io::ErrorKind::StorageFull.into()
+            } else {
+                io::Error::other(error)
+            };
+            return Err::<(), _>(cause)
+                .with_path("access", &self.path)
+                .expect_err("it was given an error");
+        }
         match error.into() {
             StoreError::DiskFull { .. } => StoreError::DiskFull {
                 path: self.path.clone(),

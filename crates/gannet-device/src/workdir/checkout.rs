@@ -96,7 +96,6 @@ impl Locked<'_> {
             waiting,
             mut update,
             cursor,
-            checkout_cursor,
             has_lost_bases,
         } = workdir.plan_checkout(&workdir.repository.get_tree()?)?;
         // Removals free names and space, and small files should not wait for large ones.
@@ -107,12 +106,7 @@ impl Locked<'_> {
         });
         let mut report = self.run_tasks(&tasks, (!has_lost_bases).then_some(&cursor), progress)?;
         report.waiting.extend(waiting);
-        if let Some(checkout_cursor) = checkout_cursor {
-            update
-                .variables
-                .push((Variable::CheckoutCursor, Some(checkout_cursor)));
-            update.cover_records(&cursor, has_lost_bases);
-        }
+
         if has_lost_bases {
             update
                 .variables

@@ -34,6 +34,8 @@ const MAX_BATCH_MEMORY_BYTES: u64 = 32 << 20;
 const EDIT_OVERHEAD_BYTES: u64 = 1024;
 /// The file content after which a transaction ends, so that an interrupted commit keeps its progress.
 const MAX_BATCH_CONTENT_BYTES: u64 = 4 << 30;
+/// A commit of this many files also updates the tree index, which would otherwise delay the next command.
+const MIN_INDEXED_COMMIT_FILES: usize = 1000;
 /// The age at which the kernel has written a change to disk by itself.
 const WRITEBACK_TIME_NS: i64 = 60_000_000_000;
 /// Deleting this many files is a mass deletion if it is also more than half of them.
@@ -168,7 +170,21 @@ impl Locked<'_> {
         }
         committer.add_deletions(scan.missing)?;
         committer.write_batch()?;
-        Ok(committer.report)
+        let Committer {
+            report,
+            versions,
+            examiner,
+            ..
+        } = committer;
+        drop((versions, examiner, scan.candidates));
+        if report.written_count + report.deleted_count >= MIN_INDEXED_COMMIT_FILES {
+            // The commit is saved, and the next command repeats whatever fails here.
+            let _ = workdir
+                .repository
+                .get_tree()
+                .and_then(|tree| self.refresh_plan(&tree));
+        }
+        Ok(report)
     }
 
     /// Bases the files of an interrupted commit on the versions that it wrote, if it wrote them.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gannet_core::codec::Writer;
 
 use super::{
-    Workdir,
+    Locked, Workdir,
     record::Record,
     state::{StateUpdate, Variable},
 };
@@ -26,18 +26,28 @@ pub(super) struct Plan {
     pub tasks: Vec<Task>,
     /// The selected files whose content is incomplete.
     pub waiting: Vec<TreePath>,
-    /// The changes to the state that need no change to a file.
+    /// The changes to the state that complete the checkout once the tasks have run.
     pub update: StateUpdate,
     /// The tree's cursor.
     pub cursor: TreeCursor,
-    /// The new value of [`Variable::CheckoutCursor`], if it differs from the stored one.
-    pub checkout_cursor: Option<Vec<u8>>,
     pub has_lost_bases: bool,
 }
 
 impl Task {
     pub fn get_size(&self) -> u64 {
         self.entry.as_ref().map_or(0, |entry| entry.size)
+    }
+}
+
+impl Locked<'_> {
+    /// Plans a checkout, and completes it if no file must change, so that the next plan starts from here.
+    pub(super) fn refresh_plan(&self, tree: &Tree) -> Result<Plan> {
+        let plan = self.workdir.plan_checkout(tree)?;
+        if plan.tasks.is_empty() {
+            // This only saves later work, so a full disk must not fail the caller.
+            let _ = self.workdir.state.apply(&plan.update);
+        }
+        Ok(plan)
     }
 }
 
@@ -114,16 +124,22 @@ impl Workdir {
         update
             .pending
             .extend(newly_waiting.map(|path| (path.clone(), None)));
-        let mut checkout_cursor = Vec::new();
-        current.0.encode(&mut checkout_cursor);
-        checkout_cursor.write_raw(&current.1);
+        let has_lost_bases = !lost_bases.is_empty();
+        if !is_current {
+            let mut checkout_cursor = Vec::new();
+            current.0.encode(&mut checkout_cursor);
+            checkout_cursor.write_raw(&current.1);
+            update
+                .variables
+                .push((Variable::CheckoutCursor, Some(checkout_cursor)));
+            update.cover_records(&current.0, has_lost_bases);
+        }
         Ok(Plan {
             tasks,
             waiting,
             update,
             cursor: current.0,
-            checkout_cursor: (!is_current).then_some(checkout_cursor),
-            has_lost_bases: !lost_bases.is_empty(),
+            has_lost_bases,
         })
     }
 

@@ -141,7 +141,15 @@ impl Repository {
             }
         }
         if let Some(workdir) = workdir {
-            let plan = workdir.plan_checkout(tree)?;
+            let plan = match workdir.try_lock() {
+                // `tree` may be older than a commit that ended before the lock was taken.
+                Ok(Some(locked))
+                    if tree.get_cursor()?.history == self.get_state()?.get_totals().cursor =>
+                {
+                    locked.refresh_plan(tree)?
+                }
+                _ => workdir.plan_checkout(tree)?,
+            };
             let mut reasons: HashMap<_, _> = workdir.state.list_pending()?.into_iter().collect();
             pending.waiting = plan.waiting;
             for task in plan.tasks {

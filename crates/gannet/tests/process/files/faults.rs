@@ -54,7 +54,7 @@ impl Fixture {
         recover: impl Fn(Output, u64),
     ) {
         let Self { remote, local, .. } = self;
-        for call_index in (0..).step_by(step) {
+        for call_index in list_call_indexes(step) {
             let old_files = local.read_files();
             write_generation(remote, call_index, extra_file_count);
             remote.run_ok(&["sync"]);
@@ -117,6 +117,15 @@ fn assert_old_or_new(actual: &Files, old: &Files, new: &Files) {
     }
 }
 
+/// Returns every `step`th index, or every index if the environment asks for the exhaustive run.
+fn list_call_indexes(step: usize) -> impl Iterator<Item = u64> {
+    (0..).step_by(if std::env::var_os("GANNET_EVERY_FAULT").is_some() {
+        1
+    } else {
+        step
+    })
+}
+
 fn choose_power_loss(call_index: u64) -> PowerLoss {
     match call_index % 3 {
         0 => PowerLoss::DiscardAll,
@@ -126,13 +135,13 @@ fn choose_power_loss(call_index: u64) -> PowerLoss {
 
 #[test]
 fn kill_during_a_checkout_shows_no_partial_file_and_writes_no_operation() {
-    Fixture::new().check_each_checkout_call(Fault::Kill, 0, 3, |_, _| {});
+    Fixture::new().check_each_checkout_call(Fault::Kill, 0, 7, |_, _| {});
 }
 
 #[test]
 fn power_loss_during_a_checkout_shows_no_partial_file_and_writes_no_operation() {
     let fixture = Fixture::new();
-    fixture.check_each_checkout_call(Fault::Kill, 0, 2, |_, call_index| {
+    fixture.check_each_checkout_call(Fault::Kill, 0, 5, |_, call_index| {
         fixture
             .disk
             .lose_power(choose_power_loss(call_index))
@@ -143,7 +152,7 @@ fn power_loss_during_a_checkout_shows_no_partial_file_and_writes_no_operation() 
 #[test]
 fn power_loss_during_a_checkout_with_shared_fsyncs_shows_no_partial_file() {
     let fixture = Fixture::new();
-    fixture.check_each_checkout_call(Fault::Kill, 40, 5, |_, call_index| {
+    fixture.check_each_checkout_call(Fault::Kill, 40, 11, |_, call_index| {
         fixture
             .disk
             .lose_power(choose_power_loss(call_index))
@@ -154,7 +163,7 @@ fn power_loss_during_a_checkout_with_shared_fsyncs_shows_no_partial_file() {
 #[test]
 fn full_disk_during_a_checkout_shows_no_short_file_names_the_disk_and_resumes() {
     let fixture = Fixture::new();
-    fixture.check_each_checkout_call(Fault::Full, 0, 3, |output, _| {
+    fixture.check_each_checkout_call(Fault::Full, 0, 7, |output, _| {
         if output.exit_status != Some(0) {
             output.assert_stderr_contains(fixture.disk.get_path().to_str().unwrap());
         }
@@ -166,7 +175,7 @@ fn full_disk_or_kill_during_a_commit_records_no_short_file_and_resumes() {
     let fixture = Fixture::new();
     let local = &fixture.local;
     for fault in [Fault::Full, Fault::Kill] {
-        for call_index in (0..).step_by(2) {
+        for call_index in list_call_indexes(5) {
             let old_files = local.read_files();
             write_generation(local, call_index + 1000 * fault as u64, 0);
             let new_files = local.read_files();

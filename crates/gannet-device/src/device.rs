@@ -210,6 +210,13 @@ impl Device {
         trees.remove(index).map(|(_, tree)| tree)
     }
 
+    pub(crate) fn has_other_prefetch(&self, repository: &RepositoryId) -> bool {
+        let trees = self.0.idle_trees.lock();
+        trees
+            .iter()
+            .any(|(id, tree)| id != repository && tree.has_prefetch())
+    }
+
     pub(crate) fn store_idle_tree(&self, repository: RepositoryId, tree: Tree) {
         let mut trees = self.0.idle_trees.lock();
         trees.push_back((repository, tree));

@@ -140,7 +140,7 @@ pub(crate) fn read_signed(reader: &mut Reader) -> Result<i64, DecodeError> {
 }
 
 /// Appends `path` as the length that it shares with `previous_path`, then the remaining bytes.
-pub(crate) fn write_path(output: &mut impl Writer, path: &str, previous_path: &str) {
+fn write_path(output: &mut impl Writer, path: &str, previous_path: &str) {
     let pairs = path.bytes().zip(previous_path.bytes());
     let shared_length = pairs.take_while(|(left, right)| left == right).count();
     output.write_varint(shared_length as u64);
@@ -148,7 +148,7 @@ pub(crate) fn write_path(output: &mut impl Writer, path: &str, previous_path: &s
 }
 
 /// Reads the bytes of a path that [`write_path`] wrote.
-pub(crate) fn read_path(reader: &mut Reader, previous_path: &str) -> Result<Vec<u8>, DecodeError> {
+fn read_path(reader: &mut Reader, previous_path: &str) -> Result<Vec<u8>, DecodeError> {
     let shared_length = reader.read_bounded("shared path length", previous_path.len() as u64)?;
     let suffix = reader.read_bytes("path length", MAX_PATH_BYTES)?;
     Ok([&previous_path.as_bytes()[..shared_length as usize], &suffix].concat())

@@ -37,6 +37,25 @@ impl Repository {
         Ok(tree)
     }
 
+    /// Does the reading and decryption of the next [`Repository::get_tree`] while operations are still arriving.
+    pub fn prefetch_tree(&self) -> Result<()> {
+        // One repository at a time keeps unwritten states, which bounds memory.
+        if !self.0.device.has_other_prefetch(&self.0.id) {
+            let mut tree = self.0.device.take_idle_tree(&self.0.id).unwrap_or_default();
+            let (path, history) = (self.get_index_path(), self.get_history()?);
+            // After an error, `get_tree` repairs the index or reports it.
+            if let Ok(fits) =
+                self.use_keyring(|keyring| tree.prefetch(&path, history, &self.0.id, keyring))
+            {
+                self.store_idle_tree(tree);
+                if fits {
+                    return Ok(());
+                }
+            }
+        }
+        self.get_tree().map(drop)
+    }
+
     /// Returns the files as of `operation`: the tree of it and its ancestors. It reads those ancestors.
     ///
     /// With `prefix`, the tree may lack any file that is not at or below it.

@@ -11,8 +11,9 @@ use rusqlite::Connection;
 
 use super::{
     Tree,
-    pages::{SCHEMA, delete_states, read_progress, write_progress, write_states},
-    replay::{Overlay, Progress},
+    delta::Delta,
+    pages::{SCHEMA, delete_states, read_progress, write_delta, write_progress},
+    replay::Progress,
 };
 use crate::{Error, Keyring, Result};
 
@@ -21,6 +22,9 @@ const MAX_UNINDEXED_OPERATIONS: u64 = 128;
 /// The most body bytes that readers replay instead of writing the index.
 const MAX_UNINDEXED_BYTES: u64 = 64 * 1024;
 
+/// A write visits each page once, so a larger cache would only hold memory.
+const WRITER_CACHE_KIB: i64 = 1024;
+
 /// An open index, with the connection that holds a [`Tree`]'s snapshot of it.
 pub(super) struct Index {
     /// Declared first, so that it closes before `database` decides whether to checkpoint.
@@ -28,7 +32,44 @@ pub(super) struct Index {
     database: Database,
 }
 
+/// Operations that were read for the index and are not written to it yet.
+pub(super) struct Prefetch {
+    /// What the index reflected when they were read.
+    base: Option<Progress>,
+    /// Whether `delta` replaces the index's states instead of extending them.
+    is_rebuild: bool,
+    progress: Progress,
+    delta: Delta,
+}
+
 impl Tree {
+    /// Does the reading and decryption of the next [`Tree::update_indexed`] ahead of it, and returns
+    /// whether the result fits in memory. The tree is not readable until then.
+    ///
+    /// Writing the index after each batch of a catch-up would rewrite most of its pages each time.
+    pub(crate) fn prefetch(
+        &mut self,
+        path: &Path,
+        history: &dyn History,
+        repository: &RepositoryId,
+        keyring: &mut Keyring,
+    ) -> Result<bool> {
+        self.acquire_snapshot(path)?;
+        self.release_snapshot()?;
+        let state = history.get_state_or_empty(repository)?;
+        if !is_write_due(self.base.as_ref(), history, &state, keyring)? {
+            return Ok(true);
+        }
+        let mut work = Prefetch::resume(self.prefetch.take(), self.base.clone(), history, &state)?;
+        let is_complete = (work.progress).advance(history, &state, keyring, &mut work.delta)?;
+        self.prefetch = Some(work);
+        Ok(is_complete)
+    }
+
+    pub(crate) fn has_prefetch(&self) -> bool {
+        self.prefetch.is_some()
+    }
+
     /// Brings this tree up to date, on top of a snapshot of the index at `path`. It rebuilds an index
     /// that is missing, damaged, in another format or ahead of `history`.
     pub(crate) fn update_indexed(
@@ -63,10 +104,7 @@ impl Tree {
         repository: &RepositoryId,
         keyring: &mut Keyring,
     ) -> Result<()> {
-        if self.index.is_none() && path.exists() {
-            self.index = Some(Index::open(path)?);
-        }
-        self.acquire_snapshot()?;
+        self.acquire_snapshot(path)?;
         // Read after the snapshot, so that it is at least as new.
         let mut state = history.get_state_or_empty(repository)?;
         if is_write_due(self.base.as_ref(), history, &state, keyring)? {
@@ -75,20 +113,24 @@ impl Tree {
                 Err(Error::Store(error)) if error.is_out_of_space() => {}
                 result => result?,
             }
-            self.acquire_snapshot()?;
+            self.acquire_snapshot(path)?;
             state = history.get_state_or_empty(repository)?;
         }
+        self.prefetch = None;
         self.advance(history, &state, keyring)
     }
 
-    fn acquire_snapshot(&mut self) -> Result<()> {
+    fn acquire_snapshot(&mut self, path: &Path) -> Result<()> {
+        if self.index.is_none() && path.exists() {
+            self.index = Some(Index::open(path)?);
+        }
         let Some(index) = &self.index else {
             return Ok(());
         };
         index.execute("BEGIN")?;
         let base = read_progress(&index.connection, Progress::decode)?;
         if base != self.base {
-            self.overlay = Overlay::default();
+            self.overlay.clear();
             self.progress = base.clone().unwrap_or_default();
             self.base = base;
         }
@@ -107,19 +149,49 @@ impl Tree {
             Some(index) => index,
             None => Index::open(path)?,
         };
+        let prefetch = self.prefetch.take();
         self.index.insert(index).database.write(|connection| {
+            connection.pragma_update(None, "cache_size", -WRITER_CACHE_KIB)?;
+            let base = read_progress(connection, Progress::decode)?;
             let state = history.get_state_or_empty(repository)?;
-            let mut progress = read_progress(connection, Progress::decode)?.unwrap_or_default();
-            if !progress.is_valid(history, &state)? {
-                progress = Progress::default();
+            let mut work = Prefetch::resume(prefetch, base, history, &state)?;
+            if work.is_rebuild {
                 delete_states(connection)?;
             }
-            let mut overlay = Overlay::default();
-            progress.advance(history, &state, keyring, &mut |delta| {
-                overlay.merge(delta, Some(connection))?;
-                write_states(connection, mem::take(&mut overlay.0))
-            })?;
-            write_progress(connection, progress.encode())
+            let mut is_complete = false;
+            while !is_complete {
+                is_complete = (work.progress).advance(history, &state, keyring, &mut work.delta)?;
+                write_delta(connection, mem::take(&mut work.delta))?;
+            }
+            write_progress(connection, work.progress.encode())
+        })
+    }
+}
+
+impl Prefetch {
+    /// Returns `previous` if it still extends the index at `base`, or else starts from that index or from nothing.
+    fn resume(
+        previous: Option<Self>,
+        base: Option<Progress>,
+        history: &dyn History,
+        state: &RepositoryState,
+    ) -> Result<Self> {
+        if let Some(previous) = previous.filter(|previous| previous.base == base)
+            && previous.progress.is_valid(history, state)?
+        {
+            return Ok(previous);
+        }
+        let progress = base.clone().unwrap_or_default();
+        let is_rebuild = !progress.is_valid(history, state)?;
+        Ok(Self {
+            progress: if is_rebuild {
+                Progress::default()
+            } else {
+                progress
+            },
+            base,
+            is_rebuild,
+            delta: Delta::default(),
         })
     }
 }

@@ -1,9 +1,11 @@
 //! The files of a repository, as a function of the set of its effective operations.
 
 mod conflict;
+mod delta;
 mod diff;
 mod entry;
 mod index;
+mod page;
 mod pages;
 mod replay;
 mod state;
@@ -26,10 +28,11 @@ pub use self::{
 };
 pub(crate) use self::{conflict::format_conflict_path, index::reset_index};
 use self::{
+    delta::{Delta, Merge},
     entry::list_entries,
-    index::Index,
+    index::{Index, Prefetch},
     pages::{Filter, PageReader, scan_states},
-    replay::{Delta, Overlay, Progress},
+    replay::Progress,
     state::PathState,
 };
 use crate::{
@@ -37,18 +40,23 @@ use crate::{
     history::{Effectiveness, visit_ancestors},
 };
 
+type Overlay = BTreeMap<TreePath, PathState>;
+
 /// A snapshot of the visible files.
 ///
 /// [`Repository::get_tree`] returns one that the persistent index backs. `Tree::default()` with
 /// [`Tree::update`] computes the same in memory.
 #[derive(Default)]
 pub struct Tree {
+    /// The states that differ from the pages.
     overlay: Overlay,
     /// What the pages and the overlay reflect together.
     progress: Progress,
     /// What the pages reflect, or `None` if they are absent or unused.
     base: Option<Progress>,
     index: Option<Index>,
+    /// What the next write of the index starts from.
+    prefetch: Option<Prefetch>,
     conflict_copies: OnceCell<BTreeMap<TreePath, FileEntry>>,
     /// The repository whose device keeps the tree for reuse when it is dropped.
     pub(crate) owner: Option<Repository>,
@@ -86,7 +94,7 @@ impl Tree {
             }
         })?;
         let mut tree = Self::default();
-        tree.overlay.merge(delta, None)?;
+        merge_delta(&mut tree.overlay, delta, None)?;
         Ok(tree)
     }
 
@@ -205,9 +213,12 @@ impl Tree {
         }
         let connection = base.as_ref().and(self.index.as_ref());
         let connection = connection.map(|index| &index.connection);
-        progress.advance(history, state, keyring, &mut |delta| {
-            overlay.merge(delta, connection)
-        })?;
+        let mut is_complete = false;
+        while !is_complete {
+            let mut delta = Delta::default();
+            is_complete = progress.advance(history, state, keyring, &mut delta)?;
+            merge_delta(&mut overlay, delta, connection)?;
+        }
         (self.overlay, self.progress, self.base) = (overlay, progress, base);
         Ok(())
     }
@@ -218,7 +229,7 @@ impl Tree {
     }
 
     fn read_state(&self, path: &str) -> Result<PathState> {
-        match (self.overlay.0.get(path), self.get_connection()) {
+        match (self.overlay.get(path), self.get_connection()) {
             (None, Some(connection)) => self.check(PageReader::new(connection).read_state(path)),
             (state, _) => Ok(state.cloned().unwrap_or_default()),
         }
@@ -232,15 +243,12 @@ impl Tree {
         let stored = self.get_connection().map(|c| scan_states(c, filter));
         let stored = (self.check(stored.transpose())?.into_iter().flatten())
             .map(|state| self.check(state))
-            .filter(|state| !matches!(state, Ok((path, _)) if self.overlay.0.contains_key(path)));
+            .filter(|state| !matches!(state, Ok((path, _)) if self.overlay.contains_key(path)));
         let (start, end) = filter.get_range();
         let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        let changed = (self
-            .overlay
-            .0
-            .range::<str, _>((Bound::Included(start), end)))
-        .filter(move |(path, state)| filter.matches_state(path, state))
-        .map(|(path, state)| (path.clone(), state.clone()));
+        let changed = (self.overlay.range::<str, _>((Bound::Included(start), end)))
+            .filter(move |(path, state)| filter.matches_state(path, state))
+            .map(|(path, state)| (path.clone(), state.clone()));
         Ok(merge_sorted(stored, changed, |(path, _)| path))
     }
 
@@ -301,6 +309,23 @@ impl Drop for Tree {
             owner.store_idle_tree(mem::take(self));
         }
     }
+}
+
+/// Merges `delta` into `overlay`, which lies over the pages behind `connection`.
+fn merge_delta(overlay: &mut Overlay, delta: Delta, connection: Option<&Connection>) -> Result<()> {
+    let (mut merge, mut pages) = (
+        Merge::new(delta, connection),
+        connection.map(PageReader::new),
+    );
+    while let Some(path) = merge.peek_path() {
+        let state = match (overlay.remove(path), &mut pages) {
+            (None, Some(pages)) => pages.read_state(path)?,
+            (state, _) => state.unwrap_or_default(),
+        };
+        let (path, state) = merge.merge_next(state)?;
+        overlay.insert(path, state);
+    }
+    Ok(())
 }
 
 /// Returns the version that keeps the name `path`, unless a directory does.

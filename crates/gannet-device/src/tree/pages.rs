@@ -1,23 +1,26 @@
-//! The tree index's storage: path states in sorted, prefix-compressed pages, one SQLite row each.
+//! The tree index's tables: path states in sorted pages, one SQLite row each.
 //!
-//! A row per page instead of per path makes a bulk update cost one write per hundred paths.
+//! A row per page instead of per path makes a bulk update cost one write per fifty paths.
 
-use std::{collections::BTreeMap, mem};
+use std::mem;
 
-use bytes::Bytes;
-use gannet_core::codec::{DecodeError, Reader, Writer};
-use gannet_store::{StoreError, sqlite::Schema};
+use gannet_core::codec::{DecodeError, Reader};
+use gannet_store::sqlite::Schema;
 use rusqlite::{Connection, OptionalExtension, params};
 
-use super::state::{PathState, read_versions, write_versions};
-use crate::{
-    CONFLICT_MARKER, ContentRef, Result, TreePath, VersionRef,
-    payload::{read_path, write_path},
+use super::{
+    delta::{Delta, Merge},
+    page::{
+        Entries, Entry, FLAG_BLOCKS, FLAG_CONFLICT, append_checksum, compute_flags,
+        remove_checksum, report_damage,
+    },
+    state::{PathState, read_versions, write_versions},
 };
+use crate::{Result, TreePath, VersionRef};
 
 /// The index is derived from the history, so a commit that power loss undoes is simply repeated.
 pub(super) const SCHEMA: Schema = Schema {
-    version: 1,
+    version: 2,
     is_durable: false,
     statements: &["
         CREATE TABLE progress (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
@@ -36,13 +39,9 @@ pub(super) const SCHEMA: Schema = Schema {
 };
 
 /// A page is split into pages of about this size when it reaches twice as much.
-const TARGET_PAGE_BYTES: usize = 6 * 1024;
+const TARGET_PAGE_BYTES: usize = 7 * 1024;
 /// A path with more tombstones has them moved out of its page, so that its state stays small.
 const MAX_INLINE_TOMBSTONES: usize = 32;
-const CHECKSUM_BYTES: usize = 8;
-
-const FLAG_CONFLICT: u8 = 1;
-const FLAG_BLOCKS: u8 = 2;
 
 /// Selects path states.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +57,7 @@ pub(super) enum Filter<'a> {
     Blocks,
 }
 
-/// Reads states for paths that mostly ascend, keeping the last page.
+/// Reads the states of nearby paths, keeping the last page.
 pub(super) struct PageReader<'a> {
     connection: &'a Connection,
     page: Option<Page>,
@@ -69,14 +68,7 @@ pub(super) struct PageReader<'a> {
 struct Page {
     first_path: String,
     next_path: Option<String>,
-    entries: Vec<PageEntry>,
-}
-
-struct PageEntry {
-    path: TreePath,
-    changed_position: u64,
-    flags: u8,
-    state: Bytes,
+    entries: Entries,
 }
 
 impl<'a> Filter<'a> {
@@ -90,13 +82,19 @@ impl<'a> Filter<'a> {
     }
 
     pub fn matches_state(&self, path: &TreePath, state: &PathState) -> bool {
-        self.matches(path, state.changed_position, compute_flags(path, state))
+        self.matches(
+            path.as_bytes(),
+            state.changed_position,
+            compute_flags(path, state),
+        )
     }
 
-    fn matches(&self, path: &TreePath, changed_position: u64, flags: u8) -> bool {
+    fn matches(&self, path: &[u8], changed_position: u64, flags: u8) -> bool {
         match *self {
             Self::All => true,
-            Self::Within(prefix) => path.is_within(prefix),
+            Self::Within(prefix) => {
+                matches!(path.strip_prefix(prefix.as_bytes()), Some([] | [b'/', ..]))
+            }
             Self::ChangedAfter(position) => changed_position > position,
             Self::Conflicts => flags & FLAG_CONFLICT != 0,
             Self::Blocks => flags & FLAG_BLOCKS != 0,
@@ -139,26 +137,14 @@ impl<'a> PageReader<'a> {
     /// Returns the stored state of `path`, which is empty if it has none.
     pub fn read_state(&mut self, path: &str) -> Result<PathState> {
         let page = match self.page.take() {
-            Some(page) if page.covers(path) => page,
+            Some(page) if page.covers(path.as_bytes()) => page,
             _ => Page::load(self.connection, path)?,
         };
         let entries = &self.page.insert(page).entries;
-        match entries.binary_search_by(|entry| entry.path.as_str().cmp(path)) {
-            Ok(index) => entries[index].decode_state(),
+        match entries.search(entries.len(), path) {
+            Ok(index) => entries.decode_state(index),
             Err(_) => Ok(PathState::default()),
         }
-    }
-
-    /// Returns the tombstones of `path` that were moved out of its page, at least those from `depth`.
-    pub fn list_archived_tombstones(&self, path: &str, depth: u64) -> Result<Vec<VersionRef>> {
-        let mut statement = (self.connection)
-            .prepare_cached("SELECT data FROM tombstones WHERE path = ?1 AND max_depth >= ?2")?;
-        let mut versions = Vec::new();
-        for data in statement.query_map(params![path, depth as i64], |row| row.get(0))? {
-            versions.extend(decode_checked(data?, read_versions)?);
-        }
-        versions.sort_unstable();
-        Ok(versions)
     }
 }
 
@@ -171,38 +157,62 @@ pub(super) fn scan_states<'a>(
     Ok(first_paths.flat_map(move |first_path| {
         let (entries, error) = match Page::load(connection, &first_path) {
             Ok(page) => (page.entries, None),
-            Err(error) => (Vec::new(), Some(Err(error))),
+            Err(error) => (Entries::default(), Some(Err(error))),
         };
-        (entries.into_iter())
-            .filter(move |entry| filter.matches(&entry.path, entry.changed_position, entry.flags))
-            .map(|entry| entry.decode_state().map(|state| (entry.path, state)))
-            .chain(error)
+        let matches = (0..entries.len()).filter_map(move |index| {
+            let entry = entries.get(index);
+            (filter.matches(
+                entry.get_path(),
+                entry.get_changed_position(),
+                entry.get_flags(),
+            ))
+            .then(|| Ok((entry.decode_path()?, entries.decode_state(index)?)))
+        });
+        matches.chain(error)
     }))
 }
 
-/// Replaces the stored states of the paths in `states`.
-pub(super) fn write_states(
-    connection: &Connection,
-    states: BTreeMap<TreePath, PathState>,
-) -> Result<()> {
-    let mut states = states.into_iter().peekable();
-    while let Some((path, _)) = states.peek() {
-        let mut page = Page::load(connection, path)?;
-        let mut old_entries = mem::take(&mut page.entries).into_iter().peekable();
-        let mut writer = PageWriter::new(connection, page.first_path.clone());
-        while let Some((path, mut state)) = states.next_if(|(path, _)| page.covers(path)) {
-            while let Some(entry) = old_entries.next_if(|entry| entry.path <= path) {
-                if entry.path < path {
-                    writer.push(entry)?;
-                }
-            }
+/// Merges `delta` into the stored states, rewriting each page that it affects once.
+pub(super) fn write_delta(connection: &Connection, delta: Delta) -> Result<()> {
+    let mut merge = Merge::new(delta, Some(connection));
+    while let Some(path) = merge.peek_path() {
+        let page = Page::load(connection, path)?;
+        let mut writer = PageWriter::new(connection);
+        let mut unwritten_count = page.entries.len();
+        while let Some(path) = merge.peek_path().filter(|path| *page.first_path <= ***path) {
+            let found = page.entries.search(unwritten_count, path);
+            let (index, above_index) =
+                found.map_or_else(|index| (index, index), |index| (index, index + 1));
+            writer.copy_entries(&page.entries, above_index..unwritten_count)?;
+            unwritten_count = index;
+            let state = found
+                .ok()
+                .map(|index| page.entries.decode_state(index))
+                .transpose()?;
+            let (path, mut state) = merge.merge_next(state.unwrap_or_default())?;
             archive_tombstones(connection, &path, &mut state)?;
-            writer.push(PageEntry::new(path, &state))?;
+            writer.push(|output| Entry::encode(&path, &state, output))?;
         }
-        old_entries.try_for_each(|entry| writer.push(entry))?;
-        writer.write_page(writer.entries.len())?;
+        writer.copy_entries(&page.entries, 0..unwritten_count)?;
+        writer.write_page(writer.ends.len(), Some(&page.first_path))?;
     }
     Ok(())
+}
+
+/// Returns the tombstones of `path` that were moved out of its page, at least those from `depth`, sorted.
+pub(super) fn list_archived_tombstones(
+    connection: &Connection,
+    path: &str,
+    depth: u64,
+) -> Result<Vec<VersionRef>> {
+    let mut statement = connection
+        .prepare_cached("SELECT data FROM tombstones WHERE path = ?1 AND max_depth >= ?2")?;
+    let mut versions = Vec::new();
+    for data in statement.query_map(params![path, depth as i64], |row| row.get(0))? {
+        versions.extend(decode_checked(data?, read_versions)?);
+    }
+    versions.sort_unstable();
+    Ok(versions)
 }
 
 /// Returns the value that [`write_progress`] stored, decoded by `decode`.
@@ -239,125 +249,92 @@ impl Page {
             return Ok(Self::default());
         };
         let page = Self {
-            entries: decode_checked(data, decode_entries)?,
+            entries: Entries::decode(remove_checksum(data)?)?,
             first_path,
             next_path,
         };
-        let boundary_entries = [page.entries.first(), page.entries.last()];
-        match page.covers(path)
-            && boundary_entries
-                .iter()
-                .flatten()
-                .all(|e| page.covers(&e.path))
+        let covers_entry = |index| page.covers(page.entries.get(index).get_path());
+        let last_index = page.entries.len().checked_sub(1);
+        match page.covers(path.as_bytes())
+            && last_index.is_some_and(|last| covers_entry(0) && covers_entry(last))
         {
             true => Ok(page),
             false => Err(report_damage("a page has the wrong key").into()),
         }
     }
 
-    fn covers(&self, path: &str) -> bool {
-        *self.first_path <= *path && self.next_path.as_deref().is_none_or(|next| path < next)
+    fn covers(&self, path: &[u8]) -> bool {
+        self.first_path.as_bytes() <= path
+            && self
+                .next_path
+                .as_ref()
+                .is_none_or(|next| path < next.as_bytes())
     }
 }
 
-impl PageEntry {
-    fn new(path: TreePath, state: &PathState) -> Self {
-        let mut encoded = Vec::with_capacity(128);
-        state.encode(&mut encoded);
-        Self {
-            flags: compute_flags(&path, state),
-            path,
-            changed_position: state.changed_position,
-            state: encoded.into(),
-        }
-    }
-
-    fn decode_state(&self) -> Result<PathState> {
-        let state = PathState::decode(Reader::new(self.state.clone()), self.changed_position);
-        Ok(state.map_err(report_damage)?)
-    }
-
-    fn get_size(&self) -> usize {
-        self.path.get_name().len() + self.state.len()
-    }
-}
-
-/// Writes ascending entries as one or more pages.
+/// Writes descending entries as one or more pages.
 struct PageWriter<'a> {
     connection: &'a Connection,
-    first_path: String,
-    entries: Vec<PageEntry>,
-    byte_count: usize,
+    /// The unwritten entries, greatest path first.
+    data: Vec<u8>,
+    /// The end of each entry in `data`.
+    ends: Vec<usize>,
 }
 
 impl<'a> PageWriter<'a> {
-    fn new(connection: &'a Connection, first_path: String) -> Self {
+    fn new(connection: &'a Connection) -> Self {
         Self {
             connection,
-            first_path,
-            entries: Vec::new(),
-            byte_count: 0,
+            data: Vec::with_capacity(3 * TARGET_PAGE_BYTES),
+            ends: Vec::with_capacity(256),
         }
     }
 
-    fn push(&mut self, entry: PageEntry) -> Result<()> {
-        self.byte_count += entry.get_size();
-        self.entries.push(entry);
-        while self.byte_count > 2 * TARGET_PAGE_BYTES && self.entries.len() > 1 {
-            self.write_page(self.entries.len() / 2)?;
+    fn copy_entries(&mut self, entries: &Entries, indexes: std::ops::Range<usize>) -> Result<()> {
+        (indexes.rev()).try_for_each(|index| {
+            self.push(|output| output.extend_from_slice(entries.get(index).0))
+        })
+    }
+
+    fn push(&mut self, write_entry: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        write_entry(&mut self.data);
+        self.ends.push(self.data.len());
+        while self.data.len() > 2 * TARGET_PAGE_BYTES && self.ends.len() > 1 {
+            let count = self.ends.partition_point(|end| *end <= TARGET_PAGE_BYTES);
+            self.write_page(count.max(1), None)?;
         }
         Ok(())
     }
 
-    /// Writes the first `count` entries as a page.
-    fn write_page(&mut self, count: usize) -> Result<()> {
-        let mut data = Vec::with_capacity(2 * TARGET_PAGE_BYTES);
-        let (mut changed_position, mut flags, mut previous_path) = (0, 0, "");
-        for entry in &self.entries[..count] {
-            write_path(&mut data, &entry.path, previous_path);
-            data.write_varint(entry.changed_position);
-            data.write_u8(entry.flags);
-            data.write_bytes(&entry.state);
-            changed_position = entry.changed_position.max(changed_position);
-            flags |= entry.flags;
-            previous_path = &entry.path;
-            self.byte_count -= entry.get_size();
+    /// Writes the first `count` entries as the page that starts at `first_path`, or else at the least of them.
+    fn write_page(&mut self, count: usize, first_path: Option<&str>) -> Result<()> {
+        let length = self.ends[count - 1];
+        let get_entry = |index: usize| {
+            Entry(&self.data[index.checked_sub(1).map_or(0, |i| self.ends[i])..self.ends[index]])
+        };
+        let (mut data, mut changed_position, mut flags) = (Vec::with_capacity(length + 8), 0, 0);
+        for entry in (0..count).rev().map(get_entry) {
+            data.extend_from_slice(entry.0);
+            changed_position = entry.get_changed_position().max(changed_position);
+            flags |= entry.get_flags();
         }
+        let least_path = get_entry(count - 1).decode_path()?;
         let mut statement = self.connection.prepare_cached(
             "INSERT INTO pages (first_path, changed_position, flags, data) VALUES (?1, ?2, ?3, ?4)
              ON CONFLICT DO UPDATE SET changed_position = ?2, flags = ?3, data = ?4",
         )?;
-        let data = append_checksum(data);
+        let first_path = first_path.unwrap_or(&least_path);
         statement.execute(params![
-            self.first_path,
+            first_path,
             changed_position as i64,
             flags,
-            data
+            append_checksum(data)
         ])?;
-        self.entries.drain(..count);
-        if let Some(next) = self.entries.first() {
-            self.first_path = next.path.to_string();
-        }
+        self.data.drain(..length);
+        self.ends.drain(..count);
+        self.ends.iter_mut().for_each(|end| *end -= length);
         Ok(())
     }
-}
-
-fn decode_entries(reader: &mut Reader) -> Result<Vec<PageEntry>, DecodeError> {
-    let mut entries = Vec::<PageEntry>::with_capacity(128);
-    while !reader.is_empty() {
-        let path = read_path(reader, entries.last().map_or("", |entry| &entry.path))?;
-        let path = String::from_utf8(path).map_err(|_| DecodeError::InvalidValue {
-            field: "path",
-            value: entries.len() as u64,
-        })?;
-        entries.push(PageEntry {
-            path: TreePath::new_unchecked(path),
-            changed_position: reader.read_varint()?,
-            flags: reader.read_u8()?,
-            state: reader.read_bytes("state length", reader.len())?,
-        });
-    }
-    Ok(entries)
 }
 
 fn archive_tombstones(connection: &Connection, path: &str, state: &mut PathState) -> Result<()> {
@@ -374,34 +351,9 @@ fn archive_tombstones(connection: &Connection, path: &str, state: &mut PathState
     Ok(())
 }
 
-fn compute_flags(path: &TreePath, state: &PathState) -> u8 {
-    let affects_conflicts =
-        state.has_conflict() || (state.is_occupied() && path.get_name().contains(CONFLICT_MARKER));
-    let has_blocks = (state.live.iter()).any(|v| matches!(v.content, ContentRef::Blocks(_)));
-    (FLAG_CONFLICT * u8::from(affects_conflicts)) | (FLAG_BLOCKS * u8::from(has_blocks))
-}
-
-/// SQLite does not detect bit rot in a value, and a wrong state could delete a user's file.
-fn append_checksum(mut data: Vec<u8>) -> Vec<u8> {
-    let hash = blake3::hash(&data);
-    data.extend_from_slice(&hash.as_bytes()[..CHECKSUM_BYTES]);
-    data
-}
-
 fn decode_checked<T>(
-    mut data: Vec<u8>,
+    data: Vec<u8>,
     decode: impl FnOnce(&mut Reader) -> Result<T, DecodeError>,
 ) -> Result<T> {
-    let length = data.len().saturating_sub(CHECKSUM_BYTES);
-    if blake3::hash(&data[..length]).as_bytes()[..CHECKSUM_BYTES] != data[length..] {
-        return Err(report_damage("a checksum does not match").into());
-    }
-    data.truncate(length);
-    Ok(decode(&mut Reader::new(data)).map_err(report_damage)?)
-}
-
-fn report_damage(cause: impl std::fmt::Display) -> StoreError {
-    StoreError::Damaged {
-        description: format!("tree index: {cause}"),
-    }
+    Ok(decode(&mut Reader::new(remove_checksum(data)?)).map_err(report_damage)?)
 }

@@ -1,33 +1,18 @@
-//! Brings path states up to date with a history: new segments, late keys and changed cutoffs.
+//! Follows a history: new segments, late keys and changed cutoffs.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use gannet_core::{
-    BranchIndex, Cursor, EpochId, History, RepositoryState, SegmentEntry,
+    BranchIndex, Cursor, EpochId, HashedSegment, History, RepositoryState, SegmentEntry,
     codec::{DecodeError, Reader, Writer},
     scan_segments,
 };
-use rusqlite::Connection;
 
-use super::{
-    pages::PageReader,
-    state::{PathState, RevokedChange, Version},
-};
+use super::delta::Delta;
 use crate::{
-    Keyring, Payload, Result, TreePath, VersionRef,
+    Keyring, Result,
     history::{Effectiveness, OperationView},
 };
-
-/// The most paths that a replay collects before it merges them. It bounds memory.
-const MAX_DELTA_PATHS: usize = 60_000;
-
-/// The changes of some operations, reduced by path.
-#[derive(Default)]
-pub(super) struct Delta(HashMap<TreePath, PathState>);
-
-/// The states that differ from the stored pages, if there are any.
-#[derive(Default)]
-pub(super) struct Overlay(pub BTreeMap<TreePath, PathState>);
 
 /// Which operations a set of path states reflects.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,88 +29,6 @@ struct PendingRange {
     first_position: u64,
     last_position: u64,
     effective_count: u64,
-}
-
-impl Delta {
-    /// Adds the changes of `operation`, which must not have been added to this or a merged delta.
-    pub fn add_operation(
-        &mut self,
-        operation: &OperationView,
-        payload: Payload,
-        is_effective: bool,
-    ) {
-        let (depth, id) = (operation.get_depth(), operation.get_id());
-        let position = operation.entry.position;
-        for change in payload.changes {
-            let state = self.0.entry(change.path).or_default();
-            state.changed_position = state.changed_position.max(position);
-            if !is_effective {
-                state.add_revoked(RevokedChange {
-                    version: VersionRef::new(depth, &id),
-                    supersedes: change.supersedes,
-                });
-                continue;
-            }
-            state.supersede_versions(change.supersedes);
-            if let Some(file) = change.file {
-                state.add_version(Version {
-                    depth,
-                    operation: id,
-                    position,
-                    content: file.content.to_ref(),
-                    size: file.size,
-                    mtime_ns: file.mtime_ns,
-                    executable: file.executable,
-                });
-            }
-        }
-    }
-}
-
-impl Overlay {
-    /// Merges `delta` into the states of this overlay, and of the pages behind `connection`.
-    pub fn merge(&mut self, delta: Delta, connection: Option<&Connection>) -> Result<()> {
-        let mut changes: Vec<_> = delta.0.into_iter().collect();
-        changes.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
-        let mut pages = connection.map(PageReader::new);
-        let mut child_count_changes = HashMap::<String, i64>::new();
-        for (path, change) in changes {
-            let mut state = self.take_state(&path, &mut pages)?;
-            if let Some(pages) = &pages {
-                restore_tombstones(pages, &path, &mut state, &change)?;
-            }
-            let was_live = !state.live.is_empty();
-            state.merge(change);
-            let count_change = i64::from(!state.live.is_empty()) - i64::from(was_live);
-            if let (Some((parent, _)), true) = (path.rsplit_once('/'), count_change != 0) {
-                match child_count_changes.get_mut(parent) {
-                    Some(total) => *total += count_change,
-                    None => drop(child_count_changes.insert(parent.into(), count_change)),
-                }
-            }
-            self.0.insert(path, state);
-        }
-        let mut count_changes = BTreeMap::<&str, i64>::new();
-        for (parent, count_change) in &child_count_changes {
-            let ancestors = parent.match_indices('/').map(|(index, _)| &parent[..index]);
-            for directory in ancestors.chain([parent.as_str()]) {
-                *count_changes.entry(directory).or_default() += count_change;
-            }
-        }
-        for (directory, count_change) in count_changes.into_iter().filter(|(_, c)| *c != 0) {
-            let mut state = self.take_state(directory, &mut pages)?;
-            state.descendant_count = state.descendant_count.saturating_add_signed(count_change);
-            self.0.insert(TreePath::new_unchecked(directory), state);
-        }
-        Ok(())
-    }
-
-    fn take_state(&mut self, path: &str, pages: &mut Option<PageReader>) -> Result<PathState> {
-        match (self.0.remove(path), pages) {
-            (None, Some(pages)) => pages.read_state(path),
-            (state, _) => Ok(state.unwrap_or_default()),
-        }
-    }
 }
 
 impl Progress {
@@ -163,59 +66,52 @@ impl Progress {
         Ok(true)
     }
 
-    /// Passes the operations of `state` that are not reflected yet to `merge`. `self` must be valid
-    /// for `state`. After an error, discard `self` and the states.
+    /// Adds the operations of `state` that are not reflected yet to `delta`, until it is full, and returns
+    /// whether that was all. `self` must be valid for `state`. After an error, discard `self` and `delta`.
     pub fn advance(
         &mut self,
         history: &dyn History,
         state: &RepositoryState,
         keyring: &mut Keyring,
-        merge: &mut dyn FnMut(Delta) -> Result<()>,
-    ) -> Result<()> {
+        delta: &mut Delta,
+    ) -> Result<bool> {
         self.effectiveness = Effectiveness::new(state);
-        let late: BTreeMap<_, _> = (self.pending)
-            .extract_if(.., |epoch, _| keyring.get_key(state, epoch).is_some())
-            .collect();
-        let late_start = late.values().map(|range| range.first_position - 1).min();
-        let late_end = late.values().map(|range| range.last_position).max();
         let repository = state.get_repository();
-        let old_position = self.cursor.position;
-        let segments = scan_segments(
-            history,
-            repository,
-            late_start.unwrap_or(0),
-            late_end.unwrap_or(0),
-        )
-        .chain(scan_segments(
-            history,
-            repository,
-            old_position,
-            state.get_position(),
-        ));
-        let mut delta = Delta::default();
-        for segment in segments {
-            let (entry, segment) = segment?;
-            for operation in OperationView::iter_segment(&entry, &segment) {
-                let Some(epoch) = operation.get_epoch() else {
-                    continue;
-                };
-                if entry.position <= old_position && !late.contains_key(epoch) {
-                    continue;
+        let mut late_epochs: Vec<EpochId> = self.pending.keys().copied().collect();
+        late_epochs.retain(|epoch| keyring.get_key(state, epoch).is_some());
+        for epoch in late_epochs {
+            let mut range = self.pending[&epoch];
+            for segment in scan_segments(
+                history,
+                repository,
+                range.first_position - 1,
+                range.last_position,
+            ) {
+                let (entry, segment) = segment?;
+                if delta.is_full() {
+                    range.first_position = entry.position;
+                    self.pending.insert(epoch, range);
+                    return Ok(false);
                 }
-                let is_effective = self.effectiveness.contains(operation.get_point());
-                match operation.decrypt(state, keyring) {
-                    Some(Ok(payload)) => delta.add_operation(&operation, payload, is_effective),
-                    Some(Err(_)) => {}
-                    None => self.add_pending(epoch, &entry, is_effective),
-                }
+                self.add_segment(&entry, &segment, Some(&epoch), state, keyring, delta);
             }
-            if delta.0.len() >= MAX_DELTA_PATHS {
-                merge(std::mem::take(&mut delta))?;
-            }
+            self.pending.remove(&epoch);
         }
-        self.cursor = state.get_totals().cursor;
-        self.operation_count = state.get_totals().operation_count;
-        merge(delta)
+        for segment in scan_segments(
+            history,
+            repository,
+            self.cursor.position,
+            state.get_position(),
+        ) {
+            let (entry, segment) = segment?;
+            if delta.is_full() {
+                return Ok(false);
+            }
+            self.add_segment(&entry, &segment, None, state, keyring, delta);
+            self.cursor = entry.get_cursor();
+            self.operation_count += entry.get_operation_count();
+        }
+        Ok(true)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -251,7 +147,7 @@ impl Progress {
         let pending = reader.read_list("epoch count", reader.len(), |reader| {
             let epoch = EpochId(reader.read_array()?);
             let range = PendingRange {
-                first_position: reader.read_sequence()?,
+                first_position: reader.read_sequence()?.max(1),
                 last_position: reader.read_sequence()?,
                 effective_count: reader.read_varint()?,
             };
@@ -267,6 +163,30 @@ impl Progress {
         })
     }
 
+    /// Adds the changes operations of `segment`, or only those under `only_epoch`.
+    fn add_segment(
+        &mut self,
+        entry: &SegmentEntry,
+        segment: &HashedSegment,
+        only_epoch: Option<&EpochId>,
+        state: &RepositoryState,
+        keyring: &mut Keyring,
+        delta: &mut Delta,
+    ) {
+        for operation in OperationView::iter_segment(entry, segment) {
+            let is_selected = |epoch: &&EpochId| only_epoch.is_none_or(|only| only == *epoch);
+            let Some(epoch) = operation.get_epoch().filter(is_selected) else {
+                continue;
+            };
+            let is_effective = self.effectiveness.contains(operation.get_point());
+            match operation.decrypt(state, keyring) {
+                Some(Ok(payload)) => delta.add_operation(&operation, payload, is_effective),
+                Some(Err(_)) => {}
+                None => self.add_pending(epoch, entry, is_effective),
+            }
+        }
+    }
+
     fn add_pending(&mut self, epoch: &EpochId, entry: &SegmentEntry, is_effective: bool) {
         let range = self.pending.entry(*epoch).or_insert(PendingRange {
             first_position: entry.position,
@@ -276,24 +196,4 @@ impl Progress {
         range.last_position = entry.position;
         range.effective_count += u64::from(is_effective);
     }
-}
-
-/// Gives `state` back the archived tombstones that cancel a version in `change`.
-fn restore_tombstones(
-    pages: &PageReader,
-    path: &str,
-    state: &mut PathState,
-    change: &PathState,
-) -> Result<()> {
-    let min_depth = change.list_versions().map(|version| version.depth).min();
-    let Some(depth) = min_depth.filter(|depth| *depth < state.archived_depth_bound) else {
-        return Ok(());
-    };
-    let archived = pages.list_archived_tombstones(path, depth)?;
-    for version in change.list_versions() {
-        if archived.binary_search(&version).is_ok() {
-            state.add_tombstone(version);
-        }
-    }
-    Ok(())
 }

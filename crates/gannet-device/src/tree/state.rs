@@ -151,6 +151,11 @@ impl PathState {
     /// Adds the changes that `other` summarises, none of which this state has seen.
     pub fn merge(&mut self, other: PathState) {
         self.changed_position = self.changed_position.max(other.changed_position);
+        if self.live.is_empty() && self.revoked.is_empty() && self.tombstones.is_empty() {
+            (self.live, self.revoked, self.tombstones) =
+                (other.live, other.revoked, other.tombstones);
+            return;
+        }
         // Superseding first keeps `live` from growing.
         self.supersede_versions(other.tombstones);
         for version in other.live {

@@ -4,11 +4,13 @@ use std::{
     fs::{self, File, OpenOptions},
     io,
     path::{Path, PathBuf},
-    sync::Once,
+    sync::{Arc, Once},
+    thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use rusqlite::{Connection, TransactionBehavior, config::DbConfig};
+use rusqlite::{Connection, TransactionBehavior, config::DbConfig, wal::CheckpointMode};
 
 use crate::{
     StoreError,
@@ -20,6 +22,13 @@ use crate::{
 const MAX_IDLE_CONNECTIONS: usize = 32;
 /// Every new process reads the whole write-ahead log, so the last one to exit checkpoints a longer one.
 const MAX_WAL_BYTES_AT_CLOSE: u64 = 512 << 10;
+/// A checkpoint starts in the background when this many pages wait in the write-ahead log.
+const CHECKPOINT_PAGES: i32 = 2000;
+/// A checkpoint stops the writer only for a remainder of this many pages, or after this many passes.
+const FINAL_PASS_PAGES: i32 = 64;
+const MAX_CONCURRENT_PASSES: usize = 4;
+/// How long the final pass waits for readers of older snapshots.
+const READER_TIMEOUT: Duration = Duration::from_millis(5);
 const FAILURE_SUFFIX: &str = "-failed";
 const READER_CACHE_KIB: i64 = 1 << 10;
 const WRITER_CACHE_KIB: i64 = 32 << 10;
@@ -41,7 +50,16 @@ pub struct Database {
     path: PathBuf,
     schema: Schema,
     readers: Mutex<Vec<Connection>>,
-    writer: Mutex<Option<Connection>>,
+    writer: Arc<Mutex<Option<Connection>>>,
+    checkpoint: Mutex<Checkpoint>,
+}
+
+/// The latest background checkpoint.
+#[derive(Debug, Default)]
+struct Checkpoint {
+    thread: Option<JoinHandle<()>>,
+    /// The length of the write-ahead log when it started, or 0 once the log has restarted.
+    page_count: i32,
 }
 
 impl Database {
@@ -54,7 +72,8 @@ impl Database {
             path: path.into(),
             schema,
             readers: Mutex::default(),
-            writer: Mutex::default(),
+            writer: Arc::default(),
+            checkpoint: Mutex::default(),
         };
         let version = match database.read(get_version)? {
             0 => database.create_tables()?,
@@ -126,6 +145,7 @@ impl Database {
             Ok(value)
         })();
         if connection.is_autocommit() {
+            self.start_checkpoint_if_due(&connection);
             *slot = Some(connection);
         }
         result
@@ -161,10 +181,38 @@ impl Database {
         connection
             .execute_batch(&format!(
                 "PRAGMA synchronous = {synchronous}; PRAGMA cache_size = -{cache_kib};
-                 PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 67108864"
+                 PRAGMA wal_autocheckpoint = 0; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 67108864"
             ))
             .map_err(|error| self.convert_error(error))?;
         Ok(connection)
+    }
+
+    fn start_checkpoint_if_due(&self, connection: &Connection) {
+        let Ok((page_count, _)) = connection.wal_checkpoint_v2(Some("main"), CheckpointMode::NOOP)
+        else {
+            return;
+        };
+        let mut checkpoint = self.checkpoint.lock();
+        if page_count < checkpoint.page_count {
+            checkpoint.page_count = 0;
+        }
+        if page_count - checkpoint.page_count >= CHECKPOINT_PAGES
+            && checkpoint
+                .thread
+                .as_ref()
+                .is_none_or(JoinHandle::is_finished)
+        {
+            let (path, writer) = (self.path.clone(), self.writer.clone());
+            let thread = thread::Builder::new().name("checkpoint".into()).spawn(move || {
+                if let Err(error) = run_checkpoint(&path, &writer) {
+                    tracing::warn!(%error, path = %path.display(), "checkpoint failed and will be retried");
+                }
+            });
+            *checkpoint = Checkpoint {
+                thread: thread.ok(),
+                page_count,
+            };
+        }
     }
 
     /// Creates the tables unless another process just did, and returns the file's version.
@@ -256,14 +304,42 @@ impl Database {
 
 impl Drop for Database {
     fn drop(&mut self) {
+        if let Some(thread) = self.checkpoint.get_mut().thread.take() {
+            let _ = thread.join();
+        }
         let wal = fs::metadata(self.get_sibling_path("-wal"));
         if wal.is_ok_and(|wal| wal.len() > MAX_WAL_BYTES_AT_CLOSE) {
-            for connection in self.readers.get_mut().iter().chain(&*self.writer.get_mut()) {
+            for connection in self.readers.get_mut().iter().chain(&*self.writer.lock()) {
                 // On failure the log stays, and the next process tries again.
                 let _ = connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false);
             }
         }
     }
+}
+
+/// Copies the write-ahead log into the database beside the writer, which waits only for the last few pages.
+fn run_checkpoint(path: &Path, writer: &Mutex<Option<Connection>>) -> Result<(), StoreError> {
+    let connection = open_connection(path)?;
+    connection.execute_batch("PRAGMA fullfsync = ON; SELECT count(*) FROM sqlite_schema")?;
+    let run_pass = |mode| match connection.wal_checkpoint_v2(Some("main"), mode) {
+        // Another process is checkpointing, or a reader outlasted the timeout.
+        Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseBusy) => {
+            Ok((0, 0))
+        }
+        result => result,
+    };
+    for _ in 0..MAX_CONCURRENT_PASSES {
+        run_pass(CheckpointMode::PASSIVE)?;
+        let (page_count, copied_count) = run_pass(CheckpointMode::NOOP)?;
+        if page_count - copied_count <= FINAL_PASS_PAGES {
+            break;
+        }
+    }
+    // The log restarts only if a write begins when all of it is copied and no reader uses it.
+    let _writer = writer.lock();
+    connection.busy_timeout(READER_TIMEOUT)?;
+    run_pass(CheckpointMode::RESTART)?;
+    Ok(())
 }
 
 fn open_connection(path: &Path) -> Result<Connection, StoreError> {

@@ -19,7 +19,7 @@ const SECTOR_BYTES: usize = 512;
 /// The unit that the page cache marks dirty or clean.
 const PAGE_BYTES: usize = 4096;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Image {
     directory: PathBuf,
 }
@@ -77,7 +77,9 @@ impl Image {
         let metadata = file.metadata()?;
         let key = get_key(&metadata);
         let mut current = vec![0; metadata.len() as usize];
-        file.read_exact_at(&mut current, 0)?;
+        // A concurrent `open` may have truncated the file, which is not an intercepted call.
+        let length = file.read_at(&mut current, 0)?;
+        current.truncate(length);
         let mut durable = self.read(&key)?;
         durable.resize(current.len(), 0);
         let mut lost_pages = self.read(&format!("{key}.lost"))?;

@@ -44,7 +44,7 @@ pub enum PowerLoss {
 }
 
 /// A directory tree whose durability is simulated. Any number of processes may be attached.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Disk {
     directory: PathBuf,
     image: Image,

@@ -7,6 +7,7 @@ pub mod harness;
 mod bad_input;
 mod convergence;
 mod daemon;
+mod disk_faults;
 mod files;
 mod history;
 mod reference;

@@ -19,6 +19,8 @@ pub struct Device {
     pub home: PathBuf,
     /// The working directory, which is every command's current directory.
     pub directory: PathBuf,
+    /// Further environment variables of every command.
+    pub variables: Vec<(&'static str, PathBuf)>,
 }
 
 impl Device {
@@ -29,6 +31,7 @@ impl Device {
             name: name.to_owned(),
             home: root.join("home"),
             directory,
+            variables: Vec::new(),
         }
     }
 
@@ -37,6 +40,7 @@ impl Device {
         let mut command = build_command();
         command
             .env("GANNET_HOME", &self.home)
+            .envs(self.variables.clone())
             .current_dir(&self.directory)
             .args(arguments);
         command

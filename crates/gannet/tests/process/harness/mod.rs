@@ -76,7 +76,28 @@ impl Environment {
 
     /// Starts a relay with additional command-line `arguments`, which also apply to restarts.
     pub fn start_relay_with(&self, name: &str, arguments: &[&str]) -> Relay {
-        Relay::start(self.get_path(name), arguments)
+        Relay::start(self.get_path(name), arguments, Vec::new())
+    }
+
+    /// Starts a relay whose data and identity are on a new simulated disk.
+    #[cfg(target_os = "linux")]
+    pub fn start_relay_on_disk(&self, name: &str) -> (Relay, gannet_disk::Disk) {
+        let disk = gannet_disk::Disk::create(&self.get_path(name)).unwrap();
+        let variables = disk.list_variables().unwrap().into();
+        (
+            Relay::start(disk.get_path().join("relay"), &[], variables),
+            disk,
+        )
+    }
+
+    /// Creates a device whose home and working directory are on a new simulated disk.
+    #[cfg(target_os = "linux")]
+    pub fn create_device_on_disk(&self, name: &str) -> (Device, gannet_disk::Disk) {
+        let disk = gannet_disk::Disk::create(&self.get_path(name)).unwrap();
+        let mut device = Device::create(&disk.get_path(), name);
+        device.variables = disk.list_variables().unwrap().into();
+        disk.sync_all().unwrap();
+        (device, disk)
     }
 
     /// Creates devices that share one repository on `relay`. The first is its creator; the others

@@ -12,16 +12,22 @@ pub struct Relay {
     pub data_directory: PathBuf,
     /// Additional arguments for the next start.
     pub arguments: Vec<String>,
+    variables: Vec<(&'static str, PathBuf)>,
     process: Option<Process>,
 }
 
 impl Relay {
-    pub(super) fn start(data_directory: PathBuf, arguments: &[&str]) -> Self {
+    pub(super) fn start(
+        data_directory: PathBuf,
+        arguments: &[&str],
+        variables: Vec<(&'static str, PathBuf)>,
+    ) -> Self {
         let arguments = arguments.iter().map(ToString::to_string).collect();
         let mut relay = Self {
             url: String::new(),
             data_directory,
             arguments,
+            variables,
             process: None,
         };
         relay.spawn(&format!("{}:0", get_private_loopback_host()));
@@ -73,7 +79,8 @@ impl Relay {
         let mut command = build_command();
         command
             .args(["relay", "--listen", address, "--data"])
-            .arg(&self.data_directory);
+            .arg(&self.data_directory)
+            .envs(self.variables.clone());
         self.url = self
             .process
             .insert(Process::spawn(command.args(&self.arguments)))

@@ -4,6 +4,8 @@ pub mod blocks;
 mod error;
 pub mod filesystem;
 mod frame;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 pub mod history;
 pub mod sqlite;
 mod transfer;

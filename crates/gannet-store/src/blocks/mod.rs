@@ -2,7 +2,7 @@
 
 pub(crate) mod index;
 mod maintenance;
-mod pack;
+pub(crate) mod pack;
 mod volume;
 mod writer;
 

@@ -299,7 +299,10 @@ pub(super) fn write_header(buffer: &mut Vec<u8>, repository: &RepositoryId, reco
     });
 }
 
-fn decode_header(offset: u64, body: Vec<u8>) -> Result<(RepositoryId, BlockRecord), DecodeError> {
+pub(crate) fn decode_header(
+    offset: u64,
+    body: Vec<u8>,
+) -> Result<(RepositoryId, BlockRecord), DecodeError> {
     let mut reader = Reader::new(body);
     let repository = RepositoryId(reader.read_array()?);
     let id = BlockId(reader.read_array()?);

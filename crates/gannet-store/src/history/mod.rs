@@ -3,8 +3,8 @@
 //! A commit appends to the log, fsyncs it, and only then updates the index, which readers go through.
 
 mod cache;
-mod index;
-mod log;
+pub(crate) mod index;
+pub(crate) mod log;
 mod queue;
 mod repair;
 mod replay;

@@ -136,6 +136,22 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
     error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }
 
+/// Drops the clean pages some way behind `range`, which a long sequential read or write has just
+/// covered. The stream then reuses a few pages, and evicts nothing else from the page cache.
+/// See `journal/block-throughput.md`.
+pub fn release_cache_behind(file: &File, range: Range<u64>) {
+    const STEP_BYTES: u64 = 8 << 20;
+    const KEPT_BYTES: u64 = 16 << 20;
+    const REVISITED_BYTES: u64 = 64 << 20;
+    let boundary = range.end - range.end % STEP_BYTES;
+    if boundary > range.start {
+        release_cache(
+            file,
+            range.start.saturating_sub(REVISITED_BYTES)..boundary.saturating_sub(KEPT_BYTES),
+        );
+    }
+}
+
 pub use platform::start_writeback;
 pub(crate) use platform::*;
 
@@ -181,6 +197,13 @@ mod platform {
         }
     }
 
+    /// Drops the clean pages of `range` from the page cache.
+    pub fn release_cache(file: &File, range: Range<u64>) {
+        if let Some(length) = NonZeroU64::new(range.end - range.start) {
+            let _ = fadvise(file, range.start, Some(length), Advice::DontNeed);
+        }
+    }
+
     /// Makes reads through `file` fetch only the pages that they name.
     pub fn disable_readahead(file: &File) {
         let _ = fadvise(file, 0, None, Advice::Random);
@@ -198,6 +221,8 @@ mod platform {
     pub fn start_writeback(_: &File, _: Range<u64>) {}
 
     pub fn start_prefetch(_: &File, _: Range<u64>) {}
+
+    pub fn release_cache(_: &File, _: Range<u64>) {}
 
     pub fn disable_readahead(_: &File) {}
 }

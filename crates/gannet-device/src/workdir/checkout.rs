@@ -381,10 +381,9 @@ impl Write for StagedOutput<'_> {
         self.length += length as u64;
         self.progress.add_bytes(length as u64);
         if self.length - self.writeback_length >= WRITEBACK_INTERVAL_BYTES {
-            gannet_store::filesystem::start_writeback(
-                self.file,
-                self.writeback_length..self.length,
-            );
+            let range = self.writeback_length..self.length;
+            gannet_store::filesystem::start_writeback(self.file, range.clone());
+            gannet_store::filesystem::release_cache_behind(self.file, range);
             self.writeback_length = self.length;
         }
         Ok(length)

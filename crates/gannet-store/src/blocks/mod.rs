@@ -23,7 +23,7 @@ use self::index::BlockLocation;
 use crate::{
     StoreError,
     error::IoContext,
-    filesystem::is_media_error,
+    filesystem::{is_media_error, release_cache_behind},
     sqlite::{Database, Schema},
 };
 
@@ -32,6 +32,9 @@ pub const BLOCK_FORMAT_VERSION: u32 = 1;
 /// The default of [`BlockStoreOptions::reserve_bytes`].
 pub const DEFAULT_RESERVE_BYTES: u64 = 256 << 20;
 
+/// Blocks of this length belong to large files, which are read in the order in which they were
+/// written, so they need not stay in the page cache. Small ones are read in any order.
+const STREAMED_BLOCK_BYTES: u64 = 128 << 10;
 const INDEX_FILE_NAME: &str = "blocks.sqlite";
 const SCHEMA: Schema = Schema {
     version: BLOCK_FORMAT_VERSION,
@@ -259,8 +262,14 @@ impl BlockStore {
         };
         let path = self.get_pack_path(&location.pack);
         buffer.resize((range.end - range.start) as usize, 0);
-        match File::open(&path).and_then(|file| file.read_exact_at(buffer, range.start)) {
-            Ok(()) => Ok(true),
+        let read = |file: File| file.read_exact_at(buffer, range.start).map(|()| file);
+        match File::open(&path).and_then(read) {
+            Ok(file) => {
+                if range.end - range.start >= STREAMED_BLOCK_BYTES {
+                    release_cache_behind(&file, range);
+                }
+                Ok(true)
+            }
             Err(error)
                 if is_media_error(&error)
                     || matches!(

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::{
-    BlockStore,
+    BlockStore, STREAMED_BLOCK_BYTES,
     index::{self, BlockRecord},
     pack::{self, BLOCK_HEADER_BYTES, PackLease},
 };
@@ -160,6 +160,12 @@ impl BlockWriter {
             pack, path, file, ..
         } = &batch.lease;
         file.0.sync_data().with_path("sync", path)?;
+        if batch.block_bytes >= batch.block_count as u64 * STREAMED_BLOCK_BYTES {
+            filesystem::release_cache_behind(
+                &file.0,
+                batch.lease.indexed_length..batch.written_length,
+            );
+        }
         let mut duplicates = Vec::new();
         let value = self.store.get_index().write(|connection| {
             for (repository, pending) in &batch.repositories {

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Result;
+use gannet_link::LinkParameters;
 use gannet_net::{
     transport::{self, ConnectionReader, ConnectionWriter, Identity, Listener, Protocol},
     url::RemoteUrl,
@@ -26,16 +27,29 @@ pub enum Candidate {
     QuicCubic,
     /// quinn with BBR.
     QuicBbr,
-    /// quinn with CUBIC, a 64-packet initial window and a 100 ms initial RTT.
+    /// quinn with a loss-tolerant controller, a 48-packet initial window and a 100 ms initial RTT.
     QuicTuned,
+    /// quinn told the link's RTT, capacity and device count in advance: a bound on any controller.
+    QuicOracle,
+}
+
+/// A link, and the number of devices that share it. Only [`Candidate::QuicOracle`] may use it.
+#[derive(Clone, Copy)]
+pub struct LinkClass {
+    pub link: LinkParameters,
+    pub site_size: usize,
 }
 
 impl Candidate {
     /// Starts a server that answers exchanges, and returns its address.
-    pub async fn start_server(self, address: SocketAddr) -> Result<SocketAddr> {
+    pub async fn start_server(
+        self,
+        address: SocketAddr,
+        class: Option<LinkClass>,
+    ) -> Result<SocketAddr> {
         let identity = create_server_identity();
         if self.get_protocol().is_none() {
-            return quic::start_server(self, address, &identity);
+            return quic::start_server(self, address, &identity, class);
         }
         let mut listener = Listener::bind(address, &identity).await?;
         let address = listener.get_local_address();
@@ -52,11 +66,12 @@ impl Candidate {
     pub async fn connect(
         self,
         address: SocketAddr,
+        class: Option<LinkClass>,
     ) -> Result<(ConnectionReader, ConnectionWriter)> {
         let identity = Identity::from_seed(&[1; 32]);
         let pin = create_server_identity().get_peer_key();
         let Some(protocol) = self.get_protocol() else {
-            return quic::connect(self, address, &identity, pin).await;
+            return quic::connect(self, address, &identity, pin, class).await;
         };
         let url = RemoteUrl::new(address, pin);
         let connection =
@@ -70,7 +85,7 @@ impl Candidate {
             Self::Udp => Some(Protocol::Udp),
             Self::Tcp => Some(Protocol::Tcp),
             Self::Tls => Some(Protocol::Tls),
-            Self::QuicCubic | Self::QuicBbr | Self::QuicTuned => None,
+            Self::QuicCubic | Self::QuicBbr | Self::QuicTuned | Self::QuicOracle => None,
         }
     }
 }

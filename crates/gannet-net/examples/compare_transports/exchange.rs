@@ -26,16 +26,25 @@ pub async fn request(
     upload_bytes: usize,
     download_bytes: usize,
 ) -> Result<()> {
-    let mut message = [upload_bytes, download_bytes]
-        .map(|length| (length as u64).to_be_bytes())
-        .concat();
-    message.resize(MESSAGE_BYTES, 0);
-    writer.write_all(&message).await?;
+    write_request(&mut writer, upload_bytes, download_bytes).await?;
     tokio::try_join!(write_pattern(&mut writer, upload_bytes), async {
         read_pattern(&mut reader, download_bytes).await?;
         read_pattern(&mut reader, MESSAGE_BYTES).await
     })?;
     Ok(())
+}
+
+/// Writes the message that starts an exchange.
+pub async fn write_request(
+    writer: &mut ConnectionWriter,
+    upload_bytes: usize,
+    download_bytes: usize,
+) -> Result<()> {
+    let mut message = [upload_bytes, download_bytes]
+        .map(|length| (length as u64).to_be_bytes())
+        .concat();
+    message.resize(MESSAGE_BYTES, 0);
+    Ok(writer.write_all(&message).await?)
 }
 
 /// Runs the server's side, until the client closes.

@@ -5,13 +5,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::future::join_all;
-use gannet_link::{Emulator, EmulatorConfig, LinkId, LinkParameters};
+use gannet_link::{Emulator, LinkId, LinkParameters};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{candidate::Candidate, exchange};
+use crate::{
+    candidate::{Candidate, LinkClass},
+    exchange,
+};
 
 /// Name, devices per site, RTT in ms, `[download, upload]` in kbit/s, and loss fraction.
 const LINK_CLASSES: [(&str, usize, u64, [u64; 2], f64); 5] = [
@@ -64,27 +67,22 @@ struct Site {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let emulator = Emulator::start(&EmulatorConfig {
-        seed: arguments.seed,
-        thread_count: arguments.thread_count,
-        ..EmulatorConfig::default()
-    })?;
-    let unenforced = emulator.list_unenforced_properties();
-    ensure!(unenforced.is_empty(), "not enforced: {unenforced:?}");
+    let emulator = crate::start_emulator(arguments.seed, arguments.thread_count)?;
     let relay = emulator.add_link(LinkParameters::for_relay(arguments.relay_kbit_s));
     let reports = crate::build_runtime(2 * arguments.thread_count)?.block_on(async {
         let listen_address = (emulator.get_listen_address(), 0).into();
-        let port = arguments
-            .candidate
-            .start_server(listen_address)
-            .await?
-            .port();
         let mut classes = Vec::new();
         for (index, (name, site_size, rtt_ms, bandwidth, loss)) in (0..).zip(LINK_CLASSES) {
             if !name.contains(&arguments.class) {
                 continue;
             }
             let link = LinkParameters::for_site(Duration::from_millis(rtt_ms), bandwidth, loss);
+            let class = LinkClass { link, site_size };
+            let port = arguments
+                .candidate
+                .start_server(listen_address, Some(class))
+                .await?
+                .port();
             let mut random = ChaCha8Rng::seed_from_u64(arguments.seed << 8 | index);
             let mut sites = Vec::new();
             for _ in 0..arguments.device_count.div_ceil(site_size) {
@@ -92,7 +90,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 let address = emulator.add_route(link, relay, port)?;
                 sites.push(draw_site(arguments, &mut random, site_size, link, address));
             }
-            classes.push(run_class(arguments.candidate, &emulator, name, link, sites));
+            classes.push(run_class(
+                arguments.candidate,
+                &emulator,
+                name,
+                class,
+                sites,
+            ));
         }
         anyhow::Ok(join_all(classes).await)
     })?;
@@ -132,9 +136,10 @@ async fn run_class(
     candidate: Candidate,
     emulator: &Emulator,
     name: &str,
-    link: LinkParameters,
+    class: LinkClass,
     sites: Vec<Site>,
 ) -> String {
+    let link = class.link;
     let mut tasks = Vec::new();
     let mut payload_bytes = 0;
     for site in &sites {
@@ -151,7 +156,8 @@ async fn run_class(
                 (site.address, site.arrival, site.download_bytes);
             tasks.push(tokio::spawn(async move {
                 tokio::time::sleep(arrival).await;
-                time_exchange(candidate, address, upload_bytes, download_bytes).await / floor_s
+                time_exchange(candidate, class, address, upload_bytes, download_bytes).await
+                    / floor_s
             }));
         }
     }
@@ -177,6 +183,7 @@ async fn run_class(
 /// Returns the seconds that one exchange takes on a new connection, or infinity if it fails.
 async fn time_exchange(
     candidate: Candidate,
+    class: LinkClass,
     address: SocketAddr,
     upload_bytes: usize,
     download_bytes: usize,
@@ -184,7 +191,7 @@ async fn time_exchange(
     let start_time = Instant::now();
     let exchange = async {
         exchange::request(
-            candidate.connect(address).await?,
+            candidate.connect(address, Some(class)).await?,
             upload_bytes,
             download_bytes,
         )

@@ -47,7 +47,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let (start_time, client_start) = (Instant::now(), read_cpu_seconds());
         runtime.block_on(runtime.spawn(async move {
             for _ in 0..count {
-                exchange::request(candidate.connect(address).await?, 0, download_bytes).await?;
+                exchange::request(candidate.connect(address, None).await?, 0, download_bytes)
+                    .await?;
             }
             anyhow::Ok(())
         }))??;
@@ -82,7 +83,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 /// Prints the server's address, then its CPU seconds for each line of input until the input ends.
 pub fn serve(candidate: Candidate) -> Result<()> {
     let runtime = crate::build_runtime(2)?;
-    let address = runtime.block_on(candidate.start_server(([127, 0, 0, 1], 0).into()))?;
+    let address = runtime.block_on(candidate.start_server(([127, 0, 0, 1], 0).into(), None))?;
     println!("{address}");
     for _ in std::io::stdin().lines() {
         println!("{}", read_cpu_seconds());

@@ -6,16 +6,21 @@
 
 mod candidate;
 mod exchange;
+mod fairness;
 mod links;
 mod loopback;
 mod quic;
+mod quic_controller;
 
 use clap::Parser;
+use gannet_link::{Emulator, EmulatorConfig};
 
 #[derive(Parser)]
 enum Command {
     /// Times sync-shaped exchanges on the link classes of the morning storm.
     Links(links::Arguments),
+    /// Measures how UDP flows share a link with each other and with TCP.
+    Fairness,
     /// Measures start-up time, handshake CPU time and bulk rate against a server process.
     Loopback(loopback::Arguments),
     /// Runs the server of `loopback`.
@@ -26,6 +31,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Links(arguments) => links::run(&arguments),
+        Command::Fairness => fairness::run(),
         Command::Loopback(arguments) => loopback::run(&arguments),
         Command::Serve { candidate } => loopback::serve(candidate),
     }
@@ -36,4 +42,15 @@ fn build_runtime(thread_count: usize) -> std::io::Result<tokio::runtime::Runtime
         .worker_threads(thread_count)
         .enable_all()
         .build()
+}
+
+fn start_emulator(seed: u64, thread_count: usize) -> anyhow::Result<Emulator> {
+    let emulator = Emulator::start(&EmulatorConfig {
+        seed,
+        thread_count,
+        ..EmulatorConfig::default()
+    })?;
+    let unenforced = emulator.list_unenforced_properties();
+    anyhow::ensure!(unenforced.is_empty(), "not enforced: {unenforced:?}");
+    Ok(emulator)
 }

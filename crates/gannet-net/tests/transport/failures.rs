@@ -147,3 +147,44 @@ fn unknown_protocol_name_is_rejected() {
     let error = "quic".parse::<Protocol>().unwrap_err();
     assert!(matches!(error, TransportError::UnknownProtocol { .. }));
 }
+
+#[tokio::test]
+async fn changed_source_port_resets_a_udp_connection() {
+    let server = start_echo_server(LOOPBACK).await;
+    let front = UdpSocket::bind(LOOPBACK).await.unwrap();
+    let mut client = open_connection(&create_url(front.local_addr().unwrap()), Protocol::Udp).await;
+    let mut client_address = server;
+    for is_rebound in [false, true] {
+        // Like a NAT that lost its binding, the proxy has a new source port each time.
+        let back = UdpSocket::bind(LOOPBACK).await.unwrap();
+        let forward = async {
+            let (mut request, mut reply) = ([0; 1500], [0; 1500]);
+            loop {
+                tokio::select! {
+                    Ok((length, source)) = front.recv_from(&mut request) => {
+                        client_address = source;
+                        back.send_to(&request[..length], server).await.unwrap()
+                    }
+                    Ok(length) = back.recv(&mut reply) => {
+                        front.send_to(&reply[..length], client_address).await.unwrap()
+                    }
+                };
+            }
+        };
+        let exchange = async {
+            client.write_u8(7).await?;
+            client.flush().await?;
+            client.read_u8().await
+        };
+        let outcome = tokio::select! {
+            outcome = exchange => outcome.map_err(|error| error.kind()),
+            () = forward => unreachable!(),
+        };
+        let expected = if is_rebound {
+            Err(std::io::ErrorKind::ConnectionReset)
+        } else {
+            Ok(7)
+        };
+        assert_eq!(outcome, expected);
+    }
+}

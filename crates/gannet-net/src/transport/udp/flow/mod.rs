@@ -31,8 +31,10 @@ use received_packets::ReceivedPackets;
 use send_buffer::SendBuffer;
 use sent_packets::SentPackets;
 
-/// The largest UDP payload. It fits IPv6's minimum MTU, so no path drops it for its size.
+/// The largest UDP payload. It fits IPv6's minimum MTU, so almost no path drops it for its size.
 pub(super) const MAX_DATAGRAM_BYTES: usize = 1232;
+/// The largest UDP payload on a path that does. It fits the 576 bytes that every IPv4 host accepts.
+const FALLBACK_DATAGRAM_BYTES: usize = 548;
 /// The stream bytes that may be sent before the receiver states its window.
 const INITIAL_WINDOW_BYTES: u64 = 256 * 1024;
 /// The most stream bytes that either side buffers per direction.

@@ -2,10 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use super::{
-    MAX_DATAGRAM_BYTES,
-    frame::{Arrival, Frame, MAX_ACK_RANGES, MAX_NUMBER},
-};
+use super::frame::{Arrival, Frame, MAX_ACK_RANGES, MAX_NUMBER};
 
 /// The most ranges that are remembered. A packet before them counts as a duplicate.
 const MAX_TRACKED_RANGES: usize = 256;
@@ -13,6 +10,8 @@ const MAX_TRACKED_RANGES: usize = 256;
 const ACK_REDUNDANCY: usize = 4;
 /// The packets after which an acknowledgement is due whatever the delay.
 const MAX_UNACKNOWLEDGED_PACKETS: u32 = 64;
+/// The spacing of smaller packets says too little about the capacity.
+const MIN_PAIR_PACKET_BYTES: usize = 500;
 /// The weight that earlier packet pairs keep in the capacity estimate at each new pair.
 const PAIR_DECAY: f64 = 31.0 / 32.0;
 /// The spacing of pairs that must have been measured for an estimate, unless there were two pairs.
@@ -63,7 +62,7 @@ impl ReceivedPackets {
         let had_capacity = self.estimate_capacity() > 0;
         let is_pair =
             frame.is_back_to_back && is_in_order && number == self.latest_arrival.number + 1;
-        if is_pair && size > MAX_DATAGRAM_BYTES / 2 {
+        if is_pair && size > MIN_PAIR_PACKET_BYTES {
             let spacing = time.saturating_sub(self.latest_arrival.time);
             self.pair_count = self.pair_count.saturating_add(1);
             self.pair_bytes = self.pair_bytes * PAIR_DECAY + size as f64;

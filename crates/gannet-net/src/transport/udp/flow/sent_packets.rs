@@ -2,12 +2,16 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use super::{frame::Ack, send_buffer::Span};
+use super::{FALLBACK_DATAGRAM_BYTES, frame::Ack, send_buffer::Span};
 
 /// The shortest wait for a packet that later ones have overtaken.
 const MIN_REORDER_WINDOW: Duration = Duration::from_millis(1);
 /// The most packets declared lost that are remembered, to notice reordering.
 const MAX_REMEMBERED_LOSSES: usize = 16;
+/// The rounds in which only small packets arrive, after which the path's MTU is taken as too small.
+const BLACK_HOLE_ROUND_COUNT: u32 = 4;
+/// The large packets that must have been lost in those rounds.
+const BLACK_HOLE_PACKET_COUNT: u32 = 8;
 /// Until packets are counted, the loss estimate is one in this many.
 const PRIOR_PACKET_COUNT: f64 = 100.0;
 /// The loss estimate follows about this many of the latest packets.
@@ -46,6 +50,16 @@ pub(super) struct SentPackets {
     round_trip: Option<RoundTrip>,
     decided_count: f64,
     lost_count: f64,
+    large_losses: LargeLosses,
+}
+
+/// Losses of packets above [`FALLBACK_DATAGRAM_BYTES`] since one of them last arrived.
+#[derive(Default)]
+struct LargeLosses {
+    packet_count: u32,
+    round_count: u32,
+    /// A lost packet that was sent at or after this time starts another round.
+    round_start_time: Duration,
 }
 
 impl SentPackets {
@@ -65,6 +79,17 @@ impl SentPackets {
     /// Returns when the oldest packet was sent, of those that no later packet has overtaken.
     pub fn get_oldest_send_time(&self) -> Option<Duration> {
         Some(self.in_flight.front()?.time)
+    }
+
+    /// Returns whether the path delivers small packets but no large ones.
+    pub fn has_mtu_black_hole(&self) -> bool {
+        self.large_losses.round_count >= BLACK_HOLE_ROUND_COUNT
+            && self.large_losses.packet_count >= BLACK_HOLE_PACKET_COUNT
+    }
+
+    /// Lets large packets be tried again.
+    pub fn forget_mtu_black_hole(&mut self) {
+        self.large_losses = LargeLosses::default();
     }
 
     pub fn estimate_loss_fraction(&self) -> f64 {
@@ -103,6 +128,9 @@ impl SentPackets {
             }
             self.in_flight_bytes -= packet.size;
             self.count_outcome(false);
+            if packet.size > FALLBACK_DATAGRAM_BYTES {
+                self.forget_mtu_black_hole();
+            }
             if packet.number == ack.arrival.number {
                 self.update_round_trip(now.saturating_sub(packet.time).saturating_sub(ack.delay));
                 timed_packet = Some(packet);
@@ -123,6 +151,14 @@ impl SentPackets {
         let (_, packet) = self.overtaken.pop_front()?;
         self.in_flight_bytes -= packet.size;
         self.count_outcome(true);
+        if packet.size > FALLBACK_DATAGRAM_BYTES {
+            let losses = &mut self.large_losses;
+            losses.packet_count += 1;
+            if packet.time >= losses.round_start_time {
+                losses.round_count += 1;
+                losses.round_start_time = now;
+            }
+        }
         self.lost_numbers.truncate(MAX_REMEMBERED_LOSSES - 1);
         self.lost_numbers.push_front(packet.number);
         Some(packet)

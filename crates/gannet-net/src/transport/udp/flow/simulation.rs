@@ -28,6 +28,8 @@ pub(super) struct Scenario {
     pub outage: std::ops::Range<Duration>,
     /// The bytes per second at which each side reads.
     pub read_rate: f64,
+    /// Larger IP packets are dropped without notice.
+    pub mtu: usize,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,7 @@ impl Scenario {
             disorder_fraction: 0.0,
             outage: Duration::ZERO..Duration::ZERO,
             read_rate: f64::MAX,
+            mtu: gannet_link::MTU,
         }
     }
 
@@ -255,6 +258,9 @@ impl Network {
         packet: Packet,
         now: Duration,
     ) {
+        if packet.size + IP_AND_UDP_HEADER_BYTES > scenario.mtu {
+            return;
+        }
         let direction = [Direction::Download, Direction::Upload][receiver % 2];
         let Some(due_time) =
             self.link

@@ -83,6 +83,22 @@ fn every_byte_arrives_despite_loss_reordering_duplication_outages_and_slow_reade
 }
 
 #[test]
+fn path_with_a_small_mtu_carries_the_stream() {
+    let link = create_link(100, [5000, 5000], 0.01);
+    for (seed, byte_count) in (0..).zip([300, 700, 3000, 1_000_000]) {
+        for (mtu, max_round_count) in [(1260, 1), (576, 40)] {
+            let scenario = Scenario {
+                mtu,
+                ..Scenario::new(link, seed, &[byte_count], byte_count)
+            };
+            let time = scenario.run().unwrap().completion_times[0];
+            let limit = scenario.compute_floor().mul_f64(1.3) + max_round_count * link.rtt;
+            assert!(time < limit, "{time:?} for {scenario:?}");
+        }
+    }
+}
+
+#[test]
 fn outage_longer_than_the_idle_timeout_ends_the_flow() {
     let scenario = Scenario {
         outage: Duration::from_secs(1)..Duration::from_secs(1) + 2 * IDLE_TIMEOUT,

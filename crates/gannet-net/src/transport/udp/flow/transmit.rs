@@ -5,7 +5,8 @@ use std::{collections::VecDeque, time::Duration};
 use gannet_core::codec::{ByteCounter, Writer};
 
 use super::{
-    Flow, FlowError, IDLE_TIMEOUT, MAX_DATAGRAM_BYTES, PAUSE_DURATION, Role,
+    FALLBACK_DATAGRAM_BYTES, Flow, FlowError, IDLE_TIMEOUT, MAX_DATAGRAM_BYTES, PAUSE_DURATION,
+    Role,
     frame::{Ack, Body, Frame, MAX_REPAIR_HEADER_BYTES},
     send_buffer::Span,
     sent_packets::SentPacket,
@@ -94,7 +95,13 @@ impl Flow {
         if opened_bytes >= self.receive_buffer.get_window_bytes() / 4 {
             self.received_packets.schedule_ack(now);
         }
-        let Some((mut frame, span)) = self.select_frame(now, MAX_DATAGRAM_BYTES - overhead_bytes)
+        let mut datagram_bytes = MAX_DATAGRAM_BYTES;
+        if self.sent_packets.has_mtu_black_hole() {
+            datagram_bytes = FALLBACK_DATAGRAM_BYTES;
+            let max_symbol_bytes = datagram_bytes - overhead_bytes - MAX_REPAIR_HEADER_BYTES;
+            self.transmission.repair_symbols.retain(|body| matches!(body, Body::Repair { symbol, .. } if symbol.len() <= max_symbol_bytes));
+        }
+        let Some((mut frame, span)) = self.select_frame(now, datagram_bytes - overhead_bytes)
         else {
             return Ok(false);
         };
@@ -222,6 +229,7 @@ impl Flow {
     ) -> Option<(Frame, Option<Span>)> {
         if now > self.transmission.last_stream_send_time + PAUSE_DURATION {
             self.controller.restart();
+            self.sent_packets.forget_mtu_black_hole();
         }
         let ack = self.build_ack(now);
         let mut ack_size = ByteCounter::default();
@@ -229,9 +237,10 @@ impl Flow {
         let mut offset_size = ByteCounter::default();
         offset_size.write_varint(self.send_buffer.get_sent_offset());
         // Full packets have equal sizes, so that one system call can send many.
-        let span = self
-            .send_buffer
-            .peek_span(symbol_bytes + 1 - offset_size.0 - ack_size.0)?;
+        let max_bytes = (symbol_bytes + 1)
+            .saturating_sub(offset_size.0 + ack_size.0)
+            .max(1);
+        let span = self.send_buffer.peek_span(max_bytes)?;
         self.send_buffer.mark_sent(&span);
         let state = &mut self.transmission;
         state.last_stream_send_time = now;

@@ -1,9 +1,11 @@
-//! Congestion control: the pacing rate, from the delivery rate and the queueing delay.
+//! Congestion control: the pacing rate, from the delivery rate, the queueing delay and the loss.
 //!
 //! There is no slow start. The spacing of the first flight on arrival measures the link, and the
 //! rate jumps there. Afterwards the rate is the delivery rate times a gain that holds the queue at
-//! a quarter of the round trip, so random loss does not slow it. Times are seconds and rates are
-//! bytes per second.
+//! a quarter of the round trip, and that falls with loss above 2%. Delay or loss that persists after
+//! the rate has fallen is not this flow's, and becomes part of the baseline.
+//!
+//! Times are seconds and rates are bytes per second.
 
 use std::time::Duration;
 
@@ -21,22 +23,30 @@ const MIN_CONTROL_RTT: f64 = 0.010;
 /// The queueing delay at which the gain is 1, as a fraction of the round trip.
 const TARGET_QUEUE_FRACTION: f64 = 0.25;
 /// The gain per round trip of distance from the target. The feedback loop oscillates above π/2.
-const GAIN_SLOPE: f64 = 0.8;
+const QUEUE_GAIN_SLOPE: f64 = 0.8;
+/// The loss fraction above the baseline that costs nothing, and the gain lost per fraction beyond it.
+const TOLERATED_LOSS_FRACTION: f64 = 0.02;
+const LOSS_GAIN_SLOPE: f64 = 5.0;
+/// The loss fraction follows about this many of the latest packets.
+const LOSS_MEMORY_PACKETS: f64 = 100.0;
+/// The highest loss that can count as random, and the part of that baseline forgotten per round trip.
+const MAX_BASE_LOSS_FRACTION: f64 = 0.15;
+const BASE_LOSS_DECAY: f64 = 0.02;
 const MIN_GAIN: f64 = 0.5;
 /// The gain below the estimated capacity, and that after the queue has stayed empty.
 const STARTUP_GAIN: f64 = 2.0;
 const RECOVERY_GAIN: f64 = 1.5;
-const EMPTY_ROUNDS_BEFORE_RECOVERY: f64 = 3.0;
-/// Above this loss fraction with no queue, a policer or a shallow buffer is assumed.
-const HIGH_LOSS_FRACTION: f64 = 0.06;
-/// With high loss, one round trip in this many probes for a higher rate.
-const LOSSY_PROBE_PERIOD_ROUNDS: f64 = 4.0;
-const LOSSY_PROBE_GAIN: f64 = 1.3;
-/// The round trips with a queue above twice the target after which another flow is assumed to fill it.
-const FULL_ROUNDS_BEFORE_COMPETING: f64 = 3.0;
-/// The round trips with such a queue after which its delay is taken as part of the path.
-const FULL_ROUNDS_BEFORE_REBASE: f64 = 16.0;
-const COMPETING_LOSS_FACTOR: f64 = 0.7;
+/// The round trips with an empty queue before that, and the same once loss has shown a shallow buffer.
+const EMPTY_ROUNDS_BEFORE_RECOVERY: [f64; 2] = [3.0, 12.0];
+/// A new baseline needs the delivery rate to stay below a part of its peak for some round trips.
+/// Loss needs more evidence than delay, because mistaking congestion for random loss harms others, and
+/// both together, the sign of an overflowing queue, need the most.
+const DELAY_REBASE_RATE_FRACTION: f64 = 0.6;
+const LOSS_REBASE_RATE_FRACTION: f64 = 0.3;
+const OVERFLOW_REBASE_RATE_FRACTION: f64 = 0.1;
+const REBASE_ROUNDS: f64 = 1.5;
+/// A sender that used less than this part of its pacing rate lacked data.
+const APPLICATION_LIMITED_FRACTION: f64 = 0.7;
 
 /// One packet's timing, from its acknowledgement.
 #[derive(Clone, Copy, Debug)]
@@ -56,16 +66,17 @@ pub(super) struct RateController {
     capacity: Option<f64>,
     /// Whether a delivery rate has been measured since the capacity became known.
     is_rate_confirmed: bool,
-    /// The smallest delays seen, which are those of the path without a queue.
+    /// Whether loss has exceeded the tolerance, which ends the use of the startup gain.
+    has_seen_congestion: bool,
+    min_rtt: f64,
+    /// The delays and the loss that the path has without this flow's queue.
     base: Delays,
+    base_loss_fraction: f64,
+    loss_fraction: f64,
     /// The first sample of the current measurement interval, and the smallest delays after it.
     interval: Option<(Sample, Delays)>,
-    loss_fraction: f64,
-    /// The highest delivery rate in the current and the previous period, and the current one's start.
-    peak_rates: [f64; 2],
-    peak_period_start: f64,
     empty_queue_start: Option<f64>,
-    full_queue: Option<FullQueue>,
+    backoff: Option<Backoff>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,21 +85,18 @@ struct Delays {
     rtt: f64,
 }
 
-/// A time during which the queue stays above twice the target.
-struct FullQueue {
-    start_time: f64,
-    min_delays: Delays,
-    /// The window of a loss-based flow, below which the rate does not fall while competing.
-    window_bytes: f64,
-    reduction_time: f64,
+/// A time during which the path has signalled congestion without a break.
+struct Backoff {
+    peak_rate: f64,
+    /// Since when the delivery rate has been well below its peak, and the smallest delays since.
+    low_rate: Option<(f64, Delays)>,
 }
 
 /// What happened to the packets between two samples.
 struct Interval {
-    duration: f64,
-    send_rate: f64,
+    last_sample: Sample,
     delivery_rate: f64,
-    has_loss: bool,
+    is_application_limited: bool,
     min_delays: Delays,
 }
 
@@ -98,13 +106,14 @@ impl RateController {
             rate: MAX_RATE,
             capacity: None,
             is_rate_confirmed: false,
+            has_seen_congestion: false,
+            min_rtt: f64::INFINITY,
             base: Delays::UNKNOWN,
-            interval: None,
+            base_loss_fraction: 0.0,
             loss_fraction: 0.0,
-            peak_rates: [0.0; 2],
-            peak_period_start: 0.0,
+            interval: None,
             empty_queue_start: None,
-            full_queue: None,
+            backoff: None,
         }
     }
 
@@ -117,14 +126,15 @@ impl RateController {
     }
 
     pub fn get_min_rtt(&self) -> Option<Duration> {
-        Duration::try_from_secs_f64(self.base.rtt).ok()
+        Duration::try_from_secs_f64(self.min_rtt).ok()
     }
 
     /// Forgets the rate after an outage or a long pause. The next acknowledgement restarts from the capacity.
     pub fn restart(&mut self) {
-        if self.base.rtt.is_finite() {
+        if self.min_rtt.is_finite() {
             *self = Self {
                 rate: self.rate.min(STARTUP_WINDOW_BYTES / self.get_control_rtt()),
+                min_rtt: self.min_rtt,
                 base: self.base,
                 ..Self::new()
             };
@@ -133,124 +143,137 @@ impl RateController {
 
     /// Takes a sample, and this connection's share of the capacity if the receiver has measured it.
     pub fn handle_sample(&mut self, sample: Sample, capacity: Option<f64>) {
-        let is_first_sample = self.base.rtt.is_infinite();
+        let is_first_sample = self.min_rtt.is_infinite();
+        self.min_rtt = self.min_rtt.min(sample.rtt);
         self.base = self.base.min(sample.get_delays());
-        let control_rtt = self.get_control_rtt();
         if is_first_sample {
-            self.rate = STARTUP_WINDOW_BYTES / control_rtt;
+            self.rate = STARTUP_WINDOW_BYTES / self.get_control_rtt();
         }
         if let Some(capacity) = capacity.filter(|_| !self.is_rate_confirmed) {
-            self.rate = capacity.min(MAX_JUMP_WINDOW_BYTES / control_rtt);
+            self.rate = capacity.min(MAX_JUMP_WINDOW_BYTES / self.get_control_rtt());
             self.interval.take_if(|_| self.capacity.is_none());
         }
         self.capacity = capacity.or(self.capacity);
-        if let Some(interval) = self.complete_interval(&sample) {
+        if let Some(interval) = self.complete_interval(sample) {
             self.is_rate_confirmed = self.capacity.is_some();
-            let queue_delay = self.compute_queue_delay(interval.min_delays);
-            self.rate = self.compute_rate(&sample, &interval, queue_delay);
-            self.compete_for_full_queue(&sample, &interval, queue_delay);
+            self.rate = self.compute_rate(&interval);
+            self.update_baseline(&interval);
         }
         self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
     }
 
     fn get_control_rtt(&self) -> f64 {
-        self.base.rtt.max(MIN_CONTROL_RTT)
+        self.min_rtt.max(MIN_CONTROL_RTT)
     }
 
-    /// The one-way figure ignores queues on the return path; the round trip bounds its clock drift.
-    fn compute_queue_delay(&self, delays: Delays) -> f64 {
+    /// Returns the queueing delay in round trips. The one-way delay ignores queues on the return
+    /// path, and the round trip bounds its clock drift.
+    fn compute_queue_fraction(&self, delays: Delays) -> f64 {
         (delays.one_way - self.base.one_way).min(delays.rtt - self.base.rtt)
+            / self.get_control_rtt()
     }
 
-    fn complete_interval(&mut self, sample: &Sample) -> Option<Interval> {
+    fn get_excess_loss_fraction(&self) -> f64 {
+        (self.loss_fraction - self.base_loss_fraction - TOLERATED_LOSS_FRACTION).max(0.0)
+    }
+
+    fn complete_interval(&mut self, sample: Sample) -> Option<Interval> {
         let control_rtt = self.get_control_rtt();
-        let (start, min_delays) = self.interval.get_or_insert((*sample, Delays::UNKNOWN));
+        let (start, min_delays) = self.interval.get_or_insert((sample, Delays::UNKNOWN));
         *min_delays = min_delays.min(sample.get_delays());
         let sent_bytes = sample.sent_bytes - start.sent_bytes;
-        let arrived_bytes =
-            (sample.arrived_bytes - start.arrived_bytes).clamp(0.0, sent_bytes.max(0.0));
         let duration = sample.arrival_time - start.arrival_time;
         if duration < control_rtt / 4.0 || sent_bytes < 4.0 * PACKET_BYTES {
             return None;
         }
+        let arrived_bytes = (sample.arrived_bytes - start.arrived_bytes).max(0.0);
+        let send_rate = sent_bytes / (sample.send_time - start.send_time);
+        let pacing_rate = sample.pacing_rate.min(start.pacing_rate);
         let interval = Interval {
-            duration,
-            send_rate: sent_bytes / (sample.send_time - start.send_time),
-            delivery_rate: arrived_bytes / duration,
-            has_loss: arrived_bytes < sent_bytes,
+            last_sample: sample,
+            delivery_rate: arrived_bytes.min(sent_bytes) / duration,
+            is_application_limited: send_rate < APPLICATION_LIMITED_FRACTION * pacing_rate,
             min_delays: *min_delays,
         };
-        self.interval = Some((*sample, Delays::UNKNOWN));
-        let weight = sent_bytes / (sent_bytes + 100.0 * PACKET_BYTES);
-        self.loss_fraction += weight * (1.0 - arrived_bytes / sent_bytes - self.loss_fraction);
-        if sample.send_time - self.peak_period_start > LOSSY_PROBE_PERIOD_ROUNDS * control_rtt {
-            self.peak_rates = [0.0, self.peak_rates[0]];
-            self.peak_period_start = sample.send_time;
-        }
-        self.peak_rates[0] = self.peak_rates[0].max(interval.delivery_rate);
+        self.interval = Some((sample, Delays::UNKNOWN));
+        // A late packet counts as lost in one interval and as negative loss in the next.
+        let interval_loss_fraction = (1.0 - arrived_bytes / sent_bytes).max(-1.0);
+        let weight = sent_bytes / (sent_bytes + LOSS_MEMORY_PACKETS * PACKET_BYTES);
+        self.loss_fraction += weight * (interval_loss_fraction - self.loss_fraction);
+        self.base_loss_fraction *= 1.0 - BASE_LOSS_DECAY * (duration / control_rtt).min(1.0);
         Some(interval)
     }
 
-    fn compute_rate(&mut self, sample: &Sample, interval: &Interval, queue_delay: f64) -> f64 {
-        let control_rtt = self.get_control_rtt();
-        let queue_fraction = queue_delay / control_rtt;
-        let mut gain = (1.0 + GAIN_SLOPE * (TARGET_QUEUE_FRACTION - queue_fraction)).max(MIN_GAIN);
+    fn compute_rate(&mut self, interval: &Interval) -> f64 {
+        let (sample, control_rtt) = (&interval.last_sample, self.get_control_rtt());
+        let queue_fraction = self.compute_queue_fraction(interval.min_delays);
+        let excess_loss_fraction = self.get_excess_loss_fraction();
+        let mut gain = 1.0 + QUEUE_GAIN_SLOPE * (TARGET_QUEUE_FRACTION - queue_fraction)
+            - LOSS_GAIN_SLOPE * excess_loss_fraction;
+        gain = gain.max(MIN_GAIN) / (1.0 - self.base_loss_fraction);
         // An equal increment for every flow moves their rates toward equal shares.
         let increment = PACKET_BYTES / sample.rtt.max(control_rtt);
-        let is_application_limited = interval.send_rate < 0.7 * sample.pacing_rate;
-        if queue_fraction > TARGET_QUEUE_FRACTION / 2.0 {
+        if queue_fraction > TARGET_QUEUE_FRACTION / 2.0 || excess_loss_fraction > 0.0 {
             self.empty_queue_start = None;
-            if is_application_limited {
+            if interval.is_application_limited {
                 let limit = (sample.pacing_rate * gain).max(interval.delivery_rate) + increment;
                 return self.rate.min(limit);
             }
             return interval.delivery_rate * gain + increment;
         }
-        if self.loss_fraction > HIGH_LOSS_FRACTION && !is_application_limited {
-            self.empty_queue_start = None;
-            let is_probing = sample.send_time - self.peak_period_start < control_rtt;
-            let gain = if is_probing { LOSSY_PROBE_GAIN } else { 1.0 };
-            return self.peak_rates[0].max(self.peak_rates[1]) * gain + increment;
-        }
         let empty_queue_start = *self.empty_queue_start.get_or_insert(sample.send_time);
-        if sample.send_time - empty_queue_start > EMPTY_ROUNDS_BEFORE_RECOVERY * control_rtt {
-            gain = RECOVERY_GAIN;
+        let round_count = EMPTY_ROUNDS_BEFORE_RECOVERY[usize::from(self.has_seen_congestion)];
+        if sample.send_time - empty_queue_start > round_count * control_rtt {
+            gain = gain.max(RECOVERY_GAIN);
         }
-        let startup_rate =
-            (STARTUP_GAIN * interval.delivery_rate).min(self.capacity.unwrap_or(MAX_RATE));
-        (interval.delivery_rate * gain + increment)
-            .max(startup_rate)
-            .max(self.rate)
+        let mut rate = interval.delivery_rate * gain + increment;
+        if !self.has_seen_congestion {
+            rate = rate.max(
+                (STARTUP_GAIN * interval.delivery_rate).min(self.capacity.unwrap_or(MAX_RATE)),
+            );
+        }
+        rate.max(self.rate)
     }
 
-    /// Keeps a loss-based flow's share when such a flow holds the queue full, and follows a longer path.
-    fn compete_for_full_queue(&mut self, sample: &Sample, interval: &Interval, queue_delay: f64) {
-        let control_rtt = self.get_control_rtt();
-        if queue_delay < 2.0 * TARGET_QUEUE_FRACTION * control_rtt {
-            self.full_queue = None;
+    /// Accepts delay and loss that backing off did not cure: a longer path, random loss, or a
+    /// loss-based flow that keeps the queue full and would otherwise take the whole link.
+    fn update_baseline(&mut self, interval: &Interval) {
+        let sample = &interval.last_sample;
+        let has_queue = self.compute_queue_fraction(interval.min_delays) > TARGET_QUEUE_FRACTION;
+        let has_loss = self.get_excess_loss_fraction() > 0.0;
+        if !has_queue && !has_loss {
+            self.backoff = None;
             return;
         }
-        let rtt = sample.rtt.max(control_rtt);
-        let full_queue = self.full_queue.get_or_insert(FullQueue {
-            start_time: sample.send_time,
-            min_delays: Delays::UNKNOWN,
-            window_bytes: interval.delivery_rate * control_rtt,
-            reduction_time: sample.send_time,
+        self.has_seen_congestion |= has_loss;
+        let backoff = self.backoff.get_or_insert(Backoff {
+            peak_rate: 0.0,
+            low_rate: None,
         });
-        full_queue.min_delays = full_queue.min_delays.min(interval.min_delays);
-        if interval.has_loss && sample.send_time > full_queue.reduction_time + rtt {
-            full_queue.window_bytes *= COMPETING_LOSS_FACTOR;
-            full_queue.reduction_time = sample.send_time;
-        } else {
-            full_queue.window_bytes += PACKET_BYTES * (interval.duration / rtt).min(1.0);
+        backoff.peak_rate = backoff.peak_rate.max(interval.delivery_rate);
+        let rate_fraction = match (has_queue, has_loss) {
+            (true, true) => OVERFLOW_REBASE_RATE_FRACTION,
+            (true, false) => DELAY_REBASE_RATE_FRACTION,
+            (false, _) => LOSS_REBASE_RATE_FRACTION,
+        };
+        if interval.delivery_rate > rate_fraction * backoff.peak_rate {
+            backoff.low_rate = None;
+            return;
         }
-        let round_count = (sample.send_time - full_queue.start_time) / rtt;
-        if round_count > FULL_ROUNDS_BEFORE_COMPETING {
-            self.rate = self.rate.max(full_queue.window_bytes / rtt);
-        }
-        if round_count > FULL_ROUNDS_BEFORE_REBASE {
-            self.base = full_queue.min_delays;
-            self.full_queue = None;
+        let (start_time, min_delays) = backoff
+            .low_rate
+            .get_or_insert((sample.send_time, Delays::UNKNOWN));
+        *min_delays = min_delays.min(interval.min_delays);
+        if sample.send_time - *start_time > REBASE_ROUNDS * sample.rtt
+            && !interval.is_application_limited
+        {
+            if has_queue {
+                self.base = *min_delays;
+            } else {
+                self.base_loss_fraction = self.loss_fraction.min(MAX_BASE_LOSS_FRACTION);
+            }
+            self.rate = (self.rate * backoff.peak_rate).sqrt();
+            self.backoff = None;
         }
     }
 }

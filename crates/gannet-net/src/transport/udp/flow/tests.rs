@@ -170,6 +170,26 @@ fn link_with_almost_no_buffer_is_filled_without_heavy_loss() {
 }
 
 #[test]
+fn flows_that_share_a_small_buffer_back_off() {
+    let link = LinkParameters {
+        queue_delay: Duration::ZERO,
+        ..create_link(50, [20_000, 20_000], 0.0)
+    };
+    let scenario = Scenario::new(link, 1, &[3_000_000; 16], 0);
+    let outcome = scenario.run().unwrap();
+    let counters = outcome.link.get_counters().upload;
+    assert!(
+        counters.overflow_bytes < counters.wire_bytes / 10,
+        "{counters:?}"
+    );
+    let limit = scenario.compute_floor().mul_f64(1.2);
+    assert!(
+        outcome.completion_times.iter().all(|time| *time < limit),
+        "{outcome:?}"
+    );
+}
+
+#[test]
 fn server_sends_at_most_three_times_what_an_unvalidated_address_sent() {
     for request_bytes in [60, 500, 1232] {
         let mut server = Flow::new(Role::Server);

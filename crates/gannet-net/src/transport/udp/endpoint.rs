@@ -53,10 +53,13 @@ pub(super) enum Validation {
     Done,
 }
 
-/// This connection's part in the count of busy connections from one address.
+/// The connections from one address that are `[downloading, uploading]`.
+pub(super) type SharerCounts = Arc<[AtomicU64; 2]>;
+
+/// This connection's part in the counts of its address.
 struct Sharing {
-    busy_count: Arc<AtomicU64>,
-    is_counted: bool,
+    counts: SharerCounts,
+    activity: [bool; 2],
 }
 
 /// Datagrams for one system call. All but the last have the same size.
@@ -67,14 +70,14 @@ struct Batch {
 }
 
 impl Endpoint {
-    /// `start_time` is not after the first packet's arrival. A server's connections from one address share `busy_count`.
+    /// `start_time` is not after the first packet's arrival. A server's connections from one address share `sharer_counts`.
     pub fn new(
         path: Path,
         cipher: PacketCipher,
         validation: Validation,
         counters: ByteCounters,
         start_time: Instant,
-        busy_count: Option<Arc<AtomicU64>>,
+        sharer_counts: Option<SharerCounts>,
     ) -> Self {
         Self {
             flow: Flow::new(match validation {
@@ -86,9 +89,9 @@ impl Endpoint {
             cipher,
             validation,
             counters,
-            sharing: busy_count.map(|busy_count| Sharing {
-                busy_count,
-                is_counted: false,
+            sharing: sharer_counts.map(|counts| Sharing {
+                counts,
+                activity: [false; 2],
             }),
             start_time,
             linger_deadline: None,
@@ -118,9 +121,8 @@ impl Endpoint {
     pub fn transmit(&mut self) -> Instant {
         let now = self.start_time.elapsed();
         if let Some(sharing) = &mut self.sharing {
-            sharing.set_busy(self.flow.is_busy());
-            self.flow
-                .set_sharer_count(sharing.busy_count.load(Ordering::Relaxed));
+            let counts = sharing.set_activity(self.flow.get_activity());
+            self.flow.set_sharer_counts(counts, now);
         }
         self.send_packets(|flow, overhead_bytes, plaintext| {
             flow.poll_packet(now, overhead_bytes, plaintext)
@@ -238,18 +240,23 @@ impl Batch {
 }
 
 impl Sharing {
-    fn set_busy(&mut self, is_busy: bool) {
-        match (std::mem::replace(&mut self.is_counted, is_busy), is_busy) {
-            (false, true) => drop(self.busy_count.fetch_add(1, Ordering::Relaxed)),
-            (true, false) => drop(self.busy_count.fetch_sub(1, Ordering::Relaxed)),
-            _ => {}
-        }
+    /// Updates the counts, and returns them.
+    fn set_activity(&mut self, activity: [bool; 2]) -> [u64; 2] {
+        let previous = std::mem::replace(&mut self.activity, activity);
+        std::array::from_fn(|direction| {
+            let count = &self.counts[direction];
+            match (previous[direction], activity[direction]) {
+                (false, true) => count.fetch_add(1, Ordering::Relaxed) + 1,
+                (true, false) => count.fetch_sub(1, Ordering::Relaxed) - 1,
+                _ => count.load(Ordering::Relaxed),
+            }
+        })
     }
 }
 
 impl Drop for Sharing {
     fn drop(&mut self) {
-        self.set_busy(false);
+        self.set_activity([false; 2]);
     }
 }
 

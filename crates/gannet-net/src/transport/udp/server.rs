@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, atomic::AtomicU64},
+    sync::Arc,
 };
 
 use tokio::{
@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{
-    endpoint::{Endpoint, Path, Validation},
+    endpoint::{Endpoint, Path, SharerCounts, Validation},
     packet::{ConnectionId, Header, PROLOGUE, PacketCipher},
     socket::{Datagram, Socket},
     stream::{Source, create_stream},
@@ -35,7 +35,7 @@ type ConnectionKey = (SocketAddr, ConnectionId);
 struct Server {
     context: Arc<Context>,
     connections: HashMap<ConnectionKey, mpsc::Sender<Datagram>>,
-    busy_counts: HashMap<IpAddr, Arc<AtomicU64>>,
+    sharer_counts: HashMap<IpAddr, SharerCounts>,
     validation_permits: Arc<Semaphore>,
     tasks: JoinSet<ConnectionKey>,
 }
@@ -53,7 +53,7 @@ struct Arrival {
     datagram: Datagram,
     later_datagrams: mpsc::Receiver<Datagram>,
     permit: OwnedSemaphorePermit,
-    busy_count: Arc<AtomicU64>,
+    sharer_counts: SharerCounts,
 }
 
 /// Serves `socket` until `accepted` is closed and every connection has ended.
@@ -70,7 +70,7 @@ pub(crate) async fn run_server(
     let mut server = Server {
         context: context.clone(),
         connections: HashMap::new(),
-        busy_counts: HashMap::new(),
+        sharer_counts: HashMap::new(),
         validation_permits: Arc::new(Semaphore::new(MAX_UNVALIDATED_CONNECTIONS)),
         tasks: JoinSet::new(),
     };
@@ -135,7 +135,7 @@ impl Server {
             datagram,
             later_datagrams,
             permit,
-            busy_count: self.busy_counts.entry(key.0.ip()).or_default().clone(),
+            sharer_counts: self.sharer_counts.entry(key.0.ip()).or_default().clone(),
         };
         let context = self.context.clone();
         self.tasks.spawn(async move {
@@ -150,11 +150,11 @@ impl Server {
         self.connections.remove(key);
         let ip = key.0.ip();
         if self
-            .busy_counts
+            .sharer_counts
             .get(&ip)
             .is_some_and(|count| Arc::strong_count(count) == 1)
         {
-            self.busy_counts.remove(&ip);
+            self.sharer_counts.remove(&ip);
         }
     }
 }
@@ -186,7 +186,7 @@ impl Context {
             },
             counters.clone(),
             datagram.arrival_time,
-            Some(arrival.busy_count),
+            Some(arrival.sharer_counts),
         );
         endpoint.handle_datagram(datagram);
         let (reader, writer, task) =

@@ -27,8 +27,11 @@ const QUEUE_GAIN_SLOPE: f64 = 0.8;
 /// The loss fraction above the baseline that costs nothing, and the gain lost per fraction beyond it.
 const TOLERATED_LOSS_FRACTION: f64 = 0.02;
 const LOSS_GAIN_SLOPE: f64 = 5.0;
-/// The loss fraction follows about this many of the latest packets.
+/// The loss fraction follows about this many of the latest packets, or round trips if they have fewer.
 const LOSS_MEMORY_PACKETS: f64 = 100.0;
+const LOSS_MEMORY_ROUNDS: f64 = 2.0;
+/// One lost packet is a large fraction of a small window, but no evidence of congestion.
+const INSIGNIFICANT_LOSS_BYTES: f64 = 1.5 * PACKET_BYTES;
 /// The highest loss that can count as random, and the part of that baseline forgotten per round trip.
 const MAX_BASE_LOSS_FRACTION: f64 = 0.15;
 const BASE_LOSS_DECAY: f64 = 0.02;
@@ -53,17 +56,25 @@ const APPLICATION_LIMITED_FRACTION: f64 = 0.7;
 pub(super) struct Sample {
     pub send_time: f64,
     pub sent_bytes: f64,
-    pub pacing_rate: f64,
+    pub pacing: Pacing,
     /// On the receiver's clock, whose offset is unknown.
     pub arrival_time: f64,
     pub arrived_bytes: f64,
     pub rtt: f64,
 }
 
+/// The controller's state when a packet was sent.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pacing {
+    rate: f64,
+    sharer_count: f64,
+}
+
 pub(super) struct RateController {
     rate: f64,
-    /// This connection's share of the capacity that packet spacing shows.
+    /// The capacity that packet spacing shows, and the connections that are known to share it.
     capacity: Option<f64>,
+    sharer_count: f64,
     /// Whether a delivery rate has been measured since the capacity became known.
     is_rate_confirmed: bool,
     /// Whether loss has exceeded the tolerance, which ends the use of the startup gain.
@@ -72,7 +83,9 @@ pub(super) struct RateController {
     /// The delays and the loss that the path has without this flow's queue.
     base: Delays,
     base_loss_fraction: f64,
-    loss_fraction: f64,
+    /// The bytes lost and sent lately, both decayed.
+    lost_bytes: f64,
+    sent_bytes: f64,
     /// The first sample of the current measurement interval, and the smallest delays after it.
     interval: Option<(Sample, Delays)>,
     empty_queue_start: Option<f64>,
@@ -105,12 +118,14 @@ impl RateController {
         Self {
             rate: MAX_RATE,
             capacity: None,
+            sharer_count: 1.0,
             is_rate_confirmed: false,
             has_seen_congestion: false,
             min_rtt: f64::INFINITY,
             base: Delays::UNKNOWN,
             base_loss_fraction: 0.0,
-            loss_fraction: 0.0,
+            lost_bytes: 0.0,
+            sent_bytes: 0.0,
             interval: None,
             empty_queue_start: None,
             backoff: None,
@@ -119,6 +134,10 @@ impl RateController {
 
     pub fn get_rate(&self) -> f64 {
         self.rate
+    }
+
+    pub fn get_pacing(&self) -> Pacing {
+        Pacing { rate: self.rate, sharer_count: self.sharer_count }
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -134,6 +153,7 @@ impl RateController {
         if self.min_rtt.is_finite() {
             *self = Self {
                 rate: self.rate.min(STARTUP_WINDOW_BYTES / self.get_control_rtt()),
+                sharer_count: self.sharer_count,
                 min_rtt: self.min_rtt,
                 base: self.base,
                 ..Self::new()
@@ -141,7 +161,17 @@ impl RateController {
         }
     }
 
-    /// Takes a sample, and this connection's share of the capacity if the receiver has measured it.
+    /// Takes the number of connections that send over the same link, including this one.
+    pub fn set_sharer_count(&mut self, sharer_count: u64) {
+        let previous_count = std::mem::replace(&mut self.sharer_count, sharer_count.max(1) as f64);
+        if self.sharer_count != previous_count {
+            self.jump_to_capacity();
+        }
+        self.rate = self.add_freed_shares(self.rate, previous_count);
+        self.has_seen_congestion &= self.sharer_count >= previous_count;
+    }
+
+    /// Takes a sample, and the capacity if the receiver has measured it.
     pub fn handle_sample(&mut self, sample: Sample, capacity: Option<f64>) {
         let is_first_sample = self.min_rtt.is_infinite();
         self.min_rtt = self.min_rtt.min(sample.rtt);
@@ -149,17 +179,32 @@ impl RateController {
         if is_first_sample {
             self.rate = STARTUP_WINDOW_BYTES / self.get_control_rtt();
         }
-        if let Some(capacity) = capacity.filter(|_| !self.is_rate_confirmed) {
-            self.rate = capacity.min(MAX_JUMP_WINDOW_BYTES / self.get_control_rtt());
-            self.interval.take_if(|_| self.capacity.is_none());
+        if self.capacity.is_none() && capacity.is_some() {
+            self.interval = None;
         }
         self.capacity = capacity.or(self.capacity);
+        self.jump_to_capacity();
         if let Some(interval) = self.complete_interval(sample) {
             self.is_rate_confirmed = self.capacity.is_some();
-            self.rate = self.compute_rate(&interval);
+            let rate = self.compute_rate(&interval);
+            self.rate = self.add_freed_shares(rate, sample.pacing.sharer_count).min(rate.max(self.rate));
             self.update_baseline(&interval);
         }
         self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
+    }
+
+    /// Sets the rate to this connection's share, until a delivery rate is better evidence.
+    fn jump_to_capacity(&mut self) {
+        if let Some(capacity) = self.capacity.filter(|_| !self.is_rate_confirmed) {
+            let limit = MAX_JUMP_WINDOW_BYTES / self.get_control_rtt();
+            self.rate = (capacity / self.sharer_count).min(limit).max(MIN_RATE);
+        }
+    }
+
+    /// Scales a `rate` from the time of `previous_count` sharers by the capacity that finished ones have freed.
+    fn add_freed_shares(&self, rate: f64, previous_count: f64) -> f64 {
+        let share = self.capacity.unwrap_or(0.0) / self.sharer_count;
+        (rate * previous_count / self.sharer_count).min(share).max(rate)
     }
 
     fn get_control_rtt(&self) -> f64 {
@@ -173,8 +218,12 @@ impl RateController {
             / self.get_control_rtt()
     }
 
+    fn get_loss_fraction(&self) -> f64 {
+        (self.lost_bytes - INSIGNIFICANT_LOSS_BYTES).max(0.0) / self.sent_bytes.max(PACKET_BYTES)
+    }
+
     fn get_excess_loss_fraction(&self) -> f64 {
-        (self.loss_fraction - self.base_loss_fraction - TOLERATED_LOSS_FRACTION).max(0.0)
+        (self.get_loss_fraction() - self.base_loss_fraction - TOLERATED_LOSS_FRACTION).max(0.0)
     }
 
     fn complete_interval(&mut self, sample: Sample) -> Option<Interval> {
@@ -188,7 +237,7 @@ impl RateController {
         }
         let arrived_bytes = (sample.arrived_bytes - start.arrived_bytes).max(0.0);
         let send_rate = sent_bytes / (sample.send_time - start.send_time);
-        let pacing_rate = sample.pacing_rate.min(start.pacing_rate);
+        let pacing_rate = sample.pacing.rate.min(start.pacing.rate);
         let interval = Interval {
             last_sample: sample,
             delivery_rate: arrived_bytes.min(sent_bytes) / duration,
@@ -197,9 +246,9 @@ impl RateController {
         };
         self.interval = Some((sample, Delays::UNKNOWN));
         // A late packet counts as lost in one interval and as negative loss in the next.
-        let interval_loss_fraction = (1.0 - arrived_bytes / sent_bytes).max(-1.0);
-        let weight = sent_bytes / (sent_bytes + LOSS_MEMORY_PACKETS * PACKET_BYTES);
-        self.loss_fraction += weight * (interval_loss_fraction - self.loss_fraction);
+        let age = (sent_bytes / (LOSS_MEMORY_PACKETS * PACKET_BYTES)).max(duration / (LOSS_MEMORY_ROUNDS * control_rtt));
+        self.lost_bytes = self.lost_bytes / (1.0 + age) + (sent_bytes - arrived_bytes).max(-sent_bytes);
+        self.sent_bytes = self.sent_bytes / (1.0 + age) + sent_bytes;
         self.base_loss_fraction *= 1.0 - BASE_LOSS_DECAY * (duration / control_rtt).min(1.0);
         Some(interval)
     }
@@ -216,7 +265,7 @@ impl RateController {
         if queue_fraction > TARGET_QUEUE_FRACTION / 2.0 || excess_loss_fraction > 0.0 {
             self.empty_queue_start = None;
             if interval.is_application_limited {
-                let limit = (sample.pacing_rate * gain).max(interval.delivery_rate) + increment;
+                let limit = (sample.pacing.rate * gain).max(interval.delivery_rate) + increment;
                 return self.rate.min(limit);
             }
             return interval.delivery_rate * gain + increment;
@@ -229,7 +278,8 @@ impl RateController {
         let mut rate = interval.delivery_rate * gain + increment;
         if !self.has_seen_congestion {
             rate = rate.max(
-                (STARTUP_GAIN * interval.delivery_rate).min(self.capacity.unwrap_or(MAX_RATE)),
+                (STARTUP_GAIN * interval.delivery_rate)
+                    .min(self.capacity.unwrap_or(MAX_RATE) / self.sharer_count),
             );
         }
         rate.max(self.rate)
@@ -267,12 +317,12 @@ impl RateController {
         if sample.send_time - *start_time > REBASE_ROUNDS * sample.rtt
             && !interval.is_application_limited
         {
+            self.rate = (self.rate * backoff.peak_rate).sqrt();
             if has_queue {
                 self.base = *min_delays;
             } else {
-                self.base_loss_fraction = self.loss_fraction.min(MAX_BASE_LOSS_FRACTION);
+                self.base_loss_fraction = self.get_loss_fraction().min(MAX_BASE_LOSS_FRACTION);
             }
-            self.rate = (self.rate * backoff.peak_rate).sqrt();
             self.backoff = None;
         }
     }

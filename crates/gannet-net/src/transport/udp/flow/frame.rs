@@ -16,8 +16,9 @@ pub(crate) const MAX_NUMBER: u64 = (1 << 49) - 1;
 
 const FLAG_ACK: u8 = 0x01;
 const FLAG_BACK_TO_BACK: u8 = 0x02;
-const FLAG_ACK_IMMEDIATELY: u8 = 0x04;
-const KIND_SHIFT: u8 = 3;
+const FLAG_URGENT: u8 = 0x04;
+const FLAG_BACKLOG: u8 = 0x08;
+const KIND_SHIFT: u8 = 4;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Frame {
@@ -26,6 +27,8 @@ pub(super) struct Frame {
     pub is_back_to_back: bool,
     /// The receiver should not delay its acknowledgement.
     pub is_urgent: bool,
+    /// The sender has more stream data waiting.
+    pub has_backlog: bool,
     pub body: Body,
 }
 
@@ -64,7 +67,7 @@ pub(super) struct Ack {
     pub window_bytes: u64,
     /// The bytes per second at which back-to-back packets arrived, or 0 if none did.
     pub capacity: u64,
-    /// The server's count of busy connections from the client's address.
+    /// The server's count of the connections from the client's address that are uploading.
     pub sharer_count: u64,
 }
 
@@ -91,7 +94,8 @@ impl Frame {
             (kind << KIND_SHIFT)
                 | (FLAG_ACK * u8::from(self.ack.is_some()))
                 | (FLAG_BACK_TO_BACK * u8::from(self.is_back_to_back))
-                | (FLAG_ACK_IMMEDIATELY * u8::from(self.is_urgent)),
+                | (FLAG_URGENT * u8::from(self.is_urgent))
+                | (FLAG_BACKLOG * u8::from(self.has_backlog)),
         );
         if let Some(ack) = &self.ack {
             ack.encode(output);
@@ -147,7 +151,8 @@ impl Frame {
         Ok(Self {
             ack,
             is_back_to_back: flags & FLAG_BACK_TO_BACK != 0,
-            is_urgent: flags & FLAG_ACK_IMMEDIATELY != 0,
+            has_backlog: flags & FLAG_BACKLOG != 0,
+            is_urgent: flags & FLAG_URGENT != 0,
             body,
         })
     }

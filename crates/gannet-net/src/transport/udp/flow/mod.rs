@@ -94,8 +94,9 @@ pub(super) struct Flow {
     transmission: transmit::State,
     /// Whether the peer has shown that it receives at its address. A server sends little until then.
     is_address_validated: bool,
-    /// The busy connections that share the client's address, and so most likely its link.
-    sharer_count: u64,
+    /// A server's count of the connections from its client's address that are uploading.
+    uploader_count: u64,
+    has_peer_backlog: bool,
     last_arrival_time: Duration,
     last_stream_arrival_time: Duration,
 }
@@ -115,7 +116,8 @@ impl Flow {
             pacer: Pacer::new(),
             transmission: transmit::State::default(),
             is_address_validated: role == Role::Client,
-            sharer_count: 1,
+            uploader_count: 1,
+            has_peer_backlog: false,
             last_arrival_time: Duration::ZERO,
             last_stream_arrival_time: Duration::ZERO,
         }
@@ -168,14 +170,26 @@ impl Flow {
         self.receive_buffer.is_complete()
     }
 
-    /// Returns whether this connection is using, or is about to use, the link toward its peer.
-    pub fn is_busy(&self) -> bool {
-        !self.is_address_validated || !self.is_delivered()
+    /// Returns whether a server's connection is using, or about to use, the `[download, upload]` directions.
+    pub fn get_activity(&self) -> [bool; 2] {
+        [
+            !self.is_delivered() || !self.is_address_validated,
+            self.has_peer_backlog,
+        ]
     }
 
-    /// Tells a server how many busy connections come from its client's address.
-    pub fn set_sharer_count(&mut self, sharer_count: u64) {
-        self.sharer_count = sharer_count.max(1);
+    /// Tells a server how many connections from its client's address are active in each direction.
+    /// They most likely share one link, behind one NAT.
+    pub fn set_sharer_counts(
+        &mut self,
+        [downloader_count, uploader_count]: [u64; 2],
+        now: Duration,
+    ) {
+        self.controller.set_sharer_count(downloader_count);
+        if uploader_count > self.uploader_count && !self.is_address_validated {
+            self.received_packets.schedule_ack(now);
+        }
+        self.uploader_count = uploader_count;
     }
 
     /// Tells a server that its client has used the session key, so its address is not spoofed.
@@ -190,6 +204,7 @@ impl Flow {
         }
         let frame = Frame::decode(packet.plaintext)?;
         let time = packet.arrival_time;
+        self.has_peer_backlog = frame.has_backlog;
         self.last_arrival_time = self.last_arrival_time.max(time);
         if let Some(ack) = &frame.ack {
             self.handle_ack(ack, time)?;
@@ -245,7 +260,7 @@ impl Flow {
         self.send_buffer
             .handle_ack(ack.contiguous_offset, ack.window_bytes);
         if self.role == Role::Client {
-            self.set_sharer_count(ack.sharer_count);
+            self.controller.set_sharer_count(ack.sharer_count);
         }
         self.pacer.refill(now, &self.controller);
         let timed_packet = self.sent_packets.handle_ack(ack, now);
@@ -255,13 +270,12 @@ impl Flow {
             let sample = Sample {
                 send_time: packet.time.as_secs_f64(),
                 sent_bytes: packet.total_bytes as f64,
-                pacing_rate: packet.pacing_rate,
+                pacing: packet.pacing,
                 arrival_time: ack.arrival.time.as_secs_f64(),
                 arrived_bytes: ack.arrival.total_bytes as f64,
                 rtt: round_trip.latest.as_secs_f64(),
             };
-            let capacity =
-                (ack.capacity > 0).then(|| ack.capacity as f64 / self.sharer_count as f64);
+            let capacity = (ack.capacity > 0).then_some(ack.capacity as f64);
             self.controller.handle_sample(sample, capacity);
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use super::{FALLBACK_DATAGRAM_BYTES, frame::Ack, send_buffer::Span};
+use super::{FALLBACK_DATAGRAM_BYTES, congestion::Pacing, frame::Ack, send_buffer::Span};
 
 /// The shortest wait for a packet that later ones have overtaken.
 const MIN_REORDER_WINDOW: Duration = Duration::from_millis(1);
@@ -25,8 +25,7 @@ pub(super) struct SentPacket {
     pub size: usize,
     /// The total size of all packets sent until then, including this one.
     pub total_bytes: u64,
-    /// The pacing rate at that time.
-    pub pacing_rate: f64,
+    pub pacing: Pacing,
     pub span: Option<Span>,
 }
 

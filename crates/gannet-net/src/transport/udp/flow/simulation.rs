@@ -112,10 +112,18 @@ impl Scenario {
                 let (index, is_sender_confirmed, packet) = entry.remove();
                 parties[index].receive(packet, is_sender_confirmed)?;
             }
-            let is_busy_server = |party: &&Party| {
-                party.flow.role == Role::Server && party.has_started && party.flow.is_busy()
-            };
-            let busy_count = parties.iter().filter(is_busy_server).count() as u64;
+            let servers = parties
+                .iter()
+                .skip(1)
+                .step_by(2)
+                .filter(|party| party.has_started);
+            let activities: Vec<_> = servers.map(|party| party.flow.get_activity()).collect();
+            let sharer_counts = [0, 1].map(|direction| {
+                activities
+                    .iter()
+                    .map(|activity| u64::from(activity[direction]))
+                    .sum()
+            });
             let mut next_time = Duration::MAX;
             for (index, party) in parties
                 .iter_mut()
@@ -123,7 +131,7 @@ impl Scenario {
                 .filter(|(_, party)| party.has_started)
             {
                 if party.flow.role == Role::Server {
-                    party.flow.set_sharer_count(busy_count);
+                    party.flow.set_sharer_counts(sharer_counts, now);
                 }
                 party.run_application(self, self.upload_bytes[index / 2], now);
                 while let Some(packet) = party.poll_packet(now)? {

@@ -47,6 +47,7 @@ fn deliver_body(flow: &mut Flow, number: u64, body: Body) -> Result<(), FlowErro
     let frame = Frame {
         ack: None,
         is_back_to_back: false,
+        has_backlog: false,
         is_urgent: false,
         body,
     };

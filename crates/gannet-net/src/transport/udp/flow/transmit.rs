@@ -14,7 +14,7 @@ use super::{
 };
 
 /// The bytes in flight before the first acknowledgement. Eight clients fit a 32-packet queue.
-const CLIENT_FIRST_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
+const CLIENT_FIRST_FLIGHT_BYTES: usize = 3 * MAX_DATAGRAM_BYTES;
 const SERVER_FIRST_FLIGHT_BYTES: usize = 10 * MAX_DATAGRAM_BYTES;
 const MIN_IN_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 /// Until a client's address is validated, a server sends at most this many times the bytes received.
@@ -107,6 +107,7 @@ impl Flow {
         };
         let last_send_time = self.transmission.last_send_time;
         frame.is_back_to_back = last_send_time.is_some_and(|time| now <= time + BACK_TO_BACK_GAP);
+        frame.has_backlog = self.send_buffer.count_unsent_bytes() > 0;
         let start = output.len();
         frame.encode(output);
         self.record_packet(&frame, span, output.len() - start + overhead_bytes, now);
@@ -272,7 +273,7 @@ impl Flow {
             contiguous_offset,
             window_bytes: self.transmission.advertised_offset - contiguous_offset,
             capacity: self.received_packets.estimate_capacity(),
-            sharer_count: self.sharer_count,
+            sharer_count: self.uploader_count,
         })
     }
 
@@ -288,7 +289,7 @@ impl Flow {
                 time: now,
                 size,
                 total_bytes: state.total_bytes,
-                pacing_rate: self.controller.get_rate(),
+                pacing: self.controller.get_pacing(),
                 span,
             });
         }
@@ -336,16 +337,21 @@ impl Flow {
     }
 
     fn get_in_flight_limit(&self) -> usize {
-        match (self.sent_packets.get_round_trip(), self.role) {
-            (None, Role::Client) => CLIENT_FIRST_FLIGHT_BYTES,
-            (None, Role::Server) => SERVER_FIRST_FLIGHT_BYTES,
-            (Some(rtt), _) => {
-                let duration =
-                    2 * (rtt.smoothed + self.get_max_ack_delay()) + Duration::from_millis(10);
-                MIN_IN_FLIGHT_BYTES
-                    .max((self.controller.get_rate() * duration.as_secs_f64()) as usize)
-            }
+        let first_flight_bytes = match self.role {
+            Role::Client => CLIENT_FIRST_FLIGHT_BYTES,
+            Role::Server => SERVER_FIRST_FLIGHT_BYTES,
+        };
+        let Some(rtt) = self.sent_packets.get_round_trip() else {
+            return first_flight_bytes;
+        };
+        let duration = 2 * (rtt.smoothed + self.get_max_ack_delay()) + Duration::from_millis(10);
+        let limit =
+            MIN_IN_FLIGHT_BYTES.max((self.controller.get_rate() * duration.as_secs_f64()) as usize);
+        if self.controller.has_capacity() {
+            return limit;
         }
+        // Until the link is measured, the limit grows with the bytes delivered, as in slow start.
+        limit.min(first_flight_bytes + self.send_buffer.get_acknowledged_offset() as usize)
     }
 
     /// Returns whether `byte_count` more bytes stay below the limit for an unvalidated address.
@@ -359,6 +365,7 @@ fn create_frame(ack: Option<Ack>, body: Body) -> Frame {
     Frame {
         ack,
         is_back_to_back: false,
+        has_backlog: false,
         is_urgent: matches!(body, Body::Ping { .. }),
         body,
     }

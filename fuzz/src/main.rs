@@ -17,6 +17,15 @@ const TARGETS: &[(&str, Target)] = &[
     ("session", session::fuzz_session),
     ("stored_rows", decoders::fuzz_stored_rows),
     ("text", decoders::fuzz_text),
+    (
+        "transport_datagram",
+        gannet_net::transport::fuzzing::fuzz_datagram,
+    ),
+    ("transport_flow", gannet_net::transport::fuzzing::fuzz_flow),
+    (
+        "transport_records",
+        gannet_net::transport::fuzzing::fuzz_records,
+    ),
 ];
 
 static TARGET: LazyLock<Target> = LazyLock::new(|| {

@@ -183,6 +183,23 @@ impl Emulator {
         }
     }
 
+    /// Returns whether links are emulated per packet. Otherwise it prints why a test is skipped.
+    ///
+    /// # Panics
+    ///
+    /// If they are not and `GANNET_TEST_NO_SKIP` is set, as it is in CI.
+    pub fn check_test_support(&self) -> bool {
+        let Backend::Proxy { reason, .. } = &self.backend else {
+            return true;
+        };
+        assert!(
+            std::env::var_os("GANNET_TEST_NO_SKIP").is_none(),
+            "{reason}"
+        );
+        eprintln!("skipped: {reason}");
+        false
+    }
+
     /// Lists the link properties that are not enforced, with the reason. It is empty with a namespace.
     pub fn list_unenforced_properties(&self) -> Vec<String> {
         match &self.backend {

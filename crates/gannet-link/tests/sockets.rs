@@ -131,8 +131,7 @@ fn start_echo_server(emulator: &Emulator, client: LinkId, server: LinkId) -> Soc
 /// Returns a connected client and its server, or `None` where only the TCP proxy is available.
 fn create_udp_pair(loss_fraction: f64) -> Option<(Emulator, LinkId, UdpSocket, UdpSocket)> {
     let emulator = start_emulator(false);
-    if let Some(reason) = emulator.list_unenforced_properties().first() {
-        eprintln!("skipped: {reason}");
+    if !emulator.check_test_support() {
         return None;
     }
     let site = add_site(&emulator, loss_fraction);

@@ -4,6 +4,8 @@ mod connect;
 mod connection;
 mod early_data;
 mod error;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod identity;
 mod listener;
 mod noise;

@@ -22,8 +22,7 @@ struct Network {
 impl Network {
     fn start(loss_fraction: f64) -> Option<Self> {
         let emulator = Emulator::start(&EmulatorConfig::default()).unwrap();
-        if let Some(reason) = emulator.list_unenforced_properties().first() {
-            eprintln!("skipped: {reason}");
+        if !emulator.check_test_support() {
             return None;
         }
         let rtt = Duration::from_millis(100);

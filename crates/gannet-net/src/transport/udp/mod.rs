@@ -5,6 +5,8 @@
 
 mod endpoint;
 mod flow;
+#[cfg(fuzzing)]
+pub(super) mod fuzzing;
 mod packet;
 mod server;
 mod socket;

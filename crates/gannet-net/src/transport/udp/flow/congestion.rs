@@ -137,7 +137,10 @@ impl RateController {
     }
 
     pub fn get_pacing(&self) -> Pacing {
-        Pacing { rate: self.rate, sharer_count: self.sharer_count }
+        Pacing {
+            rate: self.rate,
+            sharer_count: self.sharer_count,
+        }
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -187,7 +190,9 @@ impl RateController {
         if let Some(interval) = self.complete_interval(sample) {
             self.is_rate_confirmed = self.capacity.is_some();
             let rate = self.compute_rate(&interval);
-            self.rate = self.add_freed_shares(rate, sample.pacing.sharer_count).min(rate.max(self.rate));
+            self.rate = self
+                .add_freed_shares(rate, sample.pacing.sharer_count)
+                .min(rate.max(self.rate));
             self.update_baseline(&interval);
         }
         self.rate = self.rate.clamp(MIN_RATE, MAX_RATE);
@@ -204,7 +209,9 @@ impl RateController {
     /// Scales a `rate` from the time of `previous_count` sharers by the capacity that finished ones have freed.
     fn add_freed_shares(&self, rate: f64, previous_count: f64) -> f64 {
         let share = self.capacity.unwrap_or(0.0) / self.sharer_count;
-        (rate * previous_count / self.sharer_count).min(share).max(rate)
+        (rate * previous_count / self.sharer_count)
+            .min(share)
+            .max(rate)
     }
 
     fn get_control_rtt(&self) -> f64 {
@@ -246,8 +253,10 @@ impl RateController {
         };
         self.interval = Some((sample, Delays::UNKNOWN));
         // A late packet counts as lost in one interval and as negative loss in the next.
-        let age = (sent_bytes / (LOSS_MEMORY_PACKETS * PACKET_BYTES)).max(duration / (LOSS_MEMORY_ROUNDS * control_rtt));
-        self.lost_bytes = self.lost_bytes / (1.0 + age) + (sent_bytes - arrived_bytes).max(-sent_bytes);
+        let age = (sent_bytes / (LOSS_MEMORY_PACKETS * PACKET_BYTES))
+            .max(duration / (LOSS_MEMORY_ROUNDS * control_rtt));
+        self.lost_bytes =
+            self.lost_bytes / (1.0 + age) + (sent_bytes - arrived_bytes).max(-sent_bytes);
         self.sent_bytes = self.sent_bytes / (1.0 + age) + sent_bytes;
         self.base_loss_fraction *= 1.0 - BASE_LOSS_DECAY * (duration / control_rtt).min(1.0);
         Some(interval)

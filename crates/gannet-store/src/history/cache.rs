@@ -1,6 +1,6 @@
 //! A bounded cache of repository states. Each use is checked against the index, so other processes may write.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, iter, sync::Arc};
 
 use gannet_core::{RepositoryId, RepositoryState};
 use parking_lot::Mutex;
@@ -12,7 +12,8 @@ use crate::StoreError;
 /// The estimated memory of all cached states.
 const MAX_CACHE_BYTES: usize = 256 << 20;
 const ESTIMATED_STATE_BYTES: usize = 1024;
-const ESTIMATED_BRANCH_BYTES: usize = 256;
+/// The memory of a branch in a state and in the previous one.
+const ESTIMATED_BRANCH_BYTES: usize = 448;
 /// The memory of a membership operation, with its grant, beyond its encoding.
 const ESTIMATED_RECORD_OVERHEAD_BYTES: usize = 768;
 
@@ -28,6 +29,9 @@ struct Entries {
 
 struct Entry {
     state: Arc<RepositoryState>,
+    /// The state before it. Around a commit, some readers' snapshots have the one and some the other.
+    previous: Option<Arc<RepositoryState>>,
+    record_bytes: usize,
     byte_count: usize,
     last_use: u64,
 }
@@ -44,11 +48,13 @@ impl StateCache {
             let entries = &mut *self.0.lock();
             // The cursor's digest covers the whole admission order, so equal totals mean an equal state.
             if let Some(entry) = entries.by_repository.get_mut(repository)
-                && *entry.state.get_totals() == summary.totals
+                && let Some(state) = iter::once(&entry.state)
+                    .chain(&entry.previous)
+                    .find(|state| *state.get_totals() == summary.totals)
             {
                 entries.clock += 1;
                 entry.last_use = entries.clock;
-                return Ok(entry.state.clone());
+                return Ok(state.clone());
             }
         }
         let state = Arc::new(index::load_state(connection, repository, summary)?);
@@ -56,26 +62,36 @@ impl StateCache {
         Ok(state)
     }
 
+    /// Adds `state`, which need not be durable yet, since only an equal summary in the index selects it.
     pub fn insert(&self, state: Arc<RepositoryState>) {
-        let records = state.get_membership_records().iter();
+        let entries = &mut *self.0.lock();
+        let replaced = entries.by_repository.remove(&state.get_repository());
+        let records = state.get_membership_records();
+        let record_bytes = match &replaced {
+            Some(entry) if entry.state.get_membership_records().len() == records.len() => {
+                entry.record_bytes
+            }
+            _ => records
+                .iter()
+                .map(|record| ESTIMATED_RECORD_OVERHEAD_BYTES + record.body.get_encoded_length())
+                .sum(),
+        };
         let byte_count = ESTIMATED_STATE_BYTES
             + state.get_branches().len() * ESTIMATED_BRANCH_BYTES
-            + records
-                .map(|record| ESTIMATED_RECORD_OVERHEAD_BYTES + record.body.get_encoded_length())
-                .sum::<usize>();
-        let entries = &mut *self.0.lock();
+            + record_bytes;
+        entries.total_bytes = entries.total_bytes + byte_count
+            - replaced.as_ref().map_or(0, |entry| entry.byte_count);
         entries.clock += 1;
-        let repository = state.get_repository();
-        let replaced = entries.by_repository.insert(
-            repository,
-            Entry {
-                state,
-                byte_count,
-                last_use: entries.clock,
-            },
-        );
-        entries.total_bytes =
-            entries.total_bytes + byte_count - replaced.map_or(0, |entry| entry.byte_count);
+        let entry = Entry {
+            previous: replaced.map(|entry| entry.state),
+            state,
+            record_bytes,
+            byte_count,
+            last_use: entries.clock,
+        };
+        entries
+            .by_repository
+            .insert(entry.state.get_repository(), entry);
         if entries.total_bytes > MAX_CACHE_BYTES {
             entries.evict_until(MAX_CACHE_BYTES / 4 * 3);
         }

@@ -329,7 +329,7 @@ impl Shared {
             .len())
     }
 
-    /// Caches and announces states that just became visible.
+    /// Announces states that just became visible.
     fn publish(&self, states: Vec<Arc<RepositoryState>>) {
         let listeners: Vec<_> = self
             .listeners
@@ -338,7 +338,6 @@ impl Shared {
             .filter_map(Weak::upgrade)
             .collect();
         for state in states {
-            self.cache.insert(state.clone());
             listeners.iter().for_each(|listener| listener(&state));
         }
     }

@@ -265,6 +265,7 @@ impl Transaction<'_> {
                 record_count: records.len() as u64,
             };
             index::put_summary(self.connection, &repository, &summary)?;
+            self.cache.insert(state.clone());
             states.push(state);
         }
         self.log.commit_group()?;

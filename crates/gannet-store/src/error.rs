@@ -41,7 +41,8 @@ pub enum StoreError {
         block: BlockId,
     },
     /// A write failed for lack of space.
-    #[error("the disk that holds {} is full", path.display())]
+    /// `path` is empty if SQLite did not say for which file.
+    #[error("the disk that holds {} is full", if path.as_os_str().is_empty() { Path::new("the index") } else { path }.display())]
     DiskFull { path: PathBuf },
     /// A block would take free space below the reserve on every volume.
     #[error("the disk that holds {} has {free_bytes} bytes free, and {reserve_bytes} bytes are reserved; free some space or add a volume", path.display())]
@@ -88,6 +89,19 @@ impl StoreError {
     /// Returns whether the cause is damage to stored data.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged { .. } | Self::DamagedBlock { .. })
+    }
+
+    pub(crate) fn from_io(action: &'static str, path: &Path, cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Self::DiskFull { path: path.into() }
+            }
+            _ => Self::Io {
+                action,
+                path: path.into(),
+                cause: Arc::new(cause),
+            },
+        }
     }
 
     pub(crate) fn from_damage(description: impl Into<String>) -> Self {
@@ -143,15 +157,6 @@ pub(crate) trait IoContext<T> {
 
 impl<T> IoContext<T> for io::Result<T> {
     fn with_path(self, action: &'static str, path: &Path) -> Result<T, StoreError> {
-        self.map_err(|cause| match cause.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                StoreError::DiskFull { path: path.into() }
-            }
-            _ => StoreError::Io {
-                action,
-                path: path.into(),
-                cause: Arc::new(cause),
-            },
-        })
+        self.map_err(|cause| StoreError::from_io(action, path, cause))
     }
 }

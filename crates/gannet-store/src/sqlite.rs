@@ -156,11 +156,15 @@ impl Database {
         self.writer.lock().take();
     }
 
-    /// Fails with [`StoreError::Damaged`] unless every page is well formed. It reads the whole file.
+    /// Fails with [`StoreError::Damaged`] unless the header and every page are well formed. It reads the whole file.
     pub fn check_integrity(&self) -> Result<(), StoreError> {
         self.read(|connection| {
-            let verdict: String =
+            let mut verdict: String =
                 connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+            // One flipped bit in the header makes SQLite refuse every write to an otherwise valid file.
+            if connection.is_readonly("main")? {
+                verdict = "the database is read-only".into();
+            }
             match verdict.as_str() {
                 "ok" => Ok(()),
                 _ => Err(StoreError::from_damage(format!(
@@ -283,9 +287,7 @@ impl Database {
             } else {
                 io::Error::other(error)
             };
-            return Err::<(), _>(cause)
-                .with_path("access", &self.path)
-                .expect_err("it was given an error");
+            return StoreError::from_io("access", &self.path, cause);
         }
         match error.into() {
             StoreError::DiskFull { .. } => StoreError::DiskFull {

@@ -14,14 +14,16 @@ use tempfile::tempdir;
 
 /// The flips per file. `GANNET_TEST_FLIP_COUNT` overrides it for longer runs.
 const FLIP_COUNT: usize = 60;
+/// SQLite's page size, file versions, reserved length, schema format, vacuum mode and encoding. Each bit of them gets a flip.
+const HEADER_OFFSETS: [usize; 8] = [16, 17, 18, 19, 20, 47, 55, 59];
 /// SQLite's `user_version` field. A flip there reads as a newer format, which is refused and left alone.
 const VERSION_OFFSETS: std::ops::Range<usize> = 60..64;
 
-/// Runs `check` on copies of `original`, each with one flipped bit in a nonzero byte.
+/// Runs `check` on copies of `original`, each with one flipped bit in a header or a nonzero byte.
 fn check_flips(original: &Path, check: impl Fn(&Path)) {
     let flip_count =
         std::env::var("GANNET_TEST_FLIP_COUNT").map_or(FLIP_COUNT, |count| count.parse().unwrap());
-    let mut rng = StdRng::seed_from_u64(1);
+    let mut rng = StdRng::seed_from_u64(flip_count as u64);
     for path in list_files(original, "")
         .iter()
         .filter(|path| !path.to_string_lossy().ends_with("-shm"))
@@ -33,8 +35,20 @@ fn check_flips(original: &Path, check: impl Fn(&Path)) {
         let is_candidate =
             |offset: &usize| bytes[*offset] != 0 && !(is_index && VERSION_OFFSETS.contains(offset));
         let offsets: Vec<_> = (0..bytes.len()).filter(is_candidate).collect();
-        for &offset in offsets.sample(&mut rng, flip_count) {
-            let (copy, bit) = (tempdir().unwrap(), rng.random_range(0..8));
+        let sampled: Vec<_> = offsets.sample(&mut rng, flip_count).collect();
+        let mut flips: Vec<_> = sampled
+            .into_iter()
+            .map(|offset| (*offset, rng.random_range(0..8)))
+            .collect();
+        if is_index {
+            flips.extend(
+                HEADER_OFFSETS
+                    .into_iter()
+                    .flat_map(|offset| (0..8).map(move |bit| (offset, bit))),
+            );
+        }
+        for (offset, bit) in flips {
+            let copy = tempdir().unwrap();
             println!("bit {bit} at offset {offset} of {}", path.display());
             copy_directory(original, copy.path());
             flip_bit(
@@ -75,6 +89,7 @@ fn history_never_returns_flipped_data_and_repair_loses_at_most_one_segment() {
             checkpoint_index(&directory.path().join("history.sqlite"));
         }
     }
+    let next_segments = generator.create_segments(1);
     let expected = read_history(&Store::open(directory.path()).unwrap(), &repository).unwrap();
 
     check_flips(directory.path(), |directory| {
@@ -111,7 +126,8 @@ fn history_never_returns_flipped_data_and_repair_loses_at_most_one_segment() {
                     .collect(),
             )
             .unwrap();
-        assert_eq!(read_history(&store, &repository).unwrap().len(), 40);
+        store.append(repository, next_segments.clone()).unwrap();
+        assert_eq!(read_history(&store, &repository).unwrap().len(), 41);
     });
 }
 
@@ -151,7 +167,10 @@ fn blocks_are_never_returned_flipped_and_repair_loses_at_most_one() {
         let store = open_store(directory).unwrap();
         assert!(count_readable(&store) >= 99);
         store.put_blocks(&repository, &blocks).unwrap();
+        store
+            .put_blocks(&repository, &create_blocks(2, 1, 100))
+            .unwrap();
         assert_eq!(count_readable(&store), 100);
-        assert_eq!(store.get_usage().unwrap().byte_count, 10_000);
+        assert_eq!(store.get_usage().unwrap().byte_count, 10_100);
     });
 }

@@ -107,7 +107,7 @@ impl BlockStore {
         match Self::open(directory, options.clone())
             .and_then(|store| store.reconcile_index(&mut report))
         {
-            Err(StoreError::Damaged { .. } | StoreError::Sqlite(_)) => {
+            Err(StoreError::Damaged { .. }) => {
                 Database::reset(&directory.join(INDEX_FILE_NAME))?;
                 report.is_index_rebuilt = true;
                 Self::open(directory, options)?.reconcile_index(&mut report)?;

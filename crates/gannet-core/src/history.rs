@@ -83,6 +83,18 @@ pub trait SegmentSource {
         entries: &[SegmentEntry],
     ) -> Result<Vec<Segment>, StorageError>;
 
+    /// Returns the segment of each entry with its operation ids, in the same order.
+    fn read_hashed_segments(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<HashedSegment>, StorageError> {
+        let segments = entries.iter().zip(self.read_segments(repository, entries)?);
+        segments
+            .map(|(entry, segment)| hash_stored(repository, entry, segment))
+            .collect()
+    }
+
     /// Returns the segment of `entry` with its operation ids.
     fn read_hashed(
         &self,
@@ -190,12 +202,8 @@ pub fn scan_segments<'a>(
     scan_pages(move || {
         let entries = list_entry_page(history, &repository, after, until, ENTRY_PAGE_COUNT / 4)?;
         after += entries.len() as u64;
-        let segments = history.read_segments(&repository, &entries)?;
-        entries
-            .into_iter()
-            .zip(segments)
-            .map(|(entry, segment)| Ok((entry, hash_stored(&repository, &entry, segment)?)))
-            .collect()
+        let segments = history.read_hashed_segments(&repository, &entries)?;
+        Ok(entries.into_iter().zip(segments).collect())
     })
 }
 

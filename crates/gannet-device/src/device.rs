@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::{
     Author, DeviceSecret, Error, GenesisOptions, RemoteConfig, Repository, RepositoryConfig,
     Result, Tree, history::MIN_ID_PREFIX_DIGITS, home::Home, registry::Registry,
+    replica::DeviceReplica,
 };
 
 /// The most trees that a device keeps open for reuse. Each holds a few file descriptors.
@@ -29,7 +30,7 @@ struct DeviceParts {
     home: Home,
     registry: Registry,
     secret: Lazy<DeviceSecret>,
-    store: Lazy<Store>,
+    replica: Lazy<Arc<DeviceReplica>>,
     block_store: Lazy<BlockStore>,
     idle_trees: Mutex<VecDeque<(RepositoryId, Tree)>>,
 }
@@ -57,7 +58,7 @@ impl Device {
             registry: Registry::new(home.clone()),
             home,
             secret: Lazy::default(),
-            store: Lazy::default(),
+            replica: Lazy::default(),
             block_store: Lazy::default(),
             idle_trees: Mutex::default(),
         })))
@@ -92,10 +93,7 @@ impl Device {
 
     /// Returns the store of all repositories' histories.
     pub fn get_store(&self) -> Result<&Store> {
-        self.0.store.get_or_create(|| {
-            self.0.home.create()?;
-            Ok(Store::open(&self.0.home.get_history_directory())?)
-        })
+        Ok(&self.get_replica()?.store)
     }
 
     /// Returns the store of all repositories' blocks.
@@ -194,6 +192,14 @@ impl Device {
                 ids: matches.iter().map(|(_, id)| *id).collect(),
             }),
         }
+    }
+
+    pub(crate) fn get_replica(&self) -> Result<&Arc<DeviceReplica>> {
+        self.0.replica.get_or_create(|| {
+            self.0.home.create()?;
+            let store = Store::open(&self.0.home.get_history_directory())?;
+            Ok(Arc::new(DeviceReplica::new(store)))
+        })
     }
 
     pub(crate) fn get_layout(&self) -> &Home {

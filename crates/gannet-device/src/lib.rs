@@ -36,6 +36,7 @@ pub mod network;
 mod path;
 mod payload;
 mod registry;
+mod replica;
 mod repository;
 #[cfg(test)]
 mod testing;

@@ -15,11 +15,7 @@ use crate::{Device, Error, Result};
 /// Creates the node of `device` on the current runtime. Without `has_blocks`, the block store stays closed.
 pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Arc<Node>> {
     let identity = Identity::from_seed(&device.get_secret()?.get_signing_seed());
-    let node = Node::new(
-        PartyKind::Device,
-        identity,
-        Arc::new(device.get_store()?.clone()),
-    );
+    let node = Node::new(PartyKind::Device, identity, device.get_replica()?.clone());
     if !has_blocks {
         return Ok(Arc::new(node));
     }
@@ -58,6 +54,14 @@ pub(super) async fn update_trees(
         false => repositories.into_par_iter().filter_map(update).collect(),
     })
     .await
+}
+
+/// Starts the tree updates of `repositories`, whose operations are still arriving.
+pub(super) async fn prefetch_trees(device: &Device, repositories: BTreeSet<RepositoryId>) {
+    let device = device.clone();
+    // The update that follows repeats what fails here, and reports it.
+    let prefetch = move |id| device.get_repository(&id).ok()??.prefetch_tree().ok();
+    run_blocking(move || repositories.into_iter().map(prefetch).for_each(drop)).await;
 }
 
 fn update_tree(device: &Device, id: &RepositoryId, has_blocks: bool) -> Result<()> {

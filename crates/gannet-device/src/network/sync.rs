@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     NetworkError, SyncEvent, SyncPhase, SyncProblem, SyncProgress, SyncReport,
-    endpoint::{create_node, update_trees},
+    endpoint::{create_node, prefetch_trees, update_trees},
     plan::{group_remotes, inherit_settings},
 };
 use crate::{
@@ -31,7 +31,7 @@ use crate::{
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The wait before a tree update during a transfer, so that each update takes a large batch.
-const TREE_UPDATE_DELAY: Duration = Duration::from_millis(50);
+const TREE_UPDATE_DELAY: Duration = Duration::from_millis(20);
 /// The least wait between checkouts while content is still arriving.
 const MIN_CHECKOUT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -216,10 +216,19 @@ impl<'a> Transfer<'a> {
             }
         };
         let follow_changes = async {
+            self.update_wants().await;
             loop {
-                self.update_wants().await;
                 self.changes.wait_for_change().await;
                 sleep(TREE_UPDATE_DELAY).await;
+                if *self.is_synced.borrow() {
+                    self.update_wants().await;
+                } else {
+                    let mut stale_trees = self.stale_trees.lock().await;
+                    let repositories: BTreeSet<_> =
+                        self.changes.take_changes().into_iter().collect();
+                    stale_trees.extend(&repositories);
+                    prefetch_trees(self.device, repositories).await;
+                }
             }
         };
         tokio::select! {

@@ -139,7 +139,7 @@ impl Repository {
     }
 
     pub(crate) fn get_history(&self) -> Result<&dyn History> {
-        Ok(self.0.device.get_store()?)
+        Ok(&**self.0.device.get_replica()?)
     }
 
     pub(crate) fn get_index_path(&self) -> PathBuf {

@@ -120,6 +120,24 @@ impl Environment {
         member
     }
 
+    /// Creates a home at `home` with the key and the remotes of `member`, and no working directory.
+    pub fn copy_as_bare(&self, member: &Member, home: &std::path::Path) -> Member {
+        let device =
+            Device::open_with_secret(home, member.get_device().get_secret().unwrap().clone())
+                .unwrap();
+        let config = gannet_device::RepositoryConfig {
+            working_directory: None,
+            ..member.repository.get_config().unwrap()
+        };
+        let repository = device
+            .join_repository(member.repository.get_id(), config)
+            .unwrap();
+        Member {
+            repository,
+            directory: PathBuf::new(),
+        }
+    }
+
     /// Creates Alice's repository on `url` and Bob's clone of it.
     pub fn create_pair(&self, url: &RemoteUrl) -> [Member; 2] {
         let alice = self.create_repository("alice", "survey", &[url]);

@@ -185,3 +185,32 @@ fn mirror_needs_the_right_token_of_another_relay() {
     assert_eq!(read_metric(&mirror, "gannet_mirror_connected"), 0.0);
     assert_eq!(read_metric(&mirror, "gannet_stored_operations_total"), 0.0);
 }
+
+#[test]
+fn operations_that_two_relays_hold_are_fetched_from_one() {
+    let environment = Environment::new();
+    let relays = ["first", "second"].map(|name| environment.start_relay(name));
+    let urls = [relays[0].get_url(), relays[1].get_url()];
+    let [alice, bob] = environment.create_pair(urls[0]);
+    for member in [&alice, &bob] {
+        member.set_remotes(&urls);
+        member.sync_ok();
+    }
+    for index in 0..500 {
+        fs::write(
+            alice.directory.join(index.to_string()),
+            generate_bytes(index as u8, 3000 + index),
+        )
+        .unwrap();
+    }
+    alice.sync_ok();
+    // A relay loses its turn when it is slow to answer, so on a loaded machine both may send.
+    let backup = environment.get_path("backup");
+    wait_until("a sync fetches each operation once", || {
+        drop(fs::remove_dir_all(&backup));
+        let copy = environment.copy_as_bare(&bob, &backup);
+        let report = copy.sync_ok();
+        assert_same_history(&alice, &copy);
+        report.warnings.is_empty() && report.bytes_received < 2_000_000
+    });
+}

@@ -24,6 +24,7 @@ use super::{
     runner::SessionRunner,
     server::{merge_results, send_close_reason, wait_for_link_error},
     stall::Expectation,
+    turns::TurnTaker,
 };
 use crate::{blocks::BlockLink, transport::connect};
 
@@ -39,7 +40,10 @@ struct Client<'a> {
     link: Option<Arc<BlockLink>>,
     /// The repositories to start as soon as that is allowed.
     due: BTreeSet<RepositoryId>,
-    /// The repositories that are due or running, each with the time of its oldest unserved request.
+    /// The repositories that wait for another relay to finish them.
+    waiting: BTreeSet<RepositoryId>,
+    turns: TurnTaker<'a>,
+    /// The repositories that are due, waiting or running, each with the time of its oldest unserved request.
     pending: HashMap<RepositoryId, Instant>,
     /// The repositories that are only pulled, because the remote's grant is not known yet.
     pulling: BTreeSet<RepositoryId>,
@@ -113,6 +117,8 @@ async fn run_initiator(
     let excluded = Some(subscription.get_id());
     let mut client = Client {
         context,
+        waiting: BTreeSet::new(),
+        turns: TurnTaker::new(&node.turns, endpoints.status.clone()),
         runner: SessionRunner::new(node.clone(), session, queues, endpoints.status, excluded),
         subscription,
         kind: None,
@@ -165,6 +171,7 @@ async fn run_initiator(
             () = client.subscription.wait_for_change() => {}
             () = context.sync_request.notified() => client.request_all().await?,
             error = wait_for_link_error(client.link.as_deref()) => return Err(error),
+            () = client.turns.wait_for_any(&client.waiting), if client.turns.has_answer() && !client.waiting.is_empty() => {}
             () = wait_until(client.retry_time) => {}
         }
         client.request(client.subscription.take_changes());
@@ -224,6 +231,7 @@ impl Client<'_> {
             return Err(ConnectionError::TokenRejected);
         }
         self.is_token_accepted = hello.is_token_accepted;
+        self.turns.record_answer();
         // A key that has or had a grant is a device, whatever it claims.
         if self.kind != Some(PartyKind::Device) {
             self.set_kind(Some(hello.kind));
@@ -276,8 +284,29 @@ impl Client<'_> {
         .await
     }
 
+    /// Returns the due repositories that may start now, and makes the others wait.
+    fn take_turns(&mut self) -> Vec<RepositoryId> {
+        let is_exempt =
+            self.context.node.kind == PartyKind::Relay || self.kind == Some(PartyKind::Device);
+        let may_start = |repository: &RepositoryId| {
+            let is_deferred =
+                !self.turns.has_answer() && self.context.plan.deferred.contains(repository);
+            is_exempt || (!is_deferred && self.turns.try_take(*repository))
+        };
+        self.due.append(&mut self.waiting);
+        let (ready, waiting): (BTreeSet<_>, _) =
+            take(&mut self.due).into_iter().partition(may_start);
+        self.waiting = waiting;
+        let is_waiting = self.turns.has_answer() && !self.waiting.is_empty();
+        if self.context.status.borrow().is_waiting != is_waiting {
+            self.context
+                .update_status(|status| status.is_waiting = is_waiting);
+        }
+        ready.into_iter().collect()
+    }
+
     async fn start_due(&mut self) -> Result<(), StorageError> {
-        let due = take(&mut self.due).into_iter().collect();
+        let due = self.take_turns();
         let remote = self.context.plan.url.pin;
         for (repository, objection) in self.check_membership(due).await? {
             match objection {
@@ -354,8 +383,13 @@ impl Client<'_> {
             }
         }
         let request_time = self.pending.remove(&repository);
-        if self.due.contains(&repository) || self.runner.get_session().is_active(&repository) {
+        if self.due.contains(&repository)
+            || self.waiting.contains(&repository)
+            || self.runner.get_session().is_active(&repository)
+        {
             self.pending.insert(repository, now);
+        } else {
+            self.turns.release(&repository);
         }
         match &result {
             Ok(()) => {

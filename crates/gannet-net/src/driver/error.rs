@@ -120,6 +120,7 @@ impl ConnectionError {
             | Self::Closed
             | Self::Refused(_)
             | Self::Silent { .. }
+            | Self::Stalled { .. }
             | Self::Timeout { .. } => None,
             Self::UnsupportedVersion { .. } => Some(CloseReason::UnsupportedVersion {
                 supported: PROTOCOL_VERSION,

@@ -20,6 +20,7 @@ mod server;
 mod stall;
 mod sync;
 mod throttle;
+mod turns;
 mod unauthorized;
 mod wire;
 

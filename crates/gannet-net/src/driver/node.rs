@@ -6,7 +6,7 @@ use gannet_core::StorageError;
 use gannet_sync::session::ExchangeError;
 use tokio::sync::Semaphore;
 
-use super::{ChangeFeed, ConnectionError, PartyKind, Replica, scheduler::Scheduler};
+use super::{ChangeFeed, ConnectionError, PartyKind, Replica, scheduler::Scheduler, turns::Turns};
 use crate::{blocks::BlockService, transport::Identity};
 
 /// The most bytes that bulk transfers of all connections have received and not yet made durable.
@@ -21,6 +21,7 @@ pub struct Node {
     pub(super) monitor: Arc<dyn Fn(Measurement<'_>) + Send + Sync>,
     pub(super) changes: ChangeFeed,
     pub(super) scheduler: Scheduler,
+    pub(super) turns: Turns,
     pub(super) bulk_write_budget: Arc<Semaphore>,
 }
 
@@ -52,6 +53,7 @@ impl Node {
             monitor: Arc::new(|_| {}),
             changes: ChangeFeed::default(),
             scheduler: Scheduler::new(),
+            turns: Turns::default(),
             bulk_write_budget: Arc::new(Semaphore::new(MAX_BULK_WRITE_BYTES)),
         }
     }

@@ -45,6 +45,8 @@ pub struct RemotePlan {
     pub repositories: BTreeSet<RepositoryId>,
     /// Those of `repositories` whose blocks are not transferred.
     pub operations_only: BTreeSet<RepositoryId>,
+    /// Those of `repositories` that another relay is asked for first.
+    pub deferred: BTreeSet<RepositoryId>,
     /// Whether every repository that either side has or gains is synced too. It needs the remote's token.
     pub is_full_mirror: bool,
     /// Whether the remote must be a known member. Set it for any address that the user did not choose.
@@ -89,6 +91,8 @@ pub struct RemoteStatus {
     pub error: Option<Arc<ConnectionError>>,
     /// The number of repositories that this connection still has to sync.
     pub pending_count: usize,
+    /// Whether some of those wait until another relay has finished them.
+    pub is_waiting: bool,
     /// The repositories whose local operations the remote has acknowledged.
     pub pushed: BTreeSet<RepositoryId>,
     /// The latest result of each repository.
@@ -129,6 +133,7 @@ impl RemotePlan {
             url,
             repositories: repositories.into_iter().collect(),
             operations_only: BTreeSet::new(),
+            deferred: BTreeSet::new(),
             is_full_mirror: false,
             is_member_only: false,
             options: ConnectionOptions::default(),
@@ -288,7 +293,10 @@ impl RemoteContext {
                 status.results.len(),
             );
             let has_moved_blocks = was_connected && blocks.received_bytes + blocks.sent_bytes > 0;
-            if std::mem::replace(&mut progress, current) != current || has_moved_blocks {
+            if std::mem::replace(&mut progress, current) != current
+                || has_moved_blocks
+                || (was_connected && status.is_waiting)
+            {
                 (backoff, window_start) = (self.create_backoff(), None);
             } else if was_connected && start_time.elapsed() > SLOW_RETRY_DELAY {
                 backoff = self.create_backoff();
@@ -318,6 +326,7 @@ impl RemoteContext {
             }
             self.update_status(|status| {
                 status.state = ConnectionState::Connecting;
+                status.is_waiting = false;
                 status.error = Some(Arc::new(error));
             });
             tokio::select! {

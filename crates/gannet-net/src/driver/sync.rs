@@ -11,7 +11,7 @@ use tokio::{
 
 use super::{
     ConnectionError, ConnectionState, Node, PartyKind, Remote, RemotePlan, RemoteStatus,
-    RetryPolicy, stall::QUIET_TIMEOUT_FACTOR,
+    RetryPolicy, run_blocking, stall::QUIET_TIMEOUT_FACTOR, turns::assign_first_turns,
 };
 
 /// The time for which a silent remote is awaited although a relay has synced all its repositories.
@@ -81,11 +81,20 @@ struct Coordinator<'a, D> {
 /// Syncs with the remote of each plan, and returns their outcomes in the same order.
 pub async fn sync_remotes(
     node: &Arc<Node>,
-    plans: Vec<RemotePlan>,
+    mut plans: Vec<RemotePlan>,
     settings: SyncSettings,
     delegate: &impl SyncDelegate,
 ) -> Vec<RemoteOutcome> {
     let (status_changed, start_time) = (Arc::new(Notify::new()), Instant::now());
+    if plans.len() > 1 {
+        let replica = node.replica.clone();
+        // A storage error recurs in each connection, which reports it.
+        plans = run_blocking(move || {
+            drop(assign_first_turns(&*replica, &mut plans));
+            plans
+        })
+        .await;
+    }
     let start = |plan: RemotePlan| {
         let policy = match settings.waits_for_remotes {
             true => RetryPolicy::UntilStopped,
@@ -309,7 +318,7 @@ impl Participant {
 
     fn sample_activity(&mut self, now: Instant) {
         let received_bytes = self.remote.get_counters().bytes_received.get();
-        if received_bytes != self.last_activity.0 {
+        if received_bytes != self.last_activity.0 || self.remote.get_status().is_waiting {
             self.last_activity = (received_bytes, now);
         }
     }

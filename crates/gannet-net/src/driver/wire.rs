@@ -218,6 +218,12 @@ impl WireStatus {
         self.keepalive_interval.get().is_some()
     }
 
+    pub(super) fn get_socket_bytes_received(&self) -> u64 {
+        self.socket_counters
+            .get()
+            .map_or(0, ByteCounters::get_bytes_received)
+    }
+
     fn publish_byte_counts(&self) {
         if let Some(socket) = self.socket_counters.get() {
             let totals = &self.options.counters;

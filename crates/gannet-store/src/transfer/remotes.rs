@@ -101,16 +101,19 @@ pub(super) fn list_holders(
     root: &BlockId,
     includes_banned: bool,
 ) -> Result<Vec<PeerKey>, StoreError> {
+    // As a bound parameter in an `OR`, `includes_banned` would make SQLite plan the query at each call.
     let mut select = connection.prepare_cached(
-        "SELECT key FROM offer_cursors c
+        "SELECT key, strike_count IS NOT NULL FROM offer_cursors c
          CROSS JOIN acknowledgements a ON a.repository = ?1 AND a.remote = c.remote AND root = ?2
          CROSS JOIN block_remotes ON number = c.remote
-         WHERE c.repository = ?1 AND is_held AND (?3 OR strike_count IS NULL)",
+         WHERE c.repository = ?1 AND is_held",
     )?;
-    let keys = select.query_map((repository, &root.0, includes_banned), |row| {
-        row.get(0).map(PeerKey)
-    })?;
-    Ok(keys.collect::<Result<_, _>>()?)
+    let mut keys = Vec::new();
+    for row in select.query_map((repository, &root.0), |row| row.try_into())? {
+        let (key, is_banned): (_, bool) = row?;
+        keys.extend((includes_banned || !is_banned).then_some(PeerKey(key)));
+    }
+    Ok(keys)
 }
 
 pub(super) fn list_unacknowledged(

@@ -20,8 +20,9 @@ pub const MAX_OUTSTANDING_OFFERS: usize = 8192;
 pub const MAX_INTERESTS: usize = 16_384;
 /// The most roots that an engine fetches at once. Further offers are deferred.
 pub const MAX_ACTIVE_ROOTS: usize = 131_072;
-/// Above this many missing blocks in memory, each root opens one manifest at a time.
-pub const MAX_MISSING_BLOCKS: usize = 131_072;
+/// The most missing blocks in memory. A root that needs more is deferred. Above a quarter of this,
+/// each root opens one manifest at a time.
+pub const MAX_MISSING_BLOCKS: usize = 524_288;
 /// The most bytes requested from one source and not received yet.
 pub const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// Above this many received bytes that wait for a write, reading from sources pauses.

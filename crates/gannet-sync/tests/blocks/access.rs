@@ -1,10 +1,10 @@
 //! Grants, and peers that break the protocol.
 
 use bytes::Bytes;
-use gannet_core::{BlockId, PeerKey};
+use gannet_core::{BlockId, PeerKey, block::compute_block_id};
 use gannet_sync::blocks::{
-    Engine, LinkError, Mode, PeerKind, Verdict,
-    limits::MAX_MESSAGE_ENTRIES,
+    Engine, JobContext, LinkError, MemoryStorage, Mode, PeerKind, Verdict,
+    limits::{MAX_MESSAGE_ENTRIES, MAX_OUTSTANDING_OFFERS},
     message::{Holding, Message},
 };
 
@@ -56,6 +56,39 @@ fn block_of_another_repository_is_not_served_under_a_granted_one() {
         },
     );
     assert_eq!(world.sync(device, relay, SHAPE).received_bytes, 0);
+}
+
+#[test]
+fn undelivered_offers_take_a_bounded_share_of_a_relay() {
+    let (storage, mut engine) = (MemoryStorage::default(), Engine::new(Mode::Relay, 0));
+    let link = engine.attach(PeerKey::ZERO, PeerKind::Inbound { has_token: false });
+    engine.grant(link, REPOSITORY);
+    for page in 0..20 {
+        let roots = (0..MAX_MESSAGE_ENTRIES)
+            .map(|index| (compute_block_id(format!("{page} {index}").as_bytes()), 1));
+        let mut inputs = vec![Message::Offer {
+            repository: REPOSITORY,
+            roots: roots.collect(),
+        }];
+        while let Some(input) = inputs.pop() {
+            engine.handle_message(link, input).unwrap();
+            while let Some(job) = engine.poll_job() {
+                engine.handle_outcome(job.run(JobContext {
+                    storage: &storage,
+                    update_wants: &|_| Ok(()),
+                }));
+            }
+            while let Some(output) = engine.poll_message(link).unwrap() {
+                if let Message::Request { blocks, .. } = output {
+                    inputs.extend(vec![Message::Absent; blocks.len()]);
+                }
+            }
+        }
+    }
+    assert_eq!(
+        engine.get_progress().remaining_download_bytes,
+        MAX_OUTSTANDING_OFFERS as u64
+    );
 }
 
 #[test]

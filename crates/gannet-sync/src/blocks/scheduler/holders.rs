@@ -7,7 +7,7 @@ use gannet_core::{BlockId, PeerKey, RepositoryId};
 use super::{BlockKey, Holder, HolderState, QueryEntry, Root, RootIndex, Scheduler};
 use crate::blocks::{
     LinkError, LinkId, Mode, Verdict,
-    limits::{MAX_ACTIVE_ROOTS, MAX_OUTSTANDING_QUERIES},
+    limits::{MAX_ACTIVE_ROOTS, MAX_OUTSTANDING_OFFERS, MAX_OUTSTANDING_QUERIES},
     message::{Holding, Message},
 };
 
@@ -26,7 +26,7 @@ impl Scheduler {
         offers: Vec<(BlockId, u64)>,
     ) {
         for (id, bytes) in offers {
-            if self.roots.len() >= MAX_ACTIVE_ROOTS {
+            if self.roots.len() >= MAX_ACTIVE_ROOTS || self.is_over_share(link) {
                 self.refusals
                     .push((link, repository, Verdict::Deferred, id));
                 continue;
@@ -226,6 +226,12 @@ impl Scheduler {
                         let has_work = source.is_waiting() || !source.ready.is_empty() || !source.unsent_queries.is_empty();
                         other.state != HolderState::Absent && source.is_healthy(self.now) && has_work
                     })))
+    }
+
+    /// Returns whether `link` has left a relay with many roots that it offered and did not deliver.
+    fn is_over_share(&self, link: LinkId) -> bool {
+        let source = &self.sources[&link];
+        self.mode == Mode::Relay && !source.is_relay && source.roots.len() >= MAX_OUTSTANDING_OFFERS
     }
 
     fn get_holder(&mut self, link: LinkId, index: RootIndex) -> &mut Holder {

@@ -149,6 +149,9 @@ impl Scheduler {
             match (result, unwritten) {
                 (Inspection::Held(children), _) => root.resolve_link(link, children),
                 (_, Some(block)) => root.resolve_link(link, block.list_links(link.level)),
+                (Inspection::Missing(_), None) if self.blocks.len() >= MAX_MISSING_BLOCKS => {
+                    self.remove_root(index, Verdict::Deferred);
+                }
                 (Inspection::Missing(partial), None) => {
                     self.add_missing_block(index, link, partial)
                 }
@@ -277,7 +280,7 @@ impl Scheduler {
 
     /// Opens further manifests of a root, or finishes it.
     fn advance_root(&mut self, index: RootIndex) {
-        let lookahead = if self.blocks.len() > MAX_MISSING_BLOCKS {
+        let lookahead = if self.blocks.len() > MAX_MISSING_BLOCKS / 4 {
             1
         } else {
             ROOT_LOOKAHEAD_BLOCKS

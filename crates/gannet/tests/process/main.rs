@@ -10,6 +10,7 @@ mod daemon;
 mod disk_faults;
 mod files;
 mod history;
+mod measurements;
 mod reference;
 #[cfg(target_os = "linux")]
 mod relay_limits;

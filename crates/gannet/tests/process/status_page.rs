@@ -161,7 +161,7 @@ fn update_the_screenshot() {
     let _daemon = alice.start_daemon(&[]);
 
     open_page(&mut browser, &alice);
-    browser.set_screen_size(768, 720);
+    browser.set_screen_size(768, 780);
     crate::harness::wait_until("a third has arrived", || {
         browser.evaluate("document.querySelector('progress')?.position > 0.3") == true
     });

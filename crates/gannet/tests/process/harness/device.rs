@@ -98,7 +98,15 @@ impl Device {
     /// Creates a repository in the working directory and returns its URL on `relay`.
     #[track_caller]
     pub fn init(&self, relay: &Relay) -> String {
-        let result = self.run_json(&["init", "--name", "survey", "--relay", &relay.url]);
+        let result = self.run_json(&[
+            "init",
+            "--name",
+            "survey",
+            "--member-name",
+            &self.name,
+            "--relay",
+            &relay.url,
+        ]);
         result["url"].as_str().unwrap().to_owned()
     }
 

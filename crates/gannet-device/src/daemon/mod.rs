@@ -8,6 +8,7 @@ mod control;
 mod debounce;
 mod discovery;
 mod job;
+mod memory;
 mod page;
 mod report;
 mod schedule;

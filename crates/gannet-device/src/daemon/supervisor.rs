@@ -14,6 +14,7 @@ use gannet_core::RepositoryId;
 use super::{
     Services,
     job::{Job, JobOutcome, format_error},
+    memory::release_free_memory,
     watcher::Watcher,
 };
 use crate::{Result, registry::Configs};
@@ -26,6 +27,8 @@ const WATCH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const UNWATCHED_SCAN_INTERVAL: Duration = Duration::from_secs(30);
 /// How often everything is scanned, for changes that send no event, as on a network file system.
 const FULL_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
+/// How often freed memory is returned to the operating system.
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 /// The pause between passes over the schedule, which bounds their cost during a burst of events.
 const PASS_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a stop waits for running jobs. Interrupting one loses nothing.
@@ -59,7 +62,12 @@ impl Supervisor {
 
     pub(super) fn run(mut self) {
         let start = Instant::now();
-        let (mut poll_time, mut watch_check_time, mut full_scan_time) = (start, start, start);
+        let [
+            mut poll_time,
+            mut watch_check_time,
+            mut release_time,
+            mut full_scan_time,
+        ] = [start; 4];
         while let Some(jobs) = self
             .services
             .schedule
@@ -71,6 +79,9 @@ impl Supervisor {
             }
             if restart_if_elapsed(&mut watch_check_time, WATCH_CHECK_INTERVAL) {
                 self.check_watches();
+            }
+            if restart_if_elapsed(&mut release_time, MEMORY_RELEASE_INTERVAL) {
+                release_free_memory();
             }
             if restart_if_elapsed(&mut full_scan_time, FULL_SCAN_INTERVAL) {
                 self.services.schedule.request_full_scans();

@@ -132,7 +132,14 @@ impl Repository {
             }
             .into());
         }
-        report.file_count = evicted.len();
+        for entry in &evicted {
+            let has_file = tasks
+                .binary_search_by(|task| task.path.cmp(&entry.path))
+                .is_ok();
+            let has_blocks =
+                entry.content.get_root().is_some() && self.is_content_complete(&entry.content)?;
+            report.file_count += usize::from(has_file || has_blocks);
+        }
         if !options.dry_run {
             self.unpin(pattern)?;
             if let Some(locked) = &locked {

@@ -41,7 +41,12 @@ impl<'a> IgnoreRules<'a> {
             )));
         }
         let mut builder = GitignoreBuilder::new(".");
-        for (index, line) in decode_text(&bytes).lines().enumerate() {
+        let mut text = decode_text(&bytes);
+        // Elsewhere a carriage return is part of a rule, as in the common `Icon[\r]`.
+        if !text.contains('\n') {
+            text = text.replace('\r', "\n");
+        }
+        for (index, line) in text.lines().enumerate() {
             // Skipping a bad rule would commit what the user meant to keep out.
             builder
                 .add_line(None, line)

@@ -17,6 +17,7 @@ mod status;
 mod sync;
 
 use anyhow::Result;
+use gannet_device::{Error as DeviceError, daemon, workdir::WorkdirError};
 
 use crate::{
     arguments::{Arguments, BanCommand, BundleCommand, Command, DeviceCommand},
@@ -53,9 +54,11 @@ fn run_device_command(context: &mut Context, command: DeviceCommand) -> Result<(
         Status => status::print_status(context),
         Log(arguments) => log::print_log(context, &arguments),
         Ls(arguments) => files::list_files(context, &arguments),
-        Cat(arguments) => files::print_file(context, &arguments),
+        Cat(arguments) => files::print_file(context, &arguments)
+            .inspect_err(|error| request_absent_content(context, error)),
         Diff(arguments) => diff::print_diff(context, &arguments),
-        Restore(arguments) => changes::restore_files(context, &arguments),
+        Restore(arguments) => changes::restore_files(context, &arguments)
+            .inspect_err(|error| request_absent_content(context, error)),
         Conflicts => files::list_conflicts(context),
         Resolve(arguments) => changes::resolve_conflict(context, &arguments),
         ExportHistory => log::export_history(context),
@@ -71,5 +74,16 @@ fn run_device_command(context: &mut Context, command: DeviceCommand) -> Result<(
         Daemon(arguments) => servers::run_daemon(context, &arguments),
         StatusPage => servers::print_status_page_url(context),
         Serve(arguments) => servers::serve_peers(context, &arguments),
+    }
+}
+
+/// Has a running daemon fetch the earlier version that a command asked for and did not find.
+fn request_absent_content(context: &mut Context, error: &anyhow::Error) {
+    if let Some(DeviceError::Workdir(WorkdirError::ContentPending { .. })) = error.downcast_ref()
+        && let Err(error) = daemon::request_sync(&context.device)
+    {
+        context
+            .ui
+            .print_warning(format_args!("the daemon was not notified: {error}"));
     }
 }

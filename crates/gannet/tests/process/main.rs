@@ -8,6 +8,7 @@ mod bad_input;
 mod convergence;
 mod daemon;
 mod disk_faults;
+mod field_use;
 mod files;
 mod history;
 mod measurements;

@@ -1,0 +1,239 @@
+//! The tasks of `docs/quick-start.md` beyond syncing: members, drives, selection and remotes.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::{Environment, assert_converged, generate_bytes, sync_all};
+
+#[test]
+fn a_removed_laptop_reads_nothing_new_and_its_late_work_needs_a_wider_cutoff() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    bob.write_file("early.txt", "kept");
+    sync_all(&[&bob, &alice]);
+    let expected_history = alice.export_history();
+    alice
+        .run_ok(&["member", "remove", "bob", "--dry-run"])
+        .assert_stdout_contains("1 kept");
+    assert!(alice.export_history() == expected_history);
+
+    let members = &alice.run_json(&["member", "remove", &bob.get_key()])["members"];
+    alice.write_file("secret.txt", "new");
+    alice.run_ok(&["sync"]);
+    bob.write_file("late.txt", "excluded");
+    bob.run(&["sync"]).assert_status(1);
+    alice.run_ok(&["sync"]);
+
+    assert_eq!(members.as_array().unwrap().len(), 1);
+    assert_eq!(bob.read_file("secret.txt"), None);
+    assert_eq!(
+        Vec::from_iter(alice.read_files().keys()),
+        ["early.txt", "secret.txt"]
+    );
+    assert_eq!(alice.get_status()["operations_revoked"], 1);
+    alice
+        .run_ok(&["log"])
+        .assert_stdout_contains("beyond the cutoff");
+    alice.run_ok(&["member", "remove", "bob", "--widen-cutoff"]);
+    alice.run_ok(&["sync"]);
+    assert_eq!(alice.read_text("late.txt").unwrap(), "excluded");
+}
+
+#[test]
+fn only_the_recovery_key_removes_the_creator() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob, drive] = ["alice", "bob", "drive"].map(|name| environment.create_device(name));
+    let result = alice.run_json(&[
+        "init",
+        "--name",
+        "survey",
+        "--relay",
+        &relay.url,
+        "--recovery-key",
+        &drive.get_key(),
+    ]);
+    let url = result["url"].as_str().unwrap();
+    alice.add_member(&bob, "admin");
+    alice.run_ok(&["sync"]);
+    bob.run_ok(&["clone", url, "."]);
+    let alice_key = alice.get_key();
+
+    bob.run(&["member", "remove", &alice_key])
+        .assert_status(1)
+        .assert_stderr_contains("--recovery-home");
+    bob.run_ok(&[
+        "member",
+        "remove",
+        &alice_key,
+        "--recovery-home",
+        drive.home.to_str().unwrap(),
+    ]);
+    bob.write_file("notes.md", "text");
+    bob.run_ok(&["sync"]);
+
+    alice.run(&["sync"]).assert_status(1);
+    assert_eq!(alice.read_file("notes.md"), None);
+    // With no member left, the recovery key is a device of its own.
+    drive.run_ok(&["clone", url]);
+    assert_eq!(drive.read_text("survey/notes.md").unwrap(), "text");
+}
+
+#[test]
+fn devices_that_are_never_online_converge_by_drive() {
+    let environment = Environment::new();
+    let [alice, bob, other] = ["alice", "bob", "other"].map(|name| environment.create_device(name));
+    let bundle_path = environment.get_path("survey.bundle");
+    let bundle = bundle_path.to_str().unwrap();
+    alice.run_ok(&["init"]);
+    alice.add_member(&bob, "writer");
+    alice.write_file("scan.bin", generate_bytes(1, 2_000_000));
+    alice.run_ok(&["bundle", "create", bundle]);
+
+    let bytes = fs::read(bundle).unwrap();
+    let truncated_path = environment.get_path("truncated.bundle");
+    fs::write(&truncated_path, &bytes[..bytes.len() - 1]).unwrap();
+    bob.run(&["bundle", "apply", truncated_path.to_str().unwrap()])
+        .assert_status(1)
+        .assert_stderr_contains("truncated");
+    other.run_ok(&["init"]);
+    other
+        .run(&["bundle", "apply", bundle])
+        .assert_status(1)
+        .assert_stderr_contains("belongs to repository");
+    assert!(fs::read(bundle).unwrap() == bytes);
+
+    assert_eq!(
+        bob.run_json(&["bundle", "apply", bundle])["operations_received"],
+        alice.get_status()["operation_count"]
+    );
+    bob.write_file("notes.md", "text");
+    bob.run_ok(&["bundle", "create", bundle]);
+    alice.run_ok(&["bundle", "apply", bundle]);
+    assert_converged(&[&alice, &bob]);
+    assert_eq!(alice.read_files().len(), 2);
+}
+
+#[test]
+fn a_tablet_lists_everything_and_holds_what_it_selects() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, tablet] = environment.create_team(&relay, ["alice", "tablet"]);
+    let videos = [1, 2].map(|seed| generate_bytes(seed, 1_000_000));
+    alice.write_file("videos/1.mp4", &videos[0]);
+    alice.write_file("videos/2.mp4", &videos[1]);
+    alice.run_ok(&["sync"]);
+    alice
+        .run(&["evict", "videos/"])
+        .assert_status(1)
+        .assert_stderr_contains("nothing was evicted");
+
+    tablet.run_ok(&["unpin", "videos/"]);
+    tablet.run_ok(&["sync"]);
+    tablet
+        .run_ok(&["ls"])
+        .assert_stdout_contains("videos/1.mp4  [not selected]");
+    assert_eq!(tablet.get_status()["files_not_selected"], 2);
+    let _daemon = tablet.start_daemon(&[]);
+    tablet.run_ok(&["pin", "videos/2.mp4"]);
+    tablet.wait_for_file("videos/2.mp4", &videos[1]);
+    assert_eq!(tablet.read_files().len(), 1);
+
+    assert_eq!(
+        tablet.run_json(&["evict", "videos/", "--dry-run"])["file_count"],
+        1
+    );
+    assert_eq!(tablet.read_files().len(), 1);
+    tablet.run_ok(&["evict", "videos/"]);
+    sync_all(&[&tablet, &alice]);
+    assert_eq!(
+        (tablet.read_files().len(), alice.read_files().len()),
+        (0, 2)
+    );
+}
+
+#[test]
+fn a_metered_remote_carries_operations_only_and_hides_its_token() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let alice = environment.create_device("alice");
+    alice.run_ok(&["init"]);
+    let output = alice.run_ok(&[
+        "remote",
+        "add",
+        &relay.url,
+        "--name",
+        "ship",
+        "--operations-only",
+        "--upload-limit",
+        "50kB",
+    ]);
+    assert!(!output.get_text().contains("token"));
+    alice.write_file("scan.bin", generate_bytes(1, 1_000_000));
+
+    for selector in ["ship", &relay.url] {
+        assert!(
+            alice.run_json(&["sync", selector])["bytes_sent"]
+                .as_u64()
+                .unwrap()
+                < 10_000
+        );
+    }
+    assert_eq!(alice.get_status()["operations_not_held"], 0);
+    alice.run_ok(&["status"]).assert_stdout_contains("not held");
+
+    let remotes = &alice.run_json(&[
+        "remote",
+        "set",
+        "ship",
+        "--operations-only=false",
+        "--upload-limit",
+        "0",
+    ])["remotes"];
+    assert_eq!(remotes[0]["upload_limit"], json!(null));
+    alice.run_ok(&["sync"]);
+    assert_eq!(alice.get_status()["blocks_not_held"], 0);
+    assert_eq!(
+        alice.run_json(&["remote", "remove", "ship"])["remotes"],
+        json!([])
+    );
+}
+
+#[test]
+fn a_moved_working_directory_keeps_syncing() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [mut alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    bob.write_file("notes.md", "text");
+    let new_directory = environment.get_path("moved");
+    fs::rename(&alice.directory, &new_directory).unwrap();
+    alice.directory = new_directory;
+    alice.write_file("counts.csv", "1");
+
+    sync_all(&[&alice, &bob]);
+
+    assert_converged(&[&alice, &bob]);
+    assert_eq!(alice.read_files().len(), 2);
+}
+
+#[test]
+fn an_ignore_file_works_with_any_line_ending() {
+    let environment = Environment::new();
+    for (index, rules) in [
+        "*.tmp\nbuild/\n",
+        "\u{feff}*.tmp\r\n\r\nbuild/",
+        "*.tmp\rbuild/\r",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let alice = environment.create_device(&index.to_string());
+        for path in [".gannetignore", "a.tmp", "build/b"] {
+            alice.write_file(path, rules);
+        }
+        alice.run_ok(&["init"]);
+        assert_eq!(alice.run_json(&["commit"])["files_written"], 1, "{rules:?}");
+    }
+}

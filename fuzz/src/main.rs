@@ -11,6 +11,9 @@ type Target = fn(&[u8]);
 
 const TARGETS: &[(&str, Target)] = &[
     ("block", decoders::fuzz_block),
+    ("bundle", gannet_device::fuzzing::fuzz_bundle),
+    ("device_state", gannet_device::fuzzing::fuzz_device_state),
+    ("tree_index", gannet_device::fuzzing::fuzz_tree_index),
     ("connection", decoders::fuzz_connection),
     ("payload", decoders::fuzz_payload),
     ("segment", decoders::fuzz_segment),

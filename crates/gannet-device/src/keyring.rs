@@ -69,12 +69,7 @@ impl Keyring {
             let mut reader = Reader::new(label.clone());
             let key = self.get_key(state, &EpochId(reader.read_array().ok()?))?;
             let nonce = reader.read_array().ok()?;
-            let mut reader = Reader::new(key.decrypt(nonce, &reader.into_remainder())?);
-            let names = reader.read_list("name count", 2, |reader| {
-                let name = reader.read_bytes("name length", MAX_LABEL_NAME_BYTES)?;
-                Ok(String::from_utf8_lossy(&name).into_owned())
-            });
-            names.ok()
+            decode_names(key.decrypt(nonce, &reader.into_remainder())?)
         };
         decrypt().unwrap_or_default()
     }
@@ -162,6 +157,14 @@ pub(crate) fn list_seals(body: &Body) -> impl Iterator<Item = (EpochId, PeerKey,
         seals.map(|(recipient, seal)| (keys.epoch, *recipient, seal))
     });
     granted.chain(shared)
+}
+
+pub(crate) fn decode_names(plaintext: Bytes) -> Option<Vec<String>> {
+    let names = Reader::new(plaintext).read_list("name count", 2, |reader| {
+        let name = reader.read_bytes("name length", MAX_LABEL_NAME_BYTES)?;
+        Ok(String::from_utf8_lossy(&name).into_owned())
+    });
+    names.ok()
 }
 
 fn derive_nonce(origin: &Origin) -> [u8; NONCE_BYTES] {

@@ -27,6 +27,8 @@ pub mod content;
 pub mod daemon;
 mod device;
 mod error;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod history;
 mod home;
 mod keyring;

@@ -22,6 +22,8 @@ pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
 
 /// Below this size, a zstd frame saves too few bytes to pay for its time.
 const MIN_COMPRESSED_BYTES: usize = 1024;
+/// What encryption appends, for which the plaintext's buffer leaves room.
+const TAG_BYTES: usize = 16;
 const COMPRESSION_LEVEL: i32 = 1;
 pub(crate) const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
@@ -77,16 +79,10 @@ impl Payload {
             roots: &roots,
             time_s: self.time_s,
         };
-        let mut output = Vec::with_capacity(512);
-        output.write_u8(FORMAT_RAW);
-        write_signed(&mut output, self.time_s);
-        output.write_bytes(self.message.as_bytes());
-        output.write_varint(self.changes.len() as u64);
-        let mut previous_path = "";
-        for change in &self.changes {
-            context.write_change(&mut output, change, previous_path);
-            previous_path = &change.path;
-        }
+        let mut counter = ByteCounter(TAG_BYTES);
+        context.write_payload(&mut counter, self);
+        let mut output = Vec::with_capacity(counter.0);
+        context.write_payload(&mut output, self);
         (compress_plaintext(output), roots)
     }
 
@@ -161,6 +157,18 @@ struct Context<'a> {
 }
 
 impl Context<'_> {
+    fn write_payload(&self, output: &mut impl Writer, payload: &Payload) {
+        output.write_u8(FORMAT_RAW);
+        write_signed(output, payload.time_s);
+        output.write_bytes(payload.message.as_bytes());
+        output.write_varint(payload.changes.len() as u64);
+        let mut previous_path = "";
+        for change in &payload.changes {
+            self.write_change(output, change, previous_path);
+            previous_path = &change.path;
+        }
+    }
+
     fn write_change(&self, output: &mut impl Writer, change: &Change, previous_path: &str) {
         write_path(output, &change.path, previous_path);
         output.write_list(&change.supersedes, |output, version| version.encode(output));

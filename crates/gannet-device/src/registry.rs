@@ -176,7 +176,7 @@ impl Registry {
     }
 }
 
-fn parse_configs(bytes: &[u8]) -> Result<Configs, Box<dyn std::error::Error>> {
+pub(crate) fn parse_configs(bytes: &[u8]) -> Result<Configs, Box<dyn std::error::Error>> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     let version =
         serde_json::from_slice::<RegistryFile<Option<serde::de::IgnoredAny>>>(bytes)?.version;

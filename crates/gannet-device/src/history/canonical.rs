@@ -1,12 +1,12 @@
 //! The canonical order of operations: by (Lamport depth, id).
 
-use std::{collections::BTreeMap, io::Write, ops::ControlFlow};
+use std::{cmp::Reverse, collections::BTreeMap, io::Write, ops::ControlFlow};
 
 use gannet_core::{
     BranchIndex, HashedSegment, History, RepositoryState, SegmentEntry, StorageError,
 };
 
-use super::OperationView;
+use super::{OperationView, read_segments_at};
 use crate::{Error, Result};
 
 /// The output that [`export_history`] collects before each write.
@@ -90,6 +90,51 @@ pub(crate) fn visit_canonical(
             if cursor.advance(state, direction) {
                 let depth = cursor.read_depth(history, state)?;
                 cursors_by_depth.entry(depth).or_default().push(cursor);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Calls `visit` for each operation of `entries`, in descending canonical order.
+pub(crate) fn visit_descending(
+    history: &dyn History,
+    state: &RepositoryState,
+    mut entries: Vec<SegmentEntry>,
+    visit: &mut dyn FnMut(OperationView) -> Result<ControlFlow<()>>,
+) -> Result<()> {
+    let get_end_depth = |entry: &SegmentEntry| entry.first_depth + entry.get_operation_count();
+    entries.sort_unstable_by_key(|entry| Reverse(get_end_depth(entry)));
+    // The next operation of each segment that has been read, by its depth and id.
+    let mut queue = BTreeMap::new();
+    for (index, segment) in read_segments_at(history, state, &entries).enumerate() {
+        let segment = segment?;
+        let last_index = segment.1.get_ids().len() - 1;
+        queue.insert(
+            (get_end_depth(&segment.0) - 1, segment.0.last_id),
+            (segment, last_index),
+        );
+        // The segments that are still unread have only operations below this depth.
+        let unread_depth = entries.get(index + 1).map_or(0, get_end_depth);
+        while let Some(next) = queue
+            .last_entry()
+            .filter(|next| next.key().0 >= unread_depth)
+        {
+            let ((depth, _), ((entry, segment), index)) = next.remove_entry();
+            if visit(OperationView {
+                entry: &entry,
+                segment: &segment,
+                index,
+            })?
+            .is_break()
+            {
+                return Ok(());
+            }
+            if let Some(index) = index.checked_sub(1) {
+                queue.insert(
+                    (depth - 1, segment.get_ids()[index]),
+                    ((entry, segment), index),
+                );
             }
         }
     }

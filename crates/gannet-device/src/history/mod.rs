@@ -1,28 +1,34 @@
 //! Reading operations from a history, with no I/O of its own.
 
+mod ancestry;
 mod canonical;
 mod log;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gannet_core::{
-    Body, BranchIndex, Coverage, EpochId, HashedSegment, History, Locator, OperationId, Origin,
-    Point, RepositoryState, SegmentEntry, hash_stored, list_entry_page, scan_entries,
+    Body, BranchIndex, EpochId, HashedSegment, History, Locator, OperationId, Point,
+    RepositoryState, SegmentEntry, list_entry_page, scan_entries,
 };
 
+pub(crate) use self::{
+    ancestry::Ancestry,
+    canonical::{Direction, visit_canonical, visit_descending},
+    log::create_log_entry,
+};
 pub use self::{
     canonical::export_history,
     log::{LogEntry, LogEvent},
-};
-pub(crate) use self::{
-    canonical::{Direction, visit_canonical},
-    log::create_log_entry,
 };
 use crate::{Error, Keyring, Payload, PayloadError, Result, VersionRef};
 
 /// The fewest digits of an operation id that [`find_operation`] accepts.
 pub const MIN_ID_PREFIX_DIGITS: usize = 4;
 
+/// A prefix of this many digits is taken to be unique, so a search ends at its newest match.
+const UNIQUE_PREFIX_DIGITS: usize = 12;
+/// The segments that are read at once.
+const SEGMENT_BATCH_COUNT: usize = 16;
 /// The entries that a backward scan reads at once.
 const REVERSE_PAGE_COUNT: u64 = 64;
 
@@ -183,7 +189,7 @@ pub fn find_operation(
                 return Err(Error::AmbiguousOperation { operation });
             }
         }
-        if found.is_some() && lowest == highest {
+        if found.is_some() && digits.len() >= UNIQUE_PREFIX_DIGITS {
             break;
         }
     }
@@ -215,58 +221,40 @@ pub(crate) fn find_missing_versions(
     Ok(versions)
 }
 
-/// Calls `visit` for the operation `last` and each of its ancestors, in reverse admission order.
-pub(crate) fn visit_ancestors(
+/// Returns the entries at `positions`, ascending and without repeats.
+pub(crate) fn list_entries_at(
     history: &dyn History,
     state: &RepositoryState,
-    last: &Locator,
-    visit: &mut dyn FnMut(OperationView),
-) -> Result<()> {
-    let repository = state.get_repository();
-    let locate = |locator: &Locator| -> Result<Point> {
-        let point = state.locate(history, locator)?.map(|(point, _)| point);
-        point.ok_or_else(|| Error::UnknownOperation {
-            operation: locator.id.to_string(),
-        })
-    };
-    let last_point = locate(last)?;
-    let last_entry = history.find_entry(&repository, last_point.branch, last_point.sequence)?;
-    let mut ancestors = Coverage::default();
-    ancestors.insert(state, last_point);
-    for entry in scan_entries_backward(history, state, last_entry.map_or(0, |e| e.position)) {
-        let entry = entry?;
-        let count = ancestors.count_covered(&entry) as usize;
-        if count == 0 {
-            continue;
-        }
-        let segments = history.read_segments(&repository, &[entry])?;
-        for segment in segments {
-            for dependency in &segment.dependencies {
-                let mut branches = state.iter_log_branches(&dependency.log);
-                let point = match (branches.next(), branches.next()) {
-                    // Only a fork needs the id, which costs a read.
-                    (Some((branch, _)), None) => Point {
-                        branch,
-                        sequence: dependency.sequence,
-                    },
-                    _ => locate(dependency)?,
-                };
-                ancestors.insert(state, point);
-            }
-            if let Origin::NewLog(grant) = &segment.origin
-                && let Some(grant) = state.get_grant(grant)
-            {
-                ancestors.insert(
-                    state,
-                    state.get_membership_records()[grant.record_index].point,
-                );
-            }
-            let segment = hash_stored(&repository, &entry, segment)?;
-            let operations = OperationView::iter_segment(&entry, &segment).rev();
-            (operations.filter(|operation| operation.index < count)).for_each(&mut *visit);
+    mut positions: Vec<u64>,
+) -> Result<Vec<SegmentEntry>> {
+    positions.sort_unstable();
+    positions.dedup();
+    let mut entries = Vec::with_capacity(positions.len());
+    for run in positions.chunk_by(|previous, next| previous + 1 == *next) {
+        let (after, until) = (run[0].saturating_sub(1), run[run.len() - 1]);
+        for entry in scan_entries(history, state.get_repository(), after, until) {
+            entries.push(entry?);
         }
     }
-    Ok(())
+    Ok(entries)
+}
+
+/// Iterates over the segments of `entries`, in bounded memory.
+pub(crate) fn read_segments_at<'a>(
+    history: &'a dyn History,
+    state: &RepositoryState,
+    entries: &'a [SegmentEntry],
+) -> impl Iterator<Item = Result<(SegmentEntry, HashedSegment)>> + 'a {
+    let repository = state.get_repository();
+    entries
+        .chunks(SEGMENT_BATCH_COUNT)
+        .flat_map(move |entries| {
+            let (segments, error) = match history.read_hashed_segments(&repository, entries) {
+                Ok(segments) => (segments, None),
+                Err(error) => (Vec::new(), Some(Err(error.into()))),
+            };
+            entries.iter().copied().zip(segments).map(Ok).chain(error)
+        })
 }
 
 /// Iterates over the entries from position `last` down to the first.

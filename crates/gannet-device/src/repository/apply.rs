@@ -59,14 +59,18 @@ impl Repository {
             let importer = needs_blocks
                 .then(|| Importer::new(self, &epoch_key))
                 .transpose()?;
-            let mut files = Vec::with_capacity(items.len());
-            for (index, ApplyItem { path, source }) in items.into_iter().enumerate() {
-                let file = import_source(importer.as_ref(), source, now_ns).map_err(|error| {
-                    let source = Box::new(error);
-                    Error::ApplyItem { index, source }
-                })?;
-                files.push((path, file));
-            }
+            let files = items
+                .into_iter()
+                .enumerate()
+                .map(|(index, ApplyItem { path, source })| {
+                    match import_source(importer.as_ref(), source, now_ns) {
+                        Ok(file) => Ok((path, file)),
+                        Err(error) => Err(Error::ApplyItem {
+                            index,
+                            source: Box::new(error),
+                        }),
+                    }
+                });
             let operation_ids = overwrite_files(transaction, &tree, files, message)?;
             importer.as_ref().map(Importer::flush).transpose()?;
             Ok(operation_ids)

@@ -9,8 +9,8 @@ use crate::{
     CONFLICT_MARKER, Content, ContentRef, FileDifference, FileEntry, LogEntry, Payload, Result,
     Tree, TreeCursor, TreePath, VersionRef,
     history::{
-        Direction, Effectiveness, create_log_entry, export_history, find_missing_versions,
-        find_operation, visit_canonical,
+        Direction, Effectiveness, OperationView, create_log_entry, export_history,
+        find_missing_versions, find_operation, list_entries_at, visit_canonical, visit_descending,
     },
     member::MemberNames,
 };
@@ -56,17 +56,14 @@ impl Repository {
         self.get_tree().map(drop)
     }
 
-    /// Returns the files as of `operation`: the tree of it and its ancestors. It reads those ancestors.
+    /// Returns the files as of `operation`: the tree of it and its ancestors.
     ///
-    /// With `prefix`, the tree may lack any file that is not at or below it.
+    /// With `prefix`, only the files at or below it are meaningful, which is cheaper.
     pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
-        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (tree, history, state) = (self.get_tree()?, self.get_history()?, self.get_state()?);
         // A conflict copy derives from another path.
-        let scope = prefix.filter(|path| !path.contains(CONFLICT_MARKER));
-        let is_selected = |path: &TreePath| scope.is_none_or(|scope| path.is_within(scope));
-        self.use_keyring(|keyring| {
-            Tree::build_at(history, &state, keyring, operation, &is_selected)
-        })
+        let prefix = prefix.filter(|path| !path.contains(CONFLICT_MARKER));
+        self.use_keyring(|keyring| tree.rewind(history, &state, keyring, operation, prefix))
     }
 
     /// Returns how the current tree differs from that as of `operation`, at or below `prefix`.
@@ -122,11 +119,13 @@ impl Repository {
         options: &LogOptions,
         mut visit: impl FnMut(LogEntry) -> Result<()>,
     ) -> Result<()> {
+        let list_positions = |path| self.get_tree()?.list_change_positions(path);
+        let positions = options.path.as_ref().map(list_positions).transpose()?;
         let (history, state) = (self.get_history()?, self.get_state()?);
         let (effectiveness, mut names) = (Effectiveness::new(&state), MemberNames::default());
         let mut remaining_count = options.limit.unwrap_or(usize::MAX);
         self.use_keyring(|keyring| {
-            visit_canonical(history, &state, Direction::Descending, &mut |operation| {
+            let visit_operation = &mut |operation: OperationView| {
                 if remaining_count == 0 {
                     return Ok(ControlFlow::Break(()));
                 }
@@ -150,7 +149,14 @@ impl Repository {
                     ))?;
                 }
                 Ok(ControlFlow::Continue(()))
-            })
+            };
+            match positions {
+                Some(positions) => {
+                    let entries = list_entries_at(history, &state, positions)?;
+                    visit_descending(history, &state, entries, visit_operation)
+                }
+                None => visit_canonical(history, &state, Direction::Descending, visit_operation),
+            }
         })
     }
 

@@ -121,7 +121,9 @@ impl RepositoryWriter {
         message: &str,
     ) -> Result<Vec<OperationId>> {
         let tree = self.repository.get_tree()?;
-        self.run_transaction(|transaction| overwrite_files(transaction, &tree, files, message))
+        self.run_transaction(|transaction| {
+            overwrite_files(transaction, &tree, files.into_iter().map(Ok), message)
+        })
     }
 
     /// Runs `build` in a transaction, and appends its operations if it succeeds.
@@ -198,13 +200,14 @@ fn list_bases(operation: WrittenOperation) -> impl Iterator<Item = (TreePath, Ba
 pub(super) fn overwrite_files(
     transaction: &mut Transaction,
     tree: &Tree,
-    files: impl IntoIterator<Item = (TreePath, Option<FileData>)>,
+    files: impl Iterator<Item = Result<(TreePath, Option<FileData>)>>,
     message: &str,
 ) -> Result<Vec<OperationId>> {
     let time_s = get_unix_time_s();
     let mut written_bases = HashMap::<TreePath, Option<Base>>::new();
     let mut operation_ids = Vec::new();
-    for (path, file) in files {
+    for item in files {
+        let (path, file) = item?;
         let base = match written_bases.insert(path.clone(), None) {
             Some(base) => base,
             None => tree.get_file(&path)?.map(|entry| entry.base),

@@ -27,11 +27,22 @@ pub(super) struct Merge<'a> {
     count_changes: BTreeMap<TreePath, i64>,
     /// The index that holds the earlier states' archived tombstones.
     connection: Option<&'a Connection>,
+    /// Whether a changed path loses its earlier versions.
+    is_replacing: bool,
 }
 
 impl Delta {
     pub fn is_full(&self) -> bool {
         self.0.len() >= MAX_DELTA_PATHS
+    }
+
+    /// Adds `path` with no change.
+    pub fn add_path(&mut self, path: TreePath) {
+        self.0.entry(path).or_default();
+    }
+
+    pub fn has_path(&self, path: &TreePath) -> bool {
+        self.0.contains_key(path)
     }
 
     /// Adds the changes of `operation`, which must not have been added to this or a merged delta.
@@ -45,7 +56,7 @@ impl Delta {
         let position = operation.entry.position;
         for change in payload.changes {
             let state = self.0.entry(change.path).or_default();
-            state.changed_position = state.changed_position.max(position);
+            state.add_position(position);
             if !is_effective {
                 state.add_revoked(RevokedChange {
                     version: VersionRef::new(depth, &id),
@@ -77,6 +88,15 @@ impl<'a> Merge<'a> {
             changes,
             count_changes: BTreeMap::new(),
             connection,
+            is_replacing: false,
+        }
+    }
+
+    /// Returns a merge after which each path of `delta` reflects only the changes in `delta`.
+    pub fn new_replacing(delta: Delta) -> Self {
+        Self {
+            is_replacing: true,
+            ..Self::new(delta, None)
         }
     }
 
@@ -90,6 +110,7 @@ impl<'a> Merge<'a> {
     pub fn merge_next(&mut self, mut state: PathState) -> Result<(TreePath, PathState)> {
         let counted = self.count_changes.keys().next_back();
         let change = self.changes.pop_if(|(path, _)| Some(&*path) >= counted);
+        let is_replaced = self.is_replacing && change.is_some();
         let (path, change, mut count_change) = match change {
             Some((path, change)) => {
                 let count_change = self.count_changes.remove(&path).unwrap_or(0);
@@ -103,6 +124,12 @@ impl<'a> Merge<'a> {
         };
         state.descendant_count = state.descendant_count.saturating_add_signed(count_change);
         count_change -= i64::from(!state.live.is_empty());
+        if is_replaced {
+            state = PathState {
+                descendant_count: state.descendant_count,
+                ..PathState::default()
+            };
+        }
         self.restore_tombstones(&path, &mut state, &change)?;
         state.merge(change);
         count_change += i64::from(!state.live.is_empty());

@@ -7,6 +7,7 @@ mod entry;
 mod index;
 mod page;
 mod pages;
+mod past;
 mod replay;
 mod state;
 
@@ -17,7 +18,7 @@ use std::{
     ops::Bound,
 };
 
-use gannet_core::{Cursor, History, Locator, RepositoryId, RepositoryState};
+use gannet_core::{Cursor, History, RepositoryId, RepositoryState};
 use gannet_store::StoreError;
 use rusqlite::Connection;
 
@@ -35,10 +36,7 @@ use self::{
     replay::Progress,
     state::PathState,
 };
-use crate::{
-    ContentRef, Error, Keyring, Repository, Result, TreePath,
-    history::{Effectiveness, visit_ancestors},
-};
+use crate::{ContentRef, Error, Keyring, Repository, Result, TreePath};
 
 type Overlay = BTreeMap<TreePath, PathState>;
 
@@ -71,31 +69,6 @@ impl Tree {
         keyring: &mut Keyring,
     ) -> Result<()> {
         self.advance(history, &*history.get_state_or_empty(repository)?, keyring)
-    }
-
-    /// Returns the tree of `operation` and its ancestors, limited to paths that satisfy `is_selected`.
-    ///
-    /// The operations of its own log count even if they are revoked, so that their content can be read.
-    pub fn build_at(
-        history: &dyn History,
-        state: &RepositoryState,
-        keyring: &mut Keyring,
-        operation: &Locator,
-        is_selected: &dyn Fn(&TreePath) -> bool,
-    ) -> Result<Self> {
-        let effectiveness = Effectiveness::new(state);
-        let mut delta = Delta::default();
-        visit_ancestors(history, state, operation, &mut |ancestor| {
-            if let Some(Ok(mut payload)) = ancestor.decrypt(state, keyring) {
-                let is_effective = ancestor.get_locator().log == operation.log
-                    || effectiveness.contains(ancestor.get_point());
-                payload.changes.retain(|change| is_selected(&change.path));
-                delta.add_operation(&ancestor, payload, is_effective);
-            }
-        })?;
-        let mut tree = Self::default();
-        merge_delta(&mut tree.overlay, delta, None)?;
-        Ok(tree)
     }
 
     /// Returns the file that is visible at `path`, which may be a conflict name.
@@ -217,7 +190,7 @@ impl Tree {
         while !is_complete {
             let mut delta = Delta::default();
             is_complete = progress.advance(history, state, keyring, &mut delta)?;
-            merge_delta(&mut overlay, delta, connection)?;
+            merge_into(&mut overlay, Merge::new(delta, connection), connection)?;
         }
         (self.overlay, self.progress, self.base) = (overlay, progress, base);
         Ok(())
@@ -311,12 +284,13 @@ impl Drop for Tree {
     }
 }
 
-/// Merges `delta` into `overlay`, which lies over the pages behind `connection`.
-fn merge_delta(overlay: &mut Overlay, delta: Delta, connection: Option<&Connection>) -> Result<()> {
-    let (mut merge, mut pages) = (
-        Merge::new(delta, connection),
-        connection.map(PageReader::new),
-    );
+/// Applies `merge` to `overlay`, which lies over the pages behind `connection`.
+fn merge_into(
+    overlay: &mut Overlay,
+    mut merge: Merge,
+    connection: Option<&Connection>,
+) -> Result<()> {
+    let mut pages = connection.map(PageReader::new);
     while let Some(path) = merge.peek_path() {
         let state = match (overlay.remove(path), &mut pages) {
             (None, Some(pages)) => pages.read_state(path)?,
@@ -353,4 +327,23 @@ fn merge_sorted<T>(
         (Some(_), _) => left.next(),
         (None, _) => right.next().map(Ok),
     })
+}
+
+/// Decodes `input` as a page of the index, and as its progress record.
+#[cfg(fuzzing)]
+pub fn fuzz_tree_index(input: &[u8]) {
+    let _ = Progress::decode(&mut gannet_core::codec::Reader::new(input.to_vec()));
+    if let Ok(entries) = page::Entries::decode(input.to_vec().into()) {
+        let _ = entries.search(entries.len(), "a");
+        for index in 0..entries.len() {
+            if let (Ok(path), Ok(state)) = (
+                entries.get(index).decode_path(),
+                entries.decode_state(index),
+            ) {
+                list_entries(&path, &state);
+                PathState::default().merge(state.clone());
+                state.clone().merge(state);
+            }
+        }
+    }
 }

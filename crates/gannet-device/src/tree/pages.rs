@@ -14,13 +14,13 @@ use super::{
         Entries, Entry, FLAG_BLOCKS, FLAG_CONFLICT, append_checksum, compute_flags,
         remove_checksum, report_damage,
     },
-    state::{PathState, read_versions, write_versions},
+    state::{PathState, read_positions, read_versions, write_positions, write_versions},
 };
 use crate::{Result, TreePath, VersionRef};
 
 /// The index is derived from the history, so a commit that power loss undoes is simply repeated.
 pub(super) const SCHEMA: Schema = Schema {
-    version: 2,
+    version: 3,
     is_durable: false,
     statements: &["
         CREATE TABLE progress (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
@@ -35,13 +35,15 @@ pub(super) const SCHEMA: Schema = Schema {
         CREATE INDEX pages_by_flags ON pages (flags, first_path) WHERE flags > 0;
         CREATE TABLE tombstones (path TEXT NOT NULL, max_depth INTEGER NOT NULL, data BLOB NOT NULL);
         CREATE INDEX tombstones_by_path ON tombstones (path, max_depth);
+        CREATE TABLE positions (path TEXT NOT NULL, data BLOB NOT NULL);
+        CREATE INDEX positions_by_path ON positions (path);
     "],
 };
 
 /// A page is split into pages of about this size when it reaches twice as much.
 const TARGET_PAGE_BYTES: usize = 7 * 1024;
-/// A path with more tombstones has them moved out of its page, so that its state stays small.
-const MAX_INLINE_TOMBSTONES: usize = 32;
+/// A path with more tombstones, or more earlier positions, has them moved out of its page, so that its state stays small.
+const MAX_INLINE_ITEMS: usize = 32;
 
 /// Selects path states.
 #[derive(Clone, Copy, Debug)]
@@ -191,6 +193,7 @@ pub(super) fn write_delta(connection: &Connection, delta: Delta) -> Result<()> {
                 .transpose()?;
             let (path, mut state) = merge.merge_next(state.unwrap_or_default())?;
             archive_tombstones(connection, &path, &mut state)?;
+            archive_positions(connection, &path, &mut state)?;
             writer.push(|output| Entry::encode(&path, &state, output))?;
         }
         writer.copy_entries(&page.entries, 0..unwritten_count)?;
@@ -215,6 +218,16 @@ pub(super) fn list_archived_tombstones(
     Ok(versions)
 }
 
+/// Returns the earlier positions of `path` that were moved out of its page.
+pub(super) fn list_archived_positions(connection: &Connection, path: &str) -> Result<Vec<u64>> {
+    let mut statement = connection.prepare_cached("SELECT data FROM positions WHERE path = ?1")?;
+    let mut positions = Vec::new();
+    for data in statement.query_map([path], |row| row.get(0))? {
+        positions.extend(decode_checked(data?, read_positions)?);
+    }
+    Ok(positions)
+}
+
 /// Returns the value that [`write_progress`] stored, decoded by `decode`.
 pub(super) fn read_progress<T>(
     connection: &Connection,
@@ -232,7 +245,8 @@ pub(super) fn write_progress(connection: &Connection, data: Vec<u8>) -> Result<(
 }
 
 pub(super) fn delete_states(connection: &Connection) -> Result<()> {
-    Ok(connection.execute_batch("DELETE FROM pages; DELETE FROM tombstones")?)
+    Ok(connection
+        .execute_batch("DELETE FROM pages; DELETE FROM tombstones; DELETE FROM positions")?)
 }
 
 impl Page {
@@ -338,7 +352,7 @@ impl<'a> PageWriter<'a> {
 }
 
 fn archive_tombstones(connection: &Connection, path: &str, state: &mut PathState) -> Result<()> {
-    if state.tombstones.len() <= MAX_INLINE_TOMBSTONES {
+    if state.tombstones.len() <= MAX_INLINE_ITEMS {
         return Ok(());
     }
     let tombstones = mem::take(&mut state.tombstones);
@@ -348,6 +362,18 @@ fn archive_tombstones(connection: &Connection, path: &str, state: &mut PathState
     write_versions(&mut data, &tombstones);
     let mut statement = connection.prepare_cached("INSERT INTO tombstones VALUES (?1, ?2, ?3)")?;
     statement.execute(params![path, max_depth as i64, append_checksum(data)])?;
+    Ok(())
+}
+
+fn archive_positions(connection: &Connection, path: &str, state: &mut PathState) -> Result<()> {
+    if state.earlier_positions.len() <= MAX_INLINE_ITEMS {
+        return Ok(());
+    }
+    let mut data = Vec::new();
+    write_positions(&mut data, &mem::take(&mut state.earlier_positions));
+    state.has_archived_positions = true;
+    let mut statement = connection.prepare_cached("INSERT INTO positions VALUES (?1, ?2)")?;
+    statement.execute(params![path, append_checksum(data)])?;
     Ok(())
 }
 

@@ -51,6 +51,10 @@ pub(super) struct PathState {
     pub descendant_count: u64,
     /// The position of the last segment that changes this path.
     pub changed_position: u64,
+    /// The positions of the other segments that change this path, in any order.
+    pub earlier_positions: Vec<u64>,
+    /// Whether more of those were moved to separate storage.
+    pub has_archived_positions: bool,
 }
 
 impl Version {
@@ -148,9 +152,19 @@ impl PathState {
         }
     }
 
+    /// Records that the segment at `position` changes this path. 0 is no segment.
+    pub fn add_position(&mut self, position: u64) {
+        let earlier = position.min(self.changed_position);
+        if earlier > 0 && position != self.changed_position {
+            self.earlier_positions.push(earlier);
+        }
+        self.changed_position = self.changed_position.max(position);
+    }
+
     /// Adds the changes that `other` summarises, none of which this state has seen.
     pub fn merge(&mut self, other: PathState) {
-        self.changed_position = self.changed_position.max(other.changed_position);
+        self.add_position(other.changed_position);
+        self.earlier_positions.extend(other.earlier_positions);
         if self.live.is_empty() && self.revoked.is_empty() && self.tombstones.is_empty() {
             (self.live, self.revoked, self.tombstones) =
                 (other.live, other.revoked, other.tombstones);
@@ -200,6 +214,8 @@ impl PathState {
         write_versions(output, &self.tombstones);
         output.write_varint(self.archived_depth_bound);
         output.write_varint(self.descendant_count);
+        write_positions(output, &self.earlier_positions);
+        output.write_u8(self.has_archived_positions.into());
     }
 
     pub fn decode(mut reader: Reader, changed_position: u64) -> Result<Self, DecodeError> {
@@ -215,6 +231,8 @@ impl PathState {
             archived_depth_bound: reader.read_varint()?,
             descendant_count: reader.read_varint()?,
             changed_position,
+            earlier_positions: read_positions(&mut reader)?,
+            has_archived_positions: reader.read_bool("archive flag")?,
         };
         reader.finish()?;
         Ok(state)
@@ -224,6 +242,14 @@ impl PathState {
         let index = self.tombstones.binary_search(version);
         index.map(|index| self.tombstones.remove(index)).is_ok()
     }
+}
+
+pub(super) fn write_positions(output: &mut Vec<u8>, positions: &[u64]) {
+    output.write_list(positions, |output, position| output.write_varint(*position));
+}
+
+pub(super) fn read_positions(reader: &mut Reader) -> Result<Vec<u64>, DecodeError> {
+    reader.read_list("position count", reader.len(), Reader::read_sequence)
 }
 
 pub(super) fn write_versions(output: &mut Vec<u8>, versions: &[VersionRef]) {

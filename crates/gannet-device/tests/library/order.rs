@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use gannet_core::{Body, Changes, RepositoryState, Role, VerifiedSegment};
 use gannet_device::{
-    Change, Cutoff, Device, FileData, FileEntry, Keyring, RepositoryConfig, Tree, TreeCursor,
-    TreePath, VersionRef, export_history,
+    Change, Cutoff, Device, FileData, FileEntry, Keyring, LogEvent, LogOptions, Repository,
+    RepositoryConfig, Tree, TreeCursor, TreePath, VersionRef, export_history,
 };
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -72,6 +72,22 @@ fn any_delivery_order_matches_the_reference_in_memory() {
                 .unwrap();
             counts.conflicts += tree.list_conflicts().unwrap().len();
             assert_tree(&tree, &reference, &state, number, seed);
+            let operation = segments.choose(&mut rng).unwrap().get_locator(0);
+            let own_state = node.get_state();
+            let past = tree.rewind(
+                &node.history,
+                &own_state,
+                node.author.get_keyring(),
+                &operation,
+                None,
+            );
+            assert_tree(
+                &past.unwrap(),
+                &reference.rewind(operation.id),
+                &state,
+                number,
+                seed,
+            );
 
             let mut history = Vec::new();
             export_history(&node.history, &node.get_state(), &mut history).unwrap();
@@ -137,8 +153,15 @@ fn any_delivery_order_matches_the_reference_in_the_index() {
             }
             cursor = tree.get_cursor().unwrap();
         }
-        let tree = repository.get_tree().unwrap();
-        assert_tree(&tree, &Reference::new(id, &segments), &state, number, seed);
+        let reference = Reference::new(id, &segments);
+        assert_tree(
+            &repository.get_tree().unwrap(),
+            &reference,
+            &state,
+            number,
+            seed,
+        );
+        assert_past(&repository, &reference, number, seed, &mut rng);
         for entry in files.values() {
             assert_eq!(
                 repository.read_content(entry).unwrap().to_ref(),
@@ -326,6 +349,54 @@ fn list_files(tree: &Tree) -> BTreeMap<TreePath, FileEntry> {
         .into_iter()
         .map(|entry| (entry.path.clone(), entry))
         .collect()
+}
+
+/// Checks the log, by path too, and the trees at some operations.
+fn assert_past(
+    repository: &Repository,
+    reference: &Reference,
+    number: u8,
+    seed: u64,
+    rng: &mut ChaCha8Rng,
+) {
+    let log = repository.list_log(&LogOptions::default()).unwrap();
+    assert!(
+        log.iter()
+            .map(|entry| entry.locator.id)
+            .eq(reference.list_operations()),
+        "seed {seed}"
+    );
+    for path in PATHS
+        .into_iter()
+        .chain(["e"])
+        .map(|path| TreePath::new(path).unwrap())
+    {
+        let mut expected = log.clone();
+        expected.retain(|entry| matches!(&entry.event, LogEvent::Changed(payload) if payload.changes.iter().any(|change| change.path.is_within(&path))));
+        let options = LogOptions {
+            path: Some(path.clone()),
+            limit: None,
+        };
+        assert!(
+            repository.list_log(&options).unwrap() == expected,
+            "log of {path:?} differs, seed {seed}"
+        );
+
+        let operation = log.choose(rng).unwrap().locator;
+        let past = repository.get_tree_at(&operation, None).unwrap();
+        assert_tree(
+            &past,
+            &reference.rewind(operation.id),
+            &repository.get_state().unwrap(),
+            number,
+            seed,
+        );
+        let partial = repository.get_tree_at(&operation, Some(&path)).unwrap();
+        assert_eq!(
+            partial.list_files(Some(&path)).unwrap(),
+            past.list_files(Some(&path)).unwrap()
+        );
+    }
 }
 
 #[track_caller]

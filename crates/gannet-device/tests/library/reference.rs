@@ -10,6 +10,7 @@ use gannet_core::{
 };
 use gannet_device::{Change, EpochKey, FileData, VersionRef};
 
+#[derive(Clone)]
 pub struct Reference {
     repository: RepositoryId,
     operations: BTreeMap<OperationId, Operation>,
@@ -22,7 +23,9 @@ pub struct Reference {
 /// A visible file: its source path, its versions from the highest, and the highest one's data.
 pub type File = (String, Vec<VersionRef>, FileData);
 
+#[derive(Clone)]
 struct Operation {
+    predecessors: Vec<OperationId>,
     origin: Origin,
     body: Body,
     encoding: Vec<u8>,
@@ -30,6 +33,7 @@ struct Operation {
     grant: GrantId,
 }
 
+#[derive(Clone)]
 struct Grant {
     key: PeerKey,
     role: Role,
@@ -62,6 +66,31 @@ impl Reference {
             .iter()
             .flat_map(|(_, operation)| operation.encoding.clone())
             .collect()
+    }
+
+    /// Returns the operations in descending canonical order.
+    pub fn list_operations(&self) -> Vec<OperationId> {
+        let mut ids: Vec<_> = self.operations.keys().copied().collect();
+        ids.sort_by_key(|id| Reverse((self.operations[id].depth, *id)));
+        ids
+    }
+
+    /// Returns the reference for `last` and its ancestors, in which its own log is effective.
+    pub fn rewind(&self, last: OperationId) -> Self {
+        let (mut ancestors, mut stack) = (BTreeSet::new(), vec![last]);
+        while let Some(id) = stack.pop() {
+            if ancestors.insert(id) {
+                stack.extend(&self.operations[&id].predecessors);
+            }
+        }
+        let mut reference = self.clone();
+        reference.operations.retain(|id, _| ancestors.contains(id));
+        let get_log = |id| self.list_log_ancestors(id).last();
+        let own_log = get_log(last);
+        reference
+            .effective
+            .extend(ancestors.into_iter().filter(|id| get_log(*id) == own_log));
+        reference
     }
 
     pub fn count_revoked(&self) -> usize {
@@ -158,9 +187,11 @@ impl Reference {
             .dependencies
             .iter()
             .map(|locator| locator.id)
-            .chain(previous);
+            .chain(previous)
+            .collect::<Vec<_>>();
         let depth = predecessors
-            .map(|id| self.operations[&id].depth + 1)
+            .iter()
+            .map(|id| self.operations[id].depth + 1)
             .max()
             .unwrap_or(0);
         let mut add_grant = |grant, key, role| {
@@ -190,6 +221,7 @@ impl Reference {
         self.operations.insert(
             id,
             Operation {
+                predecessors,
                 origin,
                 body,
                 encoding,

@@ -1,0 +1,36 @@
+//! Entry points for fuzzing this crate's private decoders, past their checksums and encryption.
+
+use gannet_core::codec::Reader;
+
+pub use crate::tree::fuzz_tree_index;
+use crate::{
+    Base, Device, RepositoryConfig, TreeCursor, keyring, read_bundle_repository, registry,
+};
+
+/// Decodes `input` as the registry file, a label's plaintext, a base and a tree cursor.
+pub fn fuzz_device_state(input: &[u8]) {
+    let _ = registry::parse_configs(input);
+    let _ = keyring::decode_names(input.to_vec().into());
+    let _ = Base::decode(&mut Reader::new(input.to_vec()));
+    let _ = TreeCursor::decode(&mut Reader::new(input.to_vec()));
+}
+
+/// Applies `input` as the records of a bundle that has a valid header.
+pub fn fuzz_bundle(input: &[u8]) {
+    static DEVICE: std::sync::LazyLock<Device> = std::sync::LazyLock::new(|| {
+        let home = std::env::temp_dir().join(format!("gannet-fuzz-{}", std::process::id()));
+        let device = Device::open(home).expect("the temporary directory resolves");
+        let repository = device.join_repository(Default::default(), RepositoryConfig::default());
+        repository.expect("the home is new");
+        device
+    });
+    let path = DEVICE.get_home().join("input.bundle");
+    let length = (56 + input.len() as u64).to_le_bytes();
+    let bundle = [&b"gannet bundle\n\x01\0"[..], &[0; 32], &length, input].concat();
+    std::fs::write(&path, bundle).expect("the home is writable");
+    let id = read_bundle_repository(&path).expect("the header is valid");
+    let repository = DEVICE
+        .find_repository(&id.to_string())
+        .expect("it was joined");
+    let _ = repository.apply_bundle(&path, &|_| {});
+}

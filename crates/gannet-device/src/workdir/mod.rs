@@ -14,6 +14,7 @@ mod examine;
 mod filesystem;
 mod ignore;
 mod install;
+mod output;
 mod plan;
 mod record;
 mod restore;

@@ -10,7 +10,6 @@ use super::{
     error::Obstacle,
     filesystem::{DirectoryCache, DiskSpace, FileStat, set_mtime},
     install::{Step, should_sync_separately},
-    output::{MIN_DIRECT_FILE_BYTES, write_directly},
     plan::{Plan, Task},
     record::Record,
     state::{StateUpdate, Variable},
@@ -29,6 +28,8 @@ const MAX_RESERVE_BYTES: u64 = 256 << 20;
 const RESERVE_DIVISOR: u64 = 50;
 /// The space that a file is assumed to take beyond its size.
 const FILE_OVERHEAD_BYTES: u64 = 4096;
+/// How much of a large file is written between requests to start its writeback.
+const WRITEBACK_INTERVAL_BYTES: u64 = 8 << 20;
 
 /// What a checkout did. Call [`CheckoutReport::check`] to learn whether the user must act.
 #[derive(Clone, Debug, Default)]
@@ -338,24 +339,20 @@ impl Stager<'_> {
                     directory.copy_permissions(name, &file, entry.executable)
                 });
         }
-        let write_content = |output: &mut dyn Write| {
-            let mut output = CountedOutput {
-                output,
-                progress: self.progress,
-            };
-            match content {
-                Content::Inline(bytes) => output.write_all(bytes).map_err(ContentError::Output),
-                Content::Blocks(content) => read_blocks(
-                    self.blocks.expect("the batch has a file in blocks"),
-                    content,
-                    entry.size,
-                    &mut output,
-                ),
-            }
+        let mut output = StagedOutput {
+            file: &file,
+            progress: self.progress,
+            length: 0,
+            writeback_length: 0,
         };
-        match entry.size >= MIN_DIRECT_FILE_BYTES {
-            true => write_directly(&file, |output| write_content(output))?,
-            false => write_content(&mut &file)?,
+        match content {
+            Content::Inline(bytes) => output.write_all(bytes).map_err(ContentError::Output)?,
+            Content::Blocks(content) => read_blocks(
+                self.blocks.expect("the batch has a file in blocks"),
+                content,
+                entry.size,
+                &mut output,
+            )?,
         }
         // A time that the file system cannot represent is no reason to withhold the file.
         let _ = set_mtime(&file, entry.mtime_ns);
@@ -370,16 +367,25 @@ impl Stager<'_> {
     }
 }
 
-/// Reports the bytes written as progress.
-struct CountedOutput<'a> {
-    output: &'a mut dyn Write,
+/// Counts progress, and keeps the disk busy while a large file is still being decrypted.
+struct StagedOutput<'a> {
+    file: &'a std::fs::File,
     progress: &'a ProgressCounter<'a>,
+    length: u64,
+    writeback_length: u64,
 }
 
-impl Write for CountedOutput<'_> {
+impl Write for StagedOutput<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let length = self.output.write(bytes)?;
+        let length = self.file.write(bytes)?;
+        self.length += length as u64;
         self.progress.add_bytes(length as u64);
+        if self.length - self.writeback_length >= WRITEBACK_INTERVAL_BYTES {
+            let range = self.writeback_length..self.length;
+            gannet_store::filesystem::start_writeback(self.file, range.clone());
+            gannet_store::filesystem::release_cache_behind(self.file, range);
+            self.writeback_length = self.length;
+        }
         Ok(length)
     }
 

@@ -355,16 +355,6 @@ mod platform {
         }
     }
 
-    /// Sets whether writes to `file` bypass the page cache.
-    pub fn set_direct_io(file: &File, is_direct: bool) -> io::Result<()> {
-        let flags = if is_direct {
-            OFlags::DIRECT
-        } else {
-            OFlags::empty()
-        };
-        Ok(rustix::fs::fcntl_setfl(file, flags)?)
-    }
-
     /// Returns whether some process is known to have `file` open for writing or mapped writable.
     ///
     /// The kernel refuses a read lease in exactly that case. It also refuses one on another user's
@@ -397,10 +387,6 @@ mod platform {
 
     pub fn sync_file_system(directory: &Directory) -> io::Result<()> {
         directory.sync()
-    }
-
-    pub fn set_direct_io(_: &File, _: bool) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn has_writer(_: &File) -> bool {

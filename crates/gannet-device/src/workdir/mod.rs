@@ -14,7 +14,6 @@ mod examine;
 mod filesystem;
 mod ignore;
 mod install;
-mod output;
 mod plan;
 mod record;
 mod restore;

@@ -153,7 +153,7 @@ pub(super) fn open_manifest(
     }
 }
 
-fn seal(
+pub(super) fn seal(
     secret: &[u8; 32],
     header: &[u8],
     body: &[u8],

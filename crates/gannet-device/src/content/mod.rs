@@ -6,6 +6,8 @@
 
 mod block;
 mod chunker;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod manifest;
 mod reader;
 mod repository;

@@ -5,8 +5,8 @@ use std::io::Write;
 use rayon::prelude::*;
 
 use super::{
-    BlockContent, BlockSource, ContentError, Digest, WINDOW_BYTES,
-    block::{diagnose_defect, load_block, open_chunk},
+    BlockContent, BlockSource, ContentError, Digest, MAX_PARALLEL_FILE_BYTES, WINDOW_BYTES,
+    block::{BlockReference, diagnose_defect, load_block, open_chunk},
     compute_digest,
     manifest::{Root, TreeIterator},
 };
@@ -31,6 +31,9 @@ pub fn read_blocks(
             output.write_all(chunk).map_err(ContentError::Output)?;
             compute_digest(chunk)
         }
+        Root::Manifest(root) if size <= MAX_PARALLEL_FILE_BYTES => {
+            read_small_tree(source, TreeIterator::new(source, root), output)?
+        }
         Root::Manifest(root) => read_tree(source, TreeIterator::new(source, root), output)?,
     };
     if digest != content.digest {
@@ -46,6 +49,43 @@ struct Chunk {
     start: usize,
 }
 
+impl Chunk {
+    fn decrypt(
+        &mut self,
+        source: &(impl BlockSource + ?Sized),
+        block: &BlockReference,
+    ) -> Result<(), ContentError> {
+        load_block(source, &block.link.id, &mut self.buffer)?;
+        self.start = open_chunk(&mut self.buffer, &block.key, block.size)
+            .map_err(|defect| diagnose_defect(source, &block.link.id, defect))?;
+        Ok(())
+    }
+
+    fn as_bytes(&self) -> &[u8] {
+        &self.buffer[self.start..]
+    }
+}
+
+/// Reads on the calling thread alone, since many small files are read at once.
+fn read_small_tree<S: BlockSource + ?Sized>(
+    source: &S,
+    mut tree: TreeIterator<S>,
+    output: &mut impl Write,
+) -> Result<Digest, ContentError> {
+    let mut hasher = blake3::Hasher::new();
+    let mut chunk = Chunk::default();
+    while let Some((level, block)) = tree.read_next()? {
+        if level == 0 {
+            chunk.decrypt(source, &block)?;
+            hasher.update(chunk.as_bytes());
+            output
+                .write_all(chunk.as_bytes())
+                .map_err(ContentError::Output)?;
+        }
+    }
+    Ok(hasher.finalize().into())
+}
+
 /// Writes one window on the calling thread while the pool hashes it and decrypts the next.
 fn read_tree<S: BlockSource + ?Sized>(
     source: &S,
@@ -56,7 +96,7 @@ fn read_tree<S: BlockSource + ?Sized>(
     let (mut current, mut next) = (Vec::<Chunk>::new(), Vec::new());
     decrypt_window(source, &mut tree, &mut current)?;
     while !current.is_empty() {
-        let chunks = || current.iter().map(|chunk| &chunk.buffer[chunk.start..]);
+        let chunks = || current.iter().map(Chunk::as_bytes);
         let mut decrypted = Ok(());
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| chunks().for_each(|chunk| _ = hasher.update(chunk)));
@@ -91,10 +131,5 @@ fn decrypt_window<S: BlockSource + ?Sized>(
     window
         .par_iter_mut()
         .zip(&blocks)
-        .try_for_each(|(chunk, block)| {
-            load_block(source, &block.link.id, &mut chunk.buffer)?;
-            chunk.start = open_chunk(&mut chunk.buffer, &block.key, block.size)
-                .map_err(|defect| diagnose_defect(source, &block.link.id, defect))?;
-            Ok(())
-        })
+        .try_for_each(|(chunk, block)| chunk.decrypt(source, block))
 }

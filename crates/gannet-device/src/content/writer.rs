@@ -9,7 +9,8 @@ use gannet_core::{
 use rayon::prelude::*;
 
 use super::{
-    BlockContent, BlockSink, BlockSource, ContentError, Digest, MAX_UNCHUNKED_BYTES, WINDOW_BYTES,
+    BlockContent, BlockSink, BlockSource, ContentError, Digest, MAX_PARALLEL_FILE_BYTES,
+    MAX_UNCHUNKED_BYTES, WINDOW_BYTES,
     block::{BlockReference, SealedBlock, seal_chunk, seal_manifest},
     chunker::{Chunker, ChunkerSeed},
     compute_digest,
@@ -100,7 +101,11 @@ impl<'a> ContentWriter<'a> {
             levels: Vec::new(),
             block_count: 0,
         };
-        let digest = self.write_windows(input, window, &mut tree)?;
+        let digest = match fill_window(input, &mut window, MAX_PARALLEL_FILE_BYTES as usize + 1)? {
+            // Waiting for the pool here would let this thread start further files, each with its buffers.
+            true => tree.add_whole_file(&window)?,
+            false => self.write_windows(input, window, &mut tree)?,
+        };
         let root = tree.finish()?;
         self.sink.add_root(transfer::Root {
             id: root.link.id,
@@ -182,17 +187,25 @@ impl TreeBuilder<'_> {
     fn add_chunks(&mut self, window: &[u8], chunks: &[Range<usize>]) -> Result<(), ContentError> {
         let blocks = chunks
             .par_iter()
-            .map(|range| {
-                let chunk = &window[range.clone()];
-                let digest = compute_digest(chunk);
-                self.store_block(digest, chunk.len() as u64, 0, || {
-                    seal_chunk(&self.writer.block_secret, chunk, &digest)
-                })
-            })
+            .map(|range| self.store_chunk(&window[range.clone()]))
             .collect::<Result<Vec<_>, _>>()?;
         blocks
             .into_iter()
             .try_for_each(|block| self.add_block(0, block))
+    }
+
+    fn add_whole_file(&mut self, bytes: &[u8]) -> Result<Digest, ContentError> {
+        for range in Chunker::new(&self.seed).cut_window(bytes, true) {
+            self.add_block(0, self.store_chunk(&bytes[range])?)?;
+        }
+        Ok(compute_digest(bytes))
+    }
+
+    fn store_chunk(&self, chunk: &[u8]) -> Result<BlockReference, ContentError> {
+        let digest = compute_digest(chunk);
+        self.store_block(digest, chunk.len() as u64, 0, || {
+            seal_chunk(&self.writer.block_secret, chunk, &digest)
+        })
     }
 
     fn add_block(&mut self, level: usize, block: BlockReference) -> Result<(), ContentError> {

@@ -46,7 +46,7 @@ pub(super) struct Step {
 }
 
 /// What the journal keeps of a [`Step`].
-struct JournalEntry {
+pub(super) struct JournalEntry {
     path: TreePath,
     slot: usize,
     old: Option<Fingerprint>,
@@ -410,7 +410,7 @@ fn encode_step(output: &mut Vec<u8>, step: &Step) {
     output.write_option(step.new.as_ref(), |output, new| new.encode(output));
 }
 
-fn decode_entry(reader: &mut Reader) -> Result<JournalEntry, DecodeError> {
+pub(super) fn decode_entry(reader: &mut Reader) -> Result<JournalEntry, DecodeError> {
     Ok(JournalEntry {
         path: decode_path(reader)?,
         slot: reader.read_varint()? as usize,

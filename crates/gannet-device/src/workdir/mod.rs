@@ -12,6 +12,8 @@ mod error;
 mod evict;
 mod examine;
 mod filesystem;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod ignore;
 mod install;
 mod plan;

@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::Arc,
 };
 
@@ -135,7 +135,11 @@ impl Server {
             datagram,
             later_datagrams,
             permit,
-            sharer_counts: self.sharer_counts.entry(key.0.ip()).or_default().clone(),
+            sharer_counts: self
+                .sharer_counts
+                .entry(get_site_address(key.0))
+                .or_default()
+                .clone(),
         };
         let context = self.context.clone();
         self.tasks.spawn(async move {
@@ -148,7 +152,7 @@ impl Server {
 
     fn remove_connection(&mut self, key: &ConnectionKey) {
         self.connections.remove(key);
-        let ip = key.0.ip();
+        let ip = get_site_address(key.0);
         if self
             .sharer_counts
             .get(&ip)
@@ -211,5 +215,13 @@ impl Context {
             reply,
             reply.len(),
         );
+    }
+}
+
+/// Returns what the devices of one site have in common: an IPv4 address behind NAT, or an IPv6 /64 prefix.
+fn get_site_address(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
     }
 }

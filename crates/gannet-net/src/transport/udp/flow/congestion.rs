@@ -68,6 +68,7 @@ pub(super) struct Sample {
 pub(super) struct Pacing {
     rate: f64,
     sharer_count: f64,
+    is_rate_confirmed: bool,
 }
 
 pub(super) struct RateController {
@@ -140,6 +141,7 @@ impl RateController {
         Pacing {
             rate: self.rate,
             sharer_count: self.sharer_count,
+            is_rate_confirmed: self.is_rate_confirmed,
         }
     }
 
@@ -245,6 +247,7 @@ impl RateController {
         let arrived_bytes = (sample.arrived_bytes - start.arrived_bytes).max(0.0);
         let send_rate = sent_bytes / (sample.send_time - start.send_time);
         let pacing_rate = sample.pacing.rate.min(start.pacing.rate);
+        let is_from_jump = self.capacity.is_some() && !start.pacing.is_rate_confirmed;
         let interval = Interval {
             last_sample: sample,
             delivery_rate: arrived_bytes.min(sent_bytes) / duration,
@@ -252,12 +255,15 @@ impl RateController {
             min_delays: *min_delays,
         };
         self.interval = Some((sample, Delays::UNKNOWN));
-        // A late packet counts as lost in one interval and as negative loss in the next.
-        let age = (sent_bytes / (LOSS_MEMORY_PACKETS * PACKET_BYTES))
-            .max(duration / (LOSS_MEMORY_ROUNDS * control_rtt));
-        self.lost_bytes =
-            self.lost_bytes / (1.0 + age) + (sent_bytes - arrived_bytes).max(-sent_bytes);
-        self.sent_bytes = self.sent_bytes / (1.0 + age) + sent_bytes;
+        // Loss from a jump that overshot is cured by falling to the delivery rate, and needs no more.
+        if !is_from_jump {
+            let age = (sent_bytes / (LOSS_MEMORY_PACKETS * PACKET_BYTES))
+                .max(duration / (LOSS_MEMORY_ROUNDS * control_rtt));
+            // A late packet counts as lost in one interval and as negative loss in the next.
+            self.lost_bytes =
+                self.lost_bytes / (1.0 + age) + (sent_bytes - arrived_bytes).max(-sent_bytes);
+            self.sent_bytes = self.sent_bytes / (1.0 + age) + sent_bytes;
+        }
         self.base_loss_fraction *= 1.0 - BASE_LOSS_DECAY * (duration / control_rtt).min(1.0);
         Some(interval)
     }

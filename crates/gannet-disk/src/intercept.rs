@@ -163,6 +163,7 @@ fn simulate(
     };
     let error_code = match fault {
         Some(Fault::Error) if is_first => Some(libc::EIO),
+        Some(Fault::PersistentError) => Some(libc::EIO),
         Some(Fault::Full) => Some(libc::ENOSPC),
         Some(Fault::Kill) if is_first => {
             // SAFETY: the call takes no pointer.

@@ -26,6 +26,8 @@ const DIRECTORY_VARIABLE: &str = "GANNET_SIMULATED_DISK";
 pub enum Fault {
     /// That call fails with `EIO`.
     Error,
+    /// That call and all later ones fail with `EIO`, so that the program cannot clean up either.
+    PersistentError,
     /// That call is a short write, and it and all later writes and fsyncs then fail with `ENOSPC`.
     Full,
     /// The process gets `SIGKILL` instead of making that call.
@@ -51,7 +53,13 @@ pub struct Disk {
 }
 
 impl Fault {
-    const ALL: [Self; 4] = [Self::Error, Self::Full, Self::Kill, Self::IgnoreSync];
+    const ALL: [Self; 5] = [
+        Self::Error,
+        Self::PersistentError,
+        Self::Full,
+        Self::Kill,
+        Self::IgnoreSync,
+    ];
 }
 
 impl Disk {

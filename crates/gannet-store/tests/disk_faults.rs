@@ -297,6 +297,11 @@ fn history_survives_an_error_at_each_call() {
 }
 
 #[test]
+fn history_survives_persistent_errors_from_each_call() {
+    check_each_call("history", Fault::PersistentError, false);
+}
+
+#[test]
 fn history_survives_a_full_disk_at_each_call() {
     check_each_call("history", Fault::Full, false);
 }
@@ -314,6 +319,11 @@ fn history_survives_power_loss_at_each_call() {
 #[test]
 fn blocks_survive_an_error_at_each_call() {
     check_each_call("blocks", Fault::Error, false);
+}
+
+#[test]
+fn blocks_survive_persistent_errors_from_each_call() {
+    check_each_call("blocks", Fault::PersistentError, false);
 }
 
 #[test]

@@ -31,6 +31,10 @@ const SIMULATION: (&str, &str) = (
     "run -q -p gannet-sim --bin gannet-sim -- --count 20000",
     "violation at seed",
 );
+const DISK_FAULTS: (&str, &str) = (
+    "test -q -p gannet-store --test disk_faults survive",
+    "calls fail",
+);
 const ADMISSION: &str = "gannet-core/src/admission.rs";
 const RESPONDER: &str = "gannet-sync/src/session/responder/exchange.rs";
 const INITIATOR: &str = "gannet-sync/src/session/initiator/exchange.rs";
@@ -141,6 +145,27 @@ const MUTATIONS: &[Mutation] = &[
         "grant.depth,\n",
         "grant.record_index,\n",
     ),
+    Mutation {
+        name: "acknowledge segments without an fsync",
+        path: "gannet-store/src/history/log.rs",
+        original: "self.write_buffer()?;\n        self.file.sync_data().with_path(\"sync\", self.path)?;",
+        replacement: "self.write_buffer()?;",
+        checker: DISK_FAULTS,
+    },
+    Mutation {
+        name: "trust a replayed group whose fsync failed",
+        path: "gannet-store/src/history/replay.rs",
+        original: "last_group.offset..end",
+        replacement: "end..end",
+        checker: DISK_FAULTS,
+    },
+    Mutation {
+        name: "index blocks before their fsync",
+        path: "gannet-store/src/blocks/writer.rs",
+        original: "file.0.sync_data().with_path(\"sync\", path)?;",
+        replacement: "",
+        checker: DISK_FAULTS,
+    },
 ];
 
 fn main() -> std::io::Result<ExitCode> {

@@ -72,6 +72,7 @@ pub fn run(phase: &str, directory: &Path, count: Option<usize>) {
         _ => panic!("unknown phase {phase}"),
     });
     if phase == "stream" {
+        std::fs::remove_dir_all(directory.join("packs")).unwrap();
         let mut file = tempfile::tempfile_in(directory).unwrap();
         measure("plain write and fsync", || {
             stream

@@ -22,6 +22,7 @@ use super::{
     BlockStore,
     index::{self, BlockRecord},
     volume::Volume,
+    writer::MAX_UNCOMMITTED_BYTES,
 };
 use crate::{
     StoreError,
@@ -174,6 +175,11 @@ impl BlockStore {
         range: Range<u64>,
     ) -> Result<u64, StoreError> {
         let (file, path) = (&lease.file.0, &lease.path);
+        // Only the last commit can be one whose fsync failed and whose truncation failed too.
+        let suspect_start = lease
+            .indexed_length
+            .max(range.end.saturating_sub(MAX_UNCOMMITTED_BYTES));
+        filesystem::rewrite_range(file, suspect_start..range.end).with_path("write", path)?;
         file.sync_data().with_path("sync", path)?;
         let mut scanner = FrameScanner::new(file, range.clone(), HEADER_BODY_BYTES, true);
         let mut adopted_count = 0;

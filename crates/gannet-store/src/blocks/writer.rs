@@ -14,7 +14,7 @@ use super::{
 use crate::{StoreError, error::IoContext, filesystem};
 
 /// A writer commits by itself after this many bytes, which bounds the unsynced data.
-const MAX_UNCOMMITTED_BYTES: u64 = 64 << 20;
+pub(super) const MAX_UNCOMMITTED_BYTES: u64 = 64 << 20;
 /// A writer commits by itself after this many blocks, which bounds its memory and the index transaction.
 const MAX_UNCOMMITTED_BLOCKS: usize = 16_384;
 /// Blocks below this length are gathered into one write.

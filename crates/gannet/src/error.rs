@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 
 use gannet_core::AdmissionError;
-use gannet_device::Error as DeviceError;
+use gannet_device::{Error as DeviceError, network::NetworkError};
+use gannet_relay::RelayError;
 
 use crate::{
     apply_input::InputError,
@@ -83,7 +84,8 @@ fn get_exit_status(is_retryable: bool) -> ExitCode {
     })
 }
 
-pub const KEY_HINT: &str = "run `gannet id` on that device and copy the whole key";
+const LISTEN_HINT: &str = "choose another --listen address; port 0 picks a free port";
+const KEY_HINT: &str = "run `gannet id` on that device and copy the whole key";
 pub const APPLY_HINT: &str = "nothing was appended; correct the line and send all of the input again (see `gannet apply --help`)";
 
 fn find_input_hint(error: &anyhow::Error) -> Option<&'static str> {
@@ -91,6 +93,8 @@ fn find_input_hint(error: &anyhow::Error) -> Option<&'static str> {
         Some(APPLY_HINT)
     } else if error.is::<gannet_core::ParseIdError>() {
         Some(KEY_HINT)
+    } else if let Some(RelayError::Listen(_)) = error.downcast_ref() {
+        Some(LISTEN_HINT)
     } else {
         None
     }
@@ -101,6 +105,7 @@ fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
     use DeviceError::*;
     Some(match error {
         Io { .. } => "check that the path exists, that you may use it and that its disk has space",
+        Network(NetworkError::Listen(_)) => LISTEN_HINT,
         IndexMismatch { .. } => "run `gannet verify --repair`",
         LockTimeout { .. } => "retry when that command has ended",
         InvalidSecretFile { .. } => {

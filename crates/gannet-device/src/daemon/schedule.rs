@@ -71,15 +71,18 @@ impl Schedule {
         });
     }
 
-    pub fn record_event(&self, event: WatchEvent) {
+    pub fn record_event(&self, event: WatchEvent, home: &Path) {
         let now = Instant::now();
         let state = &mut *self.state.lock();
         match event {
             WatchEvent::Changed(path, kind) => {
-                let Some((entry, path)) = state.find_entry(&path) else {
+                let Some((entry, root, path)) = state.find_entry(&path) else {
                     return;
                 };
-                if path.starts_with(STATE_DIRECTORY_NAME) {
+                let is_in_home = home
+                    .strip_prefix(root)
+                    .is_ok_and(|home| path.starts_with(home));
+                if is_in_home || path.starts_with(STATE_DIRECTORY_NAME) {
                     return;
                 }
                 if path == Path::new("") {
@@ -96,7 +99,7 @@ impl Schedule {
                 }
             }
             WatchEvent::Failed(Some(path)) => {
-                if let Some((entry, _)) = state.find_entry(&path) {
+                if let Some((entry, ..)) = state.find_entry(&path) {
                     entry.needs_new_watch = true;
                 }
             }
@@ -239,12 +242,16 @@ impl Schedule {
 }
 
 impl State {
-    /// Returns the innermost working directory that contains `path`, and the path relative to it.
-    fn find_entry<'a>(&mut self, path: &'a Path) -> Option<(&mut Entry, &'a Path)> {
+    /// Returns the innermost working directory that contains `path`, its root, and the path relative to it.
+    fn find_entry<'a>(&mut self, path: &'a Path) -> Option<(&mut Entry, &Path, &'a Path)> {
         let (root, id) = path
             .ancestors()
             .find_map(|ancestor| self.roots.get_key_value(ancestor))?;
-        Some((self.entries.get_mut(id)?, path.strip_prefix(root).ok()?))
+        Some((
+            self.entries.get_mut(id)?,
+            root,
+            path.strip_prefix(root).ok()?,
+        ))
     }
 
     fn count_running(&self) -> usize {

@@ -17,7 +17,7 @@ use super::{
     memory::release_free_memory,
     watcher::Watcher,
 };
-use crate::{Result, registry::Configs};
+use crate::{Error, Result, registry::Configs};
 
 /// How often the settings and sync requests are checked.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,7 +47,10 @@ pub(super) struct Supervisor {
 impl Supervisor {
     pub(super) fn new(services: Arc<Services>) -> Result<Self> {
         let schedule = services.schedule.clone();
-        let watcher = Watcher::new(move |event| schedule.record_event(event));
+        let home = services.device.get_home();
+        let home = std::fs::canonicalize(home).map_err(Error::from_io("resolve", home))?;
+        // If the home is inside a working directory, each job's own writes would start the next job.
+        let watcher = Watcher::new(move |event| schedule.record_event(event, &home));
         let mut supervisor = Self {
             services,
             watcher,

@@ -72,6 +72,8 @@ impl Watcher {
         if let Some((_, watcher)) = self.roots.remove(root).zip(self.watcher.as_mut()) {
             // This fails if the watch ended with its directory.
             let _ = watcher.unwatch(root);
+            // Nested working directories share its watches, and get new ones.
+            self.roots.retain(|other, _| !other.starts_with(root));
         }
     }
 }

@@ -98,14 +98,20 @@ pub fn list_conflicts(context: &mut Context) -> Result<()> {
                 named_entry
                     .iter()
                     .chain(&conflict.copies)
-                    .try_for_each(|entry| ui.print_line(format_entry(entry)))
+                    .try_for_each(|entry| {
+                        ui.print_line(format_args!(
+                            "  {:.12}{}",
+                            entry.version,
+                            format_entry(entry)
+                        ))
+                    })
             },
         )?;
     }
     list.finish()?;
     context.ui.print_note(match conflicts.is_empty() {
         true => "No conflicts.",
-        false => "Keep one version with `gannet resolve PATH [--keep COPY]`.",
+        false => "`gannet log PATH` names the authors. Keep one version with `gannet resolve PATH [--keep COPY]`.",
     });
     Ok(())
 }

@@ -63,7 +63,7 @@ fn describe_event(event: &LogEvent) -> (&'static str, String) {
         ),
         LogEvent::Keys {
             starts_epoch: true, ..
-        } => ("keys", "Rotated the content key".to_owned()),
+        } => ("keys", "Started a new content key".to_owned()),
         LogEvent::Keys { .. } => ("keys", "Shared a content key".to_owned()),
         LogEvent::Changed(payload) => ("changes", payload.message.clone()),
         LogEvent::Pending { .. } => (

@@ -1,6 +1,9 @@
 //! `relay`, `serve`, `daemon` and `status-page`: commands that run until SIGINT or SIGTERM.
 
-use std::io::{self, IsTerminal};
+use std::{
+    io::{self, IsTerminal},
+    net::IpAddr,
+};
 
 use anyhow::{Context as _, Result};
 use gannet_device::{
@@ -48,6 +51,7 @@ pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
         json!({"url": url, "metrics_address": metrics_address}),
         |ui| ui.print_line(&url),
     )?;
+    explain_unspecified_host(ui, relay.get_url());
     stop_signals.wait();
     Ok(())
 }
@@ -97,10 +101,24 @@ pub fn print_status_page_url(context: &mut Context) -> Result<()> {
 }
 
 fn print_url(ui: &mut Ui, url: Option<&RemoteUrl>) -> io::Result<()> {
-    let url = url.map(ToString::to_string);
-    ui.print_result(json!({"url": url}), |ui| {
-        url.iter().try_for_each(|url| ui.print_line(url))
-    })
+    let json = json!({"url": url.map(ToString::to_string)});
+    ui.print_result(json, |ui| url.iter().try_for_each(|url| ui.print_line(url)))?;
+    url.inspect(|url| explain_unspecified_host(ui, url));
+    Ok(())
+}
+
+fn explain_unspecified_host(ui: &mut Ui, url: &RemoteUrl) {
+    if !ui.is_json()
+        && url
+            .host
+            .parse::<IpAddr>()
+            .is_ok_and(|address| address.is_unspecified())
+    {
+        ui.print_note(format_args!(
+            "On other machines, replace {} in the URL with this machine's name or address.",
+            url.host
+        ));
+    }
 }
 
 /// Catches SIGINT and SIGTERM from its creation on, so that a server always shuts down in order.

@@ -20,6 +20,10 @@ use crate::{
 
 pub fn sync_repositories(context: &mut Context, arguments: &SyncArguments) -> Result<()> {
     let repositories = if arguments.all {
+        // The directory may belong to another home, which is no error here.
+        if let Ok(Some(target)) = context.find_target() {
+            target.register_workdir(context.ui)?;
+        }
         context.device.list_repositories()?
     } else {
         let target = context.get_target()?;
@@ -41,6 +45,11 @@ pub fn sync_repositories(context: &mut Context, arguments: &SyncArguments) -> Re
     let report = network::sync(&context.device, &repositories, &options, &on_event)?;
     drop(progress);
     print_report(context.ui, &report, build_json(&report))?;
+    if report.operations_received > 0 && !context.ui.is_json() {
+        repositories
+            .iter()
+            .for_each(|repository| mention_conflicts(context.ui, repository));
+    }
     check_report(context.ui, &report)
 }
 
@@ -145,6 +154,21 @@ pub fn check_report(ui: &mut Ui, report: &SyncReport) -> Result<()> {
     Ok(())
 }
 
+/// A tree that cannot be read is already a problem in the sync's report.
+fn mention_conflicts(ui: &mut Ui, repository: &Repository) {
+    let conflicts = repository
+        .get_tree()
+        .and_then(|tree| tree.list_conflicts())
+        .unwrap_or_default();
+    if let (Some(first), Ok(config)) = (conflicts.first(), repository.get_config()) {
+        let count = format_count(conflicts.len(), "file");
+        ui.print_note(format_args!(
+            "In conflict in {}: {count}, such as {}; see `gannet conflicts`",
+            config.name, first.path
+        ));
+    }
+}
+
 fn build_options(arguments: &TransferArguments) -> SyncOptions {
     SyncOptions {
         no_content: arguments.no_content,
@@ -223,7 +247,10 @@ fn show_event(progress: &Progress, prints_events: bool, event: SyncEvent) {
 
 fn print_report(ui: &mut Ui, report: &SyncReport, json: Value) -> io::Result<()> {
     ui.print_result(json, |ui| {
-        if report.bytes_received == 0 && !report.is_complete() {
+        if report.operations_sent + report.operations_received == 0
+            && report.files_pending == 0
+            && !report.is_complete()
+        {
             return Ok(());
         }
         ui.print_line(format_args!(

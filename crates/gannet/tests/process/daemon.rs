@@ -1,9 +1,12 @@
 //! The daemon commits and syncs by itself, beside other commands.
 
-use std::fs;
+use std::{collections::BTreeMap, fs, io::Write};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::{
-    Environment, Namespace, Signal, assert_converged, generate_bytes, wait_until,
+    Environment, Namespace, Signal, assert_converged, generate_bytes, sync_all, wait_until,
 };
 
 #[test]
@@ -191,5 +194,85 @@ fn members_find_each_other_on_a_network_with_no_uplink() {
             .unwrap()
             .len(),
         1
+    );
+}
+
+#[test]
+fn a_home_inside_the_working_directory_is_never_synced() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [mut alice, bob] = ["alice", "bob"].map(|name| environment.create_device(name));
+    alice.home = alice.directory.join("state/gannet");
+    let url = alice.init(&relay);
+    alice.add_member(&bob, "reader");
+    alice.run_ok(&["sync"]);
+    bob.run_ok(&["clone", &url, "."]);
+    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+
+    for path in ["state/first.txt", "second.txt"] {
+        alice.write_file(path, "text");
+        bob.wait_for_file(path, "text");
+    }
+
+    assert_eq!(bob.read_files().len(), 2);
+}
+
+#[test]
+fn a_log_that_stays_open_and_a_newly_unignored_file_are_committed() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    alice.write_file("data/.gannetignore", "*.raw");
+    alice.write_file("data/scan.raw", "raw");
+    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    bob.wait_for_file("data/.gannetignore", "*.raw");
+    assert_eq!(bob.read_file("data/scan.raw"), None);
+
+    let mut log = fs::File::create(alice.directory.join("instrument.log")).unwrap();
+    log.write_all(b"reading 1").unwrap();
+    alice.write_file("data/.gannetignore", "");
+
+    bob.wait_for_file("instrument.log", "reading 1");
+    bob.wait_for_file("data/scan.raw", "raw");
+}
+
+#[test]
+fn concurrent_edits_with_killed_daemons_converge_and_lose_no_file() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let devices = environment.create_team(&relay, ["alice", "bob", "carol"]);
+    let mut daemons = devices
+        .each_ref()
+        .map(|device| Some(device.start_daemon(&[])));
+    let mut random = ChaCha8Rng::seed_from_u64(7);
+    let mut expected = BTreeMap::new();
+    for step in 0..300 {
+        let index = random.random_range(0..devices.len());
+        let path = format!(
+            "{}/{index}-{}.bin",
+            random.random_range(0..4),
+            random.random_range(0..8)
+        );
+        let content = generate_bytes(step, [10, 5_000, 400_000][random.random_range(0..3)]);
+        devices[index].write_file(&path, &content);
+        expected.insert(path, content);
+        if random.random_ratio(1, 8) {
+            daemons[index] = None;
+            daemons[index] = Some(devices[index].start_daemon(&[]));
+        }
+    }
+
+    for device in &devices {
+        expected
+            .iter()
+            .for_each(|(path, content)| device.wait_for_file(path, content));
+    }
+    drop(daemons);
+    sync_all(&devices.each_ref());
+    assert_converged(&devices.each_ref());
+    // Each path has one writer, so a conflict copy would mean that a daemon forgot its own commit.
+    assert_eq!(
+        Vec::from_iter(devices[0].read_files().keys()),
+        Vec::from_iter(expected.keys())
     );
 }

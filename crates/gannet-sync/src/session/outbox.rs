@@ -21,6 +21,14 @@ impl Outbox {
     pub(super) fn push(&mut self, channel: Channel, message: &Message) {
         message.encode(channel, &mut self.open_frame);
         if self.open_frame.len() >= TARGET_FRAME_BYTES {
+            self.end_frame();
+        }
+    }
+
+    /// Ends the current frame. The remote acts only on whole frames, so an urgent message that
+    /// shared one with segments would wait for their transfer.
+    pub(super) fn end_frame(&mut self) {
+        if !self.open_frame.is_empty() {
             self.full_frames
                 .push_back(std::mem::take(&mut self.open_frame));
         }

@@ -265,6 +265,7 @@ impl Session for Initiator {
     fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes> {
         // Every `Open` goes first, so that all downloads start; then the shortest push.
         self.open_exchanges(history);
+        self.outbox.end_frame();
         let pushing = self
             .exchanges
             .iter()

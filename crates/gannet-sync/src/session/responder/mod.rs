@@ -300,6 +300,7 @@ impl Session for Responder {
         for (channel, stop) in stops {
             self.stop_exchange(channel, stop);
         }
+        self.outbox.end_frame();
         order.sort_unstable();
         for (_, channel) in order {
             if let Some(exchange) = self.exchanges.get_mut(&channel)

@@ -79,10 +79,35 @@ pub(crate) fn rewrite_range(file: &File, range: Range<u64>) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the bytes that an unprivileged process can still write on the file system of `path`.
-pub fn get_free_bytes(path: &Path) -> io::Result<u64> {
-    let statistics = rustix::fs::statvfs(path)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+/// The space of one file system.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// The bytes that an unprivileged process can still write.
+    pub free_bytes: u64,
+    /// The capacity.
+    pub total_bytes: u64,
+}
+
+impl DiskSpace {
+    /// Measures the file system of `path`. One that reports no size, as some network and FUSE file
+    /// systems do, counts as empty and very large.
+    pub fn measure(path: &Path) -> io::Result<Self> {
+        const UNKNOWN_BYTES: u64 = 1 << 50;
+        let statistics = rustix::fs::statvfs(path)?;
+        let to_bytes = |block_count: u64| match statistics.f_blocks {
+            0 => UNKNOWN_BYTES,
+            _ => block_count.saturating_mul(statistics.f_frsize),
+        };
+        Ok(Self {
+            free_bytes: to_bytes(statistics.f_bavail),
+            total_bytes: to_bytes(statistics.f_blocks),
+        })
+    }
+
+    /// Returns the free space that file content leaves by default: 256 MiB, or 5% of a smaller disk.
+    pub fn get_reserve_bytes(&self) -> u64 {
+        (self.total_bytes / 20).min(256 << 20)
+    }
 }
 
 /// Opens `path` for reading and writing, and creates it if it is absent.

@@ -278,10 +278,9 @@ impl Database {
     fn convert_error(&self, error: rusqlite::Error) -> StoreError {
         if error.sqlite_error_code() == Some(rusqlite::ErrorCode::SystemIoFailure) {
             // SQLite reports a full disk in this way too, if an fsync or a resize meets it.
-            let is_full = self
-                .path
-                .parent()
-                .is_some_and(|parent| matches!(filesystem::get_free_bytes(parent), Ok(0)));
+            let is_full = self.path.parent().is_some_and(|parent| {
+                filesystem::DiskSpace::measure(parent).is_ok_and(|space| space.free_bytes == 0)
+            });
             let cause = if is_full {
                 io::ErrorKind::StorageFull.into()
             } else {

@@ -178,7 +178,7 @@ fn quotas_and_the_reserve_refuse_only_the_excess() {
     ));
 
     let options = BlockStoreOptions {
-        reserve_bytes: u64::MAX,
+        reserve_bytes: Some(u64::MAX),
         ..Default::default()
     };
     let result = BlockStore::open(directory.path(), options)

@@ -2,13 +2,14 @@
 
 use std::io::{self, Write};
 
+use gannet_store::filesystem::DiskSpace;
 use rayon::prelude::*;
 
 use super::{
     Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
     destination::{CleanFile, inspect_destination},
     error::Obstacle,
-    filesystem::{DirectoryCache, DiskSpace, FileStat, set_mtime},
+    filesystem::{DirectoryCache, FileStat, set_mtime},
     install::{Step, should_sync_separately},
     plan::{Plan, Task},
     record::Record,
@@ -23,9 +24,6 @@ use crate::{
 const MAX_BATCH_FILES: usize = 8192;
 /// The content after which a batch ends, which bounds the space that old and new files take together.
 const MAX_BATCH_BYTES: u64 = 256 << 20;
-/// The free space that a checkout leaves, unless that is more than 1/[`RESERVE_DIVISOR`] of the disk.
-const MAX_RESERVE_BYTES: u64 = 256 << 20;
-const RESERVE_DIVISOR: u64 = 50;
 /// The space that a file is assumed to take beyond its size.
 const FILE_OVERHEAD_BYTES: u64 = 4096;
 /// How much of a large file is written between requests to start its writeback.
@@ -170,11 +168,9 @@ impl Locked<'_> {
             ),
             progress,
         };
-        let space = workdir
-            .root
-            .get_disk_space()
+        let space = DiskSpace::measure(&workdir.root_path)
             .map_err(workdir.describe_io("read the free space of"))?;
-        let mut available_bytes = compute_available_bytes(space);
+        let mut available_bytes = space.free_bytes.saturating_sub(space.get_reserve_bytes());
         let mut directories = DirectoryCache::new(&workdir.root);
         let mut jobs = Vec::new();
         let mut obstacles = Vec::new();
@@ -391,16 +387,6 @@ impl Write for StagedOutput<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
-    }
-}
-
-fn compute_available_bytes(space: DiskSpace) -> u64 {
-    match space.total_bytes {
-        // Some network and FUSE file systems report no size.
-        0 => u64::MAX,
-        total_bytes => space
-            .free_bytes
-            .saturating_sub(MAX_RESERVE_BYTES.min(total_bytes / RESERVE_DIVISOR)),
     }
 }
 

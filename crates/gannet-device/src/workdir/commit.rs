@@ -77,16 +77,16 @@ pub struct CommitReport {
 }
 
 impl CommitReport {
-    /// Fails if a path was unreadable or a mass deletion awaits confirmation.
+    /// Fails if a path could not be read or stored, or a mass deletion awaits confirmation.
     pub fn check(&self) -> Result<(), WorkdirError> {
-        let mut unreadable = self
+        let mut failed = self
             .skipped
             .iter()
             .filter(|skipped| skipped.reason.is_error());
-        match (unreadable.next(), self.held_deletion_count) {
-            (Some(first), _) => Err(WorkdirError::Unreadable {
+        match (failed.next(), self.held_deletion_count) {
+            (Some(first), _) => Err(WorkdirError::NotCommitted {
                 first: first.clone(),
-                count: 1 + unreadable.count(),
+                count: 1 + failed.count(),
             }),
             (None, 0) => Ok(()),
             (None, count) => Err(WorkdirError::MassDeletion { count }),
@@ -150,6 +150,7 @@ impl Locked<'_> {
                 workdir,
                 clock_ns: self.read_clock_ns()?,
                 progress: ProgressCounter::new(options.progress.unwrap_or(&|_| {}), sizes),
+                has_modes: self.has_modes(),
                 writer: Mutex::new(None),
                 importer: OnceLock::new(),
             },
@@ -209,6 +210,7 @@ impl Locked<'_> {
             if let Some(entry) = find_equal_entry(
                 &versions.list_adoptable(&path, record.as_ref())?,
                 &fingerprint,
+                true,
             ) {
                 let stat = FileStat {
                     size: entry.size,

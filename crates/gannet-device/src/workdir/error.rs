@@ -29,9 +29,9 @@ pub enum WorkdirError {
     /// Another command kept the working directory locked.
     #[error("another command has used {} for more than {timeout_s} seconds; retry when it ends", root.display())]
     Busy { root: PathBuf, timeout_s: u64 },
-    /// Some paths could not be read. Everything else was committed.
-    #[error("{first} ({count} unreadable in all); nothing in them counts as deleted")]
-    Unreadable { first: SkippedPath, count: usize },
+    /// Some paths could not be read or stored. Everything else was committed.
+    #[error("{first} (paths not committed: {count}); none of them counts as deleted")]
+    NotCommitted { first: SkippedPath, count: usize },
     /// Many files are missing. Everything else was committed.
     #[error(
         "{count} missing files were not recorded as deleted; confirm with `gannet commit --allow-mass-deletion`, or bring them back with `gannet restore .`"
@@ -114,7 +114,7 @@ pub(super) enum Obstacle {
     DiskFull,
     #[error("{0}")]
     InvalidContent(String),
-    #[error("{0}")]
+    #[error("the file system refused it: {0}")]
     Io(io::Error),
 }
 

@@ -56,6 +56,8 @@ pub(super) struct Alternatives {
 pub(super) struct Examiner<'a> {
     pub workdir: &'a Workdir,
     pub clock_ns: i64,
+    /// Whether the file system stores the executable flag.
+    pub has_modes: bool,
     pub progress: ProgressCounter<'a>,
     /// Taken at the first real change, so that a reader, or a sync with no edit, needs no key.
     pub writer: Mutex<Option<RepositoryWriter>>,
@@ -84,6 +86,11 @@ impl Examiner<'_> {
             }
             Err(Failure::Read(error)) => {
                 Ok(Verdict::Skipped(SkipReason::Unreadable(error.to_string())))
+            }
+            Err(Failure::Fatal(Error::Content(ContentError::Storage(error))))
+                if error.is_out_of_space() =>
+            {
+                Ok(Verdict::Skipped(SkipReason::OutOfSpace(error.to_string())))
             }
             Err(Failure::Fatal(error)) => Err(error),
         }
@@ -240,7 +247,7 @@ impl Examiner<'_> {
                     ..record.clone()
                 }))
             }
-            _ => find_equal_entry(&alternatives.adoptable, &fingerprint)
+            _ => find_equal_entry(&alternatives.adoptable, &fingerprint, self.has_modes)
                 .map(|entry| Verdict::Adopted(Record::new(entry, stat))),
         }
     }
@@ -254,7 +261,7 @@ impl Examiner<'_> {
     ) -> Verdict {
         let executable = match &candidate.record {
             Some(record) if record.stat.executable == stat.executable => record.executable,
-            _ => stat.executable,
+            _ => stat.executable && self.has_modes,
         };
         Verdict::Changed {
             file: FileData {

@@ -44,13 +44,6 @@ pub(super) enum Node {
 #[derive(Debug)]
 pub(super) struct Directory(File);
 
-/// The space of one file system.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct DiskSpace {
-    pub free_bytes: u64,
-    pub total_bytes: u64,
-}
-
 impl FileStat {
     /// Reads the metadata of an open file.
     pub fn read(file: &File) -> io::Result<Self> {
@@ -252,15 +245,6 @@ impl Directory {
     /// Makes this directory's entries durable.
     pub fn sync(&self) -> io::Result<()> {
         self.0.sync_all()
-    }
-
-    /// Returns the space of this directory's file system.
-    pub fn get_disk_space(&self) -> io::Result<DiskSpace> {
-        let statistics = rustix::fs::fstatvfs(&self.0)?;
-        Ok(DiskSpace {
-            free_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
-            total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
-        })
     }
 }
 

@@ -257,6 +257,11 @@ struct Locked<'a> {
 struct LockGuard(File);
 
 impl Locked<'_> {
+    /// Returns whether the file system stores modes. FAT shows every file as executable, the lock file too.
+    fn has_modes(&self) -> bool {
+        !filesystem::FileStat::read(&self.lock.0).is_ok_and(|stat| stat.executable)
+    }
+
     fn read_clock_ns(&self) -> Result<i64> {
         read_clock_ns(&self.lock.0)
             .map_err(self.workdir.describe_io("read the file system time of"))

@@ -70,14 +70,15 @@ impl LiveVersions {
     }
 }
 
-/// Returns the first of `entries` that has the content and the flag of `fingerprint`.
+/// Returns the first of `entries` that has the content of `fingerprint` and, if `compares_flag`, its flag.
 pub(super) fn find_equal_entry<'a>(
     entries: &'a [FileEntry],
     fingerprint: &Fingerprint,
+    compares_flag: bool,
 ) -> Option<&'a FileEntry> {
     entries.iter().find(|entry| {
         *entry.content.get_digest() == fingerprint.digest
-            && entry.executable == fingerprint.executable
+            && (!compares_flag || entry.executable == fingerprint.executable)
     })
 }
 

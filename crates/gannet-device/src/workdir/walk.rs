@@ -50,6 +50,9 @@ pub enum SkipReason {
     /// Reading it failed.
     #[error("cannot read it: {0}")]
     Unreadable(String),
+    /// The block store has no room for it.
+    #[error("{0}")]
+    OutOfSpace(String),
     /// It changed while it was read, or a process is still writing it. A later commit records it.
     #[error("it is being written")]
     BeingWritten,
@@ -129,7 +132,7 @@ impl Scope {
 impl SkipReason {
     /// Returns whether the user must act for the path to be committed as they expect.
     pub fn is_error(&self) -> bool {
-        matches!(self, Self::Unreadable(_))
+        matches!(self, Self::Unreadable(_) | Self::OutOfSpace(_))
     }
 }
 

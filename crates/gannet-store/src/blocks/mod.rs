@@ -29,8 +29,6 @@ use crate::{
 
 /// The format version of the block index and the pack files.
 pub const BLOCK_FORMAT_VERSION: u32 = 1;
-/// The default of [`BlockStoreOptions::reserve_bytes`].
-pub const DEFAULT_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Blocks of this length belong to large files, which are read in the order in which they were
 /// written, so they need not stay in the page cache. Small ones are read in any order.
@@ -43,7 +41,7 @@ const SCHEMA: Schema = Schema {
 };
 
 /// Where a [`BlockStore`] writes, and how much.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct BlockStoreOptions {
     /// The directories that take new blocks. With none, `packs` in the store's directory does.
     /// A volume that was used before stays readable when it is left out.
@@ -53,18 +51,8 @@ pub struct BlockStoreOptions {
     /// The most bytes of blocks in one repository.
     pub repository_quota_bytes: Option<u64>,
     /// The free space that blocks never use, so that operations can still be saved.
-    pub reserve_bytes: u64,
-}
-
-impl Default for BlockStoreOptions {
-    fn default() -> Self {
-        Self {
-            volumes: Vec::new(),
-            quota_bytes: None,
-            repository_quota_bytes: None,
-            reserve_bytes: DEFAULT_RESERVE_BYTES,
-        }
-    }
+    /// `None` is [`crate::filesystem::DiskSpace::get_reserve_bytes`] of each volume.
+    pub reserve_bytes: Option<u64>,
 }
 
 /// An amount of stored blocks.

@@ -101,7 +101,15 @@ impl BlockStore {
     pub(super) fn select_volume(&self, needed_bytes: u64) -> Result<(Volume, u64), StoreError> {
         self.check_volumes()?;
         let configured = self.list_configured_paths()?;
-        let reserve_bytes = self.0.options.reserve_bytes;
+        let split_space = |space: filesystem::DiskSpace| {
+            (
+                space.free_bytes,
+                self.0
+                    .options
+                    .reserve_bytes
+                    .unwrap_or(space.get_reserve_bytes()),
+            )
+        };
         let mut refusal = StoreError::NoVolume {
             path: self.0.directory.clone(),
         };
@@ -111,11 +119,16 @@ impl BlockStore {
                 continue;
             }
             let path = volume.status.path.clone();
-            match filesystem::get_free_bytes(&path).with_path("measure", &path) {
-                Ok(free_bytes) if free_bytes.saturating_sub(reserve_bytes) >= needed_bytes => {
+            match filesystem::DiskSpace::measure(&path)
+                .with_path("measure", &path)
+                .map(split_space)
+            {
+                Ok((free_bytes, reserve_bytes))
+                    if free_bytes.saturating_sub(reserve_bytes) >= needed_bytes =>
+                {
                     candidates.push((volume, free_bytes - reserve_bytes));
                 }
-                Ok(free_bytes) => {
+                Ok((free_bytes, reserve_bytes)) => {
                     refusal = StoreError::ReserveReached {
                         path,
                         free_bytes,

@@ -200,7 +200,7 @@ fn unreadable_directory_or_file_is_an_error_and_no_deletion() {
     output
         .assert_status(1)
         .assert_stderr_contains("closed")
-        .assert_stderr_contains("3 unreadable");
+        .assert_stderr_contains("not committed: 3");
     assert_eq!(list_paths(&device), [&paths[..], &["readable"]].concat());
 }
 

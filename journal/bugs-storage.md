@@ -1,0 +1,9 @@
+# Bugs: storage
+
+| Bug | Found by |
+|---|---|
+| A process created the store's directory and died before it synced the parent. The next one saw the directory and never synced it, so power loss took the whole store. | A fault at each call in turn: calls 0 and 1 |
+| After a failed fsync of the block index, the next process's SQLite recovered that commit from the page cache and built on it. Power loss then took every later, acknowledged commit. | The same: 25 of 465 calls |
+| After a pack's fsync and truncation both failed, the next writer indexed blocks that were only in the page cache. | Persistent errors from each call |
+| One flipped bit in SQLite's header made the index read-only. Verification passed and repair did nothing. | Flipping each bit of the header. Random flips had missed it, and the test had not written afterwards. |
+| Block repair discarded the index, with its acknowledgements, after any SQLite error, such as a timeout. | Rereading the code |

@@ -4,6 +4,7 @@ mod apply;
 mod members;
 mod read;
 mod status;
+mod subscription;
 mod writer;
 
 use std::{collections::VecDeque, fmt, path::PathBuf, sync::Arc};
@@ -19,6 +20,7 @@ pub use self::{
     apply::{ApplyItem, FileSource},
     read::LogOptions,
     status::{RemoteStatus, Status},
+    subscription::{FileChange, TreeSubscription},
     writer::{Commit, RepositoryWriter},
 };
 use crate::{

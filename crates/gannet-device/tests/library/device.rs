@@ -556,3 +556,75 @@ fn repair_drops_a_damaged_operation_and_a_peer_restores_it() {
         (history, 1000)
     );
 }
+
+#[test]
+fn subscription_reports_writes_of_other_handles_and_the_effects_of_a_revocation() {
+    let creator = Home::init_repository();
+    creator.write_file("unchanged", "1");
+    let member = creator.add_device(Role::Writer, "");
+    member.pull_from(&creator);
+    let device = Device::open(creator.directory.path()).unwrap();
+    let mut subscription = device
+        .find_repository("survey")
+        .unwrap()
+        .subscribe()
+        .unwrap();
+    let mut assert_changes = |expected: &[(&str, bool)]| {
+        let changes = subscription
+            .wait_for_changes(std::time::Duration::ZERO)
+            .unwrap()
+            .unwrap_or_default();
+        let actual: Vec<_> = changes
+            .iter()
+            .map(|(path, file)| (path.as_str(), file.is_some()))
+            .collect();
+        assert_eq!(actual, expected);
+    };
+    assert_changes(&[]);
+    member.write_file("a", "1");
+    creator.pull_from(&member);
+    creator.write_file("b", "1");
+    assert_changes(&[("a", true), ("b", true)]);
+    let options = RemovalOptions {
+        cutoff: Cutoff::Nothing,
+        widen: false,
+    };
+    creator
+        .repository
+        .remove_member(&member.repository.get_device().get_key().unwrap(), &options)
+        .unwrap();
+    assert_changes(&[("a", false)]);
+}
+
+#[test]
+fn log_and_past_of_a_path_reach_every_change_of_a_long_series() {
+    let home = Home::init_repository();
+    let ids: Vec<_> = (0..200)
+        .map(|index| {
+            let id = home.write_file("a", index.to_string());
+            assert_eq!(home.list_paths(), ["a"]);
+            id
+        })
+        .collect();
+    let path = TreePath::new("a").unwrap();
+    let log = home
+        .repository
+        .list_log(&LogOptions {
+            path: Some(path.clone()),
+            limit: None,
+        })
+        .unwrap();
+    assert!(log.iter().rev().map(|entry| entry.locator.id).eq(ids));
+    for entry in [&log[1], &log[100], &log[199]] {
+        let files = home
+            .repository
+            .get_tree_at(&entry.locator, Some(&path))
+            .unwrap()
+            .list_files(None)
+            .unwrap();
+        assert_eq!(
+            files.iter().map(|file| file.version).collect::<Vec<_>>(),
+            [entry.locator.id]
+        );
+    }
+}

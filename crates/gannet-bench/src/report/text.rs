@@ -60,6 +60,13 @@ impl Display for Report {
                 format_value(files.elapsed_p50_s, 1),
                 format_value(files.elapsed_max_s, 1),
             )?;
+            if let Some(fraction) = files.holder_capacity_fraction {
+                writeln!(
+                    formatter,
+                    "{:.1}% of the honest holders' capacity carried file content",
+                    fraction * 100.0
+                )?;
+            }
         }
         for source in self.sources.iter().filter(|source| source.served_bytes > 0) {
             writeln!(

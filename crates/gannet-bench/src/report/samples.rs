@@ -56,6 +56,9 @@ pub struct DeviceTraffic {
     pub device_index: usize,
     /// Bytes on its link in both directions, as the link emulator counts them.
     pub wire_bytes: u64,
+    /// The part of `wire_bytes` that went up.
+    #[serde(default)]
+    pub upload_wire_bytes: u64,
     /// Bytes of file content that it uploaded or fetched; they are in no floor.
     pub file_bytes: u64,
 }
@@ -106,6 +109,8 @@ pub struct Summary {
     pub wire_bytes: u64,
     pub floor_bytes: u64,
     pub file_bytes: u64,
+    pub upload_wire_bytes: u64,
+    pub upload_floor_bytes: u64,
 }
 
 /// Sets the site totals and the floor of the `samples` of one site of `group`.
@@ -221,6 +226,8 @@ fn summarize_samples(all_samples: Vec<&Sample>, traffic: Vec<&DeviceTraffic>) ->
             .iter()
             .map(|sample| sample.upload_bytes + sample.download_bytes)
             .sum(),
+        upload_wire_bytes: traffic.iter().map(|entry| entry.upload_wire_bytes).sum(),
+        upload_floor_bytes: all_samples.iter().map(|sample| sample.upload_bytes).sum(),
         file_bytes: traffic.iter().map(|entry| entry.file_bytes).sum(),
     }
 }

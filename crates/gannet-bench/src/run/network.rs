@@ -9,9 +9,9 @@ use gannet_link::{Emulator, EmulatorConfig, LinkId, LinkParameters};
 use crate::workload::Workload;
 
 /// The bandwidth that one forwarding thread of the emulator is given.
-const KBIT_S_PER_THREAD: f64 = 500_000.0;
+const KBIT_S_PER_THREAD: f64 = 400_000.0;
 /// The most forwarding threads.
-const MAX_THREAD_COUNT: usize = 6;
+const MAX_THREAD_COUNT: usize = 8;
 
 /// The emulator with the relay's link. Sites add their own links.
 pub struct Network {

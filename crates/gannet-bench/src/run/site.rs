@@ -134,10 +134,12 @@ impl Site {
                 + 1.0
         };
         let total_weight: f64 = self.members.iter().map(get_weight).sum();
+        let compute_share =
+            |member, bytes: u64| (bytes as f64 * get_weight(member) / total_weight).round() as u64;
         let traffic = self.members.iter().map(|member| DeviceTraffic {
             device_index: member.index,
-            wire_bytes: (counters.sum_wire_bytes() as f64 * get_weight(member) / total_weight)
-                .round() as u64,
+            wire_bytes: compute_share(member, counters.sum_wire_bytes()),
+            upload_wire_bytes: compute_share(member, counters.upload.wire_bytes),
             file_bytes: run
                 .plan
                 .list_file_transfers(member.index)

@@ -26,6 +26,8 @@ pub enum Message {
     Segment(Bytes),
     /// Initiator: the push is complete.
     End,
+    /// Initiator: asks for an `Ack`, to learn what others have pushed of the logs that it stated.
+    Poll,
     /// Initiator: abandons the exchange.
     Cancel,
     /// Responder: a batch is durable. Lists its tips that changed, among the logs that the initiator stated.
@@ -118,6 +120,7 @@ impl Message {
                 frame.write_bytes(segment);
             }
             Self::End => write_tag(4),
+            Self::Poll => write_tag(15),
             Self::Cancel => write_tag(5),
             Self::Ack { locators } => {
                 write_tag(6);
@@ -169,6 +172,7 @@ impl Message {
             Self::Tips { .. } => "Tips",
             Self::Segment(_) => "Segment",
             Self::End => "End",
+            Self::Poll => "Poll",
             Self::Cancel => "Cancel",
             Self::Ack { .. } => "Ack",
             Self::Pushed => "Pushed",
@@ -191,6 +195,7 @@ impl Message {
             },
             3 => Self::Segment(read_segment(reader)?),
             4 => Self::End,
+            15 => Self::Poll,
             5 => Self::Cancel,
             6 => Self::Ack {
                 locators: reader.read_bytes("tip page size", MAX_FRAME_BYTES)?,

@@ -8,6 +8,7 @@ use gannet_core::{
 };
 
 use super::{
+    deferral::{Decision, Deferral},
     job::{Job, Stop},
     ledger::Ledger,
 };
@@ -42,6 +43,7 @@ pub(super) struct Exchange {
     first_flight: Vec<Point>,
     sent_segment_count: u64,
     ack_count: u64,
+    deferral: Deferral,
     has_ended: bool,
     is_pushed: bool,
     /// Received locators that are not compared yet.
@@ -133,6 +135,7 @@ impl Exchange {
             first_flight: Vec::new(),
             sent_segment_count: 0,
             ack_count: 0,
+            deferral: Deferral::default(),
             has_ended: stated_tips.is_empty() || job.is_pull_only,
             is_pushed: false,
             remote_tips: Vec::new(),
@@ -196,8 +199,11 @@ impl Exchange {
                     self.tips_phase = TipsPhase::Received;
                 }
             }
-            Message::Ack { locators } if self.ack_count < self.sent_segment_count => {
+            Message::Ack { locators }
+                if self.ack_count < self.sent_segment_count + self.deferral.get_poll_count() =>
+            {
                 self.ack_count += 1;
+                self.deferral.handle_ack();
                 decode_locators(
                     locators,
                     true,
@@ -302,6 +308,16 @@ impl Exchange {
             if is_foreign && !(has_tips && (self.first_flight.is_empty() || self.ack_count > 0)) {
                 break;
             }
+            if is_foreign {
+                match self.deferral.decide(self.sender.count_remaining()) {
+                    Decision::Send => {}
+                    Decision::Wait => break,
+                    Decision::Poll => {
+                        outbox.push(channel, &Message::Poll);
+                        break;
+                    }
+                }
+            }
             let outgoing = self.sender.take(history, entry, &mut self.encoder)?;
             if !has_tips {
                 self.first_flight_budget = self
@@ -328,6 +344,13 @@ impl Exchange {
             self.sender = Sender::new(Arc::clone(&state), self.create_base_coverage(&state));
             if comparison.has_fork && !self.job.is_proof_required {
                 return Err(Stop::Fork(None));
+            }
+        } else {
+            let coverage = self.sender.get_coverage_mut();
+            let is_unsent =
+                |(_, point): &(Locator, Point)| coverage.get_limit(point.branch) <= point.sequence;
+            if !comparison.presumed.is_empty() || comparison.proven.iter().any(is_unsent) {
+                self.deferral.handle_concurrent_push();
             }
         }
         comparison.extend_coverage(

@@ -1,5 +1,6 @@
 //! The connecting side of a session. It keeps one checkpoint per remote and repository.
 
+mod deferral;
 mod exchange;
 mod job;
 mod ledger;

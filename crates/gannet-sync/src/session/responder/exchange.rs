@@ -146,6 +146,11 @@ impl Exchange {
                 };
                 statistics.operations_delivered += segment.get_ids().len() as u64;
             }
+            Message::Poll if is_pushing => {
+                // It does not count as progress, so it cannot keep a stalled exchange open.
+                self.is_ack_due = true;
+                return Ok(());
+            }
             Message::End if is_pushing => self.has_ended = true,
             _ => return Err(message.reject()),
         }

@@ -119,7 +119,7 @@ impl Responder {
                 }
             }
             Message::Cancel => self.remove_exchange(channel),
-            Message::Tips { .. } | Message::Segment(_) | Message::End
+            Message::Tips { .. } | Message::Segment(_) | Message::Poll | Message::End
                 if channel <= self.last_channel =>
             {
                 // The initiator may not have seen yet that the exchange has ended.

@@ -23,7 +23,7 @@ use crate::{
 pub struct EmulatorConfig {
     /// Determines, with a link's position, which of its packets are lost.
     pub seed: u64,
-    /// The forwarding threads. Allow one per Gbit/s.
+    /// The forwarding threads. They also run the kernel's receive path, so allow one per 400 Mbit/s.
     pub thread_count: usize,
     /// The cores on which the forwarding threads run. If empty, they inherit the caller's.
     pub cores: Vec<usize>,

@@ -32,8 +32,9 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// A server that accepts TCP within this time is on the local network or behind a local proxy.
 /// TCP is then as quick as UDP and needs less CPU time.
 const LOCAL_NETWORK_RTT: Duration = Duration::from_millis(1);
-/// The shortest time for which an open TCP connection waits for UDP's handshake.
+/// Bounds on the time for which an open TCP connection waits for UDP's handshake.
 const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(50);
+const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(2);
 
 /// How a client connects. A [`Listener`](super::Listener) accepts all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,8 +45,8 @@ pub enum Protocol {
     /// Only Noise over UDP. It gains nothing over `Auto`, and is for diagnosing a network.
     Udp,
     /// Only Noise over TCP. It saves the wait of a round trip where UDP is known to be dropped,
-    /// and suits a network that throttles UDP. It is off by default because it takes about three
-    /// times as long on a lossy link. See `journal/transport.md`.
+    /// and suits a network that throttles UDP. It is off by default because its slowest syncs take
+    /// two to four times as long. See `journal/transport.md`.
     Tcp,
     /// Only TLS 1.3 over TCP. It gains a first flight that is forward secret and cannot be replayed,
     /// and passes firewalls that admit only TLS. It is off by default because it costs one more
@@ -159,7 +160,9 @@ impl Dialer {
         let udp_failed = Notify::new();
         let mut tcp_attempt = pin!(async {
             let stream = dial.await;
-            let delay = start_time.elapsed().max(MIN_FALLBACK_DELAY);
+            let delay = start_time
+                .elapsed()
+                .clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY);
             let _ = timeout(delay, udp_failed.notified()).await;
             self.run_tcp_attempt(stream?).await
         });

@@ -22,8 +22,8 @@ pub type ConnectionWriter = Box<dyn AsyncWrite + Send + Unpin>;
 /// An ordered, encrypted byte stream to the holder of one public key.
 ///
 /// A write is pending while a few milliseconds of earlier data are unsent, so the caller decides
-/// what goes next. Written bytes may stay buffered until a flush. Convert errors with
-/// `TransportError::from`.
+/// what goes next. Written bytes may stay buffered until a flush. Over UDP, lost bytes are sent
+/// again only while the runtime lives. Convert errors with `TransportError::from`.
 pub struct Connection {
     pub(super) reader: ConnectionReader,
     pub(super) writer: ConnectionWriter,

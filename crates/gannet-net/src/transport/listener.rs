@@ -52,7 +52,13 @@ impl Listener {
             responder.clone(),
             sender.clone(),
         ));
-        tasks.spawn(accept_tcp(tcp_socket, responder, tls_config, sender));
+        tasks.spawn(accept_tcp(
+            tcp_socket,
+            responder,
+            tls_config,
+            MAX_PENDING_HANDSHAKES,
+            sender,
+        ));
         Ok(Self {
             local_address,
             peer_key: identity.get_peer_key(),
@@ -102,6 +108,7 @@ async fn accept_tcp(
     socket: TcpListener,
     responder: Arc<Responder>,
     config: Arc<ServerConfig>,
+    max_pending_count: usize,
     sender: mpsc::Sender<Connection>,
 ) {
     let mut handshakes = JoinSet::new();
@@ -109,10 +116,10 @@ async fn accept_tcp(
     loop {
         let accepted = socket.accept().await;
         while handshakes.try_join_next().is_some() {}
-        if accepted.is_err() || oldest_first.len() >= MAX_PENDING_HANDSHAKES {
+        if accepted.is_err() || oldest_first.len() >= max_pending_count {
             oldest_first.retain(|handshake| !handshake.is_finished());
         }
-        if (accepted.is_err() || oldest_first.len() >= MAX_PENDING_HANDSHAKES)
+        if (accepted.is_err() || oldest_first.len() >= max_pending_count)
             && let Some(oldest) = oldest_first.pop_front()
         {
             oldest.abort();
@@ -145,5 +152,37 @@ async fn run_handshake(
     match first_byte {
         [tls::HANDSHAKE_RECORD_TYPE] => Box::pin(tls::accept(stream, tls_config)).await,
         _ => Box::pin(noise_tcp::accept(stream, &responder)).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+    use crate::transport::{Protocol, connect_with_protocol};
+
+    #[tokio::test]
+    async fn client_beyond_the_handshake_limit_displaces_the_oldest_silent_socket() {
+        let identity = Identity::from_seed(&[1; 32]);
+        let socket = tcp::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        let (sender, mut connections) = mpsc::channel(1);
+        let responder = Arc::new(Responder::new(identity.clone()));
+        let config = Arc::new(tls::build_server_config(&identity));
+        tokio::spawn(accept_tcp(socket, responder, config, 2, sender));
+        let mut oldest = TcpStream::connect(address).await.unwrap();
+        let newer = TcpStream::connect(address).await.unwrap();
+
+        let url = RemoteUrl::new(address, identity.get_peer_key());
+        let _client = connect_with_protocol(&url, &identity, HANDSHAKE_TIMEOUT, Protocol::Tcp)
+            .await
+            .unwrap();
+        assert!(connections.recv().await.is_some());
+        assert_eq!(oldest.read(&mut [0]).await.unwrap(), 0);
+        assert_eq!(
+            newer.try_read(&mut [0]).unwrap_err().kind(),
+            io::ErrorKind::WouldBlock
+        );
     }
 }

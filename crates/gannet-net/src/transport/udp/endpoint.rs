@@ -121,7 +121,7 @@ impl Endpoint {
     pub fn transmit(&mut self) -> Instant {
         let now = self.start_time.elapsed();
         if let Some(sharing) = &mut self.sharing {
-            let counts = sharing.set_activity(self.flow.get_activity());
+            let counts = sharing.set_activity(self.flow.get_activity(now));
             self.flow.set_sharer_counts(counts, now);
         }
         self.send_packets(|flow, overhead_bytes, plaintext| {
@@ -141,7 +141,15 @@ impl Endpoint {
             });
             self.fail(io::Error::from(io::ErrorKind::TimedOut).into());
         }
-        self.start_time + self.flow.get_deadline().min(close_deadline)
+        let mut deadline = self.flow.get_deadline().min(close_deadline);
+        if self
+            .sharing
+            .as_ref()
+            .is_some_and(|sharing| sharing.activity != [false; 2])
+        {
+            deadline = deadline.min(self.flow.get_activity_deadline());
+        }
+        self.start_time + deadline
     }
 
     /// Closes the connection as soon as what was written has been delivered.

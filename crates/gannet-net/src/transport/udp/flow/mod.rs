@@ -46,6 +46,8 @@ const UNSENT_BYTES: std::ops::RangeInclusive<usize> = 4 * 1024..=512 * 1024;
 const INITIAL_UNSENT_BYTES: usize = 32 * 1024;
 /// A connection ends after this long without an authentic packet.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A peer that is silent for this long beyond a round trip no longer counts as sharing its link.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without stream data, the rate is forgotten and memory is released.
 const PAUSE_DURATION: Duration = Duration::from_secs(10);
 
@@ -171,11 +173,18 @@ impl Flow {
     }
 
     /// Returns whether a server's connection is using, or about to use, the `[download, upload]` directions.
-    pub fn get_activity(&self) -> [bool; 2] {
-        [
-            !self.is_delivered() || !self.is_address_validated,
-            self.has_peer_backlog,
-        ]
+    pub fn get_activity(&self, now: Duration) -> [bool; 2] {
+        let is_downloading = !self.is_delivered() || !self.is_address_validated;
+        [is_downloading, self.has_peer_backlog]
+            .map(|is_active| is_active && now < self.get_activity_deadline())
+    }
+
+    /// Returns when a silent peer stops counting as active, so that its reconnection gets the whole link.
+    pub fn get_activity_deadline(&self) -> Duration {
+        let round_trip = self.sent_packets.get_round_trip();
+        self.last_arrival_time
+            + ACTIVITY_TIMEOUT
+            + round_trip.map_or(Duration::ZERO, |rtt| rtt.smoothed)
     }
 
     /// Tells a server how many connections from its client's address are active in each direction.

@@ -117,7 +117,7 @@ impl Scenario {
                 .skip(1)
                 .step_by(2)
                 .filter(|party| party.has_started);
-            let activities: Vec<_> = servers.map(|party| party.flow.get_activity()).collect();
+            let activities: Vec<_> = servers.map(|party| party.flow.get_activity(now)).collect();
             let sharer_counts = [0, 1].map(|direction| {
                 activities
                     .iter()

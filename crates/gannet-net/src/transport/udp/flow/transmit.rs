@@ -13,7 +13,7 @@ use super::{
     tail_repair::build_repair_symbols,
 };
 
-/// The bytes in flight before the first acknowledgement. Eight clients fit a 32-packet queue.
+/// The bytes in flight that stop a first flight. With its repair symbols, those of eight clients fit a 32-packet queue.
 const CLIENT_FIRST_FLIGHT_BYTES: usize = 3 * MAX_DATAGRAM_BYTES;
 const SERVER_FIRST_FLIGHT_BYTES: usize = 10 * MAX_DATAGRAM_BYTES;
 const MIN_IN_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;

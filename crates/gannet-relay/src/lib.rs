@@ -6,6 +6,7 @@
 mod access;
 mod config;
 mod error;
+mod history;
 mod http;
 mod identity;
 mod metrics;

@@ -27,6 +27,7 @@ use tokio::{
 use crate::{
     RelayConfig, RelayError, RelayIdentity,
     access::TokenAuthorizer,
+    history::ExclusiveStore,
     http::serve_http,
     metrics::{MetricSources, Metrics},
     mirror::{plan_mirrors, start_mirrors},
@@ -100,7 +101,7 @@ impl Relay {
         let store = Store::open(directory)?;
         let block_store = BlockStore::open(directory, block_options)?;
         let storage = decorate(Storage {
-            history: Arc::new(store.clone()),
+            history: Arc::new(ExclusiveStore::new(store.clone())),
             blocks: Arc::new(block_store.clone()),
         });
 

@@ -36,6 +36,8 @@ type Topic = Option<RepositoryId>;
 struct Registry {
     next_id: AtomicU64,
     subscribers: Mutex<HashMap<Topic, HashMap<SubscriptionId, Arc<Inbox>>>>,
+    /// For each repository that has changed, the value of `next_id` at its latest notice.
+    last_notices: Mutex<HashMap<RepositoryId, u64>>,
 }
 
 #[derive(Debug, Default)]
@@ -66,6 +68,10 @@ impl ChangeFeed {
         excluded_id: Option<SubscriptionId>,
     ) {
         let subscribers = self.0.subscribers.lock();
+        self.0
+            .last_notices
+            .lock()
+            .insert(repository, self.0.next_id.load(Ordering::Relaxed));
         let topics = [Some(repository), None];
         for (id, inbox) in topics
             .iter()
@@ -81,12 +87,23 @@ impl ChangeFeed {
 }
 
 impl Subscription {
-    /// Adds `repository`, or every repository if it is `None`.
+    /// Adds `repository`, or every repository if it is `None`. A single repository counts from the
+    /// creation of the subscription, so that no change is missed between reading it and adding it.
     pub fn add_topic(&mut self, repository: Option<RepositoryId>) {
         if self.topics.insert(repository) {
             let mut subscribers = self.feed.0.subscribers.lock();
             let entry = subscribers.entry(repository).or_default();
             entry.insert(self.id, self.inbox.clone());
+            let last_notices = self.feed.0.last_notices.lock();
+            let was_announced = |id: &RepositoryId| {
+                last_notices
+                    .get(id)
+                    .is_some_and(|next_id| *next_id > self.id.0)
+            };
+            self.inbox
+                .changed
+                .lock()
+                .extend(repository.filter(was_announced));
         }
     }
 
@@ -142,7 +159,12 @@ mod tests {
         assert_eq!(all.take_changes(), [first, second].into());
         feed.publish(first);
         assert_eq!(one.take_changes(), [first].into());
-        drop((one, all));
+        one.add_topic(Some(second));
+        assert_eq!(one.take_changes(), [second].into());
+        let mut late = feed.subscribe();
+        late.add_topic(Some(first));
+        assert_eq!(late.take_changes(), [].into());
+        drop((one, all, late));
         assert!(feed.0.subscribers.lock().is_empty());
     }
 }

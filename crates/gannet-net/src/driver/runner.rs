@@ -115,11 +115,6 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         self.get_worker().commands.push(Box::new(command));
     }
 
-    /// Makes a step poll the session for frames as soon as the connection can take them.
-    pub(super) fn request_output(&mut self) {
-        self.get_worker().may_have_output = true;
-    }
-
     /// Queues the last step's frames for the socket, and returns whether the session has no more.
     pub(super) fn flush_output(&mut self) -> bool {
         if let Some(batch) = self.get_worker().output.take() {

@@ -240,9 +240,6 @@ impl<A: Authorizer> Server<A> {
                         is_authorized = true;
                         link.iter().for_each(|link| link.grant(repository));
                         subscription.add_topic(Some(repository));
-                        // A change may have come between the step and the subscription.
-                        runner.get_session().notify_changed(repository);
-                        runner.request_output();
                     }
                     ResponderEvent::Deauthorized(repository) => {
                         link.iter().for_each(|link| link.revoke(repository));

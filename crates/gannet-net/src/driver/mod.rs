@@ -14,6 +14,7 @@ mod node;
 mod options;
 mod remote;
 mod replica;
+mod repoll;
 mod runner;
 mod scheduler;
 mod server;

@@ -14,7 +14,6 @@ mod node;
 mod options;
 mod remote;
 mod replica;
-mod repoll;
 mod runner;
 mod scheduler;
 mod server;

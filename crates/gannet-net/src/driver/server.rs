@@ -23,8 +23,8 @@ use tokio::{
 
 use super::{
     BlockLane, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement, Node, Peer,
-    Wire, WireEndpoints, refuse_connection, repoll::repoll_when_woken, runner::SessionRunner,
-    stall::Expectation, unauthorized::UnauthorizedInput,
+    Wire, WireEndpoints, refuse_connection, runner::SessionRunner, stall::Expectation,
+    unauthorized::UnauthorizedInput,
 };
 use crate::{
     blocks::{BlockLink, TransferError},
@@ -120,7 +120,7 @@ impl<A: Authorizer> Server<A> {
                         && counts_by_key.get(&key) < Some(&MAX_CONNECTIONS_PER_KEY)
                     {
                         let serving = self.clone().serve_connection(connection, stop_receiver.clone());
-                        keys_by_task.insert(connections.spawn(repoll_when_woken(serving)).id(), key);
+                        keys_by_task.insert(connections.spawn(serving).id(), key);
                         *counts_by_key.entry(key).or_default() += 1;
                     } else {
                         (self.node.monitor)(Measurement::Overloaded);

@@ -45,20 +45,6 @@ impl Scheduler {
     ) -> T {
         self.step_count.fetch_add(1, Relaxed);
         let _counted = DecrementOnDrop(&self.step_count);
-        static POLICY: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("GANNET_SCHEDULING").unwrap_or_default());
-        static ONE_QUEUE: std::sync::LazyLock<Semaphore> = std::sync::LazyLock::new(|| {
-            Semaphore::new(thread::available_parallelism().map_or(2, usize::from))
-        });
-        match POLICY.as_str() {
-            "inline" => return step(),
-            "unbounded" => return run_blocking(step).await,
-            "one-queue" => {
-                let _slot = ONE_QUEUE.acquire().await;
-                return run_blocking(step).await;
-            }
-            _ => {}
-        }
         let slots = match is_bulk {
             true => &self.bulk_slots,
             false => &self.interactive_slots,

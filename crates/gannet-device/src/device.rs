@@ -1,7 +1,7 @@
 //! A device: one key, its stores and its repositories, all in one home directory.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     fmt,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::{
     Author, DeviceSecret, Error, GenesisOptions, RemoteConfig, Repository, RepositoryConfig,
     Result, Tree, history::MIN_ID_PREFIX_DIGITS, home::Home, registry::Registry,
-    replica::DeviceReplica,
+    replica::DeviceReplica, workdir::CompleteTree,
 };
 
 /// The most trees that a device keeps open for reuse. Each holds a few file descriptors.
@@ -33,6 +33,7 @@ struct DeviceParts {
     replica: Lazy<Arc<DeviceReplica>>,
     block_store: Lazy<BlockStore>,
     idle_trees: Mutex<VecDeque<(RepositoryId, Tree)>>,
+    complete_trees: Mutex<HashMap<RepositoryId, CompleteTree>>,
 }
 
 /// The settings of a new repository.
@@ -61,6 +62,7 @@ impl Device {
             replica: Lazy::default(),
             block_store: Lazy::default(),
             idle_trees: Mutex::default(),
+            complete_trees: Mutex::default(),
         })))
     }
 
@@ -221,6 +223,18 @@ impl Device {
         trees
             .iter()
             .any(|(id, tree)| id != repository && tree.has_prefetch())
+    }
+
+    /// Returns each repository's latest tree whose content this process found complete.
+    pub(crate) fn get_complete_trees(&self) -> &Mutex<HashMap<RepositoryId, CompleteTree>> {
+        &self.0.complete_trees
+    }
+
+    /// Drops the trees that are kept for reuse, which a long-running process does when it is idle.
+    pub(crate) fn release_idle_trees(&self) {
+        // Closing an index can write, so it happens outside the lock.
+        let trees = std::mem::take(&mut *self.0.idle_trees.lock());
+        drop(trees);
     }
 
     pub(crate) fn store_idle_tree(&self, repository: RepositoryId, tree: Tree) {

@@ -84,6 +84,7 @@ impl Supervisor {
                 self.check_watches();
             }
             if restart_if_elapsed(&mut release_time, MEMORY_RELEASE_INTERVAL) {
+                self.services.device.release_idle_trees();
                 release_free_memory();
             }
             if restart_if_elapsed(&mut full_scan_time, FULL_SCAN_INTERVAL) {

@@ -39,6 +39,7 @@ use std::{
 
 use gannet_core::RepositoryId;
 
+pub(crate) use self::wants::CompleteTree;
 pub use self::{
     checkout::{BlockedFile, CheckoutReport},
     commit::{CommitOptions, CommitReport},

@@ -11,7 +11,7 @@ use super::{
     record::Fingerprint,
 };
 use crate::{
-    Content, ContentRef, Error, FileEntry, Repository, Result,
+    Content, ContentRef, Error, FileEntry, Repository, Result, TreeCursor,
     content::{ContentError, read_blocks},
 };
 
@@ -22,6 +22,14 @@ const MAX_REQUESTS: usize = 100_000;
 /// The roots and sizes of earlier versions that a command needed and did not find.
 #[derive(Default, Serialize, Deserialize)]
 struct Requests(Vec<([u8; 32], u64)>);
+
+/// A tree whose content was all on this device. Until a block is lost, only paths that changed since
+/// can need fetching, which keeps the daemon's cost per change independent of the number of files.
+#[derive(Clone)]
+pub(crate) struct CompleteTree {
+    cursor: TreeCursor,
+    loss_cursor: u64,
+}
 
 impl Repository {
     /// Tells the block store what to fetch: the selected files of the current tree, and the earlier
@@ -34,7 +42,28 @@ impl Repository {
             false => Workdir::open_configured(self).ok().flatten(),
         };
         let mut wants = self.list_open_requests()?;
-        for entry in self.get_tree()?.iter_block_files()? {
+        let (id, store, tree) = (
+            self.get_id(),
+            self.get_device().get_block_store()?,
+            self.get_tree()?,
+        );
+        let loss_cursor = store.get_loss_cursor(&id)?;
+        let complete_trees = self.get_device().get_complete_trees();
+        let complete_tree = complete_trees.lock().get(&id).cloned();
+        let changed_paths =
+            match complete_tree.filter(|complete| complete.loss_cursor == loss_cursor) {
+                Some(complete) => tree.list_changed_paths(&complete.cursor)?,
+                None => None,
+            };
+        let entries: Box<dyn Iterator<Item = Result<FileEntry>>> = match &changed_paths {
+            Some(paths) => Box::new(
+                paths
+                    .iter()
+                    .filter_map(|path| tree.get_file(path).transpose()),
+            ),
+            None => Box::new(tree.iter_block_files()?),
+        };
+        for entry in entries {
             let entry = entry?;
             let is_wanted = match &workdir {
                 Some(workdir) if selection.is_compact() && workdir.has_file(&entry)? => false,
@@ -49,10 +78,20 @@ impl Repository {
                     .map(|root| (root, entry.size)),
             );
         }
-        Ok(self
-            .get_device()
-            .get_block_store()?
-            .set_wants(&self.get_id(), &wants)?)
+        let roots: Vec<_> = wants.iter().map(|(root, _)| *root).collect();
+        let mut is_complete = store.are_complete(&id, &roots)?.into_iter();
+        wants.retain(|_| is_complete.next() == Some(false));
+        if wants.is_empty() && selection.is_everything() && !selection.is_compact() {
+            let cursor = tree.get_cursor()?;
+            complete_trees.lock().insert(
+                id,
+                CompleteTree {
+                    cursor,
+                    loss_cursor,
+                },
+            );
+        }
+        Ok(store.set_wants(&id, &wants)?)
     }
 
     /// Writes the content of `entry` to `output`. It writes nothing unless all of it is here and verified.

@@ -55,6 +55,13 @@ impl BlockStore {
         })
     }
 
+    /// Returns a value that changes whenever a complete root of `repository` stops being complete.
+    pub fn get_loss_cursor(&self, repository: &RepositoryId) -> Result<u64, StoreError> {
+        self.reconcile_repository(repository)?;
+        self.get_index()
+            .read(|connection| Ok(get_counters(connection)?.1))
+    }
+
     /// Wants each of `roots`, given with its size, that is not complete.
     pub fn add_wants(
         &self,

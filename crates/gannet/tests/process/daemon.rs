@@ -276,3 +276,23 @@ fn concurrent_edits_with_killed_daemons_converge_and_lose_no_file() {
         Vec::from_iter(expected.keys())
     );
 }
+
+#[test]
+fn a_daemon_fetches_content_again_that_was_dropped_beside_it() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    let scan = generate_bytes(1, 1_000_000);
+    // The second file makes the daemon examine a tree whose content is complete.
+    for (path, content) in [("scan.bin", &scan[..]), ("notes.md", b"text")] {
+        alice.write_file(path, content);
+        bob.wait_for_file(path, content);
+    }
+
+    bob.run_ok(&["evict", "scan.bin"]);
+    assert_eq!(bob.read_file("scan.bin"), None);
+    bob.run_ok(&["pin", "scan.bin"]);
+
+    bob.wait_for_file("scan.bin", &scan);
+}

@@ -1,0 +1,11 @@
+# Bugs: command line, daemon and packaging
+
+| Bug | Found by |
+|---|---|
+| A `.gannetignore` whose lines end in a bare carriage return was one rule, so its files were committed with no warning. | Running 100 re-encoded variants of five sample inputs (`apply` input, ignore file, settings, device key, relay identity). It was the only silent misread. |
+| `evict` counted matching files that had never been on the device. | `field_use::a_tablet_lists_everything_and_holds_what_it_selects` |
+| A key with a small-order point, and a listening address in use, gave errors with no next step. | `bad_input::a_malformed_key_is_refused`; a walk through the quick start |
+| An idle daemon kept 181 to 191 MB after 100,000 files had passed through it. | `measure_daemon_latency_and_idle_cost` |
+| Each saved file cost both daemons a lookup of every large file in the repository. | The same measurement, then `perf` |
+| With the home inside a working directory, a job's own writes were events that would start the next job. | Reading the code while testing that layout |
+| `sync` said nothing when it created a conflict, and a relay on `0.0.0.0` printed a URL that no other machine can use, with no remark. | A walk through the quick start |

@@ -75,6 +75,9 @@ pub struct Conditions {
     pub kernel_drop_count: u64,
     /// The highest resident set size of a full device's `gannet sync`.
     pub device_peak_rss_bytes: u64,
+    /// The TCP congestion control of the transport baseline; empty if that was skipped.
+    #[serde(default)]
+    pub baseline_congestion_control: String,
 }
 
 /// The relay's resources in the measured phase, summed over its restarts.

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 use super::network::Network;
@@ -40,12 +41,14 @@ struct Transfer {
 }
 
 /// Measures and sets `baseline_ms` of `samples`, on new links with their sites' parameters.
+/// Returns the name of the congestion control that was used.
 pub async fn measure_baselines(
     plan: &Plan,
     network: &Network,
     samples: &mut [Sample],
-) -> Result<()> {
-    let socket = TcpSocket::new_v4()?;
+) -> Result<String> {
+    let socket = create_socket()?;
+    let congestion_control = SockRef::from(&socket).tcp_congestion()?;
     socket.bind((network.get_listen_address(), 0).into())?;
     let listener = socket.listen(LISTEN_BACKLOG)?;
     let port = listener.local_addr()?.port();
@@ -95,7 +98,18 @@ pub async fn measure_baselines(
         }
     }
     server.abort();
-    Ok(())
+    Ok(String::from_utf8_lossy(&congestion_control)
+        .trim_end_matches('\0')
+        .to_owned())
+}
+
+/// Returns a socket that uses BBR where the kernel permits it. On a lossy link a loss-based
+/// congestion control is several times slower, and would make the baseline too easy to beat.
+fn create_socket() -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    // The report names what is used instead.
+    let _ = SockRef::from(&socket).set_tcp_congestion(b"bbr");
+    Ok(socket)
 }
 
 /// Returns queues of transfers, each with the index of the group whose link it uses.
@@ -148,7 +162,7 @@ async fn time_transfer(
     download_bytes: u64,
 ) -> io::Result<Duration> {
     let start = Instant::now();
-    let mut stream = TcpStream::connect(address).await?;
+    let mut stream = create_socket()?.connect(address).await?;
     stream.set_nodelay(true)?;
     let (mut reader, mut writer) = stream.split();
     let header = [upload_bytes.to_be_bytes(), download_bytes.to_be_bytes()].concat();

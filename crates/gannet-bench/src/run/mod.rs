@@ -258,11 +258,9 @@ fn run_phases(
     if !options.skip_baseline {
         eprintln!("transport baseline: {} samples", record.samples.len());
         run.network.emulator.set_shaping(true);
-        runtime.block_on(baseline::measure_baselines(
-            plan,
-            &run.network,
-            &mut record.samples,
-        ))?;
+        record.conditions.baseline_congestion_control = runtime.block_on(
+            baseline::measure_baselines(plan, &run.network, &mut record.samples),
+        )?;
     }
     runtime.shutdown_background();
     Ok(())

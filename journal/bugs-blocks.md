@@ -1,0 +1,11 @@
+# Bugs in block transfer
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A relay waited for ever for a mirror whose socket took nothing. The query was never sent, so no timeout ran, and the device's upload was never requested. | Simulation: failover from a silent relay | A source that takes no message for 2 s is not waited for. |
+| Listing offers revisited every acknowledged root after each write, which is quadratic in a long download. | Profile of a simulation test that took 10 s | The listing returns the sequence number that it reached. |
+| A slow source with more than 256 requests kept most of them: cancelled requests at the tail hid the live ones. | Measuring a fixed 64 MiB window: 695 s instead of 12 s | Only live requests count toward the limit. |
+| A relay could replace a false stamp by a real one on the same connection, and so keep false acknowledgements. | Writing the lying relay for the simulation | A second incarnation on one connection is an error. |
+| SQLite planned the query for a want's holders again for every want: 10% of the receiver's CPU with 100,000 files. | Profile | The flag is no longer a bound parameter. |
+| Roots that were offered and then not delivered stayed in a relay's memory without a bound per connection, as did their missing blocks. | Listing the limits | Both are bounded. |
+| Two tests passed with the mechanism that they name removed. | Deliberate faults | See `block-scheduling.md`. |

@@ -19,6 +19,12 @@ const TARGETS: &[(&str, Target)] = &[
     ("segment", decoders::fuzz_segment),
     ("session", session::fuzz_session),
     ("stored_rows", decoders::fuzz_stored_rows),
+    ("store_frames", gannet_store::fuzzing::fuzz_frame_scanner),
+    ("store_index", gannet_store::fuzzing::fuzz_index_value),
+    ("store_log", gannet_store::fuzzing::fuzz_log_frame),
+    ("store_pack", gannet_store::fuzzing::fuzz_pack_header),
+    ("content", gannet_device::content::fuzzing::fuzz_content),
+    ("workdir_state", gannet_device::workdir::fuzzing::fuzz_state),
     ("text", decoders::fuzz_text),
     (
         "transport_datagram",

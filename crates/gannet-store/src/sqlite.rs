@@ -156,6 +156,15 @@ impl Database {
         self.writer.lock().take();
     }
 
+    /// Frees the cached pages of the connections that are not in use, and keeps them open.
+    pub fn shrink_caches(&self) {
+        let (writer, readers) = (self.writer.try_lock(), self.readers.lock());
+        for connection in writer.iter().flat_map(|slot| slot.iter()).chain(&*readers) {
+            // A failure only leaves the memory in use.
+            let _ = connection.execute_batch("PRAGMA shrink_memory");
+        }
+    }
+
     /// Fails with [`StoreError::Damaged`] unless the header and every page are well formed. It reads the whole file.
     pub fn check_integrity(&self) -> Result<(), StoreError> {
         self.read(|connection| {

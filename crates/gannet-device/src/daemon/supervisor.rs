@@ -10,6 +10,7 @@ use std::{
 };
 
 use gannet_core::RepositoryId;
+use gannet_store::BlockStore;
 
 use super::{
     Services,
@@ -84,7 +85,12 @@ impl Supervisor {
                 self.check_watches();
             }
             if restart_if_elapsed(&mut release_time, MEMORY_RELEASE_INTERVAL) {
-                self.services.device.release_idle_trees();
+                let device = &self.services.device;
+                device.release_idle_trees();
+                device
+                    .get_block_store()
+                    .into_iter()
+                    .for_each(BlockStore::shrink_caches);
                 release_free_memory();
             }
             if restart_if_elapsed(&mut full_scan_time, FULL_SCAN_INTERVAL) {

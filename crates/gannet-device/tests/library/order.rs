@@ -384,6 +384,14 @@ fn assert_past(
 
         let operation = log.choose(rng).unwrap().locator;
         let past = repository.get_tree_at(&operation, None).unwrap();
+        for expected in past.list_files(None).unwrap() {
+            let partial = repository.get_tree_at(&operation, Some(&expected.path));
+            let actual = partial.unwrap().get_file(&expected.path).unwrap().unwrap();
+            assert_eq!(
+                (actual.version, actual.content),
+                (expected.version, expected.content)
+            );
+        }
         assert_tree(
             &past,
             &reference.rewind(operation.id),

@@ -195,6 +195,11 @@ impl BlockStore {
         self.0.incarnation
     }
 
+    /// Frees the cached pages of the index, which an idle process does not need.
+    pub fn shrink_caches(&self) {
+        self.get_index().shrink_caches();
+    }
+
     pub(crate) fn get_index(&self) -> &Database {
         &self.0.index
     }

@@ -46,7 +46,7 @@ because a relay uses the stall to stop waiting for a dead mirror.
 
 "A relay prefers its mirror to a device's uplink" showed no gain at first, because the mirror finished
 each small file before the device's second offer arrived. It matters only for a file that the mirror
-is still fetching, so the test now has one.
+is still fetching, so the test now has one: without the rule, 0.41 MB of that 5 MB file cross the uplink twice.
 
 Not built: requesting the last blocks from every source at once, as BitTorrent does. It wastes a
 window per source on links that are paid by the byte. Moving a request keeps its received prefix instead.

@@ -1,0 +1,290 @@
+//! The state of one connection.
+
+mod receiving;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use gannet_core::{
+    BlockId, PeerKey, RepositoryId,
+    transfer::{RemoteRecord, Stamp, StorageError},
+};
+
+use super::{
+    LinkError, LinkId, Mode, PeerKind, Verdict,
+    job::{self, Job, LinkCompletion},
+    limits::MAX_MESSAGE_ENTRIES,
+    message::Message,
+    offers::{self, Offerer},
+    scheduler::Scheduler,
+    server::Server,
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// An inbound connection of a relay that has offered nothing. It costs no storage access.
+    Dormant,
+    Loading,
+    Checking,
+    Ready,
+}
+
+/// What a link shares with the rest of the engine.
+pub(super) struct Shared {
+    pub mode: Mode,
+    pub scheduler: Scheduler,
+    pub jobs: VecDeque<Job>,
+}
+
+/// One connection.
+pub(super) struct Link {
+    id: LinkId,
+    peer: PeerKey,
+    pub kind: PeerKind,
+    phase: Phase,
+    pub granted: BTreeSet<RepositoryId>,
+    /// The repositories for which the peer gets `Changed` at the next change.
+    interests: BTreeSet<RepositoryId>,
+    outbox: VecDeque<Message>,
+    pub server: Server,
+    pub offerer: Offerer,
+    /// Offers are not listed until the writer has finished this many writes, which drop lapsed acknowledgements.
+    awaited_write_count: u64,
+    stamp: Option<Stamp>,
+    /// The incarnation of the stamps that the peer has sent on this connection.
+    incarnation: Option<u64>,
+    has_checked: bool,
+    next_query_number: u64,
+    unanswered_query_count: usize,
+    unanswered_offer_count: usize,
+    running_job_count: usize,
+    pub active_at: Duration,
+    pub timer: Option<Duration>,
+    pub error: Option<LinkError>,
+    pub storage_error: Option<StorageError>,
+}
+
+impl Link {
+    pub fn new(id: LinkId, peer: PeerKey, kind: PeerKind, shared: &mut Shared) -> Self {
+        shared
+            .scheduler
+            .add_source(id, peer, kind == PeerKind::Relay);
+        let mut link = Self {
+            id,
+            peer,
+            kind,
+            phase: Phase::Dormant,
+            granted: BTreeSet::new(),
+            interests: BTreeSet::new(),
+            outbox: VecDeque::new(),
+            server: Server::default(),
+            offerer: Offerer::default(),
+            awaited_write_count: 0,
+            stamp: None,
+            incarnation: None,
+            has_checked: false,
+            next_query_number: 0,
+            unanswered_query_count: 0,
+            unanswered_offer_count: 0,
+            running_job_count: 0,
+            active_at: shared.scheduler.now,
+            timer: None,
+            error: None,
+            storage_error: None,
+        };
+        if shared.mode == Mode::Relay && kind == PeerKind::Relay {
+            link.outbox.push_back(Message::Subscribe);
+        }
+        if shared.mode == Mode::Device || link.makes_offers() {
+            link.load_remote(shared);
+        }
+        link
+    }
+
+    pub fn grant(&mut self, repository: RepositoryId, shared: &mut Shared) {
+        self.granted.insert(repository);
+        self.notify_change(repository);
+        if self.phase == Phase::Ready {
+            self.start_repository(repository, shared);
+        }
+    }
+
+    pub fn revoke(&mut self, repository: RepositoryId, shared: &mut Shared) {
+        self.granted.remove(&repository);
+        self.server.cancel_repository(&repository);
+        self.offerer.remove_repository(repository);
+        shared
+            .scheduler
+            .remove_repository_source(self.id, repository);
+    }
+
+    /// Returns whether a change of `repository` gives this link something to do.
+    pub fn follows_changes(&self, repository: RepositoryId, has_new_roots: bool) -> bool {
+        self.interests.contains(&repository) || (has_new_roots && self.makes_offers())
+    }
+
+    /// Tells the peer, if it was refused something, that `repository` has gained blocks.
+    pub fn notify_change(&mut self, repository: RepositoryId) {
+        if self.interests.remove(&repository) {
+            self.outbox.push_back(Message::Changed { repository });
+        }
+    }
+
+    /// Looks for new roots of `repository` to offer.
+    pub fn notify_roots(&mut self, repository: RepositoryId) {
+        if self.phase == Phase::Ready && self.makes_offers() {
+            self.offerer.mark_changed(repository);
+        }
+    }
+
+    pub fn notify_loss(&mut self, repository: RepositoryId) {
+        self.outbox.push_back(Message::Lapse { repository });
+    }
+
+    pub fn send_receipts(
+        &mut self,
+        repository: RepositoryId,
+        verdict: Verdict,
+        stamp: Option<Stamp>,
+        roots: &[BlockId],
+    ) {
+        let stamp = stamp.filter(|_| verdict == Verdict::Held);
+        for roots in roots.chunks(MAX_MESSAGE_ENTRIES) {
+            self.outbox.push_back(Message::Receipt {
+                repository,
+                verdict,
+                stamp,
+                roots: roots.to_vec(),
+            });
+        }
+    }
+
+    /// Returns the next answer. Answers go before the link's own questions and before blocks.
+    pub fn poll_answer(&mut self) -> Option<Message> {
+        let message = self.outbox.pop_front()?;
+        match &message {
+            Message::Holdings { holdings, .. } => self.unanswered_query_count -= holdings.len(),
+            Message::Receipt { roots, .. } => self.unanswered_offer_count -= roots.len(),
+            _ => {}
+        }
+        Some(message)
+    }
+
+    /// Starts the read and listing jobs that are due.
+    pub fn start_jobs(&mut self, shared: &mut Shared) {
+        if let Some((keys, byte_budget)) = self.server.poll_read() {
+            self.start_job(shared, move |context| {
+                Ok(job::read_blocks(context.storage, &keys, byte_budget))
+            });
+        }
+        if !self.awaits_write(shared)
+            && let Some(cursors) = self.offerer.poll_listing()
+        {
+            let peer = self.peer;
+            self.start_job(shared, move |context| {
+                job::list_offers(context.storage, &peer, &cursors, offers::PAGE_LENGTH)
+                    .map(LinkCompletion::Listed)
+            });
+        }
+    }
+
+    pub fn awaits_write(&self, shared: &Shared) -> bool {
+        shared.scheduler.writer.get_finished_count() < self.awaited_write_count
+    }
+
+    /// Returns whether the link has nothing to answer, offer or serve.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.phase, Phase::Dormant | Phase::Ready)
+            && self.running_job_count == 0
+            && self.outbox.is_empty()
+            && self.server.is_idle()
+            && self.offerer.is_idle()
+    }
+
+    /// Returns whether the peer must answer or read before the link can become idle.
+    pub fn awaits_peer(&self) -> bool {
+        self.phase == Phase::Checking
+            || !self.outbox.is_empty()
+            || !self.server.is_idle()
+            || self.offerer.has_outstanding()
+    }
+
+    pub fn handle_completion(
+        &mut self,
+        completion: Result<LinkCompletion, StorageError>,
+        shared: &mut Shared,
+    ) {
+        self.running_job_count -= 1;
+        match completion {
+            Err(error) => self.error = Some(error.into()),
+            Ok(LinkCompletion::Remote(record)) => self.handle_remote(record, shared),
+            Ok(LinkCompletion::Answer(message)) => self.outbox.push_back(message),
+            Ok(LinkCompletion::Judged(judgement)) => self.handle_judgement(judgement, shared),
+            Ok(LinkCompletion::Listed(pages)) => self.offerer.handle_pages(pages),
+            Ok(LinkCompletion::Read(blocks, error)) => {
+                self.storage_error = error.or(self.storage_error.take());
+                if self.server.handle_read(blocks) {
+                    shared.scheduler.writer.check_damage();
+                }
+            }
+        }
+    }
+
+    fn makes_offers(&self) -> bool {
+        !matches!(self.kind, PeerKind::Inbound { .. })
+    }
+
+    fn start_job(
+        &mut self,
+        shared: &mut Shared,
+        work: impl FnOnce(job::JobContext<'_>) -> Result<LinkCompletion, StorageError> + Send + 'static,
+    ) {
+        self.running_job_count += 1;
+        shared.jobs.push_back(Job::for_link(self.id, work));
+    }
+
+    fn load_remote(&mut self, shared: &mut Shared) {
+        self.phase = Phase::Loading;
+        let peer = self.peer;
+        self.start_job(shared, move |context| {
+            context
+                .storage
+                .load_remote(&peer)
+                .map(LinkCompletion::Remote)
+        });
+    }
+
+    fn handle_remote(&mut self, record: RemoteRecord, shared: &mut Shared) {
+        shared.scheduler.load_ban(self.id, record.ban);
+        self.stamp = record.stamp;
+        match record.stamp.filter(|_| self.makes_offers()) {
+            Some(stamp) => {
+                self.phase = Phase::Checking;
+                self.outbox.push_back(Message::Check {
+                    stamp,
+                    loss_cursor: record.loss_cursor,
+                });
+            }
+            None => self.become_ready(shared),
+        }
+    }
+
+    fn become_ready(&mut self, shared: &mut Shared) {
+        self.phase = Phase::Ready;
+        for repository in self.granted.clone() {
+            self.start_repository(repository, shared);
+        }
+    }
+
+    fn start_repository(&mut self, repository: RepositoryId, shared: &mut Shared) {
+        if self.makes_offers() {
+            self.offerer.retry_refused(repository);
+            self.offerer.mark_changed(repository);
+        }
+        if self.makes_offers() || shared.mode == Mode::Device {
+            shared.scheduler.add_repository_source(self.id, repository);
+        }
+    }
+}

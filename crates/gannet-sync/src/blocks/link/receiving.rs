@@ -1,0 +1,285 @@
+//! Handles the messages of a peer.
+
+use gannet_core::{
+    BlockId, RepositoryId,
+    transfer::{LossTag, Stamp, TransferUpdate, compute_loss_tag},
+};
+
+use super::{Link, Phase, Shared};
+use crate::blocks::{
+    LinkError, Mode, PeerKind, Verdict,
+    job::{self, Judgement, LinkCompletion},
+    limits::{MAX_INTERESTS, MAX_OUTSTANDING_OFFERS, MAX_OUTSTANDING_QUERIES},
+    message::{Holding, Message},
+};
+
+impl Link {
+    pub fn handle_message(
+        &mut self,
+        message: Message,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
+        match message {
+            Message::Check { stamp, loss_cursor } if !self.has_checked => {
+                self.has_checked = true;
+                self.start_job(shared, move |context| {
+                    job::check_stamp(context.storage, stamp, loss_cursor)
+                        .map(LinkCompletion::Answer)
+                });
+            }
+            Message::Check { .. } => return Err(LinkError::UnexpectedMessage { message: "Check" }),
+            Message::Checked { tags, update } if self.phase == Phase::Checking => {
+                if update.is_some() || tags.as_ref().is_none_or(|tags| !tags.is_empty()) {
+                    self.drop_acknowledgements(
+                        tags,
+                        update.map(|(_, loss_cursor)| loss_cursor),
+                        shared,
+                    );
+                }
+                update
+                    .map(|(stamp, _)| self.store_stamp(stamp, shared))
+                    .transpose()?;
+                self.become_ready(shared);
+            }
+            Message::Checked { .. } => {
+                return Err(LinkError::UnexpectedMessage { message: "Checked" });
+            }
+            Message::Lapse { repository } => {
+                if self.makes_offers() && self.granted.contains(&repository) {
+                    self.drop_acknowledgements(
+                        Some(vec![compute_loss_tag(&repository)]),
+                        None,
+                        shared,
+                    );
+                    if self.phase == Phase::Ready {
+                        self.offerer.restart(repository);
+                    }
+                }
+            }
+            Message::Subscribe => {
+                if shared.mode == Mode::Relay
+                    && self.kind == (PeerKind::Inbound { has_token: true })
+                    && self.phase == Phase::Dormant
+                {
+                    self.kind = PeerKind::Relay;
+                    shared.scheduler.promote_source(self.id);
+                    self.load_remote(shared);
+                }
+            }
+            Message::Query { repository, ids } => self.handle_query(repository, ids, shared)?,
+            Message::Holdings {
+                query_number,
+                stamp,
+                holdings,
+            } => {
+                let (repository, roots) =
+                    shared
+                        .scheduler
+                        .handle_holdings(self.id, query_number, holdings)?;
+                self.store_acknowledgements(repository, roots, stamp, true, shared)?;
+            }
+            Message::Changed { repository } => {
+                if self.granted.contains(&repository) {
+                    shared.scheduler.handle_changed(self.id, repository);
+                    self.offerer.retry_ungranted(repository);
+                }
+            }
+            Message::Offer { repository, roots } => self.handle_offer(repository, roots, shared)?,
+            Message::Receipt {
+                repository,
+                verdict,
+                stamp,
+                roots,
+            } => {
+                if !self
+                    .offerer
+                    .handle_receipt(repository, verdict, &roots, shared.scheduler.now)
+                {
+                    return Err(LinkError::UnexpectedMessage { message: "Receipt" });
+                }
+                if matches!(verdict, Verdict::Held | Verdict::Declined) {
+                    self.store_acknowledgements(
+                        repository,
+                        roots,
+                        stamp,
+                        verdict == Verdict::Held,
+                        shared,
+                    )?;
+                }
+            }
+            Message::Request {
+                repository,
+                piece_bytes,
+                blocks,
+            } => {
+                self.server.add_requests(
+                    repository,
+                    piece_bytes,
+                    blocks,
+                    self.granted.contains(&repository),
+                )?;
+            }
+            Message::Cancel { request_numbers } => {
+                request_numbers
+                    .into_iter()
+                    .for_each(|number| self.server.cancel_request(number));
+            }
+            Message::Data { block_bytes, piece } => {
+                shared.scheduler.handle_data(self.id, block_bytes, piece)?
+            }
+            Message::Absent => shared.scheduler.handle_absent(self.id)?,
+        }
+        Ok(())
+    }
+
+    fn add_interest(&mut self, repository: RepositoryId) {
+        if self.interests.len() < MAX_INTERESTS || self.granted.contains(&repository) {
+            self.interests.insert(repository);
+        }
+    }
+
+    fn handle_query(
+        &mut self,
+        repository: RepositoryId,
+        ids: Vec<BlockId>,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
+        self.unanswered_query_count += ids.len();
+        if self.unanswered_query_count > MAX_OUTSTANDING_QUERIES {
+            return Err(LinkError::TooManyOutstanding {
+                entries: "query entries",
+                limit: MAX_OUTSTANDING_QUERIES,
+            });
+        }
+        let query_number = self.next_query_number;
+        self.next_query_number += 1;
+        // Registered before storage is read, so that no change falls between the two.
+        self.add_interest(repository);
+        if self.granted.contains(&repository) {
+            self.start_job(shared, move |context| {
+                job::answer_query(context.storage, query_number, &repository, &ids)
+                    .map(LinkCompletion::Answer)
+            });
+        } else {
+            let holdings = vec![Holding::Absent; ids.len()];
+            self.outbox.push_back(Message::Holdings {
+                query_number,
+                stamp: None,
+                holdings,
+            });
+        }
+        Ok(())
+    }
+
+    fn handle_offer(
+        &mut self,
+        repository: RepositoryId,
+        roots: Vec<(BlockId, u64)>,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
+        self.unanswered_offer_count += roots.len();
+        if self.unanswered_offer_count > MAX_OUTSTANDING_OFFERS {
+            return Err(LinkError::TooManyOutstanding {
+                entries: "offers",
+                limit: MAX_OUTSTANDING_OFFERS,
+            });
+        }
+        if !self.granted.contains(&repository) {
+            self.refuse_ungranted(repository, &roots);
+            return Ok(());
+        }
+        if self.phase == Phase::Dormant {
+            self.load_remote(shared);
+        }
+        let mode = shared.mode;
+        self.start_job(shared, move |context| {
+            job::judge_offers(context, mode, repository, roots).map(LinkCompletion::Judged)
+        });
+        Ok(())
+    }
+
+    fn refuse_ungranted(&mut self, repository: RepositoryId, offers: &[(BlockId, u64)]) {
+        let ids: Vec<_> = offers.iter().map(|(id, _)| *id).collect();
+        self.add_interest(repository);
+        self.send_receipts(repository, Verdict::NotGranted, None, &ids);
+    }
+
+    pub(super) fn handle_judgement(&mut self, judgement: Judgement, shared: &mut Shared) {
+        let Judgement {
+            repository,
+            accepted,
+            answered,
+            stamp,
+        } = judgement;
+        for (verdict, roots) in answered {
+            shared.scheduler.count_refusals(verdict, roots.len());
+            self.send_receipts(repository, verdict, stamp, &roots);
+        }
+        if self.granted.contains(&repository) {
+            shared
+                .scheduler
+                .accept_offers(self.id, repository, accepted);
+        } else {
+            self.refuse_ungranted(repository, &accepted);
+        }
+    }
+
+    fn store_acknowledgements(
+        &mut self,
+        repository: RepositoryId,
+        roots: Vec<BlockId>,
+        stamp: Option<Stamp>,
+        is_held: bool,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
+        // Only a link that has checked the stored stamp may replace it.
+        if roots.is_empty() || !self.makes_offers() || self.phase != Phase::Ready {
+            return Ok(());
+        }
+        if is_held {
+            let stamp = stamp.ok_or(LinkError::UnexpectedMessage {
+                message: "acknowledgement without a stamp",
+            })?;
+            self.store_stamp(stamp, shared)?;
+        }
+        let update = TransferUpdate::Acknowledge {
+            remote: self.peer,
+            repository,
+            roots,
+            is_held,
+        };
+        shared.scheduler.writer.add_update(update);
+        Ok(())
+    }
+
+    fn store_stamp(&mut self, stamp: Stamp, shared: &mut Shared) -> Result<(), LinkError> {
+        // Otherwise a real stamp could replace a false one and vouch for its acknowledgements.
+        if *self.incarnation.get_or_insert(stamp.incarnation) != stamp.incarnation {
+            return Err(LinkError::UnexpectedMessage {
+                message: "stamp of a second incarnation",
+            });
+        }
+        let checked = self.stamp.replace(stamp);
+        shared.scheduler.writer.add_update(TransferUpdate::Stamp {
+            remote: self.peer,
+            stamp,
+            checked,
+        });
+        Ok(())
+    }
+
+    fn drop_acknowledgements(
+        &mut self,
+        tags: Option<Vec<LossTag>>,
+        loss_cursor: Option<u64>,
+        shared: &mut Shared,
+    ) {
+        let writer = &mut shared.scheduler.writer;
+        writer.add_update(TransferUpdate::Lapse {
+            remote: self.peer,
+            tags,
+            loss_cursor,
+        });
+        self.awaited_write_count = writer.get_target_count();
+    }
+}

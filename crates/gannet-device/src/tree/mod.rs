@@ -27,11 +27,15 @@ pub use self::{
     diff::FileDifference,
     entry::{Conflict, FileEntry, TreeCursor},
 };
-pub(crate) use self::{conflict::format_conflict_path, index::reset_index};
+pub(crate) use self::{
+    conflict::format_conflict_path,
+    delta::MAX_DELTA_PATHS,
+    index::{Prefetch, reset_index},
+};
 use self::{
     delta::{Delta, Merge},
     entry::list_entries,
-    index::{Index, Prefetch},
+    index::Index,
     pages::{Filter, PageReader, scan_states},
     replay::Progress,
     state::PathState,
@@ -54,7 +58,7 @@ pub struct Tree {
     base: Option<Progress>,
     index: Option<Index>,
     /// What the next write of the index starts from.
-    prefetch: Option<Prefetch>,
+    pub(crate) prefetch: Option<Prefetch>,
     conflict_copies: OnceCell<BTreeMap<TreePath, FileEntry>>,
     /// The repository whose device keeps the tree for reuse when it is dropped.
     pub(crate) owner: Option<Repository>,

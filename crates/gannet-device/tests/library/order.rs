@@ -137,6 +137,10 @@ fn any_delivery_order_matches_the_reference_in_the_index() {
         let shuffled = shuffle_causally(&segments, &mut rng);
         for batch in shuffled.chunk_by(|_, _| rng.random_bool(0.5)) {
             append_segments(&repository, batch.to_vec());
+            if batch.len() % 2 == 0 {
+                repository.prefetch_tree().unwrap();
+                continue;
+            }
             if batch.len() > 3 {
                 repository = open_device().get_repository(&id).unwrap().unwrap();
             }

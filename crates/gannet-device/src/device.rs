@@ -13,13 +13,8 @@ use parking_lot::Mutex;
 
 use crate::{
     Author, DeviceSecret, Error, GenesisOptions, RemoteConfig, Repository, RepositoryConfig,
-    Result, Tree,
-    history::MIN_ID_PREFIX_DIGITS,
-    home::Home,
-    registry::Registry,
-    replica::DeviceReplica,
-    tree::{MAX_DELTA_PATHS, Prefetch},
-    workdir::CompleteTree,
+    Result, Tree, history::MIN_ID_PREFIX_DIGITS, home::Home, registry::Registry,
+    replica::DeviceReplica, workdir::CompleteTree,
 };
 
 /// The most trees that a device keeps open for reuse. Each holds a few file descriptors.
@@ -38,7 +33,6 @@ struct DeviceParts {
     replica: Lazy<Arc<DeviceReplica>>,
     block_store: Lazy<BlockStore>,
     idle_trees: Mutex<VecDeque<(RepositoryId, Tree)>>,
-    prefetches: Mutex<HashMap<RepositoryId, Prefetch>>,
     complete_trees: Mutex<HashMap<RepositoryId, CompleteTree>>,
 }
 
@@ -68,7 +62,6 @@ impl Device {
             replica: Lazy::default(),
             block_store: Lazy::default(),
             idle_trees: Mutex::default(),
-            prefetches: Mutex::default(),
             complete_trees: Mutex::default(),
         })))
     }
@@ -225,25 +218,11 @@ impl Device {
         trees.remove(index).map(|(_, tree)| tree)
     }
 
-    pub(crate) fn take_prefetch(&self, repository: &RepositoryId) -> Option<Prefetch> {
-        self.0.prefetches.lock().remove(repository)
-    }
-
-    /// Keeps `prefetch`. If all together are then too large, it returns the repository of the largest.
-    pub(crate) fn store_prefetch(
-        &self,
-        repository: RepositoryId,
-        prefetch: Prefetch,
-    ) -> Option<RepositoryId> {
-        let mut prefetches = self.0.prefetches.lock();
-        prefetches.insert(repository, prefetch);
-        let path_count: usize = prefetches.values().map(Prefetch::get_path_count).sum();
-        let largest = prefetches
+    pub(crate) fn has_other_prefetch(&self, repository: &RepositoryId) -> bool {
+        let trees = self.0.idle_trees.lock();
+        trees
             .iter()
-            .max_by_key(|(_, prefetch)| prefetch.get_path_count());
-        largest
-            .map(|(id, _)| *id)
-            .filter(|_| path_count >= MAX_DELTA_PATHS)
+            .any(|(id, tree)| id != repository && tree.has_prefetch())
     }
 
     /// Returns each repository's latest tree whose content this process found complete.

@@ -32,7 +32,6 @@ impl Repository {
     pub fn get_tree(&self) -> Result<Tree> {
         let mut tree = self.0.device.take_idle_tree(&self.0.id).unwrap_or_default();
         let (path, history) = (self.get_index_path(), self.get_history()?);
-        tree.prefetch = self.0.device.take_prefetch(&self.0.id);
         self.use_keyring(|keyring| tree.update_indexed(&path, history, &self.0.id, keyring))?;
         tree.owner = Some(self.clone());
         Ok(tree)
@@ -40,22 +39,21 @@ impl Repository {
 
     /// Does the reading and decryption of the next [`Repository::get_tree`] while operations are still arriving.
     pub fn prefetch_tree(&self) -> Result<()> {
-        let (device, id, history) = (&self.0.device, self.0.id, self.get_history()?);
-        let prefetch = self.use_keyring(|keyring| {
-            let mut prefetch = device.take_prefetch(&id);
-            if prefetch.is_none() {
-                let mut tree = device.take_idle_tree(&id).unwrap_or_default();
-                prefetch = tree.start_prefetch(&self.get_index_path(), history, &id, keyring)?;
+        // One repository at a time keeps unwritten states, which bounds memory.
+        if !self.0.device.has_other_prefetch(&self.0.id) {
+            let mut tree = self.0.device.take_idle_tree(&self.0.id).unwrap_or_default();
+            let (path, history) = (self.get_index_path(), self.get_history()?);
+            // After an error, `get_tree` repairs the index or reports it.
+            if let Ok(fits) =
+                self.use_keyring(|keyring| tree.prefetch(&path, history, &self.0.id, keyring))
+            {
                 self.store_idle_tree(tree);
+                if fits {
+                    return Ok(());
+                }
             }
-            prefetch
-                .map(|prefetch| prefetch.advance(history, &id, keyring))
-                .transpose()
-        })?;
-        match prefetch.and_then(|prefetch| device.store_prefetch(id, prefetch)) {
-            Some(largest) => Self::new(device.clone(), largest).get_tree().map(drop),
-            None => Ok(()),
         }
+        self.get_tree().map(drop)
     }
 
     /// Returns the files as of `operation`: the tree of it and its ancestors.

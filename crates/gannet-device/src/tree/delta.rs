@@ -12,7 +12,7 @@ use super::{
 use crate::{Payload, Result, TreePath, VersionRef, history::OperationView};
 
 /// The most paths that a replay collects before it merges them. It bounds memory.
-pub(crate) const MAX_DELTA_PATHS: usize = 56_000;
+const MAX_DELTA_PATHS: usize = 56_000;
 
 /// The changes of some operations, reduced by path. Insertion order keeps runs of paths sorted.
 #[derive(Default)]
@@ -32,10 +32,6 @@ pub(super) struct Merge<'a> {
 }
 
 impl Delta {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn is_full(&self) -> bool {
         self.0.len() >= MAX_DELTA_PATHS
     }

@@ -33,9 +33,7 @@ pub(super) struct Index {
 }
 
 /// Operations that were read for the index and are not written to it yet.
-///
-/// Writing the index after each batch of a catch-up would rewrite most of its pages each time.
-pub(crate) struct Prefetch {
+pub(super) struct Prefetch {
     /// What the index reflected when they were read.
     base: Option<Progress>,
     /// Whether `delta` replaces the index's states instead of extending them.
@@ -45,20 +43,31 @@ pub(crate) struct Prefetch {
 }
 
 impl Tree {
-    /// Returns the start of the next write of the index at `path`, or `None` if no write is due.
-    pub(crate) fn start_prefetch(
+    /// Does the reading and decryption of the next [`Tree::update_indexed`] ahead of it, and returns
+    /// whether the result fits in memory. The tree is not readable until then.
+    ///
+    /// Writing the index after each batch of a catch-up would rewrite most of its pages each time.
+    pub(crate) fn prefetch(
         &mut self,
         path: &Path,
         history: &dyn History,
         repository: &RepositoryId,
         keyring: &mut Keyring,
-    ) -> Result<Option<Prefetch>> {
+    ) -> Result<bool> {
         self.acquire_snapshot(path)?;
         self.release_snapshot()?;
         let state = history.get_state_or_empty(repository)?;
-        is_write_due(self.base.as_ref(), history, &state, keyring)?
-            .then(|| Prefetch::resume(None, self.base.clone(), history, &state))
-            .transpose()
+        if !is_write_due(self.base.as_ref(), history, &state, keyring)? {
+            return Ok(true);
+        }
+        let mut work = Prefetch::resume(self.prefetch.take(), self.base.clone(), history, &state)?;
+        let is_complete = (work.progress).advance(history, &state, keyring, &mut work.delta)?;
+        self.prefetch = Some(work);
+        Ok(is_complete)
+    }
+
+    pub(crate) fn has_prefetch(&self) -> bool {
+        self.prefetch.is_some()
     }
 
     /// Brings this tree up to date, on top of a snapshot of the index at `path`. It rebuilds an index
@@ -160,24 +169,6 @@ impl Tree {
 }
 
 impl Prefetch {
-    /// Reads what `history` has gained, as far as it fits in one delta.
-    pub fn advance(
-        self,
-        history: &dyn History,
-        repository: &RepositoryId,
-        keyring: &mut Keyring,
-    ) -> Result<Self> {
-        let (state, base) = (history.get_state_or_empty(repository)?, self.base.clone());
-        let mut work = Self::resume(Some(self), base, history, &state)?;
-        work.progress
-            .advance(history, &state, keyring, &mut work.delta)?;
-        Ok(work)
-    }
-
-    pub fn get_path_count(&self) -> usize {
-        self.delta.len()
-    }
-
     /// Returns `previous` if it still extends the index at `base`, or else starts from that index or from nothing.
     fn resume(
         previous: Option<Self>,

@@ -27,15 +27,11 @@ pub use self::{
     diff::FileDifference,
     entry::{Conflict, FileEntry, TreeCursor},
 };
-pub(crate) use self::{
-    conflict::format_conflict_path,
-    delta::MAX_DELTA_PATHS,
-    index::{Prefetch, reset_index},
-};
+pub(crate) use self::{conflict::format_conflict_path, index::reset_index};
 use self::{
     delta::{Delta, Merge},
     entry::list_entries,
-    index::Index,
+    index::{Index, Prefetch},
     pages::{Filter, PageReader, scan_states},
     replay::Progress,
     state::PathState,
@@ -58,7 +54,7 @@ pub struct Tree {
     base: Option<Progress>,
     index: Option<Index>,
     /// What the next write of the index starts from.
-    pub(crate) prefetch: Option<Prefetch>,
+    prefetch: Option<Prefetch>,
     conflict_copies: OnceCell<BTreeMap<TreePath, FileEntry>>,
     /// The repository whose device keeps the tree for reuse when it is dropped.
     pub(crate) owner: Option<Repository>,

@@ -58,9 +58,18 @@ recomputed that a later or concurrent operation changes. For a path with few cha
 against the newest operation went from 710 to 63 ms. A path that changes in most segments gains nothing. The cost to the catch-up could
 not be separated from the noise: later runs took 1.04–1.54 s at a higher load.
 
+## Small syncs
+
+Real devices finished a small sync later than simulated ones. A trace showed the index write, with two fsyncs and a page per changed path, between
+the last frame and "synced". While a sync is on the network, the tree now tolerates 16 times the backlog in memory, and the index is written afterward.
+With 5 of 8 repositories receiving 150 operations on random paths (loopback, medians of 15 alternating runs), "synced" came after 31 ms instead of 64,
+and the process ended after 131 ms instead of 117, because those operations are decrypted twice.
+
 ## What did not help
 
 - **One memory budget for the unwritten deltas of all repositories** (the commit "Prefetch the trees of all arriving repositories
   within one memory budget"). The guess was that 50 repositories would arrive interleaved and thrash the eight open indexes.
   On 20 repositories it took 1.18–1.53 s against 1.30–1.39 s, and on `catch-up.toml` 2.3 s and 159 MB against 2.0 s and 147 MB. Reverted.
 - **Prefix compression in pages.** It forces every entry to be decoded and encoded again on each write.
+- **Two malloc arenas** (`MALLOC_ARENA_MAX=2`). On `catch-up.toml` RSS fell from 140–159 MB to 101–127 MB, but each of three pairs
+  was 0.2 to 1.1 s slower. Not adopted. Fixed mmap and trim thresholds changed nothing.

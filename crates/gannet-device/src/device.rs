@@ -32,6 +32,8 @@ struct DeviceParts {
     secret: Lazy<DeviceSecret>,
     replica: Lazy<Arc<DeviceReplica>>,
     block_store: Lazy<BlockStore>,
+    /// Each deferral of index writes holds a clone.
+    deferral: Arc<()>,
     idle_trees: Mutex<VecDeque<(RepositoryId, Tree)>>,
     complete_trees: Mutex<HashMap<RepositoryId, CompleteTree>>,
 }
@@ -61,6 +63,7 @@ impl Device {
             secret: Lazy::default(),
             replica: Lazy::default(),
             block_store: Lazy::default(),
+            deferral: Arc::default(),
             idle_trees: Mutex::default(),
             complete_trees: Mutex::default(),
         })))
@@ -210,6 +213,15 @@ impl Device {
 
     pub(crate) fn get_registry(&self) -> &Registry {
         &self.0.registry
+    }
+
+    /// Has small tree updates stay in memory until the result is dropped. The next update then writes them.
+    pub(crate) fn defer_index_writes(&self) -> impl Drop + use<> {
+        self.0.deferral.clone()
+    }
+
+    pub(crate) fn are_index_writes_deferred(&self) -> bool {
+        Arc::strong_count(&self.0.deferral) > 1
     }
 
     pub(crate) fn take_idle_tree(&self, repository: &RepositoryId) -> Option<Tree> {

@@ -127,6 +127,7 @@ pub fn sync(
             .build()
             .map_err(NetworkError::Runtime)?;
         let (outcomes, tree_errors) = runtime.block_on(async {
+            let _deferral = device.defer_index_writes();
             let transfer = Transfer::new(device, repositories, &content_repositories, on_event)?;
             let outcomes = transfer.run(plans, options).await;
             Ok::<_, Error>((outcomes, transfer.tree_errors.into_inner()))

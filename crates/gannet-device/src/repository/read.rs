@@ -30,7 +30,7 @@ pub struct LogOptions {
 impl Repository {
     /// Returns a snapshot of the visible files, after bringing the tree index up to date.
     pub fn get_tree(&self) -> Result<Tree> {
-        let mut tree = self.0.device.take_idle_tree(&self.0.id).unwrap_or_default();
+        let mut tree = self.take_tree();
         let (path, history) = (self.get_index_path(), self.get_history()?);
         self.use_keyring(|keyring| tree.update_indexed(&path, history, &self.0.id, keyring))?;
         tree.owner = Some(self.clone());
@@ -41,7 +41,7 @@ impl Repository {
     pub fn prefetch_tree(&self) -> Result<()> {
         // One repository at a time keeps unwritten states, which bounds memory.
         if !self.0.device.has_other_prefetch(&self.0.id) {
-            let mut tree = self.0.device.take_idle_tree(&self.0.id).unwrap_or_default();
+            let mut tree = self.take_tree();
             let (path, history) = (self.get_index_path(), self.get_history()?);
             // After an error, `get_tree` repairs the index or reports it.
             if let Ok(fits) =
@@ -182,6 +182,12 @@ impl Repository {
             &*self.get_state()?,
             versions.into_iter().collect(),
         )
+    }
+
+    fn take_tree(&self) -> Tree {
+        let mut tree = self.0.device.take_idle_tree(&self.0.id).unwrap_or_default();
+        tree.is_write_deferred = self.0.device.are_index_writes_deferred();
+        tree
     }
 
     fn read_payload(&self, entry: &FileEntry) -> Result<Option<Arc<Payload>>> {

@@ -22,6 +22,9 @@ const MAX_UNINDEXED_OPERATIONS: u64 = 128;
 /// The most body bytes that readers replay instead of writing the index.
 const MAX_UNINDEXED_BYTES: u64 = 64 * 1024;
 
+/// Multiplies both while a sync is on the network, so that a small one writes the index afterward.
+const DEFERRAL_FACTOR: u64 = 16;
+
 /// A write visits each page once, so a larger cache would only hold memory.
 const WRITER_CACHE_KIB: i64 = 1024;
 
@@ -57,7 +60,7 @@ impl Tree {
         self.acquire_snapshot(path)?;
         self.release_snapshot()?;
         let state = history.get_state_or_empty(repository)?;
-        if !is_write_due(self.base.as_ref(), history, &state, keyring)? {
+        if !self.is_write_due(history, &state, keyring)? {
             return Ok(true);
         }
         let mut work = Prefetch::resume(self.prefetch.take(), self.base.clone(), history, &state)?;
@@ -107,7 +110,7 @@ impl Tree {
         self.acquire_snapshot(path)?;
         // Read after the snapshot, so that it is at least as new.
         let mut state = history.get_state_or_empty(repository)?;
-        if is_write_due(self.base.as_ref(), history, &state, keyring)? {
+        if self.is_write_due(history, &state, keyring)? {
             match self.write_index(path, history, repository, keyring) {
                 // Reading must work on a full disk, so the backlog is replayed in memory instead.
                 Err(Error::Store(error)) if error.is_out_of_space() => {}
@@ -118,6 +121,37 @@ impl Tree {
         }
         self.prefetch = None;
         self.advance(history, &state, keyring)
+    }
+
+    fn is_write_due(
+        &self,
+        history: &dyn History,
+        state: &RepositoryState,
+        keyring: &mut Keyring,
+    ) -> Result<bool> {
+        let empty = Progress::default();
+        let base = self.base.as_ref().unwrap_or(&empty);
+        let factor = if self.is_write_deferred {
+            DEFERRAL_FACTOR
+        } else {
+            1
+        };
+        if !base.is_valid(history, state)?
+            || base.estimate_backlog(state, keyring) > factor * MAX_UNINDEXED_OPERATIONS
+        {
+            return Ok(true);
+        }
+        let repository = state.get_repository();
+        let mut byte_count = 0;
+        for entry in scan_entries(
+            history,
+            repository,
+            base.cursor.position,
+            state.get_position(),
+        ) {
+            byte_count += u64::from(entry?.body_length);
+        }
+        Ok(byte_count > factor * MAX_UNINDEXED_BYTES)
     }
 
     fn acquire_snapshot(&mut self, path: &Path) -> Result<()> {
@@ -217,30 +251,4 @@ pub(crate) fn reset_index(path: &Path) -> Result<()> {
         Database::reset(path)?;
     }
     Ok(())
-}
-
-fn is_write_due(
-    base: Option<&Progress>,
-    history: &dyn History,
-    state: &RepositoryState,
-    keyring: &mut Keyring,
-) -> Result<bool> {
-    let empty = Progress::default();
-    let base = base.unwrap_or(&empty);
-    if !base.is_valid(history, state)?
-        || base.estimate_backlog(state, keyring) > MAX_UNINDEXED_OPERATIONS
-    {
-        return Ok(true);
-    }
-    let repository = state.get_repository();
-    let mut byte_count = 0;
-    for entry in scan_entries(
-        history,
-        repository,
-        base.cursor.position,
-        state.get_position(),
-    ) {
-        byte_count += u64::from(entry?.body_length);
-    }
-    Ok(byte_count > MAX_UNINDEXED_BYTES)
 }

@@ -55,6 +55,8 @@ pub struct Tree {
     index: Option<Index>,
     /// What the next write of the index starts from.
     prefetch: Option<Prefetch>,
+    /// Whether an update tolerates a longer backlog before it writes the index.
+    pub(crate) is_write_deferred: bool,
     conflict_copies: OnceCell<BTreeMap<TreePath, FileEntry>>,
     /// The repository whose device keeps the tree for reuse when it is dropped.
     pub(crate) owner: Option<Repository>,

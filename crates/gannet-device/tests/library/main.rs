@@ -7,4 +7,5 @@ mod membership;
 mod node;
 mod order;
 mod reference;
+mod repair;
 mod tree;

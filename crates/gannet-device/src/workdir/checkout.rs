@@ -187,6 +187,9 @@ impl Locked<'_> {
             let required_bytes = task.get_size().saturating_add(FILE_OVERHEAD_BYTES);
             match (inspected, &task.entry) {
                 (Err(obstacle), _) => obstacles.push((task, obstacle)),
+                (Ok(None), _) if task.has_moved_base => {
+                    obstacles.push((task, Obstacle::UncommittedEdit))
+                }
                 (Ok(None), None) => {
                     update.records.push((task.path.clone(), None));
                     update.settled.push(task.path.clone());

@@ -11,16 +11,14 @@ use rayon::prelude::*;
 
 use super::{
     Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
+    commit_recovery::{WrittenFile, encode_journal, sync_working_files},
     examine::{Alternatives, Examiner, Verdict},
-    filesystem::{
-        DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path, sync_file_system,
-    },
-    install::{decode_path, should_sync_separately},
+    filesystem::{DirectoryCache, Node, is_absent},
     reach_fault_point,
-    record::{Fingerprint, Record},
+    record::Record,
     scan::Candidate,
     state::{StateUpdate, Variable},
-    versions::{LiveVersions, find_equal_entry},
+    versions::LiveVersions,
     walk::{Scope, SkipReason, SkippedPath},
 };
 use crate::{
@@ -36,8 +34,6 @@ const EDIT_OVERHEAD_BYTES: u64 = 1024;
 const MAX_BATCH_CONTENT_BYTES: u64 = 4 << 30;
 /// A commit of this many files also updates the tree index, which would otherwise delay the next command.
 const MIN_INDEXED_COMMIT_FILES: usize = 1000;
-/// The age at which the kernel has written a change to disk by itself.
-const WRITEBACK_TIME_NS: i64 = 60_000_000_000;
 /// Deleting this many files is a mass deletion if it is also more than half of them.
 const MIN_MASS_DELETION_COUNT: u64 = 20;
 /// Deleting this many files is a mass deletion however many remain.
@@ -187,50 +183,6 @@ impl Locked<'_> {
         }
         Ok(report)
     }
-
-    /// Bases the files of an interrupted commit on the versions that it wrote, if it wrote them.
-    pub(super) fn recover_commit(&self) -> Result<()> {
-        let state = &self.workdir.state;
-        let Some(files) = state.decode_variable(Variable::CommitJournal, |reader| {
-            reader.read_list("file count", reader.len(), |reader| {
-                Ok((
-                    decode_path(reader)?,
-                    Fingerprint::decode(reader)?,
-                    reader.read_bool("executable flag")?,
-                ))
-            })
-        })?
-        else {
-            return Ok(());
-        };
-        let versions = LiveVersions::new(self.workdir.repository.get_tree()?)?;
-        let records = state.get_records(files.iter().map(|(path, ..)| path.as_str()))?;
-        let mut update = StateUpdate::default();
-        for ((path, fingerprint, executable), record) in files.into_iter().zip(records) {
-            if let Some(entry) = find_equal_entry(
-                &versions.list_adoptable(&path, record.as_ref())?,
-                &fingerprint,
-                true,
-            ) {
-                let stat = FileStat {
-                    size: entry.size,
-                    mtime_ns: 0,
-                    ctime_ns: 0,
-                    inode: 0,
-                    executable,
-                };
-                update
-                    .records
-                    .push((path.clone(), Some(Record::new(entry, stat.to_untrusted()))));
-                update.pending.push((path, None));
-            }
-        }
-        update.variables.extend([
-            (Variable::CommitJournal, None),
-            (Variable::RecordCursor, None),
-        ]);
-        Ok(state.apply(&update)?)
-    }
 }
 
 struct Committer<'a> {
@@ -255,29 +207,12 @@ struct Batch {
     update: StateUpdate,
 }
 
-struct WrittenFile {
-    path: TreePath,
-    content: ContentRef,
-    executable: bool,
-    stat: FileStat,
-}
-
 impl Committer<'_> {
     fn add_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
         let examiner = &self.examiner;
-        let jobs = (candidates.iter())
-            .map(|candidate| {
-                let adoptable = self
-                    .versions
-                    .list_adoptable(&candidate.path, candidate.record.as_ref())?;
-                Ok((
-                    candidate,
-                    Alternatives {
-                        adoptable,
-                        is_base_lost: self.forced_paths.contains(&candidate.path),
-                    },
-                ))
-            })
+        let jobs = candidates
+            .iter()
+            .map(|candidate| Ok((candidate, self.list_alternatives(candidate)?)))
             .collect::<Result<Vec<_>>>()?;
         let (small, large) = jobs.split_at(
             jobs.partition_point(|(candidate, _)| candidate.stat.size <= MAX_PARALLEL_FILE_BYTES),
@@ -295,6 +230,29 @@ impl Committer<'_> {
             self.add_verdict(candidate, verdict);
         }
         Ok(())
+    }
+
+    fn list_alternatives(&self, candidate: &Candidate) -> Result<Alternatives> {
+        let record = candidate.record.as_ref();
+        // A file that was moved over an equal one needs its own version: that of its source is
+        // being deleted, and another device may have deleted that of its target.
+        let is_move_target = record.is_some_and(|record| {
+            !record.stat.matches_after_rename(&candidate.stat)
+                && self
+                    .unmatched_deletions
+                    .contains_key(record.content.get_digest())
+        });
+        // A live base must be superseded, which takes an operation.
+        let adoptable = match record {
+            Some(record) if self.versions.is_live(&record.base)? => Vec::new(),
+            _ => self
+                .versions
+                .list_unclaimed(&candidate.path, &self.examiner.workdir.state)?,
+        };
+        Ok(Alternatives {
+            adoptable,
+            needs_version: is_move_target || self.forced_paths.contains(&candidate.path),
+        })
     }
 
     fn add_verdict(&mut self, candidate: &Candidate, verdict: Verdict) {
@@ -457,9 +415,10 @@ impl Committer<'_> {
                         .collect();
                     importer.flush_selected(|root| roots.contains(root))?;
                 }
-                workdir
-                    .state
-                    .set_variable(Variable::CommitJournal, Some(encode_journal(&files)))?;
+                workdir.state.set_variable(
+                    Variable::CommitJournal,
+                    Some(encode_journal(&edits, &files)),
+                )?;
                 reach_fault_point()?;
                 self.examiner
                     .use_writer(|writer| writer.commit(edits, self.options.message.unwrap_or("")))
@@ -497,42 +456,6 @@ impl Committer<'_> {
     }
 }
 
-/// Makes the recently written `files` durable. Otherwise power loss could truncate or remove one
-/// after its version was saved, and the next commit would publish that as an edit.
-fn sync_working_files(workdir: &Workdir, files: &[WrittenFile], clock_ns: i64) {
-    let is_recent = |file: &&WrittenFile| {
-        file.stat == file.stat.to_untrusted()
-            || clock_ns.saturating_sub(file.stat.ctime_ns) < WRITEBACK_TIME_NS
-    };
-    let paths: Vec<_> = files
-        .iter()
-        .filter(is_recent)
-        .map(|file| file.path.as_str())
-        .collect();
-    let parents: BTreeSet<_> = paths
-        .iter()
-        .flat_map(|path| list_ancestors(path))
-        .map(|path| split_path(path).0)
-        .collect();
-    // The versions are safe in the store either way, so a failure does not fail the commit.
-    if !should_sync_separately(paths.len().max(parents.len())) {
-        let _ = sync_file_system(&workdir.root);
-        return;
-    }
-    let mut directories = DirectoryCache::new(&workdir.root);
-    for path in paths {
-        let _ = directories
-            .open_parent(path)
-            .and_then(|(directory, name)| directory.open_file(name)?.0.sync_all());
-    }
-    for parent in parents {
-        let _ = workdir
-            .root
-            .open_descendant(parent)
-            .and_then(|directory| directory.sync());
-    }
-}
-
 /// Returns how many of `candidates`, at least one, go into the next transaction.
 fn measure_batch(candidates: &[Candidate]) -> usize {
     let (mut memory_bytes, mut content_bytes) = (0, 0);
@@ -556,18 +479,4 @@ fn count_digests(files: &[(TreePath, Record)]) -> HashMap<Digest, u64> {
         *counts.entry(*record.content.get_digest()).or_default() += 1;
     }
     counts
-}
-
-fn encode_journal(files: &[WrittenFile]) -> Vec<u8> {
-    let mut journal = Vec::new();
-    journal.write_list(files, |output, file| {
-        output.write_bytes(file.path.as_bytes());
-        Fingerprint {
-            digest: *file.content.get_digest(),
-            executable: file.executable,
-        }
-        .encode(output);
-        output.write_u8(file.stat.executable.into());
-    });
-    journal
 }

@@ -99,6 +99,7 @@ impl Repository {
                     record,
                     entry: None,
                     has_lost_base: false,
+                    has_moved_base: false,
                 }));
                 true
             });

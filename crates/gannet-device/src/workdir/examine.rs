@@ -49,7 +49,7 @@ pub(super) struct Alternatives {
     /// The versions that the file may adopt if it has their content.
     pub adoptable: Vec<FileEntry>,
     /// Whether the file must be committed even if it is unchanged.
-    pub is_base_lost: bool,
+    pub needs_version: bool,
 }
 
 /// Reads the files of one commit. It may be shared between threads.
@@ -240,7 +240,7 @@ impl Examiner<'_> {
         let stat = stat.to_cached(self.clock_ns);
         match &candidate.record {
             Some(record)
-                if record.get_fingerprint() == fingerprint && !alternatives.is_base_lost =>
+                if record.get_fingerprint() == fingerprint && !alternatives.needs_version =>
             {
                 Some(Verdict::Unchanged(Record {
                     stat,

@@ -7,6 +7,7 @@
 
 mod checkout;
 mod commit;
+mod commit_recovery;
 mod destination;
 mod error;
 mod evict;

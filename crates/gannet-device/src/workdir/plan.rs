@@ -8,6 +8,7 @@ use super::{
     Locked, Workdir,
     record::Record,
     state::{StateUpdate, Variable},
+    versions::LiveVersions,
 };
 use crate::{FileEntry, Result, Tree, TreeCursor, TreePath};
 
@@ -19,6 +20,9 @@ pub(super) struct Task {
     pub entry: Option<FileEntry>,
     /// Whether the store lacks the record's version, so that the file may be its only copy.
     pub has_lost_base: bool,
+    /// Whether the record's version has moved to or from a conflict name, so that a missing file is
+    /// a deletion that a commit must still record.
+    pub has_moved_base: bool,
 }
 
 /// What a checkout must do. Each list is in path order.
@@ -72,6 +76,7 @@ impl Workdir {
             && self.state.get_variable(Variable::RecordCursor)?.is_some();
         let mut update = StateUpdate::default();
         let mut tasks = Vec::new();
+        let versions = LiveVersions::new(tree)?;
         let mut compare =
             |path: TreePath, record: Option<Record>, entry: Option<FileEntry>| -> Result<()> {
                 match (record, entry) {
@@ -86,6 +91,9 @@ impl Workdir {
                     }
                     (record, entry) => tasks.push(Task {
                         has_lost_base: lost_bases.contains(&path),
+                        has_moved_base: record
+                            .as_ref()
+                            .map_or(Ok(false), |record| versions.has_moved(&path, &record.base))?,
                         path,
                         record,
                         entry,

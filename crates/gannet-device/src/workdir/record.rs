@@ -61,16 +61,7 @@ impl Record {
 
     /// Appends the encoding, which starts with the [`STAT_BYTES`] of the metadata.
     pub fn encode(&self, output: &mut Vec<u8>) {
-        let stat = &self.stat;
-        for field in [
-            stat.size,
-            stat.mtime_ns as u64,
-            stat.ctime_ns as u64,
-            stat.inode,
-        ] {
-            output.write_raw(&field.to_le_bytes());
-        }
-        output.write_u8(stat.executable.into());
+        encode_stat(output, &self.stat);
         output.write_u8(self.executable.into());
         output.write_raw(self.content.get_digest());
         let blocks = match &self.content {
@@ -124,6 +115,18 @@ impl Fingerprint {
             executable: reader.read_bool("executable flag")?,
         })
     }
+}
+
+pub(super) fn encode_stat(output: &mut Vec<u8>, stat: &FileStat) {
+    for field in [
+        stat.size,
+        stat.mtime_ns as u64,
+        stat.ctime_ns as u64,
+        stat.inode,
+    ] {
+        output.write_raw(&field.to_le_bytes());
+    }
+    output.write_u8(stat.executable.into());
 }
 
 /// Decodes the start of an encoded [`Record`].

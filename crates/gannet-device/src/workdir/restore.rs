@@ -152,14 +152,9 @@ impl Repository {
         drop(versions);
         let find_entry = |path: &TreePath| entries.iter().find(|entry| entry.path == *path);
         let is_shown = |entry: &&FileEntry| {
-            shown_base.as_ref().is_some_and(|base| {
-                entry.base.source_path == *path
-                    && entry
-                        .base
-                        .versions
-                        .iter()
-                        .any(|version| base.versions.contains(version))
-            })
+            shown_base
+                .as_ref()
+                .is_some_and(|base| entry.base.overlaps(base))
         };
         let kept = match kept_copy {
             Some(copy) => find_entry(copy).or(copies.iter().find(|entry| entry.path == *copy)),

@@ -1,7 +1,7 @@
 //! The database in `.gannet/`: each file's record, the paths that are behind the tree, and the
 //! journal of an unfinished commit or checkout.
 
-use std::path::Path;
+use std::{collections::HashMap, path::Path};
 
 use gannet_core::{
     BlockId,
@@ -17,7 +17,7 @@ use super::{
     filesystem::FileStat,
     record::{Record, decode_stat},
 };
-use crate::{BlockContent, ContentRef, TreePath, content::Digest};
+use crate::{Base, BlockContent, CONFLICT_MARKER, ContentRef, TreePath, content::Digest};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -61,6 +61,9 @@ pub(super) struct StateUpdate {
     pub settled: Vec<TreePath>,
     pub variables: Vec<(Variable, Option<Vec<u8>>)>,
 }
+
+/// By source path, the path and the base of each file that was checked out as a conflict copy.
+pub(super) type CopyBases = HashMap<TreePath, Vec<(TreePath, Base)>>;
 
 pub(super) struct State(Database);
 
@@ -120,6 +123,21 @@ impl State {
             );
             Ok(())
         })
+    }
+
+    pub fn list_copy_bases(&self) -> Result<CopyBases> {
+        let mut bases = CopyBases::new();
+        self.for_each_row("", |path, record| {
+            if path.contains(CONFLICT_MARKER) {
+                let base = decode_record(record.to_vec())?.base;
+                bases
+                    .entry(base.source_path.clone())
+                    .or_default()
+                    .push((TreePath::new_unchecked(path), base));
+            }
+            Ok(())
+        })?;
+        Ok(bases)
     }
 
     /// Visits the metadata of every record at or below `path`, in path order. The empty path is the root.

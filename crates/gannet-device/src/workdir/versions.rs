@@ -1,29 +1,36 @@
 //! Relates records to the tree and the history.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    borrow::Borrow,
+    cell::OnceCell,
+    collections::{BTreeSet, HashMap},
+};
 
 use super::{
     Workdir,
-    record::{Fingerprint, Record},
-    state::{StateUpdate, Variable},
+    record::Fingerprint,
+    state::{CopyBases, State, StateUpdate, Variable},
 };
 use crate::{Base, FileEntry, Result, Tree, TreeCursor, TreePath};
 
 /// A tree, with its conflict copies indexed by the path that they were written to.
-pub(super) struct LiveVersions {
-    pub tree: Tree,
+pub(super) struct LiveVersions<T = Tree> {
+    pub tree: T,
     conflict_copies: HashMap<TreePath, Vec<FileEntry>>,
+    /// Read when it is first needed, which is rare.
+    copy_bases: OnceCell<CopyBases>,
 }
 
-impl LiveVersions {
-    pub fn new(tree: Tree) -> Result<Self> {
-        let conflicts = tree.list_conflicts()?.into_iter();
+impl<T: Borrow<Tree>> LiveVersions<T> {
+    pub fn new(tree: T) -> Result<Self> {
+        let conflicts = tree.borrow().list_conflicts()?.into_iter();
         let conflict_copies = conflicts
             .map(|conflict| (conflict.path, conflict.copies))
             .collect();
         Ok(Self {
             tree,
             conflict_copies,
+            copy_bases: OnceCell::new(),
         })
     }
 
@@ -37,6 +44,7 @@ impl LiveVersions {
         let copies = self.get_conflict_copies(path).iter().cloned();
         Ok(self
             .tree
+            .borrow()
             .get_file(path)?
             .into_iter()
             .chain(copies)
@@ -46,27 +54,54 @@ impl LiveVersions {
     /// Returns whether any version of `base` is still visible under some name.
     pub fn is_live(&self, base: &Base) -> Result<bool> {
         let entries = self.list_entries(&base.source_path)?;
-        Ok(entries.iter().any(|entry| {
-            entry.base.source_path == base.source_path
-                && entry
-                    .base
-                    .versions
-                    .iter()
-                    .any(|version| base.versions.contains(version))
-        }))
+        Ok(entries.iter().any(|entry| entry.base.overlaps(base)))
     }
 
-    /// Returns the versions that a changed file at `path` can be based on with no new operation,
-    /// if it has their content. There are none while its own base is live and must be superseded.
-    pub fn list_adoptable(
-        &self,
-        path: &TreePath,
-        record: Option<&Record>,
-    ) -> Result<Vec<FileEntry>> {
-        match record {
-            Some(record) if self.is_live(&record.base)? => Ok(Vec::new()),
-            _ => self.list_entries(path),
+    /// Returns whether `base`, which the file at `path` no longer shows in the tree, is visible under another name.
+    pub fn has_moved(&self, path: &TreePath, base: &Base) -> Result<bool> {
+        let is_possible = base.source_path != *path || !self.get_conflict_copies(path).is_empty();
+        Ok(is_possible && self.is_live(base)?)
+    }
+
+    /// Returns the versions that a file at `path` can be based on, with no new operation, if it has
+    /// their content. A version that another file is based on is left out, since deleting that file
+    /// would then remove both.
+    pub fn list_unclaimed(&self, path: &TreePath, state: &State) -> Result<Vec<FileEntry>> {
+        let mut unclaimed = Vec::new();
+        for entry in self.list_entries(path)? {
+            let source_path = &entry.base.source_path;
+            let copy_bases = match self.copy_bases.get() {
+                Some(bases) => bases,
+                None => {
+                    let bases = state.list_copy_bases()?;
+                    self.copy_bases.get_or_init(|| bases)
+                }
+            };
+            let source_record = if source_path == path {
+                None
+            } else {
+                state.get_record(source_path)?
+            };
+            let mut claims = (copy_bases.get(source_path).into_iter().flatten())
+                .filter(|(copy_path, _)| copy_path != path)
+                .map(|(_, base)| base)
+                .chain(source_record.as_ref().map(|record| &record.base));
+            if !claims.any(|base| base.overlaps(&entry.base)) {
+                unclaimed.push(entry);
+            }
         }
+        Ok(unclaimed)
+    }
+}
+
+impl Base {
+    /// Returns whether superseding one of the two bases would supersede a version of the other.
+    pub(super) fn overlaps(&self, other: &Base) -> bool {
+        self.source_path == other.source_path
+            && self
+                .versions
+                .iter()
+                .any(|version| other.versions.contains(version))
     }
 }
 

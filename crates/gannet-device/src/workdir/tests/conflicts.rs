@@ -182,3 +182,49 @@ fn restore_of_an_absent_version_has_it_fetched() {
     restore(&other, "file", &first_commit).unwrap();
     assert!(other.read_files()["file"] == generate_bytes(1, 10_000));
 }
+
+#[test]
+fn copy_that_takes_over_a_directory_name_is_kept() {
+    for commits_in_between in [false, true] {
+        let [left, right] = create_replicas();
+        left.write_file("name", "file");
+        right.write_file("name/inner", "inner");
+        converge(&left, &right);
+        let copy = left
+            .read_files()
+            .into_keys()
+            .find(|path| path != "name/inner")
+            .unwrap();
+        fs::remove_dir_all(left.get_path("name")).unwrap();
+        fs::copy(left.get_path(&copy), left.get_path("name")).unwrap();
+        if commits_in_between {
+            left.commit();
+        }
+        left.remove_file(&copy);
+        converge(&left, &right);
+        assert_eq!(right.read_files(), [("name".into(), "file".into())].into());
+    }
+}
+
+#[test]
+fn copy_renamed_over_a_file_that_another_device_deleted_is_kept() {
+    let (left, right, copy) = create_conflict();
+    let expected = left.read_text(&copy).unwrap();
+    right.remove_file("a.txt");
+    left.pull(&right);
+    fs::rename(left.get_path(&copy), left.get_path("a.txt")).unwrap();
+    converge(&left, &right);
+    assert_eq!(right.list_texts(), [expected]);
+}
+
+#[test]
+fn file_renamed_over_an_equal_one_that_another_device_deleted_is_kept() {
+    let [left, right] = create_replicas();
+    left.write_file("source", "same");
+    left.write_file("target", "same");
+    converge(&left, &right);
+    right.remove_file("target");
+    fs::rename(left.get_path("source"), left.get_path("target")).unwrap();
+    converge(&left, &right);
+    assert_eq!(right.list_texts(), ["same"]);
+}

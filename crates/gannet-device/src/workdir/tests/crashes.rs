@@ -1,34 +1,9 @@
 //! Edits and crashes at every point of a commit and a checkout, and restored backups.
 
-use std::{cell::Cell, rc::Rc};
-
 use super::*;
 
 /// Above the number of fault points that one file passes.
 const FAULT_POINT_BOUND: usize = 10;
-
-/// Runs `action`, calling `visit` with the index of each fault point, and failing the one at `crash_index`.
-fn run_with_faults<T>(
-    crash_index: usize,
-    mut visit: impl FnMut(usize) + 'static,
-    action: impl FnOnce() -> Result<T>,
-) -> usize {
-    let count = Rc::new(Cell::new(0));
-    let hook_count = count.clone();
-    FAULT_HOOK.set(Some(Box::new(move || {
-        let index = hook_count.replace(hook_count.get() + 1);
-        visit(index);
-        match index == crash_index {
-            true => Err(Error::Output(io::ErrorKind::Interrupted.into())),
-            false => Ok(()),
-        }
-    })));
-    let has_crashed = action().is_err();
-    FAULT_HOOK.set(None);
-    assert_eq!(has_crashed, crash_index < count.get());
-    assert!(count.get() < FAULT_POINT_BOUND);
-    count.get()
-}
 
 /// Gives `local` an incoming change of `path` from `old` to `new`, which is not checked out yet.
 fn prepare_change(
@@ -118,6 +93,7 @@ fn check_edits_survive(old: Option<&str>, new: Option<&str>) {
             for line in lines.take() {
                 assert!(texts.contains(&line), "{old:?} to {new:?} lost {line:?}");
             }
+            assert!(point_count < FAULT_POINT_BOUND);
             if point_count <= crash_index {
                 break;
             }
@@ -230,4 +206,22 @@ fn open_working_directory_notices_that_it_was_replaced() {
         result,
         Err(Error::Workdir(WorkdirError::MissingMarker { .. }))
     ));
+}
+
+#[test]
+fn file_put_back_after_an_interrupted_commit_of_its_deletion_is_kept() {
+    let [local] = create_replicas();
+    for crash_index in 0..2 {
+        local.write_file("file", "text");
+        local.commit();
+        local.remove_file("file");
+        run_with_faults(
+            crash_index,
+            |_| {},
+            || local.workdir.commit(&CommitOptions::default()),
+        );
+        local.write_file("file", "text");
+        converge(&local, &local);
+        assert_eq!(local.list_texts(), ["text"]);
+    }
 }

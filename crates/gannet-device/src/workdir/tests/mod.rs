@@ -3,13 +3,16 @@
 mod conflicts;
 mod crashes;
 mod files;
+mod ledger;
+mod random_operations;
 mod selection;
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    rc::Rc,
 };
 
 use gannet_core::{
@@ -30,6 +33,28 @@ thread_local! {
 
 pub(super) fn run_fault_hook() -> Result<()> {
     FAULT_HOOK.with_borrow_mut(|hook| hook.as_mut().map_or(Ok(()), |hook| hook()))
+}
+
+/// Runs `action`, calling `visit` with the index of each fault point, and failing the one at `crash_index`.
+fn run_with_faults<T>(
+    crash_index: usize,
+    mut visit: impl FnMut(usize) + 'static,
+    action: impl FnOnce() -> Result<T>,
+) -> usize {
+    let count = Rc::new(Cell::new(0));
+    let hook_count = count.clone();
+    FAULT_HOOK.set(Some(Box::new(move || {
+        let index = hook_count.replace(hook_count.get() + 1);
+        visit(index);
+        match index == crash_index {
+            true => Err(Error::Output(io::ErrorKind::Interrupted.into())),
+            false => Ok(()),
+        }
+    })));
+    let has_crashed = action().is_err();
+    FAULT_HOOK.set(None);
+    assert_eq!(has_crashed, crash_index < count.get());
+    count.get()
 }
 
 /// A device with one repository and its working directory.

@@ -1,0 +1,58 @@
+//! Seeded random edits on three replicas, interleaved with each step of a sync and with crashes.
+
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{
+    ledger::{Ledger, list_seeds},
+    *,
+};
+
+const STEP_COUNT: usize = 200;
+
+fn run_seed(seed: u64) {
+    eprintln!("seed {seed}");
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let replicas = create_replicas::<3>();
+    let options = CommitOptions {
+        allow_mass_deletion: true,
+        ..CommitOptions::default()
+    };
+    let mut ledger = Ledger::default();
+    for _ in 0..STEP_COUNT {
+        let [replica, source] = [(); 2].map(|()| replicas.choose(&mut rng).unwrap());
+        let (workdir, root) = (&replica.workdir, replica.workdir.get_root());
+        let step = rng.random_range(0..11);
+        let crash_index = rng.random_range(0..if step < 6 { 6 } else { 30 });
+        eprintln!("step {step} in {}, crash at {crash_index}", root.display());
+        match step {
+            0..4 => ledger.edit_randomly(root, &mut rng),
+            4..6 => _ = run_with_faults(crash_index, |_| {}, || workdir.commit(&options)),
+            6..9 => ledger.observe_update(root, || {
+                run_with_faults(crash_index, |_| {}, || workdir.checkout(None)) > crash_index
+            }),
+            _ => {
+                replica.pull_operations(source);
+                if rng.random_bool(0.7) {
+                    replica.pull_content(source);
+                }
+            }
+        }
+    }
+    replicas
+        .iter()
+        .for_each(|replica| drop(replica.workdir.commit(&options).unwrap()));
+    for _ in 0..2 {
+        replicas
+            .iter()
+            .for_each(|replica| replicas.iter().for_each(|source| replica.pull(source)));
+    }
+    converge(&replicas[0], &replicas[1]);
+    converge(&replicas[1], &replicas[2]);
+    ledger.check_final_directory(replicas[0].workdir.get_root());
+}
+
+#[test]
+fn random_operations_with_crashes_lose_nothing() {
+    list_seeds(8).for_each(run_seed);
+}

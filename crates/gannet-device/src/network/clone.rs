@@ -60,9 +60,9 @@ pub fn clone_repository(
     Ok((clone.repository, result?))
 }
 
-/// Gives a repository that has no name on this device the one that its creator chose.
+/// Names a repository on this device as its creator did, once that is known.
 pub(super) fn adopt_shared_name(repository: &Repository) -> Result<()> {
-    if repository.get_config()?.name.is_empty()
+    if repository.get_state()?.get_position() > 0
         && let Some(name) = repository.get_shared_name()?
         && crate::keyring::check_name(&name).is_ok()
     {

@@ -35,6 +35,9 @@ const TREE_UPDATE_DELAY: Duration = Duration::from_millis(20);
 /// The least wait between checkouts while content is still arriving.
 const MIN_CHECKOUT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long the end of a sync waits for abandoned blocking work, such as a name lookup.
+const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(250);
+
 /// Receives the events of a sync, from any thread. It must return quickly.
 pub type EventCallback<'a> = &'a (dyn Fn(SyncEvent) + Sync);
 
@@ -121,6 +124,7 @@ pub fn sync(
     let with_content = remotes.iter().filter(|(_, remote)| !remote.operations_only);
     let content_repositories: BTreeSet<_> = with_content.map(|(id, _)| *id).collect();
     let plans = group_remotes(remotes, options.idle_timeout);
+    let mut has_current_wants = false;
     if !plans.is_empty() {
         let runtime = Builder::new_current_thread()
             .enable_all()
@@ -132,6 +136,11 @@ pub fn sync(
             let outcomes = transfer.run(plans, options).await;
             Ok::<_, Error>((outcomes, transfer.tree_errors.into_inner()))
         })?;
+        runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+        // Every remote settled, which happens only after the wants are updated.
+        has_current_wants = !content_repositories.is_empty()
+            && tree_errors.is_empty()
+            && outcomes.iter().all(|outcome| outcome.error.is_none());
         report.add_outcomes(&outcomes);
         for (repository, error) in tree_errors {
             report.add_local_problem(repository, error);
@@ -140,6 +149,19 @@ pub fn sync(
     let mut awaited_count = 0;
     for repository in repositories {
         let id = repository.get_id();
+        let is_unnamed = configs
+            .get(&id)
+            .is_some_and(|config| config.name.is_empty());
+        if is_unnamed
+            && report.operations_received > 0
+            && let Err(error) = super::clone::adopt_shared_name(repository)
+        {
+            report.add_local_problem(id, error);
+        }
+        // A bare repository that wants nothing has no pending file, and its tree can stay closed.
+        if has_current_wants && !directories.contains_key(&id) && !may_have_wants(device, &id) {
+            continue;
+        }
         match finish_repository(
             repository,
             directories.contains_key(&id),
@@ -305,16 +327,16 @@ impl SyncDelegate for Transfer<'_> {
 
     async fn has_pending_content(&self) -> bool {
         let (device, repositories) = (self.device.clone(), self.content_repositories.clone());
-        let has_wants = move |repository: &RepositoryId| {
-            let store = device.get_block_store().ok();
-            store.is_some_and(|store| {
-                store
-                    .list_wants(repository, None, 1)
-                    .is_ok_and(|wants| !wants.is_empty())
-            })
-        };
-        run_blocking(move || repositories.iter().any(has_wants)).await
+
+        run_blocking(move || repositories.iter().any(|id| may_have_wants(&device, id))).await
     }
+}
+
+fn may_have_wants(device: &Device, repository: &RepositoryId) -> bool {
+    let wants = device
+        .get_block_store()
+        .map(|store| store.list_wants(repository, None, 1));
+    !matches!(wants, Ok(Ok(wants)) if wants.is_empty())
 }
 
 fn commit_directory(
@@ -347,9 +369,7 @@ fn finish_repository(
     if repository.get_state()?.get_position() == 0 {
         return Ok(0);
     }
-    if report.operations_received > 0 {
-        super::clone::adopt_shared_name(repository)?;
-    }
+
     let workdir = has_directory
         .then(|| Workdir::open_configured(repository))
         .transpose()?;

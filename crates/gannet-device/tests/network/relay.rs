@@ -318,3 +318,19 @@ fn second_relay_on_one_data_directory_is_refused() {
     let second = Relay::start(environment.configure_relay("relay"));
     assert!(matches!(second, Err(RelayError::DataDirectoryInUse { .. })));
 }
+
+#[test]
+fn bare_repository_counts_its_pending_files() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_pair(relay.get_url());
+    let bare = environment.copy_as_bare(&bob, &environment.get_path("bare"));
+    alice.commit_file("video", generate_bytes(1, 100_000));
+    alice.sync_with(&SyncOptions {
+        no_content: true,
+        ..create_options()
+    });
+    assert_eq!(bare.sync().files_pending, 1);
+    alice.sync_ok();
+    assert_eq!(bare.sync_ok().files_pending, 0);
+}

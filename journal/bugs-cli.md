@@ -9,3 +9,4 @@
 | Each saved file cost both daemons a lookup of every large file in the repository. | The same measurement, then `perf` |
 | With the home inside a working directory, a job's own writes were events that would start the next job. | Reading the code while testing that layout |
 | `sync` said nothing when it created a conflict, and a relay on `0.0.0.0` printed a URL that no other machine can use, with no remark. | A walk through the quick start |
+| The daemon logged nothing when a remote was unreachable or refused it. | Reading its log while a link was toggled in a network namespace |

@@ -43,6 +43,8 @@ pub(super) struct Supervisor {
     /// The directories that cannot be watched, with when they were last tried while present.
     unwatched: HashMap<PathBuf, Option<Instant>>,
     settings_error: Option<String>,
+    /// The log lines that describe the connections as last seen.
+    connection_states: HashSet<String>,
 }
 
 impl Supervisor {
@@ -59,6 +61,7 @@ impl Supervisor {
             roots: HashMap::new(),
             unwatched: HashMap::new(),
             settings_error: None,
+            connection_states: HashSet::new(),
         };
         supervisor.reload_settings()?;
         Ok(supervisor)
@@ -83,6 +86,7 @@ impl Supervisor {
             }
             if restart_if_elapsed(&mut watch_check_time, WATCH_CHECK_INTERVAL) {
                 self.check_watches();
+                self.log_connection_changes();
             }
             if restart_if_elapsed(&mut release_time, MEMORY_RELEASE_INTERVAL) {
                 let device = &self.services.device;
@@ -129,6 +133,29 @@ impl Supervisor {
         if self.services.control.take_sync_request() {
             self.services.request_sync();
         }
+    }
+
+    /// Logs each state once, however often a remote is retried.
+    fn log_connection_changes(&mut self) {
+        let mut states = HashSet::new();
+        for remote in self.services.network.get_status().remotes {
+            let address = remote.url.format_authority();
+            states.extend(match remote.is_connected {
+                true => Some(format!("connected to {address}")),
+                false => remote
+                    .error
+                    .map(|error| format!("cannot reach {address}: {error}")),
+            });
+            for (repository, error) in remote.repository_errors {
+                states.insert(format!(
+                    "cannot sync repository {repository:.12} with {address}: {error}"
+                ));
+            }
+        }
+        states
+            .difference(&self.connection_states)
+            .for_each(|state| tracing::info!("{state}"));
+        self.connection_states = states;
     }
 
     fn reload_settings(&mut self) -> Result<()> {

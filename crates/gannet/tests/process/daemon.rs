@@ -82,12 +82,13 @@ fn work_done_while_the_relay_is_down_is_sent_when_it_returns() {
     let environment = Environment::new();
     let mut relay = environment.start_relay("relay");
     let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
-    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    let mut daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
     relay.kill();
     alice.write_file("notes.md", "offline");
     wait_until("the daemon commits", || {
         alice.get_status()["operations_not_held"] == 1
     });
+    daemons[0].wait_for_log("cannot reach");
 
     relay.restart();
 

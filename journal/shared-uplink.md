@@ -30,3 +30,24 @@ downloads dominate there.
 
 **Cost.** A device that is alone with foreign segments, such as one that refills a wiped relay, waits one more round
 trip. If the author of a needed segment is absent, its neighbours wait up to 8 round trips and then all send it.
+
+## Tip updates
+
+A trace of four devices on a 50 ms link showed what polling leaves: a neighbour's segment that becomes durable just after
+one `Poll` is answered is noticed only by the next, a whole round trip later. The responder is already woken when a
+repository changes, to recheck membership. It now also sends `Tips` again when a stated log of another author has advanced.
+This is not an `Ack`, because an unsolicited one would end the wait for a poll and so shorten the deferral.
+
+One run each, side by side on four cores, release build, simulated devices, 20 to 1,000 missing operations:
+
+| Group | Samples | Median sync over floor | Worst sync over floor |
+|---|---|---|---|
+| The storm's camps | 280 | 1.40 → 1.35 | 2.58 → 1.73 |
+| The storm's ships | 240 | 1.27 → 1.20 | 1.80 → 1.67 |
+
+Two causes remain, neither in the transport, which sent 1.10 times the bytes that the relay wrote to it.
+
+- A device's later segments leave only after it hears that their foreign predecessors are held, which is one round trip
+  more than the floor allows. A relay that kept such segments until their predecessors arrive would save it. Not built.
+- `Done` describes a snapshot after the device's push, so each device also downloads what its neighbours pushed meanwhile.
+  The floor does not count those bytes. On one ship, 64 kB of uploads and 202 kB of downloads became 928 kB on the wire.

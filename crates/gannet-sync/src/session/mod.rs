@@ -32,6 +32,8 @@ pub const MAX_FRAME_BYTES: usize = 256 * 1024;
 pub const MAX_OPEN_EXCHANGE_COUNT: usize = 1024;
 /// The most tips that one side states in one exchange, which bounds the logs of a repository.
 pub const MAX_TIP_COUNT: usize = 100_000;
+/// The most `Tips` messages that follow the responder's first ones in one exchange.
+const MAX_TIP_UPDATE_COUNT: u64 = 64;
 
 /// Counters of one session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -13,7 +13,8 @@ use super::{
     ledger::Ledger,
 };
 use crate::session::{
-    Channel, ExchangeError, MAX_TIP_COUNT, Message, Open, RepositoryName, SessionError, Statistics,
+    Channel, ExchangeError, MAX_TIP_COUNT, MAX_TIP_UPDATE_COUNT, Message, Open, RepositoryName,
+    SessionError, Statistics,
     access::build_grant_chain,
     frontier::{Comparison, decode_locators, list_samples, send_tips},
     outbox::Outbox,
@@ -43,6 +44,7 @@ pub(super) struct Exchange {
     first_flight: Vec<Point>,
     sent_segment_count: u64,
     ack_count: u64,
+    tip_update_count: u64,
     deferral: Deferral,
     has_ended: bool,
     is_pushed: bool,
@@ -135,6 +137,7 @@ impl Exchange {
             first_flight: Vec::new(),
             sent_segment_count: 0,
             ack_count: 0,
+            tip_update_count: 0,
             deferral: Deferral::default(),
             has_ended: stated_tips.is_empty() || job.is_pull_only,
             is_pushed: false,
@@ -198,6 +201,18 @@ impl Exchange {
                 if is_last {
                     self.tips_phase = TipsPhase::Received;
                 }
+            }
+            Message::Tips {
+                locators,
+                is_last: true,
+            } if self.tip_update_count < MAX_TIP_UPDATE_COUNT => {
+                self.tip_update_count += 1;
+                decode_locators(
+                    locators,
+                    true,
+                    &mut self.receiver.decoder,
+                    &mut self.remote_tips,
+                )?;
             }
             Message::Ack { locators }
                 if self.ack_count < self.sent_segment_count + self.deferral.get_poll_count() =>

@@ -8,7 +8,8 @@ use gannet_core::{
 };
 
 use crate::session::{
-    Channel, ExchangeError, MAX_TIP_COUNT, Message, Open, Refusal, SessionError, Statistics,
+    Channel, ExchangeError, MAX_TIP_COUNT, MAX_TIP_UPDATE_COUNT, Message, Open, Refusal,
+    SessionError, Statistics,
     access::MAX_REVOKED_PUSH_BYTES,
     frontier::{Comparison, TIP_PAGE_COUNT, decode_locators, encode_locators, send_tips},
     outbox::Outbox,
@@ -63,6 +64,9 @@ pub(super) struct Exchange {
     presumed: Vec<Point>,
     has_ended: bool,
     is_ack_due: bool,
+    /// Whether the repository has changed since its tips were last listed, and the updates sent.
+    is_update_due: bool,
+    update_count: u64,
     /// The position of the state that the latest `Tips` or `Ack` described.
     acknowledged_position: u64,
     pushed_bytes: usize,
@@ -94,6 +98,8 @@ impl Exchange {
             presumed: Vec::new(),
             has_ended: !open.has_tips,
             is_ack_due: false,
+            is_update_due: false,
+            update_count: 0,
             acknowledged_position: state.get_position(),
             pushed_bytes: 0,
             encoder: SegmentEncoder::default(),
@@ -163,6 +169,11 @@ impl Exchange {
         self.is_ack_due = true;
     }
 
+    /// Records that the repository gained operations, perhaps some that the initiator is about to push.
+    pub(super) fn notify_changed(&mut self) {
+        self.is_update_due = true;
+    }
+
     /// Moves through the phases, and queues every message other than segments and `Done`.
     pub(super) fn advance(
         &mut self,
@@ -192,6 +203,12 @@ impl Exchange {
                     locators: encode_locators(&tips, &mut self.encoder),
                 },
             );
+        }
+        if std::mem::take(&mut self.is_update_due)
+            && !self.has_ended
+            && self.update_count < MAX_TIP_UPDATE_COUNT
+        {
+            self.send_tip_update(history, channel, outbox)?;
         }
         match is_settled {
             Ok(true) if self.is_over_quota() => Err(Refusal::Revoked.into()),
@@ -276,6 +293,30 @@ impl Exchange {
             self.presumed = comparison.presumed;
         }
         self.phase = Phase::Streaming;
+        Ok(())
+    }
+
+    /// Tells the initiator of stated logs that other devices have pushed, so that it need not poll for them.
+    fn send_tip_update(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        outbox: &mut Outbox,
+    ) -> Result<(), Stop> {
+        let state = history.get_state_or_empty(&self.get_repository())?;
+        let position = self.acknowledged_position;
+        let mut tips = self.list_tips(&state, position);
+        if tips
+            .iter()
+            .all(|tip| state.get_log_author(&tip.log) == Some(self.peer))
+        {
+            // The next `Ack` reports these.
+            self.acknowledged_position = position;
+            return Ok(());
+        }
+        tips.truncate(TIP_PAGE_COUNT);
+        send_tips(&tips, &mut self.encoder, channel, outbox);
+        self.update_count += 1;
         Ok(())
     }
 

@@ -49,6 +49,8 @@ pub struct Responder {
     /// `Some(is_all)` after a `Watch`.
     watch: Option<bool>,
     changed: BTreeSet<RepositoryId>,
+    /// The repositories whose open exchanges have not been told of a change yet.
+    updated: BTreeSet<RepositoryId>,
     outbox: Outbox,
     batches: BatchQueue,
     events: VecDeque<ResponderEvent>,
@@ -67,6 +69,7 @@ impl Responder {
             authorized: HashMap::new(),
             watch: None,
             changed: BTreeSet::new(),
+            updated: BTreeSet::new(),
             outbox: Outbox::default(),
             batches: BatchQueue::default(),
             events: VecDeque::new(),
@@ -85,10 +88,11 @@ impl Responder {
     }
 
     /// Records that `repository` gained operations. The next `poll_frame` rechecks the initiator's
-    /// membership, and tells it of the change if it watches.
+    /// membership, and tells it of the change if it watches or is pushing the same logs.
     pub fn notify_changed(&mut self, repository: RepositoryId) {
         if self.is_interested(&repository) {
             self.changed.insert(repository);
+            self.updated.insert(repository);
         }
     }
 
@@ -292,11 +296,15 @@ impl Session for Responder {
         let mut order = Vec::with_capacity(self.exchanges.len());
         let mut stops = Vec::new();
         for (&channel, exchange) in &mut self.exchanges {
+            if self.updated.contains(&exchange.get_repository()) {
+                exchange.notify_changed();
+            }
             match exchange.advance(history, channel, &mut self.outbox) {
                 Ok(()) => order.push((exchange.count_remaining(), channel)),
                 Err(stop) => stops.push((channel, stop)),
             }
         }
+        self.updated.clear();
         for (channel, stop) in stops {
             self.stop_exchange(channel, stop);
         }

@@ -1,0 +1,298 @@
+//! A relay and its devices: set-up, servers, audits and convergence.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
+
+use crate::{
+    content::{MARKER, find_cleartext},
+    device::Device,
+    process::Process,
+    record::{Event, Exit, OBSERVER, RELAY, Recorder},
+};
+
+const DEVICE_COUNT: usize = 3;
+/// Below the ephemeral range, so that no client takes it during a restart. Devices use the following ports.
+const RELAY_PORT: usize = 17447;
+const SYNC_TIMEOUT_SECONDS: &str = "120";
+
+/// The nodes of one repository, all stored below one directory.
+pub struct Fleet<'a> {
+    /// The members that write.
+    pub devices: Vec<Device<'a>>,
+    /// The record of this fleet.
+    pub recorder: &'a Recorder,
+    /// The directory of all stores and working directories.
+    pub root: PathBuf,
+    /// The running servers, by node name.
+    pub servers: Mutex<BTreeMap<String, Process>>,
+    binary: &'a Path,
+}
+
+impl<'a> Fleet<'a> {
+    /// Opens the fleet below `data_directory`, and sets it up from nothing unless the record says that it is ready.
+    pub fn open(binary: &'a Path, recorder: &'a Recorder, data_directory: &Path) -> Result<Self> {
+        let root = std::path::absolute(data_directory)?.join("gannet-check");
+        let mut fleet = Self {
+            devices: Vec::new(),
+            recorder,
+            root,
+            servers: Mutex::default(),
+            binary,
+        };
+        fleet.devices = (0..DEVICE_COUNT)
+            .map(|index| fleet.get_device(&format!("device{index}")))
+            .collect();
+        if recorder.lock_checker().repository_url.is_none() {
+            fleet.create_repository()?;
+        }
+        Ok(fleet)
+    }
+
+    /// Returns the device `name`, which need not exist yet.
+    pub fn get_device(&self, name: &str) -> Device<'a> {
+        Device::new(self.binary, self.recorder, &self.root, name)
+    }
+
+    fn create_repository(&self) -> Result<()> {
+        remove_directory(&self.root)?;
+        fs::create_dir_all(&self.root)?;
+        for directory in self.root.ancestors().take(3) {
+            File::open(directory)?.sync_all()?;
+        }
+        let relay_url = self.start_server(RELAY, &[])?;
+        let (creator, others) = (&self.devices[0], &self.devices[1..]);
+        let directory = creator.directory.display().to_string();
+        let output =
+            creator.run_setup(&["init", &directory, "--relay", &relay_url, "--name", MARKER])?;
+        let repository_url = output["url"]
+            .as_str()
+            .context("init printed no url")?
+            .to_owned();
+        for member in others.iter().chain([&self.get_device(OBSERVER)]) {
+            let output = member.run_setup(&["id"])?;
+            let key = output["device_key"]
+                .as_str()
+                .context("id printed no device_key")?;
+            creator.run_setup(&[
+                "member",
+                "add",
+                key,
+                "--name",
+                &format!("{MARKER}-{}", member.name),
+            ])?;
+        }
+        creator.run_setup(&["sync"])?;
+        for member in others {
+            member.run_setup(&[
+                "clone",
+                &repository_url,
+                &member.directory.display().to_string(),
+            ])?;
+        }
+        self.recorder
+            .append_event(Event::Ready { repository_url })?;
+        self.kill_server(RELAY)
+    }
+
+    /// Starts the relay, or `serve` on the device `node`, at that node's fixed address, and returns its URL.
+    pub fn start_server(&self, node: &str, options: &[&str]) -> Result<String> {
+        let index = self.devices.iter().position(|device| device.name == node);
+        let mut command = Command::new(self.binary);
+        match index {
+            Some(index) => command
+                .arg("--home")
+                .arg(&self.devices[index].home)
+                .arg("serve"),
+            None => command.args(["relay", "--data"]).arg(self.root.join(RELAY)),
+        };
+        // Each fleet has its own loopback address, so that concurrent fleets never reach each other.
+        let hash = blake3::hash(self.root.as_os_str().as_encoded_bytes());
+        let [first, second, third, ..] = hash.as_bytes().map(|byte| byte % 250 + 1);
+        let port = RELAY_PORT + index.map_or(0, |index| index + 1);
+        command
+            .arg("--listen")
+            .arg(format!("127.{first}.{second}.{third}:{port}"));
+        let mut process = Process::spawn(command.args(options), &[])?;
+        let url = process.wait_for_url();
+        self.servers.lock().insert(node.to_owned(), process);
+        if url.is_err() {
+            self.kill_server(node)?;
+        }
+        url
+    }
+
+    /// Sends SIGKILL to the server of `node`, if it has one.
+    pub fn kill_server(&self, node: &str) -> Result<()> {
+        let Some(mut process) = self.servers.lock().remove(node) else {
+            return Ok(());
+        };
+        let exit = process.send_kill()?;
+        let stderr = if exit == Exit::Killed {
+            String::new()
+        } else {
+            process.read_stderr()?
+        };
+        self.recorder.append_event(Event::ServerExit {
+            node: node.to_owned(),
+            exit,
+            stderr,
+        })
+    }
+
+    /// Returns the length of the relay's history log without its preallocated zeros.
+    pub fn get_relay_log_length(&self) -> Result<u64> {
+        let bytes = fs::read(self.root.join(RELAY).join("history.log"))?;
+        Ok(get_data_length(&bytes) as u64)
+    }
+
+    /// Runs `action` for all devices concurrently.
+    pub fn map_devices<T: Send>(
+        &self,
+        action: impl Fn(&Device) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        thread::scope(|scope| {
+            let threads: Vec<_> = self
+                .devices
+                .iter()
+                .map(|device| scope.spawn(|| action(device)))
+                .collect();
+            threads
+                .into_iter()
+                .map(|thread| {
+                    thread
+                        .join()
+                        .map_err(|_| anyhow!("a device thread panicked"))?
+                })
+                .collect()
+        })
+    }
+
+    /// Records what each device and the stopped relay have kept, without letting any device push.
+    pub fn audit_nodes(&self) -> Result<()> {
+        self.map_devices(|device| device.audit_device())?;
+        if self.root.join(RELAY).exists() {
+            let matches = find_cleartext(&self.root.join(RELAY))?;
+            self.recorder
+                .append_event(Event::RelayScanned { matches })?;
+        }
+        self.start_server(RELAY, &[])?;
+        let directory = tempfile::tempdir()?;
+        let observer = Device::new(self.binary, self.recorder, directory.path(), OBSERVER);
+        copy_directory(&self.get_device(OBSERVER).home, &observer.home)?;
+        let url = self
+            .recorder
+            .lock_checker()
+            .repository_url
+            .clone()
+            .context("the record has no repository")?;
+        self.recorder.append_event(Event::RelayAuditStarted)?;
+        let output = observer.run_command(&[
+            "clone",
+            &url,
+            &observer.directory.display().to_string(),
+            "--timeout",
+            SYNC_TIMEOUT_SECONDS,
+        ])?;
+        if output.exit != Exit::Status(1) && observer.directory.exists() {
+            observer.record_state()?;
+        }
+        self.kill_server(RELAY)?;
+        self.recorder.append_event(Event::RelayAudited)
+    }
+
+    /// Runs exactly the syncs of P4: every device pushes, then every device syncs once.
+    pub fn converge_through_relay(&self) -> Result<()> {
+        self.start_server(RELAY, &[])?;
+        let run_pass = || {
+            self.map_devices(|device| {
+                Ok(device
+                    .run_command(&["sync", "--timeout", SYNC_TIMEOUT_SECONDS])?
+                    .exit)
+            })
+        };
+        run_pass()?;
+        let last_exits = run_pass()?;
+        self.kill_server(RELAY)?;
+        self.record_convergence(false, last_exits)
+    }
+
+    /// Runs the same two passes with no relay, against the device at `hub_index`.
+    pub fn converge_directly(&self, hub_index: usize) -> Result<()> {
+        let hub = &self.devices[hub_index];
+        let peer = &self.devices[(hub_index + 1) % self.devices.len()];
+        hub.run_command(&["commit"])?;
+        let hub_url = self.start_server(&hub.name, &[])?;
+        let run_sync = |device: &Device, url: &str| {
+            Ok(device
+                .run_command(&["sync", url, "--timeout", SYNC_TIMEOUT_SECONDS])?
+                .exit)
+        };
+        let run_pass = || {
+            self.map_devices(|device| {
+                if device.name == hub.name {
+                    Ok(None)
+                } else {
+                    run_sync(device, &hub_url).map(Some)
+                }
+            })
+        };
+        run_pass()?;
+        let mut last_exits: Vec<_> = run_pass()?.into_iter().flatten().collect();
+        self.kill_server(&hub.name)?;
+        // `serve` does not update the working directory; the hub's own next sync does.
+        last_exits.push(run_sync(hub, &self.start_server(&peer.name, &[])?)?);
+        self.kill_server(&peer.name)?;
+        self.record_convergence(true, last_exits)
+    }
+
+    fn record_convergence(&self, is_direct: bool, last_exits: Vec<Exit>) -> Result<()> {
+        let nodes = self.map_devices(|device| {
+            device.record_state()?;
+            device.run_command(&["export-history"])?;
+            device.run_command(&["status"])?;
+            Ok(device.name.clone())
+        })?;
+        self.recorder.append_event(Event::Converged {
+            nodes,
+            is_direct,
+            last_exits,
+        })
+    }
+}
+
+/// Returns the length of `bytes` without trailing zeros, and at least 1.
+pub fn get_data_length(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) + 1
+}
+
+/// Removes `directory` if it exists.
+pub fn remove_directory(directory: &Path) -> Result<()> {
+    if directory.exists() {
+        fs::remove_dir_all(directory)?;
+    }
+    Ok(())
+}
+
+/// Replaces `target` with a copy of `source` that keeps modes and modification times.
+pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
+    remove_directory(target)?;
+    let status = Command::new("cp")
+        .arg("-a")
+        .args([source, target])
+        .status()?;
+    ensure!(
+        status.success(),
+        "cannot copy {} to {}",
+        source.display(),
+        target.display()
+    );
+    Ok(())
+}

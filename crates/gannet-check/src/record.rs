@@ -1,0 +1,192 @@
+//! The record: one JSON object per line for each request, answer and fault.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+
+use crate::checker::Checker;
+
+/// The node name of the relay.
+pub const RELAY: &str = "relay";
+/// The node name of a member with a new home, which has cloned from the relay alone.
+pub const OBSERVER: &str = "observer";
+
+/// A path and a size. No size is used twice for one path, so the pair identifies one write.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub String, pub usize);
+
+/// The result of comparing bytes with the generated content.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Content {
+    /// Exactly the bytes of this version.
+    Valid(Version),
+    /// Partial or altered bytes.
+    Invalid { size: usize },
+}
+
+/// How a process ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exit {
+    /// It exited with this status.
+    Status(i32),
+    /// An injected SIGKILL ended it.
+    Killed,
+    /// A signal that was not injected ended it.
+    Crashed,
+    /// It exceeded the command timeout.
+    TimedOut,
+}
+
+/// A command's parsed output. Operation ids are shortened to 16 digits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// No output that a check uses.
+    None,
+    /// The output of `commit`.
+    Commit {
+        operation_ids: Vec<String>,
+        skipped_count: usize,
+    },
+    /// The output of `status`.
+    Status {
+        operation_count: usize,
+        operations_not_held: usize,
+        blocks_not_held: usize,
+        is_clean: bool,
+    },
+    /// The output of `log`: the versions that each operation wrote.
+    Log(BTreeMap<String, Vec<Version>>),
+    /// The output of `ls`: each listed path and size, and whether its state is `complete`.
+    Listing(Vec<(Version, bool)>),
+    /// The output of `cat`, unless it was empty and the command failed.
+    Content(Content),
+    /// The BLAKE3 hash of the output of `export-history`.
+    History(String),
+}
+
+/// One line of the record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// The set-up is complete.
+    Ready { repository_url: String },
+    /// The load starts again after all processes were killed; unsynced writes may be lost.
+    PowerLoss,
+    /// `path` in the working directory is about to get `version`, or to be deleted.
+    Edit {
+        node: String,
+        path: String,
+        version: Option<Version>,
+        replaced: Option<Content>,
+    },
+    /// `version` is about to be passed to `apply`, on a path that only `node` writes.
+    Apply { node: String, version: Version },
+    /// A command ended.
+    Command {
+        node: String,
+        arguments: Vec<String>,
+        exit: Exit,
+        answer: Answer,
+        stderr: String,
+    },
+    /// A relay or `serve` process ended.
+    ServerExit {
+        node: String,
+        exit: Exit,
+        stderr: String,
+    },
+    /// A process received SIGSTOP, and later SIGCONT.
+    Pause { node: String },
+    /// The files of a working directory.
+    Directory {
+        node: String,
+        files: BTreeMap<String, Content>,
+    },
+    /// The result of reading a saved version from the history of `node`.
+    ReadBack {
+        node: String,
+        version: Version,
+        content: Option<Content>,
+    },
+    /// The observer has a new home.
+    RelayAuditStarted,
+    /// The observer's clone, `log`, `ls` and directory have been recorded.
+    RelayAudited,
+    /// The files on the relay's disk that contain cleartext.
+    RelayScanned { matches: Vec<String> },
+    /// The relay's data was rolled back or wiped.
+    RelayReset { is_wiped: bool },
+    /// A stopped device was copied: a backup, a restore or a clone.
+    Copy {
+        source: String,
+        target: String,
+        is_home_only: bool,
+    },
+    /// A bit was flipped in a stopped store.
+    BitFlip {
+        node: String,
+        file: String,
+        offset: usize,
+    },
+    /// The repair of `node` has run.
+    Repaired { node: String },
+    /// The syncs that P4 (or P5, if `is_direct`) allows have run, and each node's state has been recorded.
+    Converged {
+        nodes: Vec<String>,
+        is_direct: bool,
+        last_exits: Vec<Exit>,
+    },
+}
+
+/// Appends events to a record file and passes them to a checker.
+pub struct Recorder(Mutex<(File, Checker)>);
+
+/// Parses the record at `path`, ignoring a last line that a kill left incomplete.
+pub fn read_events(path: &Path) -> Result<Vec<Event>> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    bytes
+        .split_inclusive(|byte| *byte == b'\n')
+        .filter(|line| line.ends_with(b"\n"))
+        .map(|line| Ok(serde_json::from_slice(line)?))
+        .collect()
+}
+
+impl Recorder {
+    /// Opens or creates the record at `path`. A record whose set-up did not complete is emptied.
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = File::options().create(true).append(true).open(path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        let mut checker = Checker::replay(&read_events(path)?);
+        let mut length = memchr::memrchr(b'\n', &fs::read(path)?).map_or(0, |index| index + 1);
+        if checker.repository_url.is_none() {
+            (checker, length) = (Checker::default(), 0);
+        }
+        file.set_len(length as u64)?;
+        Ok(Self(Mutex::new((file, checker))))
+    }
+
+    /// Writes `event` as one line and checks it.
+    pub fn append_event(&self, event: Event) -> Result<()> {
+        let mut line = serde_json::to_vec(&event)?;
+        line.push(b'\n');
+        let (file, checker) = &mut *self.0.lock();
+        file.write_all(&line)?;
+        checker.check_event(&event);
+        Ok(())
+    }
+
+    /// Locks the checker, which has seen every event so far.
+    pub fn lock_checker(&self) -> MappedMutexGuard<'_, Checker> {
+        MutexGuard::map(self.0.lock(), |(_, checker)| checker)
+    }
+}

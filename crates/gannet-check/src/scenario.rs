@@ -1,0 +1,114 @@
+//! The sequences of load, faults and audits that the commands run.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    faults::{Fault, create_backups, inject_fault},
+    fleet::Fleet,
+    load::{Load, rewrite_truncated_edits, run_load},
+    record::{Event, Recorder},
+};
+
+/// Runs a new fleet through every fault in a seeded order, with `step_count` steps per device between faults.
+///
+/// It stops at the first violation, which leaves the disks as they were then.
+pub fn run_faults(
+    binary: &Path,
+    recorder: &Recorder,
+    data_directory: &Path,
+    seed: u64,
+    step_count: usize,
+) -> Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut fleet = Fleet::open(binary, recorder, data_directory)?;
+    let mut faults = Fault::ALL;
+    faults.shuffle(&mut rng);
+    let run_period = |fleet: &Fleet, seed| {
+        ensure_no_violation(recorder)?;
+        run_load(
+            fleet,
+            Load {
+                seed,
+                step_count,
+                has_signals: true,
+            },
+        )?;
+        fleet.audit_nodes()?;
+        ensure_no_violation(recorder)
+    };
+    for fault in faults {
+        let index = rng.random_range(0..fleet.devices.len());
+        create_backups(&fleet, index)?;
+        run_period(&fleet, rng.random())?;
+        inject_fault(&mut fleet, fault, index, &mut rng)?;
+        match rng.random_range(0..6) {
+            0 => fleet.converge_through_relay()?,
+            1 => fleet.converge_directly(index)?,
+            _ => {}
+        }
+    }
+    run_period(&fleet, rng.random())?;
+    fleet.converge_directly(0)?;
+    fleet.converge_through_relay()?;
+    fleet.audit_nodes()
+}
+
+/// Audits what survived the last power loss, then runs the load until the process is killed.
+pub fn run_until_killed(
+    binary: &Path,
+    recorder: &Recorder,
+    data_directory: &Path,
+    seed: u64,
+) -> Result<()> {
+    let fleet = recover_fleet(binary, recorder, data_directory)?;
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(recorder.lock_checker().line_number as u64);
+    println!("load started");
+    run_load(
+        &fleet,
+        Load {
+            seed: rng.random(),
+            step_count: usize::MAX,
+            has_signals: false,
+        },
+    )
+}
+
+/// Audits what survived the last power loss, then converges.
+pub fn finish_load(binary: &Path, recorder: &Recorder, data_directory: &Path) -> Result<()> {
+    ensure!(
+        recorder.lock_checker().repository_url.is_some(),
+        "the record has no load; run `gannet-check load` first"
+    );
+    let fleet = recover_fleet(binary, recorder, data_directory)?;
+    fleet.converge_through_relay()?;
+    fleet.audit_nodes()
+}
+
+fn recover_fleet<'a>(
+    binary: &'a Path,
+    recorder: &'a Recorder,
+    data_directory: &Path,
+) -> Result<Fleet<'a>> {
+    let is_resumed = recorder.lock_checker().repository_url.is_some();
+    let fleet = Fleet::open(binary, recorder, data_directory)?;
+    if is_resumed {
+        fleet.devices.iter().try_for_each(rewrite_truncated_edits)?;
+        recorder.append_event(Event::PowerLoss)?;
+        fleet.audit_nodes()?;
+    }
+    ensure_no_violation(recorder)?;
+    Ok(fleet)
+}
+
+fn ensure_no_violation(recorder: &Recorder) -> Result<()> {
+    ensure!(
+        recorder.lock_checker().violations.is_empty(),
+        "stopped at a violation"
+    );
+    Ok(())
+}

@@ -71,17 +71,11 @@ impl Ledger {
         self.write_file(root, path, rng)
     }
 
-    /// Runs `update`, which returns whether it crashed. Recovery cannot tell a file that the update
-    /// created and a user then removed from one whose rename was lost, and creates it again.
-    pub fn observe_update(&mut self, root: &Path, update: impl FnOnce() -> bool) {
-        let old_files = self.identify_files(root);
-        if update() {
-            let created = self
-                .identify_files(root)
-                .into_iter()
-                .filter(|(path, index)| old_files.get(path) != Some(index));
-            self.may_reappear.extend(created.map(|(_, index)| index));
-        }
+    /// Notes that an update of `root` crashed. Its recovery cannot tell a user's deletion from half
+    /// of a rename that power loss left, and keeps the content.
+    pub fn note_crashed_update(&mut self, root: &Path) {
+        self.may_reappear
+            .extend(self.identify_files(root).into_values());
     }
 
     /// Fails if `root`, after all devices have converged, lacks content or has content that was discarded.

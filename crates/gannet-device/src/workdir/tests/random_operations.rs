@@ -28,9 +28,11 @@ fn run_seed(seed: u64) {
         match step {
             0..4 => ledger.edit_randomly(root, &mut rng),
             4..6 => _ = run_with_faults(crash_index, |_| {}, || workdir.commit(&options)),
-            6..9 => ledger.observe_update(root, || {
-                run_with_faults(crash_index, |_| {}, || workdir.checkout(None)) > crash_index
-            }),
+            6..9 => {
+                if run_with_faults(crash_index, |_| {}, || workdir.checkout(None)) > crash_index {
+                    ledger.note_crashed_update(root);
+                }
+            }
             _ => {
                 replica.pull_operations(source);
                 if rng.random_bool(0.7) {

@@ -35,7 +35,7 @@ fn run_seed(seed: u64) {
                 device.run(&["sync", "--allow-mass-deletion"]).exit_status,
                 Some(0 | 3)
             )),
-            _ => ledger.observe_update(&device.directory, || {
+            _ => {
                 disk.set_fault(Fault::Kill, rng.random_range(0..130))
                     .unwrap();
                 let output = run_on_disk(device, &disk, &["sync", "--allow-mass-deletion"]);
@@ -44,8 +44,10 @@ fn run_seed(seed: u64) {
                     "{}",
                     output.stderr
                 );
-                output.exit_status.is_none()
-            }),
+                if output.exit_status.is_none() {
+                    ledger.note_crashed_update(&device.directory);
+                }
+            }
         }
     }
     let devices: Vec<_> = devices.iter().collect();

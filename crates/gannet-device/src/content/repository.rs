@@ -108,7 +108,12 @@ impl Importer {
     }
 
     pub(crate) fn get_writer(&self) -> ContentWriter<'_> {
-        ContentWriter::new(self, &self.secret)
+        self.get_writer_for(self)
+    }
+
+    /// Returns a writer with this importer's keys and another destination.
+    pub(crate) fn get_writer_for<'a>(&self, sink: &'a dyn BlockSink) -> ContentWriter<'a> {
+        ContentWriter::new(sink, &self.secret)
     }
 }
 

@@ -103,7 +103,13 @@ impl Workdir {
     /// Records the changed files durably. Each version is a state that its file really had: a file
     /// that is being written is left for a later commit.
     pub fn commit(&self, options: &CommitOptions) -> Result<CommitReport> {
-        self.lock()?.commit(options, true)
+        let locked = self.lock()?;
+        let report = locked.commit(options, true)?;
+        if options.is_before_sync && options.scope.is_none() {
+            // The commit stands. Whatever this cannot rebuild, such as on a reader, stays wanted from holders.
+            let _ = locked.refill_blocks();
+        }
+        Ok(report)
     }
 }
 

@@ -19,6 +19,7 @@ mod ignore;
 mod install;
 mod plan;
 mod record;
+mod refill;
 mod restore;
 mod scan;
 mod selection;

@@ -363,3 +363,39 @@ fn rename_copy_and_append_store_little_after_a_key_rotation() {
     assert_eq!(local.commit().written_count, 1);
     assert!(local.count_block_bytes() - stored_bytes < 1_100_000);
 }
+
+#[test]
+fn lost_blocks_that_no_one_else_holds_are_rebuilt_from_the_working_file() {
+    let [left, right] = create_replicas();
+    left.write_file("large", generate_bytes(1, 2_000_000));
+    left.write_file("small", generate_bytes(2, 10_000));
+    left.commit();
+    let (repository, store) = (
+        left.get_repository().get_id(),
+        left.get_repository()
+            .get_device()
+            .get_block_store()
+            .unwrap(),
+    );
+    let ids: Vec<_> = store
+        .list_blocks(&repository, None, 100)
+        .unwrap()
+        .iter()
+        .map(|(id, _)| *id)
+        .collect();
+    let options = CommitOptions {
+        is_before_sync: true,
+        ..CommitOptions::default()
+    };
+    for lost_ids in ids.chunks(1).chain([ids.as_slice()]) {
+        store.delete_blocks(&repository, lost_ids).unwrap();
+        assert_eq!(left.workdir.commit(&options).unwrap().operation_ids, []);
+        assert!(
+            !store
+                .has_blocks(&repository, &ids)
+                .unwrap()
+                .contains(&false)
+        );
+    }
+    converge(&left, &right);
+}

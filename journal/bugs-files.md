@@ -1,0 +1,15 @@
+# Bugs: working directory and content
+
+| Bug | Found by |
+|---|---|
+| A conflict copy renamed to its source path adopted its own version with no operation, and the same commit deleted that version as the missing copy. The content left every directory. | The random test with real processes failed in 2 of 3 runs of 25 seeds, at least once with a lost write. Reading the commit path for causes gave this and the next two; each was then reproduced by its own test. |
+| A file renamed over an equal one counted as unchanged, so a concurrent deletion of the target removed both. | The same. |
+| The commit journal omitted deletions. A file put back after a kill matched its stale record, and the next update removed it. | The same. |
+| An update dropped an uncommitted deletion when the version had just become a conflict copy, so the content came back. | The in-process random test, in 5% of seeds. It runs a seed in 0.4 s, against 13 s with processes. |
+| The block store's fixed reserve of 256 MiB refused all content on a small disk. | A clone onto a 20 MB tmpfs. |
+| One file without room in the block store failed the commit of all others. | Reading the commit path after that run. |
+| On a file system without modes, every new file was committed as executable. | A clone onto exFAT. |
+| A full disk during an SQLite fsync gave "disk I/O error" with no path. | `ENOSPC` at each write of a sync. |
+| Recovery assumed that a rename is atomic across power loss. With half of one, it would have committed a reversal. | Reading the simulated disk's model. |
+| Two devices that resolved one conflict in opposite ways each deleted one version, and so together the file. | Review, before it was committed. A resolution now writes the kept content anew. |
+| A block lost before its upload made the file wait for ever on other devices, although the working file was intact. | Review. |

@@ -9,3 +9,4 @@
 | SQLite planned the query for a want's holders again for every want: 10% of the receiver's CPU with 100,000 files. | Profile | The flag is no longer a bound parameter. |
 | Roots that were offered and then not delivered stayed in a relay's memory without a bound per connection, as did their missing blocks. | Listing the limits | Both are bounded. |
 | Two tests passed with the mechanism that they name removed. | Deliberate faults | See `block-scheduling.md`. |
+| At 22 kbit/s a resumed upload lost most of each window. The first piece took just over the 3 s stall timeout, so the request moved to the same device's cut connection, and everything that the live one had buffered was discarded. 250 kB took 225 s. | `workloads/thin-link-files.toml` with real processes; the simulation's link was 0.3 s too quick to show it | A request never moves to a source that has been silent for longer. |

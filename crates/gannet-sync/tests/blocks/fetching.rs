@@ -175,7 +175,7 @@ fn one_minute_windows_at_22_kbit_s_finish_a_block_across_kills() {
 fn upload_resumes_while_the_relay_still_has_the_cut_connection() {
     let mut world = World::new(16);
     let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
-    let (file, shape) = (world.add_file(1, 250_000, &[device]), Shape::new(22, 1200));
+    let (file, shape) = (world.add_file(1, 250_000, &[device]), Shape::new(22, 1700));
     let cut = world.connect(device, relay, shape);
     world.run_for(60 * SECOND);
     world.set_silent(cut, true);
@@ -183,6 +183,7 @@ fn upload_resumes_while_the_relay_still_has_the_cut_connection() {
     world.run_for(10 * SECOND);
     world.connect(device, relay, shape);
     assert_faster(world.wait_for_file(relay, &file), 45 * SECOND);
+    assert_eq!(world.get_progress(relay).wasted_bytes, 0);
 }
 
 #[test]

@@ -364,6 +364,12 @@ impl super::Source {
         !self.flights.is_empty() || !self.queries.is_empty()
     }
 
+    /// Returns whether an answer has been due for over a round trip, and since before `time`.
+    pub(super) fn is_silent_since(&self, time: Duration, now: Duration) -> bool {
+        let active_at = self.meter.get_last_activity();
+        self.is_waiting() && active_at < time && now > active_at + self.meter.get_round_trip()
+    }
+
     pub(super) fn is_healthy(&self, now: Duration) -> bool {
         !self.meter.is_stalled() && !self.is_blocked && !self.standing.is_banned(now)
     }

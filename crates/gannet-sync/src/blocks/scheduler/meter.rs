@@ -87,6 +87,11 @@ impl Meter {
         is_new
     }
 
+    /// Returns the time of the latest answer, or the start of the wait for one.
+    pub fn get_last_activity(&self) -> Duration {
+        self.active_at
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.is_stalled
     }

@@ -379,9 +379,10 @@ impl Scheduler {
         offset
     }
 
-    /// Lists the other sources that could take a request for a block now.
+    /// Lists the other sources that could take a request for a block now, except those that have
+    /// owed an answer for longer than `link`.
     fn list_alternatives(&self, link: LinkId, key: &BlockKey) -> impl Iterator<Item = LinkId> {
-        let id = key.1;
+        let (id, active_at) = (key.1, self.sources[&link].meter.get_last_activity());
         self.blocks[key].waiters.iter().flat_map(move |(index, _)| {
             let root = &self.roots[index];
             (root.holders.iter())
@@ -390,6 +391,7 @@ impl Scheduler {
                 .filter(move |other| {
                     let source = &self.sources[other];
                     !source.meter.is_stalled()
+                        && !source.is_silent_since(active_at, self.now)
                         && source.standing.get_request_limit(self.now) > 0
                         && self.may_supply(root, *other)
                 })

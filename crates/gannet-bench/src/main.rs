@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use gannet_bench::history::HistoryShape;
 use gannet_bench::plan::Plan;
-use gannet_bench::report::{Record, render_plot};
+use gannet_bench::report::{DeviceTraffic, Record, render_plot};
 use gannet_bench::run::relay::create_relay_command;
 use gannet_bench::run::{RemoteOptions, RunOptions, run_workload};
 use gannet_bench::saturation::{SaturationOptions, SaturationRecord, saturate_relays};
@@ -140,12 +140,22 @@ fn merge_records(global: &Arguments, arguments: &MergeArguments) -> Result<usize
             .map(|path| read_json(path))
             .collect::<Result<_>>()?,
     )?;
+    let sample_count = record.samples.len();
     record.samples.retain(|sample| {
         sample.end_s.is_none_or(|end_s| end_s >= arguments.from)
             && arguments
                 .until
                 .is_none_or(|until_s| sample.start_s < until_s)
     });
+    if record.samples.len() < sample_count {
+        // Links count bytes for the whole run, which cannot be set against a part of its samples.
+        for entry in &mut record.traffic {
+            *entry = DeviceTraffic {
+                device_index: entry.device_index,
+                ..DeviceTraffic::default()
+            };
+        }
+    }
     report_record(
         global,
         &Plan::new(record.workload.clone()),

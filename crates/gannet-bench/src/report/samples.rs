@@ -59,7 +59,7 @@ pub struct DeviceTraffic {
     /// The part of `wire_bytes` that went up.
     #[serde(default)]
     pub upload_wire_bytes: u64,
-    /// Bytes of file content that it uploaded or fetched; they are in no floor.
+    /// Bytes of the files that it finished uploading or fetching; they are in no floor.
     pub file_bytes: u64,
 }
 

@@ -148,7 +148,7 @@ fn format_cells(summary: &Summary) -> [String; COLUMN_TITLES.len()] {
         format_value(summary.floor_ratio_p99, 2),
         format_value(summary.baseline_ratio_p50, 2),
         format_value(summary.baseline_ratio_p99, 2),
-        format!("{wire_ratio:.2}"),
+        format_value((summary.wire_bytes > 0).then_some(wire_ratio), 2),
     ]
 }
 

@@ -64,6 +64,19 @@ impl FileWatcher {
             .all(|transfer| transfer.elapsed_s.is_some())
     }
 
+    /// Returns the size of the files that the device `device_index` has finished uploading or fetching.
+    pub fn sum_completed_bytes(&self, plan: &Plan, device_index: usize) -> u64 {
+        let transfers = self.transfers.lock();
+        let completed = transfers
+            .get(&device_index)
+            .into_iter()
+            .flatten()
+            .filter(|transfer| transfer.elapsed_s.is_some());
+        completed
+            .map(|transfer| plan.files[transfer.file_index].byte_count)
+            .sum()
+    }
+
     /// Completes the uploads of a device whose sync ended without error at `time_s`, and the fetches of a simulated one.
     pub fn record_complete_sync(&self, run: &Run, device_index: usize, time_s: f64) {
         for transfer in self

@@ -140,12 +140,7 @@ impl Site {
             device_index: member.index,
             wire_bytes: compute_share(member, counters.sum_wire_bytes()),
             upload_wire_bytes: compute_share(member, counters.upload.wire_bytes),
-            file_bytes: run
-                .plan
-                .list_file_transfers(member.index)
-                .iter()
-                .map(|&(index, _)| run.plan.files[index].byte_count)
-                .sum(),
+            file_bytes: run.files.sum_completed_bytes(run.plan, member.index),
         });
         let traffic = traffic.collect();
         (samples, traffic)

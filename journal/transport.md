@@ -1,0 +1,113 @@
+# Transport
+
+**Problem.** The number is p99 sync time over the link floor, two round trips plus transfer, with 1.5 as the aim. A sync moves
+2 kB to 2 MB on a new connection, so it ends before slow start does, and one of its 20 to 2,000 packets is often lost. The first
+transport, TLS over TCP, took 2.6 to 7.3 floors at p99 with no application work at all.
+
+**Decision.** Noise IK with the request in the first flight, over an own UDP protocol. The same handshake runs over TCP on local
+networks and where UDP is blocked. TLS stays behind `GANNET_TRANSPORT=tls`. QUIC stays in `crates/gannet-net/examples/compare_transports`.
+
+## Options
+
+`compare_transports links CANDIDATE --arrival-s 120`: real sockets through the per-packet emulator, 1,000 new connections per class,
+log-uniform downloads, Zipf uploads with a mean of 15 kB, the same seed for all. Cells are median / p99 of time over floor. Two
+candidates ran at a time on four cores that other work also used, which inflates the 30 and 50 ms classes most.
+
+| Candidate | office | airport | starlink (4) | vsat (8) | iridium |
+|---|---|---|---|---|---|
+| TLS over TCP (kernel BBR) | 2.15 / 2.95 | 1.56 / 3.73 | 1.63 / 7.27 | 1.14 / 2.61 | 1.61 / 3.11 |
+| Noise over TCP | 1.92 / 2.89 | 1.47 / 3.47 | 1.42 / 6.52 | 1.01 / 2.56 | 1.43 / 2.77 |
+| quinn, defaults (CUBIC) | 2.19 / 3.86 | 1.76 / 6.12 | 1.69 / 8.73 | 1.07 / 2.84 | 1.54 / 3.06 |
+| quinn, BBR | 1.60 / 8.20 | 1.21 / 4.00 | 1.34 / 7.63 | 1.05 / 2.96 | 1.15 / 1.89 |
+| quinn, tuned | 1.43 / 4.12 | 1.16 / 3.55 | 1.17 / 3.32 | 0.94 / 4.65 | 1.09 / 2.18 |
+| quinn, told the link | 1.10 / 2.53 | 1.10 / 2.68 | 1.07 / 2.79 | 1.01 / 2.76 | 1.06 / 2.17 |
+| **Noise over UDP** | 1.08 / 1.36 | 1.05 / 1.11 | 1.02 / 1.34 | 0.98 / 1.22 | 1.01 / 1.05 |
+| The same, seed 2, beside the BBR run on busier cores | 1.17 / 2.16 | 1.06 / 1.24 | 1.07 / 1.78 | 0.97 / 1.21 | 1.02 / 1.05 |
+
+A library would have won if it came within about 15%, so quinn got two more chances. *Tuned* plugs in a controller that ignores
+loss and follows the delivery rate, with a 48-packet initial window, a 100 ms initial RTT, 1,452-byte packets and a 5 ms
+acknowledgement delay; one of its 5,000 exchanges was reset. *Told the link* cheats: each side knows the RTT, the capacity and the number of
+devices, and uses a fixed window that cannot overflow the queue. Its medians match, and its p99 is still twice ours on every lossy class.
+So the controller is not what is missing. A lost handshake or tail packet costs QUIC a probe timeout, and a new process
+has no 0-RTT because rustls cannot store a ticket. Neither can be changed through quinn's interfaces without replacing its
+cryptography and wrapping its socket. The office class has no loss, and quinn's tail there was not explained; host stalls are likely.
+
+CPU, from `compare_transports loopback`, three runs each:
+
+| | Noise, TCP | Noise, UDP | TLS | quinn |
+|---|---|---|---|---|
+| First connection of a new process, ms | 1.6–1.8 | 1.6–1.8 | 67–80 | 68–85 |
+| Server CPU per connection, µs | 275–334 | 342–367 | 309–412 | 1,167–1,341 |
+| Bulk, MB/s | 2,980–3,400 | 690–915 | 1,435–2,170 | 385–460 |
+
+The 70 ms was a surprise: AWS-LC seeds its generator from CPU jitter on first use, about 30 ms in the client and again in the server.
+Noise takes its randomness from the kernel. Bulk is why a server that accepts TCP within 1 ms gets TCP.
+
+## What each part gains
+
+The flow runs in virtual time over the same link model (`udp/flow/simulation.rs`), 2,000 samples per class. Each row is p99 with one
+part disabled in a local patch.
+
+| Disabled | office | airport | starlink | vsat | iridium |
+|---|---|---|---|---|---|
+| Nothing | 1.05 | 1.07 | 1.25 | 1.23 | 1.05 |
+| Data in the first flight | 1.50 | 1.83 | 1.64 | 1.39 | 1.50 |
+| The jump to measured capacity (slow start instead) | 2.31 | 1.69 | 1.74 | 1.27 | 1.55 |
+| Repair symbols (saves 2.5% of bytes) | 1.05 | 2.00 | 1.47 | 1.24 | 2.13 |
+| Dividing capacity among connections from one address | 1.05 | 1.07 | 2.20 | 1.58 | 1.05 |
+
+Devices that share a link but not an address get the last row, and overflow the queue by a third of their payload.
+
+- **Padding the first flight** to 1,450 bytes. A download-only client earned the server too little amplification budget for three
+  packets, so the link was measured a round trip late: office p99 1.47 → 1.06, airport 1.31 → 1.23.
+- **Opens in their own frame.** The real relay was a round trip slower than this benchmark. A trace showed that it wrote nothing until the
+  whole push had arrived: `Open` shared a 16 KiB frame with segments. Worst simulated airport device 1.51 → 1.06, office 1.99 → 1.37 (44 and
+  32 samples before, 15 after, under different load).
+- **Waiting a round trip before TCP sends**, not half. On a ship the UDP answer is often only queued behind shipmates, and the fallback
+  then duplicated first flights: vsat p99 1.45 → 1.24 for small syncs, against 1.20 with no TCP at all. Where UDP is dropped silently this costs half a round trip.
+- **An erasure code from a library.** reed-solomon-simd 3.1 spends 8 ms building tables in each new process, an eighth of an office floor, and
+  needs aligned shards. The code here is 100 lines and works on stream offsets, so retransmissions and symbols combine.
+
+## Congestion control: what went wrong
+
+The first controller reacted only to delay, with BBR's peak filter under loss and a Reno window as a floor. Its storm figures were as
+good as the final ones, and it was unfit to ship. Long flows in the simulator showed it:
+
+| Case | First | Final |
+|---|---|---|
+| 8 flows that start 1 s apart, 100 Mbit/s, 30 ms: packets dropped | 26% | 0% |
+| The same on a ship's link | 49% | 0.1% |
+| 8 flows, 20 Mbit/s, 32-packet queue | 43% | 3.8% |
+| 8 flows, 50 Mbit/s, 200 ms, queue of 3% of a round trip | 48% | 13% |
+| One flow beside CUBIC, 20 Mbit/s, 50 ms: share | 15% | 30% |
+| Path delay that changes every 15 s: capacity used | 76% | 91% |
+
+Late flows took the standing queue for the path's delay, and nothing backed off on loss. Now loss above 2% lowers the gain, and one rule replaces
+the peak filter and the Reno floor: a signal that persists after the rate has fallen is not this flow's and becomes the baseline. The
+price is at 15% random loss, where p99 rose from 1.9 to 3.5 floors; at 10% a long flow uses 48 to 75% of the link.
+
+That change broke the ships (p99 1.7 with equal uploads), and three more were needed. Until the link is measured, bytes in flight grow only with
+bytes delivered: overflow 160 kB → 12 kB per site. Uploaders are counted by a backlog flag, because counting recent senders
+kept a large upload slow after the small ones had ended: 1.78 → 1.35. One lost packet of twenty is not 5% loss, and a freed share is taken at once:
+together 1.35 → 1.23.
+
+Against the kernel (`compare_transports fairness`, 40 s, percent of capacity as TCP : Gannet):
+
+| Link | Alone | 8 flows | CUBIC | BBR |
+|---|---|---|---|---|
+| 20 Mbit/s, 50 ms, queue 1 RTT | 95 | 12 each, no drops | 58 : 38 | 76 : 20 |
+| The same, queue 4 RTT | 95 | 7–14, no drops | 69 : 27 | 64 : 32 |
+| The same, queue 32 packets | 95 | 12 each, 0.05% dropped | 28 : 67 | 70 : 25 |
+| 5 Mbit/s, 150 ms, queue 1 RTT | 95 | 11–13, no drops | 31 : 65 | 74 : 21 |
+
+## Replay and forward secrecy
+
+A replayed first flight can only repeat a push of signed segments, and its answer is unreadable. A cache of recent ephemeral keys
+refuses it anyway. A timestamp would close the gap after a restart, but clocks may be decades apart. The first flight is not forward secret;
+what it holds is known to the relay, whose key would have to be stolen.
+
+## Not tested
+
+No real radio link was available. Wi-Fi aggregation and token-bucket policers can make the first train look faster than the link; the jump is
+capped at 640 KiB per round trip for that reason. A network that lets the UDP handshake pass and then drops UDP is not detected, and needs `GANNET_TRANSPORT=tcp`.
+With a queue of 3% of a round trip, one flow takes 74% beside CUBIC's 8% in the simulator.

@@ -38,6 +38,9 @@ struct Arguments {
     /// The pause after each sync
     #[arg(long, default_value_t = 0)]
     pause_ms: u64,
+    /// The bytes per second that each client reads; its syncs then end after --seconds
+    #[arg(long)]
+    download_limit: Option<std::num::NonZeroU64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -53,7 +56,11 @@ enum Mode {
 #[tokio::main]
 async fn main() -> Result<()> {
     let (arguments, replica) = (Arguments::parse(), Arc::<MemoryReplica>::default());
-    run_sync(&arguments, u32::MAX, replica.clone()).await?;
+    let unlimited = Arguments {
+        download_limit: None,
+        ..arguments.clone()
+    };
+    run_sync(&unlimited, u32::MAX, replica.clone()).await?;
     let deadline = Instant::now() + Duration::from_secs(arguments.seconds);
     let mut clients = JoinSet::new();
     for index in 0..arguments.clients {
@@ -121,16 +128,17 @@ async fn run_sync(
     replica: Arc<MemoryReplica>,
 ) -> Result<Duration> {
     let (node, start_time) = (create_node(index, replica), Instant::now());
-    let outcomes = sync_remotes(
-        &node,
-        vec![create_plan(arguments)],
-        SyncSettings::default(),
-        &(),
-    )
-    .await;
+    let timeout = arguments
+        .download_limit
+        .map(|_| Duration::from_secs(arguments.seconds));
+    let settings = SyncSettings {
+        timeout,
+        ..SyncSettings::default()
+    };
+    let outcomes = sync_remotes(&node, vec![create_plan(arguments)], settings, &()).await;
     let is_complete = |repository| outcomes[0].is_complete_relay_of(repository);
     ensure!(
-        arguments.repositories.iter().all(is_complete),
+        timeout.is_some() || arguments.repositories.iter().all(is_complete),
         "a sync failed: {:?}",
         outcomes[0].error
     );
@@ -147,8 +155,10 @@ fn create_node(index: u32, replica: Arc<MemoryReplica>) -> Arc<Node> {
 }
 
 fn create_plan(arguments: &Arguments) -> RemotePlan {
-    RemotePlan::new(
+    let mut plan = RemotePlan::new(
         arguments.url.clone(),
         arguments.repositories.iter().copied(),
-    )
+    );
+    plan.options.download_limit = arguments.download_limit;
+    plan
 }

@@ -9,7 +9,10 @@ const MAX_BURST: Duration = Duration::from_millis(100);
 const MIN_WRITE_BYTES: usize = 2 * 1024;
 const MAX_WRITE_BYTES: usize = 256 * 1024;
 /// The size of the first write, which holds a usual first flight or answer.
-pub(super) const INITIAL_WRITE_BYTES: usize = 32 * 1024;
+pub(super) const INITIAL_WRITE_BYTES: usize = 16 * 1024;
+/// A write may exceed the initial size only up to this fraction of what was already sent. The first
+/// writes only fill buffers, so their speed says nothing about the link.
+const SENT_BYTES_DIVISOR: u64 = 32;
 /// The time that one write should take. Urgent messages wait for about two writes.
 const TARGET_WRITE_TIME: Duration = Duration::from_millis(20);
 
@@ -50,8 +53,13 @@ impl Throttle {
     }
 }
 
-/// Returns the next write size, given that a write of `written_bytes` took `elapsed`.
-pub(super) fn adapt_write_size(current: usize, written_bytes: usize, elapsed: Duration) -> usize {
+/// Returns the next write size, given that a write of `written_bytes` took `elapsed` and made the total `total_bytes`.
+pub(super) fn adapt_write_size(
+    current: usize,
+    written_bytes: usize,
+    total_bytes: u64,
+    elapsed: Duration,
+) -> usize {
     let next = if elapsed > 2 * TARGET_WRITE_TIME {
         current / 2
     } else if elapsed < TARGET_WRITE_TIME / 2 && written_bytes >= current / 2 {
@@ -59,5 +67,7 @@ pub(super) fn adapt_write_size(current: usize, written_bytes: usize, elapsed: Du
     } else {
         current
     };
-    next.clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES)
+    let limit = (total_bytes / SENT_BYTES_DIVISOR)
+        .clamp(INITIAL_WRITE_BYTES as u64, MAX_WRITE_BYTES as u64);
+    next.clamp(MIN_WRITE_BYTES, limit as usize)
 }

@@ -346,7 +346,7 @@ impl Outbound {
         control.push_message(ControlMessage::Hello(hello).encode());
         session.extend(batch);
         let mut throttle = Throttle::new(status.options.upload_limit);
-        let mut buffer = Vec::new();
+        let (mut buffer, mut total_bytes) = (Vec::new(), 0);
         loop {
             let write_bytes = status.write_bytes.load(Relaxed);
             let target_bytes = write_bytes.min(throttle.get_max_transfer_bytes());
@@ -384,11 +384,13 @@ impl Outbound {
                 return error.into();
             }
             self.is_inside_write = false;
+            total_bytes += buffer.len() as u64;
             status.publish_byte_counts();
             let session_bytes = session_bytes_before - session.get_pending_bytes();
             status.session_bytes_sent.add(session_bytes as u64);
             throttle.wait_after_transfer(buffer.len()).await;
-            let next = adapt_write_size(write_bytes, buffer.len(), start_time.elapsed());
+            let next =
+                adapt_write_size(write_bytes, buffer.len(), total_bytes, start_time.elapsed());
             status.write_bytes.store(next, Relaxed);
         }
     }

@@ -1,0 +1,10 @@
+# Bugs: connections, relay and sync
+
+| Bug | Found by |
+|---|---|
+| A mirror with a wrong token stayed connected, reported itself healthy and copied nothing. | `mirror_needs_the_right_token_of_another_relay`, on its first run |
+| Any key could bind half a megabyte per connection with incomplete messages, and several more in queues. About 1,050 strangers killed a relay under a 512 MB cap. | Adding up the per-connection bounds. `incomplete_messages_of_many_strangers_stay_within_the_memory_cap` fails with an allocation error when the new bound is lifted. |
+| A message length of more than four bytes was reported as truncated input instead of as above the limit. | `input_past_each_limit_is_refused_with_its_cause` |
+| A relay and its mirror both sent a device the same operations: 1.7 to 2.2 times the floor bytes. | A rehearsal of the fleet benchmark on real machines. See [failover](failover.md). |
+| A name lookup that hung would have kept `sync` running past `--timeout`, because dropping the runtime waits for it. | Rereading the code. No test covers it. |
+| The write size grew to 256 KiB while the first writes only filled buffers, so each slow connection bound several such buffers. | Peak RSS in the overload storm. See [scheduling](scheduling.md). |

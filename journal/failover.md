@@ -1,0 +1,45 @@
+# Timeouts, retries and several relays
+
+## Problem
+
+A sync must survive a 22 kbit/s link, a relay restart and a dead relay beside a live mirror. It must also end by itself when
+a captive portal or a lying relay keeps the connection busy for ever, and say "incomplete" at once when the relay is simply down.
+
+## Timeouts
+
+| Option | Result |
+|---|---|
+| One overall deadline | Wrong for every link but one. It is kept as `--timeout`, off by default. |
+| A timeout on each read | A 32 KiB record takes 12 s at 22 kbit/s, and several times that on a shared link, during which a read returns nothing. Rejected on paper. Silence is measured in socket bytes instead. |
+| Silence alone | Keepalives or repeated messages defeat it. |
+| Silence, plus bounds on time and bytes without progress | Chosen. Progress is a count that a remote cannot raise without end. The socket tests run a stalling, an endlessly repeating and an endlessly acknowledging relay with no overall timeout. |
+
+The hello carries the keepalive interval that its sender needs, so the two sides need not share a timeout.
+
+## Retries
+
+"Down" and "restarting" look the same: a refused connection. The rule is whether this sync has already been in contact. With a first
+flight in the handshake, a relay that dies while answering has sent nothing yet, and that looks like a proxy with no server behind it.
+Such an early close is retried for 2 s only. `--wait` is for scripts that know the relay will come.
+
+## Several relays
+
+| Option | Result |
+|---|---|
+| All relays in parallel (the first version) | No wait for a dead one, but both send the same operations: wire bytes 1.7 to 2.2 times the floor on real machines. |
+| One after the other | A dead relay costs the 20 s timeout. Rejected on paper. |
+| Connect to all, start on the first that answers | Costs every sync a round trip, since the first flight cannot go with the handshake. Rejected on paper. |
+| Connect to all, one turn per repository, taken over on silence | Chosen. The first relay gets the first flight. The other's answer time is a free measurement of the link, so the takeover needs no constant tuned to a link class. |
+
+Remembering a dead relay needed no new state: the checkpoint that is furthest belongs to the relay that completed last.
+A device's own operations still go to both relays, because the second first flight leaves before that relay can say what its mirror gave it.
+`operations_that_two_relays_hold_are_fetched_from_one` checks the download.
+
+Exit status 0 with a warning, when one relay completed and another was down, was a judgement: a script that retries on 3 would
+otherwise loop for as long as a destroyed relay stays configured. A peer never stands in for a relay.
+
+## Whether the remote is a relay
+
+A device must not push to a device that is not a member, but the first flight leaves before the remote says what it is. Storing
+the kind per remote would miss `sync URL`. The history already knows every key that had a grant, and a token or a completed checkpoint marks a
+relay. Only the remaining case, first contact with a URL that has no token, waits one round trip for the hello.

@@ -215,6 +215,10 @@ fn parse_answer(name: &str, exit: Exit, stdout: &[u8], json: &Value) -> Option<A
             parse_count(&value["size"])?,
         ))
     };
+    // After a crash, an edit may be saved under a conflict name.
+    let parse_change = |value: &Value| {
+        parse_version(value).map(|Version(path, size)| Version(strip_conflict_suffix(&path), size))
+    };
     Some(match name {
         "cat" if exit == Exit::Status(0) || !stdout.is_empty() => {
             Answer::Content(identify_content(stdout))
@@ -244,7 +248,7 @@ fn parse_answer(name: &str, exit: Exit, stdout: &[u8], json: &Value) -> Option<A
                     .filter(|change| change["delete"] != true);
                 log.insert(
                     parse_id(&operation["id"])?,
-                    writes.map(parse_version).collect::<Option<_>>()?,
+                    writes.map(parse_change).collect::<Option<_>>()?,
                 );
             }
             Answer::Log(log)

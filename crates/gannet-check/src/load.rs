@@ -12,6 +12,10 @@ use std::{
 use anyhow::{Result, anyhow};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use rustix::{
+    fs::{CWD, RenameFlags, renameat_with},
+    io::Errno,
+};
 use serde_json::json;
 
 use crate::{
@@ -21,6 +25,7 @@ use crate::{
     record::{Answer, Content, Event, Exit, RELAY, Version},
 };
 
+const SHARED_DIRECTORY: &str = "shared";
 const SHARED_PATH_COUNT: usize = 5;
 const PRIVATE_PATH_COUNT: usize = 4;
 /// Inline, one block, a few blocks and many blocks; repeated entries are more frequent.
@@ -159,6 +164,8 @@ impl Worker<'_> {
             25..35 => self.write_file()?,
             35..43 => self.delete_file()?,
             43..53 => self.apply_version()?,
+            // Its edit is recorded in two steps, which a power loss could separate.
+            53..61 if self.has_signals => self.write_file_during_sync()?,
             53..78 => self.run_sync(&["sync", "--timeout", "3"])?,
             78..88 => {
                 let url = self.peer_urls[self.rng.random_range(0..self.peer_urls.len())];
@@ -236,10 +243,7 @@ impl Worker<'_> {
 
     fn write_file(&mut self) -> Result<()> {
         let path = if self.rng.random_bool(0.6) {
-            format!(
-                "shared/{MARKER}-{}.bin",
-                self.rng.random_range(0..SHARED_PATH_COUNT)
-            )
+            self.choose_shared_path()
         } else {
             format!(
                 "{}/edited/{MARKER}-{}.bin",
@@ -255,6 +259,68 @@ impl Worker<'_> {
             self.device.directory.with_extension("staged"),
             target,
         )?)
+    }
+
+    /// Swaps a new version into a shared path while `sync` runs. The swap reveals exactly what it replaced.
+    fn write_file_during_sync(&mut self) -> Result<()> {
+        let path = self.choose_shared_path();
+        let version = self.stage_version(path.clone())?;
+        let device = self.device;
+        let record_edit = |replaced| {
+            device.recorder.append_event(Event::Edit {
+                node: device.name.clone(),
+                path: path.clone(),
+                version: Some(version.clone()),
+                replaced,
+            })
+        };
+        let (staged, target) = (
+            device.directory.with_extension("staged"),
+            device.directory.join(&path),
+        );
+        let delay = self
+            .durations
+            .get("sync")
+            .map_or(Duration::ZERO, |duration| {
+                duration.mul_f64(self.rng.random())
+            });
+        let swap_file = || {
+            thread::sleep(delay);
+            record_edit(None)?;
+            // The sync can create or remove the file, or its directory, between any two of these calls.
+            let replaced = loop {
+                let rename = |flags| renameat_with(CWD, &staged, CWD, &target, flags);
+                match rename(RenameFlags::EXCHANGE) {
+                    Ok(()) => break Some(identify_content(&fs::read(&staged)?)),
+                    Err(Errno::NOENT) => {
+                        fs::create_dir_all(device.directory.join(SHARED_DIRECTORY))?
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+                match rename(RenameFlags::NOREPLACE) {
+                    Ok(()) => break None,
+                    Err(Errno::NOENT | Errno::EXIST) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            };
+            fs::remove_file(&staged).ok();
+            record_edit(replaced)
+        };
+        thread::scope(|scope| {
+            let writer = scope.spawn(swap_file);
+            self.run_command(&["sync", "--timeout", "3"], "")?;
+            writer
+                .join()
+                .map_err(|_| anyhow!("the writer thread panicked"))?
+        })?;
+        self.run_command(&["status"], "").map(drop)
+    }
+
+    fn choose_shared_path(&mut self) -> String {
+        format!(
+            "{SHARED_DIRECTORY}/{MARKER}-{}.bin",
+            self.rng.random_range(0..SHARED_PATH_COUNT)
+        )
     }
 
     /// Deletes a file, and prefers conflict copies so that their number stays bounded.

@@ -235,8 +235,23 @@ impl Fleet {
 
     fn assert_recovery(&self) {
         let devices = self.writers.each_ref().map(|writer| &writer.device);
-        // The first may receive an operation whose blocks the second has yet to upload, and say so with status 3.
-        assert!(matches!(devices[0].run(&["sync"]).exit_status, Some(0 | 3)));
+        // The first may receive an operation whose blocks the second has yet to upload. Only that may give status 3.
+        let output = devices[0].run(&["sync", "--json"]);
+        let result = output.parse_json();
+        let is_pending = result["files_pending"] != 0;
+        output.assert_status(if is_pending { 3 } else { 0 });
+        let errors = result["errors"].as_array().unwrap();
+        assert_eq!(errors.len(), usize::from(is_pending), "{result}");
+        let status = devices[0].get_status();
+        assert_eq!(status["operations_not_held"], 0, "{status}");
+        assert_eq!(status["blocks_not_held"], 0, "{status}");
+        for path in status["pending_paths"].as_array().unwrap() {
+            let (path, author) = (path.as_str().unwrap(), &self.writers[1]);
+            assert!(
+                author.attempted.contains_key(path) && !author.held.contains(path),
+                "{path} is pending, but its content is not an incomplete upload"
+            );
+        }
         for device in [devices[1], devices[0], devices[1]] {
             device.run_ok(&["sync"]);
         }

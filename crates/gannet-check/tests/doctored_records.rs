@@ -1,0 +1,230 @@
+//! Each check fails on a record in which one answer is altered.
+
+use gannet_check::{
+    checker::{Check, Checker},
+    record::Event,
+};
+use serde_json::{Value, json};
+
+const COPY_PATH: &str = "f.conflict-1.bin";
+
+fn build_command(node: &str, arguments: &[&str], answer: Value) -> Value {
+    json!({"command": {"node": node, "arguments": arguments, "exit": {"status": 0}, "answer": answer, "stderr": ""}})
+}
+
+fn build_commit(node: &str, size: usize, id: &str, replaced: Value) -> [Value; 2] {
+    [
+        json!({"edit": {"node": node, "path": "f.bin", "version": ["f.bin", size], "replaced": replaced}}),
+        build_command(
+            node,
+            &["commit"],
+            json!({"commit": {"operation_ids": [id], "skipped_count": 0}}),
+        ),
+    ]
+}
+
+fn build_state(node: &str) -> [Value; 4] {
+    let files = json!({"f.bin": {"valid": ["f.bin", 2]}, COPY_PATH: {"valid": ["f.bin", 3]}});
+    let log = json!({"a1": [["f.bin", 1]], "a2": [["f.bin", 2]], "b1": [["f.bin", 3]]});
+    [
+        json!({"directory": {"node": node, "files": files}}),
+        build_command(
+            node,
+            &["ls"],
+            json!({"listing": [[["f.bin", 2], true], [[COPY_PATH, 3], true]]}),
+        ),
+        build_command(node, &["log"], json!({"log": log})),
+        build_command(node, &["export-history"], json!({"history": "hash"})),
+    ]
+}
+
+/// Alice writes twice, Bob writes concurrently, they converge, and the relay is audited.
+fn build_record() -> Vec<Value> {
+    let mut record = Vec::new();
+    record.extend(build_commit("alice", 1, "a1", Value::Null));
+    record.extend(build_commit(
+        "alice",
+        2,
+        "a2",
+        json!({"valid": ["f.bin", 1]}),
+    ));
+    record.extend(build_commit("bob", 3, "b1", Value::Null));
+    record.extend(build_state("alice"));
+    record.extend(build_state("bob"));
+    record.extend([
+        json!({"converged": {"nodes": ["alice", "bob"], "is_direct": false, "last_exits": [{"status": 0}]}}),
+        build_command("alice", &["status"], json!({"status": {"operation_count": 3, "operations_not_held": 0, "blocks_not_held": 0, "is_clean": true}})),
+        build_command("alice", &["cat", "f.bin"], json!({"content": {"valid": ["f.bin", 2]}})),
+        json!({"read_back": {"node": "alice", "version": ["f.bin", 1], "content": {"valid": ["f.bin", 1]}}}),
+        json!({"server_exit": {"node": "relay", "exit": "killed", "stderr": ""}}),
+        json!({"relay_scanned": {"matches": []}}),
+        json!("relay_audit_started"),
+    ]);
+    record.extend(build_state("observer"));
+    record.push(json!("relay_audited"));
+    record
+}
+
+/// Returns the value at `pointer` in the first event that has one, among those of `node` or of no node.
+fn find_value<'a>(record: &'a mut [Value], node: &str, pointer: &str) -> &'a mut Value {
+    let events = record.iter_mut().filter(|event| {
+        let fields = event.as_object().and_then(|event| event.values().next());
+        fields.is_some_and(|fields| fields["node"].as_str().unwrap_or("") == node)
+    });
+    events
+        .filter_map(|event| event.pointer_mut(pointer))
+        .next()
+        .unwrap()
+}
+
+fn remove_key(record: &mut [Value], node: &str, pointer: &str, key: &str) {
+    find_value(record, node, pointer)
+        .as_object_mut()
+        .unwrap()
+        .remove(key)
+        .unwrap();
+}
+
+fn list_failed_checks(record: Vec<Value>) -> Vec<Check> {
+    let events: Vec<Event> = serde_json::from_value(record.into()).unwrap();
+    let violations = Checker::replay(&events).violations;
+    let mut checks: Vec<_> = violations.iter().map(|violation| violation.check).collect();
+    checks.dedup();
+    checks
+}
+
+#[test]
+fn unaltered_record_passes() {
+    assert_eq!(list_failed_checks(build_record()), []);
+}
+
+#[test]
+fn altered_answer_fails_its_check() {
+    let cases = [
+        (
+            Check::Saved,
+            "bob",
+            "/command/answer/commit/operation_ids",
+            json!(["b1", "b2"]),
+        ),
+        (Check::Saved, "alice", "/read_back/content", Value::Null),
+        (Check::Saved, "bob", "/command/answer/log/b1", json!([])),
+        (
+            Check::Held,
+            "alice",
+            "/command/answer/status/operation_count",
+            json!(4),
+        ),
+        (Check::Held, "observer", "/command/answer/log/a1", json!([])),
+        (Check::Held, "observer", "/directory/files", json!({})),
+        (
+            Check::ValidHistory,
+            "observer",
+            "/command/answer/log/b1",
+            json!([["forged.bin", 3]]),
+        ),
+        (
+            Check::RelayConvergence,
+            "bob",
+            "/command/answer/history",
+            json!("other"),
+        ),
+        (
+            Check::RelayConvergence,
+            "bob",
+            "/directory/files",
+            json!({}),
+        ),
+        (
+            Check::RelayConvergence,
+            "bob",
+            "/command/answer/listing/0/1",
+            json!(false),
+        ),
+        (
+            Check::RelayConvergence,
+            "",
+            "/converged/last_exits",
+            json!([{"status": 3}]),
+        ),
+        (
+            Check::ValidContent,
+            "alice",
+            "/command/answer/content",
+            json!({"invalid": {"size": 1}}),
+        ),
+        (
+            Check::ValidContent,
+            "observer",
+            "/directory/files/f.conflict-1.bin",
+            json!({"invalid": {"size": 0}}),
+        ),
+        (
+            Check::NoCleartext,
+            "",
+            "/relay_scanned/matches",
+            json!(["history.log"]),
+        ),
+        (
+            Check::NoManualStep,
+            "bob",
+            "/command/exit",
+            json!({"status": 1}),
+        ),
+        (
+            Check::NoManualStep,
+            "bob",
+            "/command/exit",
+            json!("timed_out"),
+        ),
+        (
+            Check::NoManualStep,
+            "relay",
+            "/server_exit/exit",
+            json!("crashed"),
+        ),
+    ];
+    for (expected, node, pointer, value) in cases {
+        let mut record = build_record();
+        *find_value(&mut record, node, pointer) = value;
+        let checks = list_failed_checks(record);
+        assert!(checks.contains(&expected), "{node} {pointer}: {checks:?}");
+    }
+}
+
+#[test]
+fn operation_without_its_predecessor_is_invalid() {
+    let mut record = build_record();
+    remove_key(&mut record, "bob", "/command/answer/log", "a1");
+    assert_eq!(list_failed_checks(record), [Check::ValidHistory]);
+}
+
+#[test]
+fn different_histories_fail_direct_convergence() {
+    let mut record = build_record();
+    *find_value(&mut record, "", "/converged/is_direct") = json!(true);
+    *find_value(&mut record, "bob", "/command/answer/history") = json!("other");
+    assert_eq!(list_failed_checks(record), [Check::DirectConvergence]);
+}
+
+#[test]
+fn concurrent_edit_that_all_devices_drop_is_lost() {
+    let mut record = build_record();
+    for node in ["alice", "bob"] {
+        remove_key(&mut record, node, "/directory/files", COPY_PATH);
+        *find_value(&mut record, node, "/command/answer/listing") = json!([[["f.bin", 2], true]]);
+    }
+    assert_eq!(list_failed_checks(record), [Check::NoLostEdit]);
+}
+
+#[test]
+fn held_operation_may_be_absent_only_after_a_relay_reset() {
+    let mut record = build_record();
+    remove_key(&mut record, "observer", "/command/answer/log", "b1");
+    assert_eq!(list_failed_checks(record.clone()), [Check::Held]);
+    record.insert(
+        record.len() - 1,
+        json!({"relay_reset": {"is_wiped": false}}),
+    );
+    assert_eq!(list_failed_checks(record), []);
+}

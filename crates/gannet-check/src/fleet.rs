@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::{
     content::{MARKER, find_cleartext},
     device::Device,
-    process::Process,
+    process::{COMMAND_TIMEOUT, Process},
     record::{Event, Exit, OBSERVER, RELAY, Recorder},
 };
 
@@ -284,15 +284,13 @@ pub fn remove_directory(directory: &Path) -> Result<()> {
 /// Replaces `target` with a copy of `source` that keeps modes and modification times.
 pub fn copy_directory(source: &Path, target: &Path) -> Result<()> {
     remove_directory(target)?;
-    let status = Command::new("cp")
-        .arg("-a")
-        .args([source, target])
-        .status()?;
+    let mut process = Process::spawn(Command::new("cp").arg("-a").args([source, target]), &[])?;
+    let exit = process.wait_for_exit(COMMAND_TIMEOUT)?;
     ensure!(
-        status.success(),
-        "cannot copy {} to {}",
+        exit == Some(Exit::Status(0)),
+        "cannot copy {}: {}",
         source.display(),
-        target.display()
+        process.read_stderr()?
     );
     Ok(())
 }

@@ -22,6 +22,7 @@ use crate::{
     content::{MARKER, generate_content, identify_content},
     device::{Device, Interruption, Output},
     fleet::Fleet,
+    process::FORK_LOCK,
     record::{Answer, Content, Event, Exit, RELAY, Version},
 };
 
@@ -232,8 +233,10 @@ impl Worker<'_> {
             version.1 += 1;
         }
         drop(checker);
+        let bytes = generate_content(&version);
+        let _guard = FORK_LOCK.write();
         let mut file = File::create(self.device.directory.with_extension("staged"))?;
-        file.write_all(&generate_content(&version))?;
+        file.write_all(&bytes)?;
         if self.rng.random() {
             let year_count = self.rng.random_range(1..120);
             file.set_modified(UNIX_EPOCH + Duration::from_secs(year_count * SECONDS_PER_YEAR))?;

@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::RwLock;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::record::Exit;
@@ -18,6 +19,10 @@ use crate::record::Exit;
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_STDERR_LENGTH: usize = 1000;
+
+/// Held exclusively while a future working file is open for writing. A child forked in that time would
+/// keep the descriptor until its exec, and `commit` would rightly defer the file as being written.
+pub static FORK_LOCK: RwLock<()> = RwLock::new(());
 
 /// A child whose output goes to unnamed files. It is killed when dropped.
 pub struct Process {
@@ -36,6 +41,7 @@ impl Process {
         );
         stdin.write_all(input)?;
         stdin.rewind()?;
+        let _guard = FORK_LOCK.read();
         let child = command
             .stdin(stdin)
             .stdout(stdout.try_clone()?)
@@ -43,7 +49,7 @@ impl Process {
             .spawn();
         let child = child.with_context(|| {
             format!(
-                "cannot start {:?}; build it or pass --gannet",
+                "cannot start {:?}; for gannet, build it or pass --gannet",
                 command.get_program()
             )
         })?;

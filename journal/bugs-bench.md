@@ -6,3 +6,4 @@
 | `merge --from` divided the whole run's wire bytes by the floor bytes of the selected samples, giving ratios above 30. | Reading the report of `catch-up.toml`. |
 | Files that were never transferred counted as moved, so a shortened storm showed wire bytes at a third of the floor. | Reading the report of the relay kill. |
 | One storm's baselines on lossy links ran at the rate of a loss-based controller, up to 13 times the floor. The cause was not found, and it did not recur with BBR at 150 connections. The baseline now requests BBR and the report names what was used. | Comparing `baseline_p99_ms` with the floor. |
+| A measured phase under 5 s had no utilization period, and so always reported valid timings. | A short run on a saturated machine showed 0%. |

@@ -141,5 +141,13 @@ fn monitor_phase(
         let next_s = schedule.get_next_time_s().unwrap_or(end_s).min(end_s);
         std::thread::sleep(POLL_INTERVAL.min(run.clock.compute_time_until(next_s)));
     }
+    // A phase shorter than one period is averaged as a whole.
+    if let Some(first) = ticks
+        .front()
+        .filter(|_| elapsed_s <= UTILIZATION_PERIOD_S as u64)
+    {
+        record.conditions.max_core_utilization =
+            CoreTicks::read(&cores.other_cores)?.compute_utilization(first);
+    }
     Ok(())
 }

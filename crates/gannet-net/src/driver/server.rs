@@ -18,7 +18,7 @@ use gannet_sync::{
 use tokio::{
     sync::{oneshot, watch},
     task::JoinSet,
-    time::{Instant, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{
@@ -41,6 +41,11 @@ pub(super) const OVERLOADED: CloseReason = CloseReason::Overloaded {
 };
 /// The time for which open exchanges may continue after a shutdown begins.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What each open connection adds to the time between two steps that only others' pushes cause.
+/// It bounds such steps at 2,000 a second; see `journal/scheduling.md`. Watchers are not delayed.
+const NOTICE_DELAY_PER_CONNECTION: Duration = Duration::from_micros(500);
+const MAX_NOTICE_DELAY: Duration = Duration::from_secs(3);
 
 /// Decides what each initiator may do.
 pub trait Authorizer: Send + Sync + 'static {
@@ -276,6 +281,18 @@ impl<A: Authorizer> Server<A> {
                 (true, false) => Expectation::SlowProgress,
                 (true, true) => Expectation::Nothing,
             };
+            let notice_delay = match runner.get_session().is_watching() {
+                true => Duration::ZERO,
+                false => MAX_NOTICE_DELAY
+                    .min(NOTICE_DELAY_PER_CONNECTION * self.get_connection_count() as u32),
+            };
+            let notice_time = Instant::now() + notice_delay;
+            let wait_for_notice = || async {
+                subscription.wait_for_change().await;
+                if Instant::now() < notice_time {
+                    sleep_until(notice_time).await;
+                }
+            };
             loop {
                 if is_stopping && is_idle && runner.flush_output() {
                     return Ok(());
@@ -283,7 +300,7 @@ impl<A: Authorizer> Server<A> {
                 tokio::select! {
                     biased;
                     result = runner.wait_for_work(expectation) => break result?,
-                    () = subscription.wait_for_change() => break,
+                    () = wait_for_notice() => break,
                     error = &mut link_error => return Err(error),
                     _ = stop.changed(), if !is_stopping => is_stopping = true,
                 }

@@ -8,3 +8,4 @@
 | A relay and its mirror both sent a device the same operations: 1.7 to 2.2 times the floor bytes. | A rehearsal of the fleet benchmark on real machines. See [failover](failover.md). |
 | A name lookup that hung would have kept `sync` running past `--timeout`, because dropping the runtime waits for it. | Rereading the code. No test covers it. |
 | The write size grew to 256 KiB while the first writes only filled buffers, so each slow connection bound several such buffers. | Peak RSS in the overload storm. See [scheduling](scheduling.md). |
+| Every push caused a step on every connection of its repository, which is quadratic in an overload. | A profile of the overload storm. See [scheduling](scheduling.md). |

@@ -22,6 +22,7 @@ candidates ran at a time on four cores that other work also used, which inflates
 | quinn, tuned | 1.43 / 4.12 | 1.16 / 3.55 | 1.17 / 3.32 | 0.94 / 4.65 | 1.09 / 2.18 |
 | quinn, told the link | 1.10 / 2.53 | 1.10 / 2.68 | 1.07 / 2.79 | 1.01 / 2.76 | 1.06 / 2.17 |
 | **Noise over UDP** | 1.08 / 1.36 | 1.05 / 1.11 | 1.02 / 1.34 | 0.98 / 1.22 | 1.01 / 1.05 |
+| The same, seed 3, alone | 1.07 / 1.27 | 1.05 / 1.10 | 1.01 / 1.27 | 1.00 / 1.23 | 1.01 / 1.05 |
 | The same, seed 2, beside the BBR run on busier cores | 1.17 / 2.16 | 1.06 / 1.24 | 1.07 / 1.78 | 0.97 / 1.21 | 1.02 / 1.05 |
 
 A library would have won if it came within about 15%, so quinn got two more chances. *Tuned* plugs in a controller that ignores

@@ -46,7 +46,7 @@ pub enum Protocol {
     Udp,
     /// Only Noise over TCP. It saves the wait of a round trip where UDP is known to be dropped,
     /// and suits a network that throttles UDP. It is off by default because its slowest syncs take
-    /// two to four times as long. See `journal/transport.md`.
+    /// two to five times as long. See `journal/transport.md`.
     Tcp,
     /// Only TLS 1.3 over TCP. It gains a first flight that is forward secret and cannot be replayed,
     /// and passes firewalls that admit only TLS. It is off by default because it costs one more

@@ -1,4 +1,4 @@
-//! Gives snow AWS-LC's X25519, which is faster than its default and rejects small-order keys.
+//! Gives snow AWS-LC's X25519, which is written in assembly and rejects small-order keys.
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use snow::{

@@ -211,6 +211,29 @@ fn server_sends_at_most_three_times_what_an_unvalidated_address_sent() {
 }
 
 #[test]
+fn padding_and_an_acknowledgement_never_exceed_the_datagram_size() {
+    let mut client = Flow::new(Role::Client);
+    client.write(&[0]);
+    client.flush();
+    collect_packets(&mut client, Duration::ZERO);
+    for number in 0..32 {
+        deliver_body(&mut client, 1000 * number, Body::Ping { padding_bytes: 0 }).unwrap();
+    }
+    let (mut plaintext, mut sizes) = (Vec::new(), Vec::new());
+    while client
+        .poll_packet(Duration::from_millis(10), 0, &mut plaintext)
+        .unwrap()
+    {
+        sizes.push(std::mem::take(&mut plaintext).len());
+    }
+    let largest_size = sizes.into_iter().max().unwrap();
+    assert!(
+        (1000..=MAX_DATAGRAM_BYTES).contains(&largest_size),
+        "{largest_size}"
+    );
+}
+
+#[test]
 fn offsets_beyond_the_window_or_the_end_are_errors() {
     let deliver = |bodies: Vec<Body>| {
         let mut server = Flow::new(Role::Server);

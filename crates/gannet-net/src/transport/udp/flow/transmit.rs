@@ -171,14 +171,15 @@ impl Flow {
         let is_flight_complete =
             self.send_buffer.get_sent_offset() > 0 && state.first_unprotected_number.is_none();
         let missing_bytes = MIN_FIRST_FLIGHT_BYTES.saturating_sub(state.total_bytes) as usize;
-        let body = if self.is_in_first_flight() && is_flight_complete && missing_bytes > 0 {
+        if self.is_in_first_flight() && is_flight_complete && missing_bytes > 0 {
             let overhead_bytes = MAX_DATAGRAM_BYTES - capacity;
-            Body::Ping {
-                padding_bytes: missing_bytes
-                    .saturating_sub(overhead_bytes)
-                    .min(symbol_bytes),
-            }
-        } else if is_due(self.get_probe_deadline()) {
+            let padding_bytes = missing_bytes
+                .saturating_sub(overhead_bytes)
+                .min(symbol_bytes);
+            // An acknowledgement might not fit beside the padding.
+            return Some((create_frame(None, Body::Ping { padding_bytes }), None));
+        }
+        let body = if is_due(self.get_probe_deadline()) {
             self.record_probe(now);
             Body::Ping { padding_bytes: 0 }
         } else if is_due(self.received_packets.get_ack_deadline()) {

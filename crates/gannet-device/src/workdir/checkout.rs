@@ -97,7 +97,7 @@ impl Locked<'_> {
             has_lost_bases,
         } = workdir.plan_checkout(&workdir.repository.get_tree()?)?;
         // Removals free names and space, and small files should not wait for large ones.
-        tasks.sort_by_key(|task| {
+        tasks.sort_by_cached_key(|task| {
             task.entry
                 .as_ref()
                 .map(|entry| entry.size > MAX_PARALLEL_FILE_BYTES)
@@ -180,7 +180,7 @@ impl Locked<'_> {
                 false => inspect_destination(
                     &mut directories,
                     &task.path,
-                    task.record.as_ref(),
+                    task.record.as_deref(),
                     stager.clock_ns,
                 ),
             };

@@ -96,7 +96,7 @@ impl Repository {
                 report.freed_bytes += record.as_ref().map_or(0, |record| record.stat.size);
                 tasks.extend(record.is_some().then_some(Task {
                     path,
-                    record,
+                    record: record.map(Box::new),
                     entry: None,
                     has_lost_base: false,
                     has_moved_base: false,

@@ -1,6 +1,6 @@
 //! Finds the differences between the records and the tree, and changes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use gannet_core::codec::Writer;
 
@@ -12,10 +12,14 @@ use super::{
 };
 use crate::{FileEntry, Result, Tree, TreeCursor, TreePath};
 
+/// The paths that are looked up at once, which bounds the memory for those that need no task.
+const PAGE_LENGTH: usize = 4096;
+
 /// One path that a checkout must write or remove.
 pub(super) struct Task {
     pub path: TreePath,
-    pub record: Option<Record>,
+    /// Boxed, since a first checkout has a task per file and no record.
+    pub record: Option<Box<Record>>,
     /// `None` for a removal.
     pub entry: Option<FileEntry>,
     /// Whether the store lacks the record's version, so that the file may be its only copy.
@@ -75,7 +79,7 @@ impl Workdir {
         let is_current = stored.as_ref() == Some(&current)
             && self.state.get_variable(Variable::RecordCursor)?.is_some();
         let mut update = StateUpdate::default();
-        let mut tasks = Vec::new();
+        let (mut unchecked, mut tasks, mut waiting) = (Vec::new(), Vec::<Task>::new(), Vec::new());
         let versions = LiveVersions::new(tree)?;
         let mut compare =
             |path: TreePath, record: Option<Record>, entry: Option<FileEntry>| -> Result<()> {
@@ -89,43 +93,45 @@ impl Workdir {
                                 .push((path, Some(Record::new(&entry, record.stat))));
                         }
                     }
-                    (record, entry) => tasks.push(Task {
+                    (record, entry) => unchecked.push(Task {
                         has_lost_base: lost_bases.contains(&path),
                         has_moved_base: record
                             .as_ref()
                             .map_or(Ok(false), |record| versions.has_moved(&path, &record.base))?,
                         path,
-                        record,
+                        record: record.map(Box::new),
                         entry,
                     }),
+                }
+                if unchecked.len() == PAGE_LENGTH {
+                    self.split_waiting(&mut unchecked, &mut tasks, &mut waiting)?;
                 }
                 Ok(())
             };
         match changed_paths {
             Some(paths) => {
-                let paths: BTreeSet<_> = paths.into_iter().chain(pending.keys().cloned()).collect();
-                let records = self.state.get_records(paths.iter().map(TreePath::as_str))?;
-                for (path, record) in paths.into_iter().zip(records) {
-                    let entry = tree.get_file(&path)?;
-                    compare(path, record, entry)?;
+                let mut paths: Vec<_> = paths.iter().chain(pending.keys()).collect();
+                paths.sort();
+                paths.dedup();
+                for page in paths.chunks(PAGE_LENGTH) {
+                    let records = self
+                        .state
+                        .get_records(page.iter().map(|path| path.as_str()))?;
+                    for (&path, record) in page.iter().zip(records) {
+                        compare(path.clone(), record, tree.get_file(path)?)?;
+                    }
                 }
             }
             None => self.compare_all(tree, compare)?,
         }
-        let is_task = |path: &TreePath| tasks.binary_search_by(|task| task.path.cmp(path)).is_ok();
+        self.split_waiting(&mut unchecked, &mut tasks, &mut waiting)?;
+        let is_pending = |path: &TreePath| {
+            tasks.binary_search_by(|task| task.path.cmp(path)).is_ok()
+                || waiting.binary_search(path).is_ok()
+        };
         update
             .settled
-            .extend(pending.keys().filter(|path| !is_task(path)).cloned());
-
-        let entries = tasks.iter().filter_map(|task| task.entry.as_ref());
-        let mut is_complete = self
-            .repository
-            .check_contents(entries.map(|entry| &entry.content))?
-            .into_iter();
-        let (tasks, waiting): (Vec<_>, Vec<_>) = tasks
-            .into_iter()
-            .partition(|task| task.entry.is_none() || is_complete.next() == Some(true));
-        let waiting: Vec<_> = waiting.into_iter().map(|task| task.path).collect();
+            .extend(pending.keys().filter(|path| !is_pending(path)).cloned());
         let newly_waiting = waiting
             .iter()
             .filter(|path| pending.get(*path) != Some(&None));
@@ -149,6 +155,27 @@ impl Workdir {
             cursor: current.0,
             has_lost_bases,
         })
+    }
+
+    /// Moves each of `unchecked` to `tasks`, or its path to `waiting` if its content is incomplete.
+    fn split_waiting(
+        &self,
+        unchecked: &mut Vec<Task>,
+        tasks: &mut Vec<Task>,
+        waiting: &mut Vec<TreePath>,
+    ) -> Result<()> {
+        let entries = unchecked.iter().filter_map(|task| task.entry.as_ref());
+        let mut is_complete = self
+            .repository
+            .check_contents(entries.map(|entry| &entry.content))?
+            .into_iter();
+        for task in unchecked.drain(..) {
+            match task.entry.is_none() || is_complete.next() == Some(true) {
+                true => tasks.push(task),
+                false => waiting.push(task.path),
+            }
+        }
+        Ok(())
     }
 
     /// Calls `compare` for each path that has a record or a visible file, in order.

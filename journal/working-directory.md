@@ -55,7 +55,14 @@ against dropping pages behind the write.
 
 Up to 32 files get an fsync each. Larger batches, of up to 8,192 files, share one `syncfs` before their renames
 and one after. `syncfs` also waits for other programs' writes, which is why small batches avoid it. Creating
-files in the one staging directory is 17% of the CPU samples; sharding it was not tried.
+files in the one staging directory is 17% of the CPU samples; sharding it was not tried. A checkout just
+after `rm -r` of 100,000 files took 11, 29 and 55 s of system time in three runs. The cause was not profiled.
+
+| Clone of 100,000 files of 4.5 kB, 2 cores | Peak RSS |
+|---|---|
+| First version | 330 MB |
+| Box each task's record; filter and sort the tasks without copying them | 238 MB |
+| Look paths up 4,096 at a time, and keep only the path of a file that waits | 213 MB |
 
 ## Disk use
 

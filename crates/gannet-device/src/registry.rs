@@ -45,6 +45,9 @@ pub struct RemoteConfig {
     pub upload_limit: Option<u64>,
     /// The most bytes per second to receive from it.
     pub download_limit: Option<u64>,
+    /// Whether it last refused a sync because this device was removed. The claim is not verified.
+    #[serde(default)]
+    pub has_reported_removal: bool,
 }
 
 pub(crate) type Configs = BTreeMap<RepositoryId, RepositoryConfig>;
@@ -121,6 +124,7 @@ impl RemoteConfig {
             operations_only: false,
             upload_limit: None,
             download_limit: None,
+            has_reported_removal: false,
         }
     }
 

@@ -101,7 +101,7 @@ fn find_input_hint(error: &anyhow::Error) -> Option<&'static str> {
 }
 
 /// Returns the next step for the errors whose own message names none.
-fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
+pub fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
     use DeviceError::*;
     Some(match error {
         Io { .. } => "check that the path exists, that you may use it and that its disk has space",
@@ -117,7 +117,10 @@ fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
         UnknownRemote { .. } => "`gannet remote list` lists the remotes",
         DuplicateRemote { .. } => "choose another --name, or run `gannet remote remove` first",
         NoHistory { .. } => "run `gannet sync` to finish the clone",
-        NotMember { .. } | Revoked { .. } | InsufficientRole { .. } => {
+        InsufficientRole { .. } => {
+            "ask an admin to run `gannet member add KEY --role ROLE` with the key from `gannet id`; until then, edits here stay uncommitted"
+        }
+        NotMember { .. } | Revoked { .. } => {
             "ask an admin to run `gannet member add` with the key from `gannet id`, then sync both devices"
         }
         InvalidAgreementKey { .. } | Admission(AdmissionError::InvalidKey(_)) => KEY_HINT,

@@ -60,18 +60,20 @@ pub fn clone_repository(
     Ok((clone.repository, result?))
 }
 
-/// Names a repository on this device as its creator did, once that is known.
-pub(super) fn adopt_shared_name(repository: &Repository) -> Result<()> {
-    if repository.get_state()?.get_position() > 0
-        && let Some(name) = repository.get_shared_name()?
-        && crate::keyring::check_name(&name).is_ok()
-    {
-        repository.update_config(|config| {
-            config.name = name;
-            Ok(())
-        })?;
+impl Repository {
+    /// Names the repository on this device as its creator did, once that name is known.
+    pub fn adopt_shared_name(&self) -> Result<()> {
+        if self.get_state()?.get_position() > 0
+            && let Some(name) = self.get_shared_name()?
+            && crate::keyring::check_name(&name).is_ok()
+        {
+            self.update_config(|config| {
+                config.name = name;
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 struct PendingClone {

@@ -5,6 +5,7 @@ mod clone;
 mod endpoint;
 mod live;
 mod plan;
+mod removal;
 mod report;
 mod sync;
 

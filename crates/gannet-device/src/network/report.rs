@@ -315,9 +315,11 @@ fn suggest_for_connection(error: &ConnectionError) -> &'static str {
 
 fn suggest_for_repository(error: &RepositoryError) -> &'static str {
     match error {
-        RepositoryError::WrongToken
-        | RepositoryError::Exchange(ExchangeError::Refused(Refusal::UnknownRepository)) => {
-            "its creator must sync first, with the URL and token that the relay prints"
+        RepositoryError::WrongToken => {
+            "run `gannet remote add` with the URL and token that the relay prints"
+        }
+        RepositoryError::Exchange(ExchangeError::Refused(Refusal::UnknownRepository)) => {
+            "a relay gets it when a member syncs with the URL and token that the relay prints, and a peer with `gannet clone`"
         }
         RepositoryError::Exchange(ExchangeError::Refused(Refusal::NotMember)) => {
             "a member must run `gannet member add` with the key from `gannet id`, and then sync"

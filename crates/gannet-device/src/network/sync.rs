@@ -23,6 +23,7 @@ use super::{
     NetworkError, SyncEvent, SyncPhase, SyncProblem, SyncProgress, SyncReport,
     endpoint::{create_node, prefetch_trees, update_trees},
     plan::{group_remotes, inherit_settings},
+    removal::record_removal_reports,
 };
 use crate::{
     Device, Error, RemoteConfig, Repository, Result,
@@ -142,6 +143,9 @@ pub fn sync(
             && tree_errors.is_empty()
             && outcomes.iter().all(|outcome| outcome.error.is_none());
         report.add_outcomes(&outcomes);
+        if let Err(error) = record_removal_reports(device, &configs, &outcomes) {
+            tracing::warn!(%error, "cannot record whether a remote reports this device as removed");
+        }
         for (repository, error) in tree_errors {
             report.add_local_problem(repository, error);
         }
@@ -154,7 +158,7 @@ pub fn sync(
             .is_some_and(|config| config.name.is_empty());
         if is_unnamed
             && report.operations_received > 0
-            && let Err(error) = super::clone::adopt_shared_name(repository)
+            && let Err(error) = repository.adopt_shared_name()
         {
             report.add_local_problem(id, error);
         }

@@ -50,6 +50,9 @@ pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
         progress.update("Reading the bundle", state.byte_count, state.total_bytes)
     })?;
     drop(progress);
+    if repository.get_config()?.name.is_empty() {
+        repository.adopt_shared_name()?;
+    }
     commit_if_possible(context.ui, workdir.as_ref());
     let pending_paths = match &workdir {
         Some(workdir) => check_out_with_progress(context.ui, workdir)?.waiting,
@@ -94,13 +97,8 @@ fn open_bundle_repository(context: &Context, path: &Path) -> Result<(Repository,
         ));
     }
     let config = RepositoryConfig {
-        name: directory
-            .file_name()
-            .unwrap_or_default()
-            .display()
-            .to_string(),
         working_directory: Some(directory.clone()),
-        remotes: Vec::new(),
+        ..RepositoryConfig::default()
     };
     let repository = context.device.join_repository(id, config)?;
     let workdir = Workdir::create(&repository, &directory)?;

@@ -21,11 +21,17 @@ pub fn run_remote_command(context: &mut Context, command: RemoteCommand) -> Resu
             metering,
         } => {
             let url = parse_remote_url(&url, &repository)?;
-            repository.update_config(|config| {
-                config
-                    .add_remote(&url, name.as_deref())
-                    .map(|remote| apply_metering(remote, &metering))
+            let other_address = repository.update_config(|config| {
+                apply_metering(config.add_remote(&url, name.as_deref())?, &metering);
+                let is_other_address =
+                    |remote: &&RemoteConfig| remote.url.pin == url.pin && !remote.has_address(&url);
+                Ok(config.remotes.iter().find(is_other_address).cloned())
             })?;
+            if let Some(RemoteConfig { name, .. }) = other_address {
+                context.ui.print_note(format_args!(
+                    "Remote {name} is the same server at another address. If it has moved, run `gannet remote remove {name}`."
+                ));
+            }
         }
         RemoteCommand::Set {
             name,

@@ -25,6 +25,9 @@ use crate::{
     ui::Ui,
 };
 
+/// The most repository URLs that `serve` prints.
+const MAX_LISTED_REPOSITORIES: usize = 20;
+
 pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
     let config = RelayConfig {
         identity_path: arguments.identity,
@@ -64,6 +67,9 @@ pub fn serve_peers(context: &mut Context, arguments: &ServeArguments) -> Result<
     };
     let network = LiveNetwork::start(&context.device, options, |_| {})?;
     print_url(context.ui, network.get_url())?;
+    network
+        .get_url()
+        .inspect(|url| explain_cloning(context, url));
     stop_signals.wait();
     Ok(())
 }
@@ -105,6 +111,24 @@ fn print_url(ui: &mut Ui, url: Option<&RemoteUrl>) -> io::Result<()> {
     ui.print_result(json, |ui| url.iter().try_for_each(|url| ui.print_line(url)))?;
     url.inspect(|url| explain_unspecified_host(ui, url));
     Ok(())
+}
+
+/// Prints the repository URLs at a peer's `url`, which has no path. The notes are optional, so errors are ignored.
+fn explain_cloning(context: &mut Context, url: &RemoteUrl) {
+    if context.ui.is_json() {
+        return;
+    }
+    let repositories = context.device.list_repositories().unwrap_or_default();
+    for repository in repositories.iter().take(MAX_LISTED_REPOSITORIES) {
+        let name = repository.get_config().unwrap_or_default().name;
+        let url = RemoteUrl {
+            repository: Some(repository.get_id()),
+            ..url.clone()
+        };
+        context
+            .ui
+            .print_note(format_args!("Members clone {name:?} from {url}"));
+    }
 }
 
 fn explain_unspecified_host(ui: &mut Ui, url: &RemoteUrl) {

@@ -85,6 +85,7 @@ impl Report {
                 "name": remote.get_name(),
                 "key": remote.key.to_string(),
                 "is_relay": remote.is_relay,
+                "has_reported_removal": has_reported_removal(remote),
                 "operations_not_held": remote.operations_not_held,
                 "blocks_not_held": remote.blocks_not_held,
             })
@@ -117,11 +118,16 @@ impl Report {
 
     fn print_heading(&self, ui: &mut Ui) -> io::Result<()> {
         let operations = format_count(self.status.operation_count, "operation");
-        ui.print_styled(
-            HEADING,
-            format_args!("Repository {} ({:.12}), {operations}", self.name, self.id),
-        )?;
+        let label = match self.name.as_str() {
+            "" => format!("{:.12}", self.id),
+            name => format!("{name} ({:.12})", self.id),
+        };
+        ui.print_styled(HEADING, format_args!("Repository {label}, {operations}"))?;
         match self.status.standing {
+            Standing::Member { .. } if self.status.remotes.iter().any(has_reported_removal) => ui.print_styled(
+                FAILURE,
+                "A remote reported that this device was removed. If so, its new changes have no effect elsewhere.",
+            ),
             Standing::Member { .. } => Ok(()),
             Standing::Revoked => ui.print_styled(
                 FAILURE,
@@ -161,7 +167,7 @@ impl Report {
             ui.print_line(format_args!(
                 "  {}: {}",
                 remote.get_name(),
-                describe_remote(remote)
+                describe_remote(remote, self.status.operation_count)
             ))
         })
     }
@@ -259,7 +265,17 @@ impl Report {
     }
 }
 
-fn describe_remote(remote: &RemoteStatus) -> String {
+fn has_reported_removal(remote: &RemoteStatus) -> bool {
+    (remote.config.as_ref()).is_some_and(|config| config.has_reported_removal)
+}
+
+fn describe_remote(remote: &RemoteStatus, operation_count: u64) -> String {
+    if has_reported_removal(remote) {
+        return "refused the last `gannet sync` because this device was removed".to_owned();
+    }
+    if operation_count == 0 {
+        return "nothing received yet".to_owned();
+    }
     match (
         describe_not_held(remote.operations_not_held, remote.blocks_not_held),
         remote.is_relay,

@@ -14,7 +14,7 @@ use super::remotes::parse_remote_url;
 use crate::{
     arguments::{CloneArguments, SyncArguments, TransferArguments},
     context::Context,
-    error::{CommandError, Problems},
+    error::{CommandError, Problems, find_device_hint},
     ui::{Progress, Ui, format_count, format_size},
 };
 
@@ -264,8 +264,13 @@ fn print_report(ui: &mut Ui, report: &SyncReport, json: Value) -> io::Result<()>
 }
 
 fn format_problem(problem: &SyncProblem) -> String {
-    anyhow::Chain::new(problem)
-        .map(ToString::to_string)
-        .collect::<Vec<_>>()
-        .join(": ")
+    let causes = Vec::from_iter(anyhow::Chain::new(problem).map(ToString::to_string)).join(": ");
+    let hint = match problem {
+        SyncProblem::Local { source, .. } => find_device_hint(source),
+        _ => None,
+    };
+    match hint {
+        Some(hint) => format!("{causes}; {hint}"),
+        None => causes,
+    }
 }

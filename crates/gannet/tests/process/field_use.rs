@@ -42,6 +42,42 @@ fn a_removed_laptop_reads_nothing_new_and_its_late_work_needs_a_wider_cutoff() {
 }
 
 #[test]
+fn status_shows_a_reported_removal_until_the_device_is_added_again() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let get_reported_removal = || bob.get_status()["remotes"][0]["has_reported_removal"].clone();
+    alice.run_ok(&["member", "remove", "bob"]);
+    alice.run_ok(&["sync"]);
+    assert_eq!(get_reported_removal(), false);
+
+    bob.run(&["sync"]).assert_status(1);
+    assert_eq!(get_reported_removal(), true);
+    let text = bob.run_ok(&["status"]).get_text();
+    assert!(
+        text.contains("was removed") && !text.contains("matches"),
+        "{text}"
+    );
+
+    alice.add_member(&bob, "writer");
+    sync_all(&[&alice, &bob]);
+    assert_eq!(get_reported_removal(), false);
+}
+
+#[test]
+fn status_of_an_interrupted_clone_claims_no_match() {
+    let environment = Environment::new();
+    let mut relay = environment.start_relay("relay");
+    let [alice, bob] = ["alice", "bob"].map(|name| environment.create_device(name));
+    let url = alice.init(&relay);
+    relay.kill();
+    bob.run(&["clone", &url, "."]).assert_status(3);
+
+    bob.run_ok(&["status"])
+        .assert_stdout_contains("nothing received yet");
+}
+
+#[test]
 fn only_the_recovery_key_removes_the_creator() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
@@ -87,7 +123,7 @@ fn devices_that_are_never_online_converge_by_drive() {
     let [alice, bob, other] = ["alice", "bob", "other"].map(|name| environment.create_device(name));
     let bundle_path = environment.get_path("survey.bundle");
     let bundle = bundle_path.to_str().unwrap();
-    alice.run_ok(&["init"]);
+    alice.run_ok(&["init", "--name", "survey"]);
     alice.add_member(&bob, "writer");
     alice.write_file("scan.bin", generate_bytes(1, 2_000_000));
     alice.run_ok(&["bundle", "create", bundle]);
@@ -110,7 +146,7 @@ fn devices_that_are_never_online_converge_by_drive() {
         alice.get_status()["operation_count"]
     );
     bob.write_file("notes.md", "text");
-    bob.run_ok(&["bundle", "create", bundle]);
+    bob.run_ok(&["bundle", "create", bundle, "--repository", "survey"]);
     alice.run_ok(&["bundle", "apply", bundle]);
     assert_converged(&[&alice, &bob]);
     assert_eq!(alice.read_files().len(), 2);

@@ -5,6 +5,7 @@
 pub mod harness;
 
 mod bad_input;
+mod bans;
 mod convergence;
 mod daemon;
 mod disk_faults;

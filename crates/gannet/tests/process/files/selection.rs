@@ -107,8 +107,15 @@ fn compact_stores_about_one_byte_per_working_byte() {
     let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
     alice.write_file("video", generate_bytes(1, 4 * SIZE));
     sync_all(&[&alice, &bob]);
+    bob.run_ok(&["compact", "--dry-run"]);
+    assert!(measure_disk_use(&bob) > 8 * SIZE);
     bob.run_ok(&["compact"]);
     bob.run_ok(&["sync"]);
     assert!(measure_disk_use(&bob) < 4 * SIZE * 11 / 10);
     assert_converged(&[&alice, &bob]);
+
+    bob.run_ok(&["compact", "--off"]);
+    bob.run_ok(&["sync"]);
+    assert!(measure_disk_use(&bob) > 8 * SIZE);
+    assert!(bob.run_ok(&["cat", "video"]).stdout == generate_bytes(1, 4 * SIZE));
 }

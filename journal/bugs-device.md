@@ -5,9 +5,10 @@
 | `apply` of 300,000 lines peaked at 290 MB: each ciphertext kept a 512-byte buffer, and all files were listed twice | Timing every command | Buffers are sized exactly, and items stream |
 | A catch-up rewrote the whole tree index after each batch | Profile | See [the tree index](tree-index.md) |
 | No test reached the positions that move out of a page | A deliberate fault that survived | A test with 200 commits to one path |
+| `bundle create` replaced any file that it could not read, since only a wrong header stopped it | Code review | A read error other than "not found" fails the call |
 
 The comparison with the naive reference found no wrong tree, history or membership: 1,500 seeds in memory and 100 through the index
 (`GANNET_TEST_SEEDS=N cargo test -p gannet-device --test library order`).
 
 Eight deliberate faults checked the tests. Seven were caught: no tombstones, ignoring archived tombstones, not following revoked changes, no rebuild
-after a changed cutoff, ignoring late keys, using an epoch that a revoked key holds, and extending a forked log. The eighth is the last row above.
+after a changed cutoff, ignoring late keys, using an epoch that a revoked key holds, and extending a forked log. The eighth is the third row above.

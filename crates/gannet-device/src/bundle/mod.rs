@@ -8,6 +8,7 @@ mod format;
 use std::{
     collections::HashSet,
     fs::{self, File},
+    io,
     path::Path,
 };
 
@@ -71,16 +72,7 @@ impl Repository {
         path: &Path,
         on_progress: &dyn Fn(&BundleReport),
     ) -> Result<BundleReport> {
-        if let Err(Error::Bundle {
-            defect: BundleDefect::NotBundle,
-            ..
-        }) = BundleReader::open(path)
-            && path
-                .metadata()
-                .is_ok_and(|metadata| metadata.len() > 0 || !metadata.is_file())
-        {
-            return Err(Error::BundleTargetExists { path: path.into() });
-        }
+        check_replaceable(path)?;
         let temporary_path =
             path.with_added_extension(format!("{:08x}.tmp", rand::random::<u32>()));
         let file = File::create_new(&temporary_path).map_err(Error::from_io("create", path))?;
@@ -160,5 +152,21 @@ impl BundleDefect {
             path: path.into(),
             defect: self,
         }
+    }
+}
+
+/// Fails unless `path` is known to be absent, empty or a bundle.
+fn check_replaceable(path: &Path) -> Result<()> {
+    let is_empty_file = |metadata: fs::Metadata| metadata.is_file() && metadata.len() == 0;
+    match BundleReader::open(path) {
+        Err(Error::Bundle {
+            defect: BundleDefect::NotBundle,
+            ..
+        }) if !path.metadata().is_ok_and(is_empty_file) => {
+            Err(Error::BundleTargetExists { path: path.into() })
+        }
+        Ok(_) | Err(Error::Bundle { .. }) => Ok(()),
+        Err(Error::Io { source, .. }) if source.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
     }
 }

@@ -176,3 +176,14 @@ fn creating_a_bundle_does_not_replace_another_file() {
     assert!(matches!(result, Err(Error::BundleTargetExists { .. })));
     assert_eq!(fs::read(&path).unwrap(), b"a researcher's thesis");
 }
+
+#[test]
+fn creating_a_bundle_does_not_replace_a_path_that_cannot_be_read() {
+    let Fixture { source, path, .. } = Fixture::new(5000);
+    // Unlike a file without read permission, a symbolic link to itself is unreadable for root too.
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let result = source.repository.create_bundle(&path, &|_| {});
+    assert!(matches!(result, Err(Error::Io { .. })), "{result:?}");
+    assert!(path.is_symlink());
+}

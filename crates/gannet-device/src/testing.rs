@@ -1,4 +1,4 @@
-//! Helpers for this crate's unit tests.
+//! Functions that this crate's unit tests share.
 
 use proptest::test_runner::{Config, RngSeed};
 

@@ -163,7 +163,7 @@ pub(crate) fn is_media_error(error: &io::Error) -> bool {
 
 /// Drops the clean pages some way behind `range`, which a long sequential read or write has just
 /// covered. The stream then reuses a few pages, and evicts nothing else from the page cache.
-/// See `journal/block-throughput.md`.
+/// See `journal/working-directory.md`.
 pub fn release_cache_behind(file: &File, range: Range<u64>) {
     const STEP_BYTES: u64 = 8 << 20;
     const KEPT_BYTES: u64 = 16 << 20;

@@ -67,11 +67,4 @@ impl Repository {
         self.lock()?
             .append_transaction(|transaction| transaction.remove_member(key, options))
     }
-
-    /// Gives members the epoch keys that they lack, and starts an epoch if none is usable. Every commit
-    /// does this too.
-    pub fn share_epoch_keys(&self) -> Result<()> {
-        self.lock()?
-            .run_transaction(|transaction| transaction.get_epoch_key().map(drop))
-    }
 }

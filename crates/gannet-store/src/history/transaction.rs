@@ -359,10 +359,7 @@ impl SegmentSink for Sink<'_, '_> {
 
 /// Iterates over the root blocks that `segment` names.
 pub(super) fn iter_roots(segment: &Segment) -> impl Iterator<Item = &BlockId> {
-    segment.bodies.iter().flat_map(|body| match body {
-        Body::Changes(changes) => changes.roots.as_slice(),
-        _ => &[],
-    })
+    segment.bodies.iter().flat_map(Body::get_roots)
 }
 
 fn verify_record(record: SegmentRecord) -> Option<VerifiedSegment> {

@@ -62,23 +62,42 @@ impl BlockStore {
             .read(|connection| Ok(get_counters(connection)?.1))
     }
 
-    /// Wants each of `roots`, given with its size, that is not complete.
-    pub fn add_wants(
-        &self,
-        repository: &RepositoryId,
-        roots: &[(BlockId, u64)],
-    ) -> Result<(), StoreError> {
-        self.update_wants(repository, roots, false)
-    }
-
-    /// Like [`Self::add_wants`], and drops every other want except those for damaged content.
-    /// It writes only if something changes.
+    /// Wants each of `roots`, given with its size, that is not complete, and drops every other want
+    /// except those for damaged content. It writes only if something changes.
     pub fn set_wants(
         &self,
         repository: &RepositoryId,
         roots: &[(BlockId, u64)],
     ) -> Result<(), StoreError> {
-        self.update_wants(repository, roots, true)
+        self.reconcile_repository(repository)?;
+        let (added, dropped) = self.read_repository(repository, |connection, number| {
+            let mut select = connection
+                .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND NOT is_repair")?;
+            let mut dropped: HashSet<_> = select
+                .query_map([number], |row| row.get(0).map(BlockId))?
+                .collect::<Result<_, _>>()?;
+            let mut added = HashMap::new();
+            for (id, bytes) in roots {
+                if !dropped.remove(id)
+                    && !contains_root(connection, number, id)?
+                    && !contains_want(connection, number, id)?
+                {
+                    added.insert(*id, *bytes);
+                }
+            }
+            Ok((added, dropped))
+        })?;
+        if added.is_empty() && dropped.is_empty() {
+            return Ok(());
+        }
+        self.write_repository(repository, |connection, number| {
+            dropped
+                .iter()
+                .try_for_each(|id| delete_want(connection, number, id))?;
+            added
+                .iter()
+                .try_for_each(|(id, bytes)| insert_want(connection, number, id, *bytes, false))
+        })
     }
 
     /// Stops treating `roots` as complete or wanted, before their blocks are deleted on purpose.
@@ -196,46 +215,6 @@ impl BlockStore {
             self.recheck_roots(repository)?;
         }
         Ok(())
-    }
-
-    fn update_wants(
-        &self,
-        repository: &RepositoryId,
-        roots: &[(BlockId, u64)],
-        drops_others: bool,
-    ) -> Result<(), StoreError> {
-        self.reconcile_repository(repository)?;
-        let (added, dropped) = self.read_repository(repository, |connection, number| {
-            let mut select = connection
-                .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND NOT is_repair")?;
-            let mut dropped: HashSet<_> = match drops_others {
-                true => select
-                    .query_map([number], |row| row.get(0).map(BlockId))?
-                    .collect::<Result<_, _>>()?,
-                false => HashSet::new(),
-            };
-            let mut added = HashMap::new();
-            for (id, bytes) in roots {
-                if !dropped.remove(id)
-                    && !contains_root(connection, number, id)?
-                    && !contains_want(connection, number, id)?
-                {
-                    added.insert(*id, *bytes);
-                }
-            }
-            Ok((added, dropped))
-        })?;
-        if added.is_empty() && dropped.is_empty() {
-            return Ok(());
-        }
-        self.write_repository(repository, |connection, number| {
-            dropped
-                .iter()
-                .try_for_each(|id| delete_want(connection, number, id))?;
-            added
-                .iter()
-                .try_for_each(|(id, bytes)| insert_want(connection, number, id, *bytes, false))
-        })
     }
 }
 

@@ -15,6 +15,7 @@ rolled back, wiped and moved to another port. No data was lost, and no exit stat
 | After a sync was refused because the device was removed, `status` said "matches the relay" and nothing else. | A removed device is sent no operations, so its history never has the revocation. The process tests checked only the exit status of `sync`. | `sync` records the refusal per remote, and `status` shows it as that remote's claim. A successful `sync` clears it. |
 | After a clone that never connected, `status` said "matches the peer, as of the last sync". | Zero operations were all counted as held. | "nothing received yet" |
 | A repository joined from a bundle was named after its directory, so `--repository NAME` failed. | Only `sync` adopted the creator's name. | `bundle apply` adopts it too. |
+| A non-member's `bundle apply` reported success and wrote no file. | Storing the ciphertext is valid, and nothing checked membership. | A warning names the next step. |
 | A clone from a peer needed a URL that no command printed. | `serve` prints a URL with no path. | It also prints up to 20 repository URLs on stderr. |
 | A sync with a peer that lacked the repository advised using a relay's token. | One hint served both kinds of remote. | The hint covers both. |
 | A reader's `sync` with a local edit failed with no next step. | Hints were added only to top-level errors. | A sync's local problems get the same hints. |

@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use anyhow::{Result, bail};
+use gannet_core::Standing;
 use gannet_device::{
     BundleReport, Repository, RepositoryConfig,
     network::{SyncProblem, SyncReport},
@@ -52,6 +53,11 @@ pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
     drop(progress);
     if repository.get_config()?.name.is_empty() {
         repository.adopt_shared_name()?;
+    }
+    if !matches!(repository.get_standing()?, Standing::Member { .. }) {
+        context.ui.print_warning(
+            "this device is not a member, so it cannot read new files; an admin must run `gannet member add` with the key from `gannet id`, and create the bundle again",
+        );
     }
     commit_if_possible(context.ui, workdir.as_ref());
     let pending_paths = match &workdir {

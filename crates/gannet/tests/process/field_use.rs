@@ -140,6 +140,11 @@ fn devices_that_are_never_online_converge_by_drive() {
         .assert_status(1)
         .assert_stderr_contains("belongs to repository");
     assert!(fs::read(bundle).unwrap() == bytes);
+    let non_member = environment.create_device("non-member");
+    non_member
+        .run_ok(&["bundle", "apply", bundle])
+        .assert_stderr_contains("not a member");
+    assert!(non_member.read_files().is_empty());
 
     assert_eq!(
         bob.run_json(&["bundle", "apply", bundle])["operations_received"],

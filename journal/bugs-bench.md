@@ -7,3 +7,4 @@
 | Files that were never transferred counted as moved, so a shortened storm showed wire bytes at a third of the floor. | Reading the report of the relay kill. |
 | One storm's baselines on lossy links ran at the rate of a loss-based controller, up to 13 times the floor. The cause was not found, and it did not recur with BBR at 150 connections. The baseline now requests BBR and the report names what was used. | Comparing `baseline_p99_ms` with the floor. |
 | A measured phase under 5 s had no utilization period, and so always reported valid timings. | A short run on a saturated machine showed 0%. |
+| The default of 30 s for all hosts to push was too short for 130 one-core hosts, so the final syncs preceded some pushes and histories differed. It is now 240 s. | The first run on real machines. |

@@ -158,7 +158,7 @@ pub struct RunHostArguments {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
     pub mirrors: Vec<SocketAddr>,
     /// The time after the measured phase for all hosts to push, before the final sync
-    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 240)]
     pub push_seconds: u32,
     /// Use a byte proxy instead of per-packet links
     #[arg(long)]

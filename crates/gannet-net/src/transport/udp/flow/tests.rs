@@ -142,6 +142,17 @@ fn small_exchange_takes_one_round_trip_and_under_4_kb() {
 }
 
 #[test]
+fn request_of_500_repositories_does_not_wait_for_the_first_answer() {
+    let link = create_link(600, [10_000, 10_000], 0.0);
+    let outcome = Scenario::new(link, 1, &[11_000], 7500).run().unwrap();
+    assert!(
+        outcome.completion_times[0] < link.rtt.mul_f64(1.7),
+        "{:?}",
+        outcome.completion_times
+    );
+}
+
+#[test]
 fn long_upload_fills_the_link_and_keeps_its_queue_short() {
     let scenario = Scenario::new(create_link(150, [5000, 1000], 0.01), 1, &[4_000_000], 0);
     let outcome = scenario.run().unwrap();

@@ -16,6 +16,9 @@ use super::{
 /// The bytes in flight that stop a first flight. With its repair symbols, those of eight clients fit a 32-packet queue.
 const CLIENT_FIRST_FLIGHT_BYTES: usize = 3 * MAX_DATAGRAM_BYTES;
 const SERVER_FIRST_FLIGHT_BYTES: usize = 10 * MAX_DATAGRAM_BYTES;
+/// Until it is answered, a client whose whole request fits this size sends the rest, one packet per interval.
+const MAX_EXTENDED_FLIGHT_BYTES: u64 = 12 * 1024;
+const EXTENDED_FLIGHT_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_IN_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 /// Until a client's address is validated, a server sends at most this many times the bytes received.
 const AMPLIFICATION_FACTOR: u64 = 3;
@@ -51,6 +54,7 @@ pub(super) struct State {
     advertised_offset: u64,
     /// The first packet with stream data for which no repair symbols were built.
     first_unprotected_number: Option<u64>,
+    has_built_repair: bool,
     repair_symbols: VecDeque<Body>,
 }
 
@@ -151,6 +155,7 @@ impl Flow {
                 Work::Stream => return self.build_stream_frame(now, symbol_bytes),
                 Work::BuildRepair => {
                     let first_number = self.transmission.first_unprotected_number.take()?;
+                    self.transmission.has_built_repair = true;
                     self.transmission.repair_symbols = build_repair_symbols(
                         &self.send_buffer,
                         self.sent_packets.list_ranges_from(first_number),
@@ -218,6 +223,15 @@ impl Flow {
         }
         // A client's first flight holds its request, so it is protected even if more data waits.
         let is_first_flight = self.is_in_first_flight();
+        let is_extended_flight = is_first_flight
+            && has_data
+            && self.send_buffer.get_written_offset() <= MAX_EXTENDED_FLIGHT_BYTES;
+        if is_extended_flight && state.has_built_repair {
+            return Some((
+                state.last_stream_send_time + EXTENDED_FLIGHT_INTERVAL,
+                Work::Stream,
+            ));
+        }
         let is_tail = state.first_unprotected_number.is_some() && (!has_data || is_first_flight);
         // The wait lets a writer that only paused continue.
         let wait = self.get_max_ack_delay() / 4 + Duration::from_millis(1);

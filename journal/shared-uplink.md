@@ -45,6 +45,9 @@ One run each, side by side on four cores, release build, simulated devices, 20 t
 | The storm's camps | 280 | 1.40 → 1.35 | 2.58 → 1.73 |
 | The storm's ships | 240 | 1.27 → 1.20 | 1.80 → 1.67 |
 
+Five later runs of the same groups had worse maxima: 1.8 to 2.3 for the ships, and for the camps 1.9 to 2.0 with the stores in memory,
+or up to 6.6 on a shared disk, where unrelated sites finished at the same instant after a stall.
+
 Two causes remain, neither in the transport, which sent 1.10 times the bytes that the relay wrote to it.
 
 - A device's later segments leave only after it hears that their foreign predecessors are held, which is one round trip

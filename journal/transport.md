@@ -68,7 +68,8 @@ Devices that share a link but not an address get the last row, and overflow the 
   then duplicated first flights: vsat p99 1.45 → 1.24 for small syncs, against 1.20 with no TCP at all. Where UDP is dropped silently this costs half a round trip.
 - **Extending a small first flight** by one packet per 50 ms. An unchanged sync of 500 repositories opens with 11 kB, and took 2.9 round
   trips of 600 ms end to end because most of that waited for the first answer. In virtual time such an exchange now takes under 1.7, and vsat p99 went from
-  1.24 to 1.18 with overflow rising from 0.8% to 1.4% of the payload. The tables in this entry predate it.
+  1.24 to 1.18 with overflow rising from 0.8% to 1.4% of the payload. End to end it took 2.0, on a less loaded machine; the ships' worst sync, side by side, was 2.0 floors with it and 2.2 without.
+  The tables in this entry predate it.
 - **An erasure code from a library.** reed-solomon-simd 3.1 spends 8 ms building tables in each new process, an eighth of an office floor, and
   needs aligned shards. The code here is 100 lines and works on stream offsets, so retransmissions and symbols combine.
 

@@ -13,3 +13,5 @@
 | Recovery assumed that a rename is atomic across power loss. With half of one, it would have committed a reversal. | Reading the simulated disk's model. |
 | Two devices that resolved one conflict in opposite ways each deleted one version, and so together the file. | Review, before it was committed. A resolution now writes the kept content anew. |
 | A block lost before its upload made the file wait for ever on other devices, although the working file was intact. | Review. |
+| The key of a second home inside the directory, such as a recovery key created there just before `init`, was committed for every member to read. | Review, then reproduced with the command. |
+| If the working directory was the device's home itself, commits skipped it but an update could create files in it. | Review. |

@@ -11,6 +11,8 @@ use gannet_store::filesystem::{LockedFile, create_directory, sync_parent};
 
 use crate::{DeviceSecret, Error, Result};
 
+/// The file in a home that holds the device's secret key.
+pub const KEY_FILE_NAME: &str = "device.key";
 /// The largest file that can hold a secret key.
 const MAX_SECRET_FILE_BYTES: u64 = 4096;
 
@@ -67,7 +69,7 @@ impl Home {
 
     /// Returns the stored secret. If there is none, it first stores the one that `generate` returns.
     pub fn load_secret(&self, generate: impl FnOnce() -> DeviceSecret) -> Result<DeviceSecret> {
-        let path = self.0.join("device.key");
+        let path = self.0.join(KEY_FILE_NAME);
         if !path.try_exists().map_err(Error::from_io("read", &path))? {
             let _lock = self.lock()?;
             if !path.try_exists().map_err(Error::from_io("read", &path))? {
@@ -84,12 +86,10 @@ impl Home {
 impl DeviceSecret {
     /// Reads a secret that [`DeviceSecret::write_file`] wrote.
     pub fn read_file(path: &Path) -> Result<Self> {
-        let mut bytes = Vec::new();
         File::open(path)
-            .and_then(|file| file.take(MAX_SECRET_FILE_BYTES).read_to_end(&mut bytes))
-            .map_err(Error::from_io("read", path))?;
-        let secret = String::from_utf8_lossy(&bytes).parse();
-        secret.map_err(|_| Error::InvalidSecretFile { path: path.into() })
+            .and_then(read_secret)
+            .map_err(Error::from_io("read", path))?
+            .ok_or_else(|| Error::InvalidSecretFile { path: path.into() })
     }
 
     /// Writes the secret durably to a new file that only its owner can read. It fails if `path` exists.
@@ -98,6 +98,13 @@ impl DeviceSecret {
             .and_then(|()| sync_parent(path))
             .map_err(Error::from_io("create", path))
     }
+}
+
+/// Returns the secret in `file`, or `None` if it holds anything else.
+pub(crate) fn read_secret(file: File) -> io::Result<Option<DeviceSecret>> {
+    let mut bytes = Vec::new();
+    file.take(MAX_SECRET_FILE_BYTES).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).parse().ok())
 }
 
 /// Takes the exclusive lock of the file at `path`, and creates the file and its directory if needed.

@@ -52,6 +52,7 @@ pub use change::*;
 pub use device::{Device, InitOptions};
 pub use error::{Error, Result};
 pub use history::{LogEntry, LogEvent, MIN_ID_PREFIX_DIGITS, export_history, find_operation};
+pub use home::KEY_FILE_NAME;
 pub use keyring::{Keyring, MAX_LABEL_NAME_BYTES};
 pub use keys::{DeviceSecret, EpochKey};
 pub use member::{Member, decrypt_repository_name, list_members};

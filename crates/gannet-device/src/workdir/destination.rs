@@ -109,6 +109,9 @@ impl<'a> Destinations<'a> {
     }
 
     fn create_directories(&mut self, path: &str) -> Result<Directory, Obstacle> {
+        if self.workdir.home_path.as_deref() == Some("") {
+            return Err(Obstacle::ForeignDirectory(".".into()));
+        }
         let mut directory = self.workdir.root.open_descendant("")?;
         let ancestors: Vec<_> = list_ancestors(path).collect();
         for &ancestor in ancestors.iter().rev() {

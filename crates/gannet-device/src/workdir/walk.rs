@@ -10,7 +10,7 @@ use super::{
     filesystem::{Directory, FileStat, Node, is_absent, list_ancestors, split_path},
     ignore::{IGNORE_FILE_NAME, IgnoreRules},
 };
-use crate::{PathViolation, STATE_DIRECTORY_NAME, TreePath};
+use crate::{KEY_FILE_NAME, PathViolation, STATE_DIRECTORY_NAME, TreePath, home::read_secret};
 
 /// The fewest entries of one directory that are worth a task of their own.
 const MIN_ENTRIES_PER_TASK: usize = 256;
@@ -44,6 +44,9 @@ pub enum SkipReason {
     /// The home of this device, which holds its secret key.
     #[error("it is the home of this device")]
     DeviceHome,
+    /// The key file of another home, such as that of a recovery key.
+    #[error("it is the secret key of a device; move it out of the working directory")]
+    SecretKey,
     /// A name that a repository cannot hold.
     #[error("{0}")]
     InvalidName(PathViolation),
@@ -254,6 +257,7 @@ impl Visit<'_> {
         let mut files = Vec::with_capacity(entries.len() - sublistings.len());
         for Entry { path, node } in entries {
             let reason = match node {
+                Ok(Some(Node::File(_))) if is_key_file(directory, &path) => SkipReason::SecretKey,
                 Ok(Some(Node::File(stat))) => {
                     if self.is_in_scope || self.scope.contains(&path) {
                         let is_ignored = self.is_path_ignored(&path, false);
@@ -349,4 +353,13 @@ impl Entry {
             .cmp(&right[..length])
             .then_with(|| get_next_byte(self, left).cmp(&get_next_byte(other, right)))
     }
+}
+
+/// Returns whether the file `path` in `directory` has the name and the content of a home's key file.
+fn is_key_file(directory: &Directory, path: &TreePath) -> bool {
+    path.ends_with(KEY_FILE_NAME)
+        && directory
+            .open_file(path.get_name())
+            .and_then(|(file, _)| read_secret(file))
+            .is_ok_and(|secret| secret.is_some())
 }

@@ -20,8 +20,9 @@ const MIN_KEY_PREFIX_DIGITS: usize = 8;
 pub fn run_member_command(context: &mut Context, arguments: MemberArguments) -> Result<()> {
     let mut repository = context.get_target()?.repository;
     if let Some(home) = arguments.recovery_home {
-        repository =
-            repository.with_recovery_key(DeviceSecret::read_file(&home.join("device.key"))?);
+        repository = repository.with_recovery_key(DeviceSecret::read_file(
+            &home.join(gannet_device::KEY_FILE_NAME),
+        )?);
     }
     match arguments.command {
         MemberCommand::Add { key, role, name } => add_member(

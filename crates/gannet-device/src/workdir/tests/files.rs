@@ -257,6 +257,35 @@ fn home_inside_the_working_directory_is_never_committed() {
 }
 
 #[test]
+fn key_of_another_home_is_never_committed() {
+    let [local] = create_replicas();
+    let recovery = Device::open(local.get_path("recovery")).unwrap();
+    recovery.get_key().unwrap();
+    local.write_file("logger/device.key", "serial number 17");
+    let report = local.workdir.commit(&CommitOptions::default()).unwrap();
+    let expected = SkippedPath {
+        path: "recovery/device.key".into(),
+        reason: SkipReason::SecretKey,
+    };
+    assert_eq!(report.skipped, [expected]);
+    assert_eq!(
+        local.list_tree_paths(),
+        ["logger/device.key", "recovery/lock"]
+    );
+}
+
+#[test]
+fn checkout_writes_nothing_if_the_working_directory_is_the_home() {
+    let [local] = create_replicas();
+    local.write_file("repositories/planted", "text");
+    local.commit();
+    let home = local.directory.path().join("home");
+    let workdir = Workdir::create(local.get_repository(), &home).unwrap();
+    assert_eq!(workdir.checkout(None).unwrap().blocked.len(), 1);
+    assert!(!home.join("repositories/planted").exists());
+}
+
+#[test]
 fn ignore_rules_nest_and_leave_tracked_files_tracked() {
     let [local] = create_replicas();
     local.write_file("build/tracked", "old");

@@ -11,3 +11,13 @@ pub fn get_proptest_config(case_count: u32) -> Config {
         ..Config::default()
     }
 }
+
+/// Returns `length` incompressible bytes that follow from `seed`.
+pub fn generate_bytes(seed: u8, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new()
+        .update(&[seed])
+        .finalize_xof()
+        .fill(&mut bytes);
+    bytes
+}

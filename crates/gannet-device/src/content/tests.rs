@@ -3,18 +3,10 @@ use std::io::{self, Read};
 use gannet_core::block::{MAX_MANIFEST_CHILDREN, VerifiedBlock};
 
 use super::{chunker::MIN_CHUNK_BYTES, *};
+use crate::testing::generate_bytes;
 
 const OLD_SECRET: [u8; 32] = [1; 32];
 const NEW_SECRET: [u8; 32] = [2; 32];
-
-fn generate_random(seed: u8, length: usize) -> Vec<u8> {
-    let mut bytes = vec![0; length];
-    blake3::Hasher::new()
-        .update(&[seed])
-        .finalize_xof()
-        .fill(&mut bytes);
-    bytes
-}
 
 fn write(blocks: &MemoryBlocks, secret: &[u8; 32], bytes: &[u8]) -> BlockContent {
     write_next(blocks, secret, bytes, &PreviousVersion::default())
@@ -72,7 +64,7 @@ fn content_round_trips_on_either_side_of_each_boundary() {
         .flat_map(|length| length - 1..=length + 1)
     {
         let text = b"12,34.5,gannet\n".iter().copied().cycle().take(length);
-        for bytes in [generate_random(0, length), vec![0; length], text.collect()] {
+        for bytes in [generate_bytes(0, length), vec![0; length], text.collect()] {
             let blocks = MemoryBlocks::default();
             let content = write(&blocks, &OLD_SECRET, &bytes);
             assert!(
@@ -105,7 +97,7 @@ fn zeros_round_trip_on_either_side_of_the_manifest_fan_out() {
 
 #[test]
 fn chunk_boundaries_do_not_depend_on_read_sizes() {
-    let bytes = generate_random(1, WINDOW_BYTES + 777);
+    let bytes = generate_bytes(1, WINDOW_BYTES + 777);
     let blocks = MemoryBlocks::default();
     let (head, tail) = bytes.split_at(12_345);
     let (content, _) = ContentWriter::new(&blocks, &OLD_SECRET)
@@ -116,7 +108,7 @@ fn chunk_boundaries_do_not_depend_on_read_sizes() {
 
 #[test]
 fn different_secrets_share_no_block_and_no_block_size_pattern() {
-    let bytes = generate_random(2, 4 << 20);
+    let bytes = generate_bytes(2, 4 << 20);
     let [old, new] = [OLD_SECRET, NEW_SECRET].map(|secret| {
         let blocks = MemoryBlocks::default();
         write(&blocks, &secret, &bytes);
@@ -133,7 +125,7 @@ fn different_secrets_share_no_block_and_no_block_size_pattern() {
 
 #[test]
 fn insertion_and_append_store_few_new_bytes_across_an_epoch() {
-    let original = generate_random(7, 200 << 20);
+    let original = generate_bytes(7, 200 << 20);
     let blocks = MemoryBlocks::default();
     let content = write(&blocks, &OLD_SECRET, &original);
     assert_eq!(get_level(&blocks, &content), 2);
@@ -153,7 +145,7 @@ fn insertion_and_append_store_few_new_bytes_across_an_epoch() {
 
 #[test]
 fn absent_block_of_the_previous_version_is_sealed_again() {
-    let bytes = generate_random(4, 3 << 20);
+    let bytes = generate_bytes(4, 3 << 20);
     let blocks = MemoryBlocks::default();
     let content = write(&blocks, &OLD_SECRET, &bytes);
     let previous = PreviousVersion::load(&blocks, &content, bytes.len() as u64).unwrap();
@@ -166,7 +158,7 @@ fn absent_block_of_the_previous_version_is_sealed_again() {
 fn wrong_key_size_or_digest_is_rejected() {
     for length in [10_000, 3 << 20] {
         let blocks = MemoryBlocks::default();
-        let content = write(&blocks, &OLD_SECRET, &generate_random(5, length));
+        let content = write(&blocks, &OLD_SECRET, &generate_bytes(5, length));
         let get_defect = |content, size| match read(&blocks, &content, size) {
             Err(ContentError::InvalidBlock { defect, .. }) => defect,
             other => panic!("expected InvalidBlock, got {:?}", other.err()),
@@ -206,7 +198,7 @@ fn decompression_stops_at_the_stated_size() {
 
 #[test]
 fn each_damaged_block_is_discarded_and_reported_missing() {
-    let bytes = generate_random(6, 2 << 20);
+    let bytes = generate_bytes(6, 2 << 20);
     let blocks = MemoryBlocks::default();
     let content = write(&blocks, &OLD_SECRET, &bytes);
     let intact = blocks.0.lock().clone();

@@ -62,9 +62,6 @@ pub enum WorkdirError {
     /// A file lost its name to a directory.
     #[error("{path:?} is a directory; rename or delete the conflict copy {copy:?} instead")]
     DirectoryConflict { path: TreePath, copy: TreePath },
-    /// A file must be up to date for the command to be safe, and is not.
-    #[error("{path:?} cannot be updated: {reason}")]
-    Blocked { path: TreePath, reason: String },
     /// A selection pattern is malformed.
     #[error("invalid pattern {pattern:?}: {reason}")]
     InvalidPattern { pattern: String, reason: String },

@@ -105,10 +105,3 @@ pub struct Progress {
     /// Offered roots refused because a quota is reached or storage failed.
     pub refused_root_count: u64,
 }
-
-impl Progress {
-    /// Returns the total download rate in bytes per second.
-    pub fn get_download_rate(&self) -> u64 {
-        self.sources.iter().map(|(_, rate)| rate).sum()
-    }
-}

@@ -22,7 +22,7 @@ use gannet_core::{
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Device, InitOptions, RepositoryConfig, TreePath};
+use crate::{Device, InitOptions, RepositoryConfig, TreePath, testing::generate_bytes};
 
 type FaultHook = Box<dyn FnMut() -> Result<()>>;
 type Files = BTreeMap<String, Vec<u8>>;
@@ -301,15 +301,6 @@ fn replace_directory(root: &Path, files: &Files) {
         fs::create_dir_all(root.join(path).parent().unwrap()).unwrap();
         fs::write(root.join(path), bytes).unwrap();
     }
-}
-
-fn generate_bytes(seed: u8, length: usize) -> Vec<u8> {
-    let mut bytes = vec![0; length];
-    blake3::Hasher::new()
-        .update(&[seed])
-        .finalize_xof()
-        .fill(&mut bytes);
-    bytes
 }
 
 fn parse_path(path: &str) -> TreePath {

@@ -55,6 +55,16 @@ const fn simulate(
 }
 
 const MUTATIONS: &[Mutation] = &[
+    Mutation {
+        name: "skip a block hash",
+        path: "gannet-core/src/block.rs",
+        original: "if block.id != *expected {",
+        replacement: "let block = Self { id: *expected, ..block }; if false {",
+        checker: (
+            "test -q -p gannet-sync --test blocks",
+            "test result: FAILED",
+        ),
+    },
     simulate(
         "skip the signature check",
         "gannet-core/src/verification.rs",

@@ -141,7 +141,7 @@ async fn forward_session(
             (Some(Lie::EndlessAcknowledgements), Some((channel, _))) => Some((
                 channel,
                 Message::Ack {
-                    locators: Bytes::from_static(&[0]),
+                    locators: Bytes::new(),
                 },
             )),
             _ => None,
@@ -188,7 +188,7 @@ fn rewrite_messages(messages: Vec<(Channel, Message)>, lie: Lie) -> Vec<(Channel
                     bytes.iter_mut().rev().take(32).for_each(|byte| *byte = 1)
                 });
             }
-            (Lie::HideTips, Message::Tips { locators, .. }) => *locators = Bytes::from_static(&[0]),
+            (Lie::HideTips, Message::Tips { locators, .. }) => *locators = Bytes::new(),
             (Lie::FalseCursor, Message::Done { cursor, .. }) => {
                 *cursor = Some(Cursor {
                     position: 1_000_000,

@@ -33,3 +33,8 @@ fn a_seed_reproduces_its_run() {
         );
     }
 }
+
+#[test]
+fn an_ack_that_follows_a_rejected_segment_is_not_decoded() {
+    gannet_sim::run_seed(47198, false).unwrap();
+}

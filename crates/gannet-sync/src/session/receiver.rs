@@ -43,7 +43,7 @@ impl Receiver {
 
     /// Queues the payload of a `Segment` message and returns it, unless it or an earlier one is invalid.
     pub(super) fn receive(&mut self, payload: Bytes) -> Option<&HashedSegment> {
-        if self.error.is_some() {
+        if self.has_failed() {
             return None;
         }
         let byte_count = payload.len();
@@ -108,6 +108,11 @@ impl Receiver {
             self.queued.clear();
             self.queued_bytes = 0;
         }
+    }
+
+    /// Returns whether segments are being skipped, so that `decoder` no longer matches the remote's encoder.
+    pub(super) fn has_failed(&self) -> bool {
+        self.error.is_some()
     }
 
     pub(super) fn get_queued_bytes(&self) -> usize {

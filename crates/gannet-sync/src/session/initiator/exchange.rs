@@ -191,6 +191,10 @@ impl Exchange {
     ) -> Result<(), SessionError> {
         match message {
             _ if self.is_closed_by_remote() => return Err(message.reject()),
+            // Their dictionary references could now name other operations. The exchange is about to end.
+            Message::Tips { .. } | Message::Ack { .. } if self.receiver.has_failed() => {
+                return Ok(());
+            }
             Message::Tips { locators, is_last } if self.tips_phase == TipsPhase::Awaited => {
                 decode_locators(
                     locators,

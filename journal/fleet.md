@@ -1,0 +1,19 @@
+# The fleet on real machines
+
+**Rehearsal, five machines.** Everything converged, but wire bytes were 1.7 to 2.2 times the floor: with a relay and its mirror as remotes, a device
+downloaded the same operations from both over its thin link. No single-machine workload has two relays. Taking turns (`failover.md`) brought it to 0.89 to 1.08.
+
+**First full run, 165 machines: invalid.** The two runs with faults reported differing histories. Hosts agree on a time by which all have pushed, 30 s after the
+end by default, and all 130 hosts warned that they passed it, by 11 to 117 s. So some devices did their last sync before others had pushed, which is outside P4. To rule out a product fault,
+each of the same 20,000 homes synced once more: no operation was sent, and every repository had one digest and one export. The run was then repeated with the same seed and
+`--push-seconds 240`. The author of the promise check reviewed that change: each device still gets one push and one sync. No host warned, and there was no violation.
+
+**Mirror lag was first read wrongly.** The histogram at the end had a quarter of its samples above 1 s. It included first contact for 4,000 repositories and the verification phase's burst.
+The difference between two readings, at the start and the end of the storm, has p99 under 32 ms.
+
+**One host of the repeated no-fault run was lost** by the provider, so its records could not be merged. `docs/performance.md` uses the first run for that column, in which no host was late.
+
+**Power loss.** `gannet-check load` on four machines, with 20 power cuts each at random times, dropping unsynced writes: no violation in 42,501 commands.
+
+**Scale-out.** Repositories are placed by weight, yet the relay with the busiest repository saturates first, since each sync of it serves more operations. Rounds differ by 40% on one relay,
+so the ratio from 1 to 4 relays is 3.2, 5.4 or 4.0 by round.

@@ -5,6 +5,6 @@
 | A test rewrote its workload file while a host process was reading it. The empty file is a valid workload, so that host ran the defaults. | `merge` refused the two records as different workloads. |
 | `merge --from` divided the whole run's wire bytes by the floor bytes of the selected samples, giving ratios above 30. | Reading the report of `catch-up.toml`. |
 | Files that were never transferred counted as moved, so a shortened storm showed wire bytes at a third of the floor. | Reading the report of the relay kill. |
-| One storm's baselines on lossy links ran at the rate of a loss-based controller, up to 13 times the floor. The cause was not found, and it did not recur with BBR at 150 connections. The baseline now requests BBR and the report names what was used. | Comparing `baseline_p99_ms` with the floor. |
+| **Open.** At scale 1, transport baselines are too slow: up to 27 times the floor, in both full runs. The first guess, a loss-based congestion control, was wrong, since it recurred with BBR requested and confirmed. It does not occur with 150 or 1,800 devices and a small history. Socket memory pressure behind a full page cache is an untested guess. Ratios to the floor are unaffected. | Comparing `baseline_p99_ms` with the floor. |
 | A measured phase under 5 s had no utilization period, and so always reported valid timings. | A short run on a saturated machine showed 0%. |
 | The default of 30 s for all hosts to push was too short for 130 one-core hosts, so the final syncs preceded some pushes and histories differed. It is now 240 s. | The first run on real machines. |

@@ -5,7 +5,7 @@ frames are split so that a cut can fall at any message. Each seed switches whole
 (`block-scheduling.md`), and the real store has `disk-faults.md`.
 
 **Convergence alone is too weak an oracle.** The digest check repairs almost any mistake by comparing everything again. So the simulation also fails on a restart that has no cause: a digest mismatch
-between parties that never lied. That alone catches four of the deliberate faults, among them the dropped cursor digest.
+between parties that never lied. That alone catches three of the deliberate faults, among them the dropped cursor digest.
 
 **Deliberate faults.** `cargo run -p gannet-sim --bin mutations` has 19, and all are caught; those that the simulation checks, within the first 100 seeds.
 

@@ -17,5 +17,5 @@ between parties that never lied. That alone catches three of the deliberate faul
 
 One seed in 200,000 found the first, so passing seeds say little about faults that need three coincidences. Run the full 100,000 after every change to the session.
 
-**Fuzzing.** Each of the 19 targets ran for 10 minutes. `transport_flow` failed once (`bugs-transport.md`), and all 19 then ran for 10 minutes again with no finding. The fix above came after that, so the
-`session` target has not had its 10 minutes on it.
+**Fuzzing.** Each of the 19 targets ran for 10 minutes. `transport_flow` failed once (`bugs-transport.md`), and all 19 then ran for 10 minutes again with no finding. The `session` target ran another 10
+minutes after the first fix above.

@@ -4,6 +4,7 @@ mod admission;
 pub mod block;
 mod checkpoint;
 pub mod codec;
+mod forward;
 mod history;
 mod id;
 mod membership;

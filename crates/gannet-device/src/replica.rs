@@ -5,14 +5,12 @@
 
 use std::{
     collections::HashMap,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use gannet_core::{
-    BranchIndex, Checkpoint, HashedSegment, History, OperationId, PeerKey, RepositoryId,
-    RepositoryPrefix, RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError,
-    VerifiedSegment, Write,
+    Checkpoint, HashedSegment, History, OperationId, PeerKey, RepositoryId, SegmentEntry,
+    SegmentSource, StorageError, VerifiedSegment, Write, forward_reads,
 };
 use gannet_net::driver::{Replica, WriteCallback};
 use gannet_store::Store;
@@ -102,22 +100,7 @@ impl Replica for DeviceReplica {
 }
 
 impl SegmentSource for DeviceReplica {
-    fn find_entry(
-        &self,
-        repository: &RepositoryId,
-        branch: BranchIndex,
-        sequence: u64,
-    ) -> Result<Option<SegmentEntry>, StorageError> {
-        self.store.find_entry(repository, branch, sequence)
-    }
-
-    fn read_segments(
-        &self,
-        repository: &RepositoryId,
-        entries: &[SegmentEntry],
-    ) -> Result<Vec<Segment>, StorageError> {
-        self.store.read_segments(repository, entries)
-    }
+    forward_reads!(self => self.store; find_entry, read_segments);
 
     fn read_hashed_segments(
         &self,
@@ -142,26 +125,5 @@ impl SegmentSource for DeviceReplica {
 }
 
 impl History for DeviceReplica {
-    fn get_state(
-        &self,
-        repository: &RepositoryId,
-    ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
-        self.store.get_state(repository)
-    }
-
-    fn find_repository(
-        &self,
-        prefix: &RepositoryPrefix,
-    ) -> Result<Option<RepositoryId>, StorageError> {
-        self.store.find_repository(prefix)
-    }
-
-    fn list_entries(
-        &self,
-        repository: &RepositoryId,
-        after: u64,
-        limit: usize,
-    ) -> Result<Vec<SegmentEntry>, StorageError> {
-        self.store.list_entries(repository, after, limit)
-    }
+    forward_reads!(self => self.store; get_state, find_repository, list_entries);
 }

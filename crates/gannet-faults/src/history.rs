@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use gannet_core::{
-    Body, BranchIndex, Checkpoint, HashedSegment, History, PeerKey, RepositoryId, RepositoryPrefix,
-    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, Write,
+    Body, BranchIndex, Checkpoint, HashedSegment, History, PeerKey, RepositoryId, RepositoryState,
+    Segment, SegmentEntry, SegmentSource, StorageError, Write, forward_reads,
 };
 use gannet_net::driver::{Replica, WriteCallback};
 use parking_lot::Mutex;
@@ -113,12 +113,7 @@ impl History for FaultyHistory {
         }
     }
 
-    fn find_repository(
-        &self,
-        prefix: &RepositoryPrefix,
-    ) -> Result<Option<RepositoryId>, StorageError> {
-        self.inner.find_repository(prefix)
-    }
+    forward_reads!(self => self.inner; find_repository);
 
     fn list_entries(
         &self,

@@ -9,8 +9,8 @@ use std::{
 };
 
 use gannet_core::{
-    BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix, RepositoryState,
-    Segment, SegmentEntry, SegmentSource, StorageError, Write,
+    Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix, RepositoryState, SegmentSource,
+    StorageError, Write, forward_reads,
 };
 use gannet_net::driver::{Replica, WriteCallback};
 use gannet_store::{Store, Subscription};
@@ -90,33 +90,11 @@ impl History for ExclusiveStore {
         }
     }
 
-    fn list_entries(
-        &self,
-        repository: &RepositoryId,
-        after: u64,
-        limit: usize,
-    ) -> Result<Vec<SegmentEntry>, StorageError> {
-        self.store.list_entries(repository, after, limit)
-    }
+    forward_reads!(self => self.store; list_entries);
 }
 
 impl SegmentSource for ExclusiveStore {
-    fn find_entry(
-        &self,
-        repository: &RepositoryId,
-        branch: BranchIndex,
-        sequence: u64,
-    ) -> Result<Option<SegmentEntry>, StorageError> {
-        self.store.find_entry(repository, branch, sequence)
-    }
-
-    fn read_segments(
-        &self,
-        repository: &RepositoryId,
-        entries: &[SegmentEntry],
-    ) -> Result<Vec<Segment>, StorageError> {
-        self.store.read_segments(repository, entries)
-    }
+    forward_reads!(self => self.store; find_entry, read_segments);
 }
 
 impl Replica for ExclusiveStore {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gannet_core::{
     Admission, BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix,
     RepositoryState, Segment, SegmentEntry, SegmentSink, SegmentSource, StorageError,
-    VerifiedSegment, Write, WriteOutcome,
+    VerifiedSegment, Write, WriteOutcome, forward_reads,
 };
 
 use gannet_net::driver::{Replica, WriteCallback};
@@ -202,47 +202,11 @@ impl Replica for SharedView {
 }
 
 impl SegmentSource for SharedView {
-    fn find_entry(
-        &self,
-        repository: &RepositoryId,
-        branch: BranchIndex,
-        sequence: u64,
-    ) -> Result<Option<SegmentEntry>, StorageError> {
-        self.0.read().find_entry(repository, branch, sequence)
-    }
-
-    fn read_segments(
-        &self,
-        repository: &RepositoryId,
-        entries: &[SegmentEntry],
-    ) -> Result<Vec<Segment>, StorageError> {
-        self.0.read().read_segments(repository, entries)
-    }
+    forward_reads!(self => self.0.read(); find_entry, read_segments);
 }
 
 impl History for SharedView {
-    fn get_state(
-        &self,
-        repository: &RepositoryId,
-    ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
-        self.0.read().get_state(repository)
-    }
-
-    fn find_repository(
-        &self,
-        prefix: &RepositoryPrefix,
-    ) -> Result<Option<RepositoryId>, StorageError> {
-        self.0.read().find_repository(prefix)
-    }
-
-    fn list_entries(
-        &self,
-        repository: &RepositoryId,
-        after: u64,
-        limit: usize,
-    ) -> Result<Vec<SegmentEntry>, StorageError> {
-        self.0.read().list_entries(repository, after, limit)
-    }
+    forward_reads!(self => self.0.read(); get_state, find_repository, list_entries);
 }
 
 impl Segments {

@@ -3,9 +3,9 @@
 use std::{mem, sync::Arc};
 
 use gannet_core::{
-    Admission, Body, BranchIndex, DeviceKey, Grant, GrantId, HashedSegment, History, Locator,
-    MAX_BODY_BYTES, Origin, RepositoryId, RepositoryState, Role, Segment, SegmentBuilder,
-    SegmentEntry, SegmentSink, SegmentSource, StorageError, VerifiedSegment, verify_batch,
+    Admission, Body, DeviceKey, Grant, GrantId, HashedSegment, History, Locator, MAX_BODY_BYTES,
+    Origin, RepositoryId, RepositoryState, Role, SegmentBuilder, SegmentSink, SegmentSource,
+    StorageError, VerifiedSegment, forward_reads, verify_batch,
 };
 use rand::CryptoRng;
 
@@ -274,22 +274,7 @@ impl<'a> Transaction<'a> {
 struct DiscardingSink<'a>(&'a dyn History);
 
 impl SegmentSource for DiscardingSink<'_> {
-    fn find_entry(
-        &self,
-        repository: &RepositoryId,
-        branch: BranchIndex,
-        sequence: u64,
-    ) -> Result<Option<SegmentEntry>, StorageError> {
-        self.0.find_entry(repository, branch, sequence)
-    }
-
-    fn read_segments(
-        &self,
-        repository: &RepositoryId,
-        entries: &[SegmentEntry],
-    ) -> Result<Vec<Segment>, StorageError> {
-        self.0.read_segments(repository, entries)
-    }
+    forward_reads!(self => self.0; find_entry, read_segments);
 }
 
 impl SegmentSink for DiscardingSink<'_> {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use gannet_core::{
-    BranchIndex, Checkpoint, History, MemoryHistory, PeerKey, RepositoryId, RepositoryPrefix,
-    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, Write, WriteOutcome,
+    Checkpoint, History, MemoryHistory, PeerKey, RepositoryId, SegmentSource, StorageError, Write,
+    WriteOutcome, forward_reads,
 };
 use gannet_store::Store;
 use parking_lot::RwLock;
@@ -75,45 +75,9 @@ impl Replica for MemoryReplica {
 }
 
 impl SegmentSource for MemoryReplica {
-    fn find_entry(
-        &self,
-        repository: &RepositoryId,
-        branch: BranchIndex,
-        sequence: u64,
-    ) -> Result<Option<SegmentEntry>, StorageError> {
-        self.0.read().find_entry(repository, branch, sequence)
-    }
-
-    fn read_segments(
-        &self,
-        repository: &RepositoryId,
-        entries: &[SegmentEntry],
-    ) -> Result<Vec<Segment>, StorageError> {
-        self.0.read().read_segments(repository, entries)
-    }
+    forward_reads!(self => self.0.read(); find_entry, read_segments);
 }
 
 impl History for MemoryReplica {
-    fn get_state(
-        &self,
-        repository: &RepositoryId,
-    ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
-        self.0.read().get_state(repository)
-    }
-
-    fn find_repository(
-        &self,
-        prefix: &RepositoryPrefix,
-    ) -> Result<Option<RepositoryId>, StorageError> {
-        self.0.read().find_repository(prefix)
-    }
-
-    fn list_entries(
-        &self,
-        repository: &RepositoryId,
-        after: u64,
-        limit: usize,
-    ) -> Result<Vec<SegmentEntry>, StorageError> {
-        self.0.read().list_entries(repository, after, limit)
-    }
+    forward_reads!(self => self.0.read(); get_state, find_repository, list_entries);
 }

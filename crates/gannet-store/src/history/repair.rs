@@ -3,8 +3,8 @@
 use std::{collections::HashMap, path::Path};
 
 use gannet_core::{
-    Admission, BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryState, Segment,
-    SegmentEntry, SegmentSink, SegmentSource, StorageError, StreamVerifier, Totals, Write,
+    Admission, Checkpoint, History, PeerKey, RepositoryId, RepositoryState, SegmentEntry,
+    SegmentSink, SegmentSource, StorageError, StreamVerifier, Totals, Write, forward_reads,
     hash_stored, list_entry_page,
 };
 
@@ -219,22 +219,7 @@ impl Store {
 }
 
 impl SegmentSource for ComparingSink<'_> {
-    fn find_entry(
-        &self,
-        repository: &RepositoryId,
-        branch: BranchIndex,
-        sequence: u64,
-    ) -> Result<Option<SegmentEntry>, StorageError> {
-        self.store.find_entry(repository, branch, sequence)
-    }
-
-    fn read_segments(
-        &self,
-        repository: &RepositoryId,
-        entries: &[SegmentEntry],
-    ) -> Result<Vec<Segment>, StorageError> {
-        self.store.read_segments(repository, entries)
-    }
+    forward_reads!(self => self.store; find_entry, read_segments);
 }
 
 impl SegmentSink for ComparingSink<'_> {

@@ -49,6 +49,10 @@ Files up to 1 MiB at first used the same path. A rayon thread that waits for its
 files meanwhile, each with its own buffers, so memory grew with the core count (187 MB for a source tree on
 32 cores). They now run on one thread each.
 
+Each thread also keeps an allocator arena. On 32 cores, the first sync of 38,000 files and one of 2 GB peaked at 264 MB, and with
+8 threads at 160 MB in the same time. The limit was first set on rayon's global pool in the command line's `main`. That left
+library users without it, and started 8 threads for every command. The library now has its own pool, which starts on first use.
+
 User time of a large commit is about 1.5 s per GB: BLAKE3 and FastCDC about a third each, and the failed
 attempt to compress random data a tenth. Sampling before compressing would save that tenth and miss chunks
 that compress only in part; it was not built.

@@ -37,6 +37,7 @@ mod member;
 pub mod network;
 mod path;
 mod payload;
+mod pool;
 mod registry;
 mod replica;
 mod repository;

@@ -2,7 +2,7 @@
 //!
 //! A file is cut into chunks, each chunk becomes a data block, and manifests join the blocks into
 //! a tree. Each block has its own key, which its parent carries, so reading needs only a
-//! [`BlockContent`]. Both directions stream, and spread their work over the rayon thread pool.
+//! [`BlockContent`]. Both directions stream, and spread their work over the library's thread pool.
 
 mod block;
 mod chunker;

@@ -10,6 +10,7 @@ use super::{
     compute_digest,
     manifest::{Root, TreeIterator},
 };
+use crate::pool::get_thread_pool;
 
 /// The most blocks in one window, which bounds its memory whatever sizes a manifest states.
 const MAX_WINDOW_BLOCKS: usize = 48;
@@ -98,12 +99,13 @@ fn read_tree<S: BlockSource + ?Sized>(
     while !current.is_empty() {
         let chunks = || current.iter().map(Chunk::as_bytes);
         let mut decrypted = Ok(());
-        rayon::in_place_scope(|scope| {
-            scope.spawn(|_| chunks().for_each(|chunk| _ = hasher.update(chunk)));
-            scope.spawn(|_| decrypted = decrypt_window(source, &mut tree, &mut next));
-            chunks().try_for_each(|chunk| output.write_all(chunk))
-        })
-        .map_err(ContentError::Output)?;
+        get_thread_pool()
+            .in_place_scope(|scope| {
+                scope.spawn(|_| chunks().for_each(|chunk| _ = hasher.update(chunk)));
+                scope.spawn(|_| decrypted = decrypt_window(source, &mut tree, &mut next));
+                chunks().try_for_each(|chunk| output.write_all(chunk))
+            })
+            .map_err(ContentError::Output)?;
         decrypted?;
         std::mem::swap(&mut current, &mut next);
     }
@@ -128,8 +130,6 @@ fn decrypt_window<S: BlockSource + ?Sized>(
         }
     }
     window.resize_with(blocks.len(), Chunk::default);
-    window
-        .par_iter_mut()
-        .zip(&blocks)
-        .try_for_each(|(chunk, block)| chunk.decrypt(source, block))
+    let jobs = window.par_iter_mut().zip(&blocks);
+    get_thread_pool().install(|| jobs.try_for_each(|(chunk, block)| chunk.decrypt(source, block)))
 }

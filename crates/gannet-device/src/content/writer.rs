@@ -16,6 +16,7 @@ use super::{
     compute_digest,
     manifest::{Manifest, Root, TreeIterator},
 };
+use crate::pool::get_thread_pool;
 
 /// The fewest children of a manifest, except for the last one of a level.
 const MIN_MANIFEST_CHILDREN: usize = 16;
@@ -158,14 +159,15 @@ impl<'a> ContentWriter<'a> {
         while let Some((chunks, is_last)) = cut {
             let (complete, tail) = window.split_at(chunks.last().map_or(0, |chunk| chunk.end));
             let mut sealed = Ok(());
-            cut = rayon::in_place_scope(|scope| {
-                scope.spawn(|_| _ = hasher.update(complete));
-                scope.spawn(|_| sealed = tree.add_chunks(complete, &chunks));
-                next_window.clear();
-                next_window.extend_from_slice(tail);
-                (!is_last).then(|| read_window(&mut next_window))
-            })
-            .transpose()?;
+            cut = get_thread_pool()
+                .in_place_scope(|scope| {
+                    scope.spawn(|_| _ = hasher.update(complete));
+                    scope.spawn(|_| sealed = tree.add_chunks(complete, &chunks));
+                    next_window.clear();
+                    next_window.extend_from_slice(tail);
+                    (!is_last).then(|| read_window(&mut next_window))
+                })
+                .transpose()?;
             sealed?;
             std::mem::swap(&mut window, &mut next_window);
         }

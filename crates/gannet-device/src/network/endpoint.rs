@@ -10,7 +10,7 @@ use gannet_net::{
 };
 use rayon::prelude::*;
 
-use crate::{Device, Error, Result};
+use crate::{Device, Error, Result, pool::get_thread_pool};
 
 /// Creates the node of `device` on the current runtime. Without `has_blocks`, the block store stays closed.
 pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Arc<Node>> {
@@ -51,7 +51,9 @@ pub(super) async fn update_trees(
     };
     run_blocking(move || match is_single {
         true => repositories.into_iter().filter_map(update).collect(),
-        false => repositories.into_par_iter().filter_map(update).collect(),
+        false => {
+            get_thread_pool().install(|| repositories.into_par_iter().filter_map(update).collect())
+        }
     })
     .await
 }

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Content, Error, FileEntry, Result, TreeCursor, TreePath,
     content::{ContentError, MAX_PARALLEL_FILE_BYTES, RepositoryBlocks, read_blocks},
+    pool::get_thread_pool,
 };
 
 /// The most files that share one set of fsyncs.
@@ -282,10 +283,8 @@ impl Stager<'_> {
         };
         let small_count =
             jobs.partition_point(|(task, ..)| task.get_size() <= MAX_PARALLEL_FILE_BYTES);
-        let mut staged = (0..small_count)
-            .into_par_iter()
-            .map(stage)
-            .collect::<Result<Vec<_>>>()?;
+        let staged = (0..small_count).into_par_iter().map(stage);
+        let mut staged = get_thread_pool().install(|| staged.collect::<Result<Vec<_>>>())?;
         for slot in small_count..jobs.len() {
             staged.push(stage(slot)?);
         }

@@ -24,6 +24,7 @@ use super::{
 use crate::{
     Content, ContentRef, Edit, MAX_INLINE_BYTES, Result, TreeCursor, TreePath,
     content::{Digest, MAX_PARALLEL_FILE_BYTES},
+    pool::get_thread_pool,
 };
 
 /// The memory for edits and inline content, above which a commit becomes several transactions.
@@ -224,11 +225,11 @@ impl Committer<'_> {
             jobs.partition_point(|(candidate, _)| candidate.stat.size <= MAX_PARALLEL_FILE_BYTES),
         );
         let create_cache = || DirectoryCache::new(&examiner.workdir.root);
-        let mut verdicts = (small.par_iter())
-            .map_init(create_cache, |directories, (candidate, alternatives)| {
+        let verdicts =
+            (small.par_iter()).map_init(create_cache, |directories, (candidate, alternatives)| {
                 examiner.examine(directories, candidate, alternatives)
-            })
-            .collect::<Result<Vec<_>>>()?;
+            });
+        let mut verdicts = get_thread_pool().install(|| verdicts.collect::<Result<Vec<_>>>())?;
         for (candidate, alternatives) in large {
             verdicts.push(examiner.examine(&mut create_cache(), candidate, alternatives)?);
         }

@@ -10,7 +10,7 @@ use super::{
     record::Record,
     walk::{Scope, SkippedPath, walk},
 };
-use crate::{Result, TreePath};
+use crate::{Result, TreePath, pool::get_thread_pool};
 
 /// A file whose content may differ from its record.
 pub(super) struct Candidate {
@@ -32,7 +32,8 @@ pub(super) struct Scan {
 impl Workdir {
     /// Scans `scope`. The files at `forced_paths` are candidates even if their metadata is unchanged.
     pub(super) fn scan(&self, scope: &Scope, forced_paths: &BTreeSet<TreePath>) -> Result<Scan> {
-        let (listing, tracked) = rayon::join(|| walk(self, scope), || self.load_stats(scope));
+        let (listing, tracked) =
+            get_thread_pool().join(|| walk(self, scope), || self.load_stats(scope));
         let (listing, tracked) = (listing?, tracked?);
         let mut tracked = tracked.iter().peekable();
         let mut candidates = Vec::new();

@@ -12,7 +12,7 @@ use super::{
     state::StateUpdate,
     walk::{Scope, SkippedPath},
 };
-use crate::{FileEntry, Repository, Result, Tree, TreePath};
+use crate::{FileEntry, Repository, Result, Tree, TreePath, pool::get_thread_pool};
 
 /// A file that differs from the version that it is based on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,9 +79,9 @@ impl Workdir {
             Some(locked) if !scan.candidates.is_empty() => locked.read_clock_ns().ok(),
             _ => None,
         };
-        let unchanged: Vec<_> = (scan.candidates.par_iter())
-            .map_init(|| DirectoryCache::new(&self.root), find_unchanged_stat)
-            .collect();
+        let unchanged = (scan.candidates.par_iter())
+            .map_init(|| DirectoryCache::new(&self.root), find_unchanged_stat);
+        let unchanged: Vec<_> = get_thread_pool().install(|| unchanged.collect());
         let mut update = StateUpdate::default();
         let mut changes = Vec::new();
         for (Candidate { path, record, .. }, stat) in scan.candidates.into_iter().zip(unchanged) {

@@ -10,3 +10,7 @@
 | With the home inside a working directory, a job's own writes were events that would start the next job. | Reading the code while testing that layout |
 | `sync` said nothing when it created a conflict, and a relay on `0.0.0.0` printed a URL that no other machine can use, with no remark. | A walk through the quick start |
 | The daemon logged nothing when a remote was unreachable or refused it. | Reading its log while a link was toggled in a network namespace |
+| After `remote set --url` with another pin, which is the step for a relay that lost its identity, `status` still reported everything as held by the old relay, and no command could remove that relay. | Review, then `field_use::a_replaced_relay_holds_nothing` |
+| `bundle create` after `compact` left out the content of files that `ls` shows as complete, and said nothing. | Review, then `field_use::bundle_create_reports_the_files_whose_content_it_lacks` |
+| `sync` left out a file that was being written, and said nothing. | Review, then `field_use::sync_warns_of_a_file_that_is_still_being_written` |
+| The relays of `demo` inherited `GANNET_MIRRORS`, and would have mirrored an operator's real relay. | Review |

@@ -15,3 +15,7 @@
 | A block lost before its upload made the file wait for ever on other devices, although the working file was intact. | Review. |
 | The key of a second home inside the directory, such as a recovery key created there just before `init`, was committed for every member to read. | Review, then reproduced with the command. |
 | If the working directory was the device's home itself, commits skipped it but an update could create files in it. | Review. |
+| `evict` removed a matching `.gannetignore` from the directory, so the next commit published every file that it had excluded. | Review, then reproduced with the command. Ignore files are now always selected. |
+| A scope that named a `.gannetignore` grew to its whole directory, a rule that only the daemon needs and already had. `resolve .gannetignore` therefore committed a mass deletion without confirmation, and `diff .gannetignore` listed every change. | Review, then reproduced with the command. |
+| A removed remote still counted as a known copy, so `evict` could drop the only one. | Review, then reproduced with the command. |
+| Not fixed: two devices that each know the other as the only holder can both evict a file before they next meet. No offline check can see that; `docs/files.md` states it. | Review. |

@@ -29,6 +29,8 @@ pub struct BundleReport {
     pub byte_count: u64,
     /// The length of the file. While it is being written, this is an estimate.
     pub total_bytes: u64,
+    /// The current files whose content a created bundle lacks, because the block store does.
+    pub files_without_content: u64,
 }
 
 /// Why a file cannot be applied as a bundle.
@@ -142,6 +144,14 @@ impl Repository {
         }
         (report.byte_count, report.total_bytes) = (writer.get_length(), writer.get_length());
         writer.finish().map_err(convert_error)?;
+        // Checked last, since reading a damaged block makes its root incomplete.
+        let mut roots = Vec::new();
+        for entry in self.get_tree()?.iter_block_files()? {
+            roots.extend(entry?.content.get_root());
+        }
+        for (root, is_complete) in roots.iter().zip(blocks.are_complete(&id, &roots)?) {
+            report.files_without_content += u64::from(!(is_complete && written.contains(root)));
+        }
         Ok(report)
     }
 }

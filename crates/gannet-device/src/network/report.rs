@@ -147,6 +147,16 @@ pub enum SyncProblem {
         /// The number of files.
         count: usize,
     },
+    /// The commit left out files that a process was still writing.
+    #[error(
+        "{path:?} is still being written and was not committed (such files: {count}); sync again when it is complete"
+    )]
+    FilesDeferred {
+        /// The first of the files.
+        path: String,
+        /// The number of files.
+        count: usize,
+    },
     /// A repository has nothing to sync with.
     #[error(
         "repository {repository:.12} has no remote, so its work is only on this device; add one with `gannet remote add URL`"
@@ -291,9 +301,10 @@ impl SyncProblem {
             Self::Local { source, .. } => source.is_retryable(),
             Self::Connection { error, .. } => error.is_retryable(),
             Self::Repository { error, .. } => error.is_retryable(),
-            Self::ContentRefused { .. } | Self::FilesPending { .. } | Self::FilesBlocked { .. } => {
-                true
-            }
+            Self::ContentRefused { .. }
+            | Self::FilesPending { .. }
+            | Self::FilesBlocked { .. }
+            | Self::FilesDeferred { .. } => true,
             Self::ContentStorage(_) | Self::NoRemote { .. } => false,
         }
     }

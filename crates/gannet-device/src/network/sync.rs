@@ -116,7 +116,8 @@ pub fn sync(
             remotes.push((id, remote));
         }
         if let Some(root) = config.working_directory {
-            if let Err(error) = commit_directory(repository, &root, options, on_event) {
+            if let Err(error) = commit_directory(repository, &root, options, &mut report, on_event)
+            {
                 report.add_local_problem(id, error);
             }
             directories.insert(id, root);
@@ -347,19 +348,26 @@ fn commit_directory(
     repository: &Repository,
     root: &std::path::Path,
     options: &SyncOptions,
+    report: &mut SyncReport,
     on_event: EventCallback,
 ) -> Result<()> {
     // Nothing can be committed until the first operations of a clone have arrived.
     if repository.get_state()?.get_position() == 0 {
         return Ok(());
     }
-    let report = Workdir::open(repository, root)?.commit(&CommitOptions {
+    let commit = Workdir::open(repository, root)?.commit(&CommitOptions {
         allow_mass_deletion: options.allow_mass_deletion,
         is_before_sync: true,
         progress: Some(&|progress| on_event(convert_progress(SyncPhase::Commit, progress))),
         ..CommitOptions::default()
     })?;
-    Ok(report.check()?)
+    if let Some(path) = commit.list_deferred().next() {
+        let (path, count) = (path.to_owned(), commit.list_deferred().count());
+        report
+            .warnings
+            .push(SyncProblem::FilesDeferred { path, count });
+    }
+    Ok(commit.check()?)
 }
 
 /// Updates the working directory, and returns the number of files that wait for content.

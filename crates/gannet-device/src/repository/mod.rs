@@ -10,8 +10,8 @@ mod writer;
 use std::{collections::VecDeque, fmt, path::PathBuf, sync::Arc};
 
 use gannet_core::{
-    Checkpoint, EpochId, History, OperationId, RepositoryId, RepositoryState, VerifiedSegment,
-    Write,
+    Checkpoint, EpochId, History, OperationId, PeerKey, RepositoryId, RepositoryState,
+    VerifiedSegment, Write,
 };
 use gannet_net::url::RemoteUrl;
 use parking_lot::Mutex;
@@ -87,49 +87,41 @@ impl Repository {
 
     /// Applies `change` to the settings, and stores them durably if it succeeds. `change` runs under
     /// the home's lock, so it must not change any settings by other calls.
+    ///
+    /// What a remote holds stops counting as held once `change` removes the last URL with its pin.
     pub fn update_config<T>(
         &self,
         change: impl FnOnce(&mut RepositoryConfig) -> Result<T>,
     ) -> Result<T> {
-        self.0.device.get_registry().update(|configs| {
+        let (value, removed_pins) = self.0.device.get_registry().update(|configs| {
             let config = configs
                 .get_mut(&self.0.id)
                 .ok_or_else(|| self.report_unregistered())?;
+            let mut pins: Vec<_> = config.remotes.iter().map(|remote| remote.url.pin).collect();
             let value = change(config)?;
-            config.validate().map(|()| value)
-        })
+            pins.retain(|pin| config.remotes.iter().all(|remote| remote.url.pin != *pin));
+            config.validate().map(|()| (value, pins))
+        })?;
+        for pin in removed_pins {
+            self.forget_acknowledgements(pin)?;
+        }
+        Ok(value)
     }
 
     /// Removes the remote that has this name or URL. What it holds no longer counts as held.
     pub fn remove_remote(&self, name_or_url: &str) -> Result<RemoteConfig> {
         let url = name_or_url.parse::<RemoteUrl>().ok();
-        let (removed, is_pin_in_use) = self.update_config(|config| {
+        self.update_config(|config| {
             let index = config.remotes.iter().position(|remote| {
                 remote.name == name_or_url
                     || url.as_ref().is_some_and(|url| remote.has_address(url))
             });
-            let removed = config
-                .remotes
-                .remove(index.ok_or_else(|| Error::UnknownRemote {
-                    // The text after `?` may hold a token.
-                    name: name_or_url.split('?').next().unwrap_or_default().to_owned(),
-                })?);
-            let is_pin_in_use = config.remotes.iter().any(|r| r.url.pin == removed.url.pin);
-            Ok((removed, is_pin_in_use))
-        })?;
-        if !is_pin_in_use {
-            let (store, remote) = (self.0.device.get_store()?, removed.url.pin);
-            let checkpoint = Checkpoint {
-                ticket: store.get_checkpoint(&remote, &self.0.id)?.ticket,
-                ..Checkpoint::default()
-            };
-            store.write(vec![Write::Checkpoint {
-                remote,
-                repository: self.0.id,
-                checkpoint,
-            }])?;
-        }
-        Ok(removed)
+            let index = index.ok_or_else(|| Error::UnknownRemote {
+                // The text after `?` may hold a token.
+                name: name_or_url.split('?').next().unwrap_or_default().to_owned(),
+            })?;
+            Ok(config.remotes.remove(index))
+        })
     }
 
     /// Returns the URL from which another member clones the repository: that on its first remote.
@@ -191,6 +183,22 @@ impl Repository {
             idle_keyring: Mutex::default(),
             recent_payloads: Mutex::default(),
         }))
+    }
+
+    /// Withdraws what `remote` acknowledged, operations and content, and keeps its ticket.
+    fn forget_acknowledgements(&self, remote: PeerKey) -> Result<()> {
+        let (store, repository) = (self.0.device.get_store()?, self.0.id);
+        let checkpoint = Checkpoint {
+            ticket: store.get_checkpoint(&remote, &repository)?.ticket,
+            ..Checkpoint::default()
+        };
+        store.write(vec![Write::Checkpoint {
+            remote,
+            repository,
+            checkpoint,
+        }])?;
+        let blocks = self.0.device.get_block_store()?;
+        Ok(blocks.forget_holder(&repository, &remote)?)
     }
 
     fn report_unregistered(&self) -> Error {

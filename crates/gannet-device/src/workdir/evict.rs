@@ -4,7 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use gannet_core::{BlockId, PeerKey, Standing};
 
-use super::{BlockedFile, Scope, Selection, Workdir, WorkdirError, error::Obstacle, plan::Task};
+use super::{
+    BlockedFile, Scope, Selection, Workdir, WorkdirError, error::Obstacle, ignore::is_ignore_file,
+    plan::Task,
+};
 use crate::{Content, FileEntry, LogEvent, LogOptions, Repository, Result, TreePath};
 
 /// How [`Repository::evict`] and [`Repository::compact`] decide.
@@ -46,7 +49,7 @@ struct Candidates {
 impl Repository {
     /// Unpins `pattern`, and removes the matching files and their earlier versions from this device only.
     ///
-    /// It changes nothing if that would drop the only known copy of a current file.
+    /// Ignore files stay. It changes nothing if that would drop the only known copy of a current file.
     pub fn evict(
         &self,
         workdir: Option<&Workdir>,
@@ -54,6 +57,7 @@ impl Repository {
         options: &EvictOptions,
     ) -> Result<EvictReport> {
         let matcher = Selection::from_pattern(pattern)?;
+        let is_matched = |path: &TreePath| matcher.apply_rules(path).is_some();
         let locked = workdir.map(Workdir::lock).transpose()?;
         // A concurrent commit could otherwise rely on a block that is being deleted.
         let _writer = self.lock()?;
@@ -61,7 +65,7 @@ impl Repository {
             .get_tree()?
             .list_files(None)?
             .into_iter()
-            .partition(|entry| matcher.contains(entry));
+            .partition(|entry| is_matched(&entry.base.source_path) && !is_ignore_file(&entry.path));
         if evicted.is_empty() {
             return Err(WorkdirError::NoSuchFile {
                 path: pattern.into(),
@@ -104,8 +108,7 @@ impl Repository {
                 true
             });
         }
-        let candidates =
-            self.list_candidates(&|path| matcher.apply_rules(path) == Some(true), &evicted)?;
+        let candidates = self.list_candidates(&is_matched, &evicted)?;
         let mut unsafe_files = Vec::new();
         for entry in &evicted {
             let Some(root) = entry

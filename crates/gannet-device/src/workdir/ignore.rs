@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
 use super::filesystem::{Directory, is_absent};
+use crate::TreePath;
 
 /// The name of the file that lists what a commit leaves out of its directory and those below.
 pub const IGNORE_FILE_NAME: &str = ".gannetignore";
@@ -71,6 +72,10 @@ impl<'a> IgnoreRules<'a> {
             .find(|verdict| !verdict.is_none())
             .is_some_and(|verdict| verdict.is_ignore())
     }
+}
+
+pub(super) fn is_ignore_file(path: &TreePath) -> bool {
+    path.get_name() == IGNORE_FILE_NAME
 }
 
 /// Decodes UTF-8, or the encoding that a byte order mark names.

@@ -8,7 +8,7 @@ use ignore::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Workdir, WorkdirError};
+use super::{Workdir, WorkdirError, ignore::is_ignore_file};
 use crate::{
     ContentRef, Error, FileEntry, Repository, Result,
     home::{acquire_lock, replace_private_file},
@@ -67,7 +67,12 @@ impl Selection {
     }
 
     /// Returns whether the rules select `entry`. A conflict copy follows the path that it is a copy of.
+    ///
+    /// An ignore file is always selected: without it, the next commit would publish what it excludes.
     pub fn contains(&self, entry: &FileEntry) -> bool {
+        if is_ignore_file(&entry.path) {
+            return true;
+        }
         let is_inline = matches!(entry.content, ContentRef::Inline { .. });
         self.apply_rules(&entry.base.source_path)
             .unwrap_or(is_inline || !self.stored.is_pinned_only)
@@ -78,16 +83,14 @@ impl Selection {
         find_last_rule(&self.matcher, path).map(|index| self.stored.rules[index].is_pinned)
     }
 
-    /// Returns a selection of exactly the files that match `pattern`.
+    /// Returns a selection whose one rule pins `pattern`.
     pub(super) fn from_pattern(pattern: &str) -> Result<Self> {
-        let rules = [("*", false), (pattern, true)].map(|(pattern, is_pinned)| SelectionRule {
-            pattern: pattern.into(),
-            is_pinned,
-        });
         Self::compile(StoredSelection {
-            is_pinned_only: true,
-            is_compact: false,
-            rules: rules.into(),
+            rules: vec![SelectionRule {
+                pattern: pattern.into(),
+                is_pinned: true,
+            }],
+            ..StoredSelection::default()
         })
     }
 

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::{
     Workdir,
-    filesystem::{Directory, FileStat, Node, is_absent, list_ancestors, split_path},
+    filesystem::{Directory, FileStat, Node, is_absent, list_ancestors},
     ignore::{IGNORE_FILE_NAME, IgnoreRules},
 };
 use crate::{KEY_FILE_NAME, PathViolation, STATE_DIRECTORY_NAME, TreePath, home::read_secret};
@@ -86,13 +86,7 @@ impl Scope {
 
     /// Returns the files and directories at `paths`, relative to the root. They need not exist.
     pub fn from_paths<'a>(paths: impl IntoIterator<Item = &'a str>) -> Self {
-        let paths: BTreeSet<&str> = paths
-            .into_iter()
-            .map(|path| match split_path(path) {
-                (parent, IGNORE_FILE_NAME) => parent,
-                _ => path,
-            })
-            .collect();
+        let paths: BTreeSet<&str> = paths.into_iter().collect();
         let is_outermost = |path: &&str| {
             !list_ancestors(path)
                 .skip(1)

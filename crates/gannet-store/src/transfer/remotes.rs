@@ -23,6 +23,17 @@ impl BlockStore {
         })
     }
 
+    /// Drops the acknowledgements of `remote` in `repository`, so that its roots are offered there again.
+    pub fn forget_holder(
+        &self,
+        repository: &RepositoryId,
+        remote: &PeerKey,
+    ) -> Result<(), StoreError> {
+        let tags = [compute_loss_tag(repository)];
+        self.get_index()
+            .write(|connection| drop_acknowledgements(connection, remote, Some(&tags), None))
+    }
+
     /// Counts the blocks of the complete roots that none of `remotes` has acknowledged.
     /// A block that is in several such roots counts once for each.
     pub fn count_not_held(

@@ -30,7 +30,18 @@ pub fn create_bundle(context: &mut Context, path: &Path) -> Result<()> {
         progress.update("Writing the bundle", state.byte_count, state.total_bytes)
     })?;
     drop(progress);
-    let json = json!({"operation_count": report.operation_count, "block_count": report.block_count, "byte_count": report.byte_count});
+    if report.files_without_content > 0 {
+        context.ui.print_warning(format_args!(
+            "the bundle lacks the content of {}, which is pending, not selected or compacted here; fetch it with `gannet sync`, after `gannet pin` or `gannet compact --off`",
+            format_count(report.files_without_content, "file")
+        ));
+    }
+    let json = json!({
+        "operation_count": report.operation_count,
+        "block_count": report.block_count,
+        "byte_count": report.byte_count,
+        "files_without_content": report.files_without_content,
+    });
     Ok(context.ui.print_result(json, |ui| {
         ui.print_line(format_args!(
             "Wrote {} to {} ({})",

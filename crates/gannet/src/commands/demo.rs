@@ -345,7 +345,8 @@ impl Drop for RelayProcess {
 fn build_command() -> Result<Command> {
     let mut command =
         Command::new(env::current_exe().context("cannot locate the gannet executable")?);
-    command.stdin(Stdio::null());
+    // An inherited setting would make the demo's relays exchange all repositories with a real one.
+    command.env_remove("GANNET_MIRRORS").stdin(Stdio::null());
     Ok(command)
 }
 

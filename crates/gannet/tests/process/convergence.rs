@@ -251,6 +251,8 @@ fn the_demo_converges_and_leaves_nothing_behind() {
             .current_dir(&directory)
             .env("TMPDIR", &directory)
             .env("HOME", &directory)
+            // The demo's relays would fail to start if they inherited this setting.
+            .env("GANNET_MIRRORS", "invalid")
             .args(arguments);
         Process::spawn(&mut command)
             .wait()

@@ -1,10 +1,10 @@
 //! The tasks of `docs/quick-start.md` beyond syncing: members, drives, selection and remotes.
 
-use std::fs;
+use std::{fs, io::Write};
 
 use serde_json::json;
 
-use crate::harness::{Environment, assert_converged, generate_bytes, sync_all};
+use crate::harness::{Environment, assert_converged, generate_bytes, sync_all, wait_until};
 
 #[test]
 fn a_removed_laptop_reads_nothing_new_and_its_late_work_needs_a_wider_cutoff() {
@@ -277,4 +277,106 @@ fn an_ignore_file_works_with_any_line_ending() {
         alice.run_ok(&["init"]);
         assert_eq!(alice.run_json(&["commit"])["files_written"], 1, "{rules:?}");
     }
+}
+
+#[test]
+fn evict_keeps_ignore_files_so_that_ignored_files_stay_uncommitted() {
+    let environment = Environment::new();
+    let alice = environment.create_device("alice");
+    alice.write_file("site/.gannetignore", "private.txt\n");
+    alice.write_file("site/private.txt", "nest coordinates");
+    alice.write_file("site/notes.md", "text");
+    alice.run_ok(&["init"]);
+    alice.commit();
+    alice.run_ok(&["evict", "site/"]);
+    assert_eq!(alice.read_file("site/notes.md"), None);
+    assert_eq!(alice.run_json(&["commit"])["operation_ids"], json!([]));
+}
+
+#[test]
+fn a_command_on_an_ignore_file_does_not_cover_its_directory() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    for index in 0..30 {
+        alice.write_file(&format!("data/{index}.csv"), index.to_string());
+    }
+    for device in [&alice, &bob] {
+        device.write_file(".gannetignore", &device.name);
+    }
+    sync_all(&[&alice, &bob]);
+    fs::remove_dir_all(alice.directory.join("data")).unwrap();
+    let differences = alice.run_json(&["diff", ".gannetignore"]);
+    alice.run_ok(&["resolve", ".gannetignore"]);
+    alice
+        .run(&["commit"])
+        .assert_status(1)
+        .assert_stderr_contains("30 missing files");
+    assert_eq!(differences["files"], json!([]));
+}
+
+#[test]
+fn a_removed_remote_is_no_known_copy() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    alice.write_file("scan.bin", generate_bytes(1, 100_000));
+    sync_all(&[&alice, &bob]);
+    bob.run_ok(&["remote", "remove", &relay.url]);
+    bob.run(&["evict", "scan.bin"])
+        .assert_status(1)
+        .assert_stderr_contains("no other known copy");
+
+    bob.run_ok(&["remote", "add", &relay.url]);
+    bob.run_ok(&["sync"]);
+    assert_eq!(bob.run_json(&["evict", "scan.bin"])["file_count"], 1);
+}
+
+#[test]
+fn a_replaced_relay_holds_nothing() {
+    let environment = Environment::new();
+    let [old_relay, new_relay] = ["old", "new"].map(|name| environment.start_relay(name));
+    let [alice] = environment.create_team(&old_relay, ["alice"]);
+    alice.write_file("scan.bin", generate_bytes(1, 100_000));
+    alice.run_ok(&["sync"]);
+    let name = old_relay.get_address();
+    alice.run_ok(&["remote", "set", name, "--url", &new_relay.url]);
+    let status = alice.get_status();
+    assert_eq!(status["operations_not_held"], status["operation_count"]);
+    assert_eq!(status["blocks_not_held"], 1);
+}
+
+#[test]
+fn bundle_create_reports_the_files_whose_content_it_lacks() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    let bundle_path = environment.get_path("survey.bundle");
+    let arguments = ["bundle", "create", bundle_path.to_str().unwrap()];
+    alice.write_file("scan.bin", generate_bytes(1, 100_000));
+    alice.run_ok(&["sync"]);
+    let complete_result = alice.run_json(&arguments);
+    alice.run_ok(&["compact", "--trust-relay"]);
+    alice
+        .run_ok(&arguments)
+        .assert_stderr_contains("lacks the content of 1 file");
+    assert_eq!(complete_result["files_without_content"], 0);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn sync_warns_of_a_file_that_is_still_being_written() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    let mut file = fs::File::create(alice.directory.join("sensor.log")).unwrap();
+    let output = std::thread::scope(|scope| {
+        let sync = scope.spawn(|| alice.run_ok(&["sync"]));
+        wait_until("the sync has ended", || {
+            file.write_all(b"reading\n").unwrap();
+            sync.is_finished()
+        });
+        sync.join().unwrap()
+    });
+    output.assert_stderr_contains("\"sensor.log\" is still being written");
 }

@@ -2,6 +2,10 @@
 
 use std::io;
 use std::process::{Child, Command, ExitStatus};
+use std::time::Duration;
+
+use nix::time::{clock_getcpuclockid, clock_gettime};
+use nix::unistd::Pid;
 
 use super::cores::run_on_cores;
 
@@ -19,25 +23,17 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// Reads the usage of the process `process_id` from `/proc`. What cannot be read is zero.
+    /// Reads the usage of the process `process_id`. What cannot be read is zero.
     pub fn read(process_id: u32) -> Self {
         let read_file = |name| {
             std::fs::read_to_string(format!("/proc/{process_id}/{name}")).unwrap_or_default()
         };
-        let (stat, status, io) = (read_file("stat"), read_file("status"), read_file("io"));
-        // utime and stime are the 12th and 13th fields after the parenthesized command name.
-        let fields = stat
-            .rsplit(')')
-            .next()
-            .unwrap_or_default()
-            .split_whitespace();
-        let tick_count: u64 = fields
-            .skip(11)
-            .take(2)
-            .filter_map(|field| field.parse::<u64>().ok())
-            .sum();
+        let (status, io) = (read_file("status"), read_file("io"));
+        // The CPU clock counts nanoseconds, whereas `/proc/PID/stat` counts ticks of 10 ms.
+        let cpu_time =
+            clock_getcpuclockid(Pid::from_raw(process_id as i32)).and_then(clock_gettime);
         Self {
-            cpu_s: tick_count as f64 / rustix::param::clock_ticks_per_second() as f64,
+            cpu_s: cpu_time.map_or(0.0, |time| Duration::from(time).as_secs_f64()),
             peak_rss_bytes: find_number(&status, "VmHWM:") * 1024,
             disk_read_bytes: find_number(&io, "read_bytes:"),
             disk_write_bytes: find_number(&io, "write_bytes:"),

@@ -1,4 +1,4 @@
-//! Answers lookups of a repository's current state from memory.
+//! Answers history reads from memory where it can, and leaves the reactor before it reads the disk.
 //!
 //! A store checks each lookup against its index, because other processes may write. A relay is the
 //! only writer of its directory, so the store's own announcements are enough.
@@ -9,12 +9,13 @@ use std::{
 };
 
 use gannet_core::{
-    Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix, RepositoryState, SegmentSource,
-    StorageError, Write, forward_reads,
+    BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix, RepositoryState,
+    Segment, SegmentEntry, SegmentSource, StorageError, Write,
 };
 use gannet_net::driver::{Replica, WriteCallback};
 use gannet_store::{Store, Subscription};
 use parking_lot::RwLock;
+use tokio::task::block_in_place;
 
 /// A store that only this handle and its clones write to.
 pub struct ExclusiveStore {
@@ -65,9 +66,7 @@ impl History for ExclusiveStore {
         if known.is_some() {
             return Ok(known);
         }
-        Ok(self
-            .store
-            .get_state(repository)?
+        Ok(block_in_place(|| self.store.get_state(repository))?
             .inspect(|state| self.latest.record(state)))
     }
 
@@ -85,16 +84,47 @@ impl History for ExclusiveStore {
             .next()
             .map(|(id, _)| *id);
         match known.filter(|id| id.get_prefix() == *prefix) {
-            None => self.store.find_repository(prefix),
+            None => block_in_place(|| self.store.find_repository(prefix)),
             known => Ok(known),
         }
     }
 
-    forward_reads!(self => self.store; list_entries);
+    fn list_entries(
+        &self,
+        repository: &RepositoryId,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<SegmentEntry>, StorageError> {
+        match self.store.try_list_entries(repository, after, limit) {
+            Some(entries) => Ok(entries),
+            None => block_in_place(|| self.store.list_entries(repository, after, limit)),
+        }
+    }
 }
 
 impl SegmentSource for ExclusiveStore {
-    forward_reads!(self => self.store; find_entry, read_segments);
+    fn find_entry(
+        &self,
+        repository: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        match self.store.try_find_entry(repository, branch, sequence) {
+            None => block_in_place(|| self.store.find_entry(repository, branch, sequence)),
+            cached => Ok(cached),
+        }
+    }
+
+    fn read_segments(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<Segment>, StorageError> {
+        match self.store.try_read_segments(repository, entries) {
+            Some(segments) => Ok(segments),
+            None => block_in_place(|| self.store.read_segments(repository, entries)),
+        }
+    }
 }
 
 impl Replica for ExclusiveStore {
@@ -107,10 +137,14 @@ impl Replica for ExclusiveStore {
         remote: &PeerKey,
         repository: &RepositoryId,
     ) -> Result<Checkpoint, StorageError> {
-        Replica::get_checkpoint(&self.store, remote, repository)
+        block_in_place(|| Replica::get_checkpoint(&self.store, remote, repository))
     }
 
     fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError> {
-        Replica::list_repositories(&self.store)
+        block_in_place(|| Replica::list_repositories(&self.store))
+    }
+
+    fn can_block_reactor(&self) -> bool {
+        false
     }
 }

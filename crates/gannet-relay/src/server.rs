@@ -20,8 +20,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Runtime},
-    sync::oneshot,
-    task::JoinHandle,
+    sync::watch,
+    task::{JoinHandle, JoinSet},
 };
 
 use crate::{
@@ -40,15 +40,18 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The most file descriptors that are kept from connections, for the stores and for handshakes.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
+/// Each runtime takes six file descriptors. Further cores run only bulk steps and block jobs.
+const MAX_RUNTIME_COUNT: usize = 16;
 
 /// A running relay, with its own threads. Dropping it shuts it down gracefully, which blocks.
 pub struct Relay {
     url: RemoteUrl,
     metrics_address: Option<SocketAddr>,
     metrics: Arc<Metrics>,
-    serving: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
-    runtime: Runtime,
-    // Declared last: the stores close with the runtime, before the lock is released.
+    serving: Option<(watch::Sender<()>, JoinHandle<()>)>,
+    /// Each serves a share of the connections. The first also runs the background tasks.
+    runtimes: Vec<Runtime>,
+    // Declared last: the stores close with the runtimes, before the lock is released.
     _lock: File,
 }
 
@@ -98,22 +101,21 @@ impl Relay {
                 "repaired the history and the blocks"
             );
         }
-        let store = Store::open(directory)?;
+        let store = Store::open_with_row_cache(directory)?;
         let block_store = BlockStore::open(directory, block_options)?;
         let storage = decorate(Storage {
             history: Arc::new(ExclusiveStore::new(store.clone())),
             blocks: Arc::new(block_store.clone()),
         });
 
-        let runtime = Builder::new_multi_thread()
-            .thread_name("relay")
-            .enable_all()
-            .build();
-        let runtime = runtime.map_err(RelayError::Runtime)?;
+        let runtimes = create_runtimes().map_err(RelayError::Runtime)?;
+        let handles: Vec<_> = runtimes.iter().map(Runtime::handle).cloned().collect();
+        let runtime = &handles[0];
         let _context = runtime.enter();
-        let listener = runtime.block_on(Listener::bind(
+        let listeners = runtime.block_on(Listener::bind_group(
             config.listen_address,
             identity.get_transport(),
+            &handles,
         ))?;
         let metrics_listener = config.metrics_address.map(|address| {
             let result = runtime.block_on(TcpListener::bind(address));
@@ -123,7 +125,9 @@ impl Relay {
         let metrics_address = metrics_listener
             .as_ref()
             .and_then(|listener| listener.local_addr().ok());
-        let url = listener.get_url().with_token(identity.get_token().clone());
+        let url = listeners[0]
+            .get_url()
+            .with_token(identity.get_token().clone());
 
         let metrics = Arc::new(Metrics::new());
         let (service, recorder) = (
@@ -168,11 +172,15 @@ impl Relay {
         if let Some(listener) = metrics_listener {
             runtime.spawn(serve_http(listener, sources.clone()));
         }
-        let (stop_sender, stop_receiver) = oneshot::channel();
+        let (stop_sender, stop_receiver) = watch::channel(());
+        let mut accept_loops = JoinSet::new();
+        for (listener, handle) in listeners.into_iter().zip(&handles) {
+            let mut stop_receiver = stop_receiver.clone();
+            let shutdown = async move { drop(stop_receiver.changed().await) };
+            accept_loops.spawn_on(server.clone().run(listener, shutdown), handle);
+        }
         let task = runtime.spawn(async move {
-            server
-                .run(listener, async { drop(stop_receiver.await) })
-                .await;
+            accept_loops.join_all().await;
             service.flush().await;
             drop(sources);
         });
@@ -182,7 +190,7 @@ impl Relay {
             metrics_address,
             metrics,
             serving: Some((stop_sender, task)),
-            runtime,
+            runtimes,
             _lock: lock,
         })
     }
@@ -204,11 +212,28 @@ impl Drop for Relay {
         self.metrics.record_shutdown();
         if let Some((stop_sender, task)) = self.serving.take() {
             drop(stop_sender);
-            if let Err(error) = self.runtime.block_on(task) {
+            if let Err(error) = self.runtimes[0].block_on(task) {
                 tracing::error!(%error, "the server task failed");
             }
         }
     }
+}
+
+/// Returns one runtime per core, each with one worker. The workers of a shared runtime wake each
+/// other for most events; see `journal/relay-cpu.md`. Only Linux divides a port's traffic among sockets.
+fn create_runtimes() -> std::io::Result<Vec<Runtime>> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let (runtime_count, worker_count) = match cfg!(target_os = "linux") {
+        true => (core_count.min(MAX_RUNTIME_COUNT), 1),
+        false => (1, core_count),
+    };
+    // A current-thread runtime does not support `block_in_place`.
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(worker_count)
+        .thread_name("relay")
+        .enable_all();
+    (0..runtime_count).map(|_| builder.build()).collect()
 }
 
 fn lock_directory(directory: &Path) -> Result<File, RelayError> {

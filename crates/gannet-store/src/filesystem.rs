@@ -215,6 +215,16 @@ mod platform {
         };
     }
 
+    /// Fills `buffer` from the page cache, and fails if any part at `offset` would need the device.
+    pub fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let slices = &mut [io::IoSliceMut::new(buffer)];
+        let length = rustix::io::preadv2(file, slices, offset, rustix::io::ReadWriteFlags::NOWAIT)?;
+        if length < buffer.len() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        Ok(())
+    }
+
     /// Starts reading `range` into the page cache without waiting.
     pub fn start_prefetch(file: &File, range: Range<u64>) {
         if let Some(length) = NonZeroU64::new(range.end - range.start) {
@@ -244,6 +254,10 @@ mod platform {
     }
 
     pub fn start_writeback(_: &File, _: Range<u64>) {}
+
+    pub fn read_cached(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     pub fn start_prefetch(_: &File, _: Range<u64>) {}
 

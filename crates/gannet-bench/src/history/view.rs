@@ -176,6 +176,10 @@ impl Replica for SharedView {
         on_complete(result);
     }
 
+    fn can_block_reactor(&self) -> bool {
+        false
+    }
+
     fn get_checkpoint(
         &self,
         remote: &PeerKey,

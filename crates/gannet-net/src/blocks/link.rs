@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gannet_core::RepositoryId;
 use gannet_sync::blocks::{LinkError, LinkId, LinkReport, PeerKind, message::Message};
-use tokio::{sync::Notify, task::AbortHandle};
+use tokio::{runtime::Handle, sync::Notify, task::AbortHandle};
 
 use super::{Shared, State};
 use crate::driver::{BlockLane, LaneReceiver, LaneSender};
@@ -68,8 +68,9 @@ impl BlockLink {
             );
             id
         });
-        let task = shared
-            .runtime
+        // On the connection's own runtime, a message between the two tasks wakes no thread.
+        let task = Handle::try_current()
+            .unwrap_or_else(|_| shared.runtime.clone())
             .spawn(run_link(shared.clone(), id, lane, signals.clone()))
             .abort_handle();
         Self {

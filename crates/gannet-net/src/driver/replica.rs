@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 /// Takes the result of a batch of writes once it is durable. It does not block.
 pub type WriteCallback = Box<dyn FnOnce(Result<Vec<WriteOutcome>, StorageError>) + Send>;
 
-/// A [`History`] that also takes writes. Calls are made off the reactor and may block.
+/// A [`History`] that also takes writes.
 pub trait Replica: History + Send + Sync {
     /// Starts to apply `writes`, after earlier batches of the same repositories.
     fn submit_writes(&self, writes: Vec<Write>, on_complete: WriteCallback);
@@ -26,6 +26,11 @@ pub trait Replica: History + Send + Sync {
 
     /// Returns the ids of the stored repositories.
     fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError>;
+
+    /// Returns whether a call on the reactor could stall its other tasks. If not, short steps run there.
+    fn can_block_reactor(&self) -> bool {
+        true
+    }
 
     /// Returns the replica that is served to the initiator `peer`, if that is not this one.
     fn select_view(&self, _peer: &PeerKey) -> Option<Arc<dyn Replica>> {
@@ -71,6 +76,10 @@ impl Replica for MemoryReplica {
 
     fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError> {
         Ok(self.0.read().list_repositories())
+    }
+
+    fn can_block_reactor(&self) -> bool {
+        false
     }
 }
 

@@ -20,12 +20,14 @@ use tokio::{
 use super::{
     ConnectionError, LaneReceiver, Measurement, Node, Replica, WireStatus,
     changes::SubscriptionId,
-    scheduler::BULK_THRESHOLD_BYTES,
+    scheduler::{BULK_THRESHOLD_BYTES, StepKind},
     stall::{Activity, Expectation, StallDetector},
 };
 
 /// The received bytes after which a step takes no more.
 const STEP_INPUT_BYTES: usize = 256 * 1024;
+/// The most received bytes that a step verifies on the reactor. They hold at most about 300 signatures.
+const MAX_INLINE_INPUT_BYTES: usize = 32 * 1024;
 /// The received bytes of one connection that may wait for the disk.
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 
@@ -45,7 +47,7 @@ pub(super) struct SessionRunner<S> {
     bytes_at_idle: u64,
 }
 
-/// The part that moves to a blocking thread for each step.
+/// The part that a step uses, on whichever thread it runs.
 struct Worker<S> {
     session: S,
     node: Arc<Node>,
@@ -183,11 +185,18 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         let reserved_bytes = if is_bulk { input_bytes as u32 } else { 0 };
         let reservation = budget.acquire_many_owned(reserved_bytes).await.ok();
         let can_send = self.sender.capacity() > 0 && !self.sender.is_closed();
+        let kind = if is_bulk {
+            StepKind::Bulk
+        } else if input_bytes > MAX_INLINE_INPUT_BYTES || worker.replica.can_block_reactor() {
+            StepKind::Interactive
+        } else {
+            StepKind::Inline
+        };
         let step = move || {
             let result = worker.run_step(can_send, reservation);
             (worker, result)
         };
-        let (worker, result) = node.scheduler.run_step(is_bulk, step).await;
+        let (worker, result) = node.scheduler.run_step(kind, step).await;
         if worker.session.is_idle() {
             self.bytes_at_idle = moved_bytes;
         }

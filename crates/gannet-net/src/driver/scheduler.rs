@@ -1,4 +1,4 @@
-//! Runs session steps off the reactor, so that large transfers cannot delay small ones.
+//! Decides when and on which thread session steps run, so that large transfers cannot delay small ones.
 
 use std::{
     panic::resume_unwind,
@@ -12,6 +12,15 @@ use tokio::sync::Semaphore;
 pub const BULK_THRESHOLD_BYTES: u64 = 512 * 1024;
 /// Steps per core. More than one, because a step can wait for a disk read.
 const STEPS_PER_CORE: usize = 4;
+
+/// The queue and the thread of a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum StepKind {
+    /// Interactive, short and unable to block, so it runs on the reactor and wakes no thread.
+    Inline,
+    Interactive,
+    Bulk,
+}
 
 /// Two first-in, first-out queues of bounded steps. Bulk steps have fewer slots than there are
 /// cores and hold none of the others' slots, so a small sync never waits for one.
@@ -37,20 +46,23 @@ impl Scheduler {
         self.step_count.load(Relaxed)
     }
 
-    /// Runs `step` on a blocking thread when its turn comes.
+    /// Runs `step` when its turn comes.
     pub(super) async fn run_step<T: Send + 'static>(
         &self,
-        is_bulk: bool,
+        kind: StepKind,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.step_count.fetch_add(1, Relaxed);
         let _counted = DecrementOnDrop(&self.step_count);
-        let slots = match is_bulk {
-            true => &self.bulk_slots,
-            false => &self.interactive_slots,
+        let slots = match kind {
+            StepKind::Bulk => &self.bulk_slots,
+            StepKind::Inline | StepKind::Interactive => &self.interactive_slots,
         };
         let _slot = slots.acquire().await;
-        run_blocking(step).await
+        match kind {
+            StepKind::Inline => step(),
+            StepKind::Interactive | StepKind::Bulk => run_blocking(step).await,
+        }
     }
 }
 

@@ -3,10 +3,7 @@
 use std::{
     collections::HashMap,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
@@ -71,8 +68,21 @@ pub struct Server<A> {
     authorizer: A,
     options: ConnectionOptions,
     max_connection_count: usize,
-    connection_count: AtomicUsize,
+    counts: watch::Sender<ConnectionCounts>,
     unauthorized_bytes: Arc<AtomicUsize>,
+}
+
+/// The connections that are being served, from all listeners.
+#[derive(Default)]
+struct ConnectionCounts {
+    total: usize,
+    by_key: HashMap<PeerKey, usize>,
+}
+
+/// Counts one connection until it is dropped.
+struct ConnectionPermit {
+    counts: watch::Sender<ConnectionCounts>,
+    key: PeerKey,
 }
 
 impl<A: Authorizer> Server<A> {
@@ -88,45 +98,31 @@ impl<A: Authorizer> Server<A> {
             authorizer,
             options,
             max_connection_count,
-            connection_count: AtomicUsize::new(0),
+            counts: watch::Sender::default(),
             unauthorized_bytes: Arc::default(),
         })
     }
 
     /// Returns the number of connections that are being served.
     pub fn get_connection_count(&self) -> usize {
-        self.connection_count.load(Relaxed)
+        self.counts.borrow().total
     }
 
     /// Serves until `shutdown` completes. It then refuses new connections, and closes each open one
-    /// when its exchanges are done, or after [`SHUTDOWN_TIMEOUT`].
+    /// when its exchanges are done, or after [`SHUTDOWN_TIMEOUT`]. Concurrent calls share the connection limits.
     pub async fn run(self: Arc<Self>, mut listener: Listener, shutdown: impl Future<Output = ()>) {
         let (stop_sender, stop_receiver) = watch::channel(false);
         let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());
-        let mut keys_by_task = HashMap::new();
-        let mut counts_by_key = HashMap::<PeerKey, usize>::new();
         let mut shutdown = pin!(shutdown);
         loop {
             tokio::select! {
                 biased;
                 () = &mut shutdown => break,
-                Some(result) = connections.join_next_with_id() => {
-                    let task = result.map_or_else(|error| error.id(), |(task, ())| task);
-                    if let Some(key) = keys_by_task.remove(&task)
-                        && let Some(count @ 2..) = counts_by_key.remove(&key)
-                    {
-                        counts_by_key.insert(key, count - 1);
-                    }
-                }
+                Some(_) = connections.join_next() => {}
                 Some(_) = refusals.join_next() => {}
                 connection = listener.accept() => {
-                    let key = connection.get_peer_key();
-                    if connections.len() < self.max_connection_count
-                        && counts_by_key.get(&key) < Some(&MAX_CONNECTIONS_PER_KEY)
-                    {
-                        let serving = self.clone().serve_connection(connection, stop_receiver.clone());
-                        keys_by_task.insert(connections.spawn(serving).id(), key);
-                        *counts_by_key.entry(key).or_default() += 1;
+                    if let Some(permit) = self.admit_connection(connection.get_peer_key()) {
+                        connections.spawn(self.clone().serve_connection(connection, permit, stop_receiver.clone()));
                     } else {
                         (self.node.monitor)(Measurement::Overloaded);
 
@@ -136,13 +132,13 @@ impl<A: Authorizer> Server<A> {
                     }
                 }
             }
-            self.connection_count.store(connections.len(), Relaxed);
         }
         stop_sender.send_replace(true);
         let drain = async {
-            while !connections.is_empty() {
+            let mut counts = self.counts.subscribe();
+            while self.get_connection_count() > 0 {
                 tokio::select! {
-                    _ = connections.join_next() => {}
+                    _ = counts.changed() => {}
                     connection = listener.accept(), if refusals.len() < MAX_PENDING_REFUSALS => {
                         refusals.spawn(refuse_connection(connection, CloseReason::ShuttingDown));
                     }
@@ -157,9 +153,26 @@ impl<A: Authorizer> Server<A> {
         }
     }
 
+    fn admit_connection(&self, key: PeerKey) -> Option<ConnectionPermit> {
+        let is_admitted = self.counts.send_if_modified(|counts| {
+            let has_room = counts.total < self.max_connection_count
+                && counts.by_key.get(&key) < Some(&MAX_CONNECTIONS_PER_KEY);
+            if has_room {
+                counts.total += 1;
+                *counts.by_key.entry(key).or_default() += 1;
+            }
+            has_room
+        });
+        is_admitted.then(|| ConnectionPermit {
+            counts: self.counts.clone(),
+            key,
+        })
+    }
+
     async fn serve_connection(
         self: Arc<Self>,
         connection: Connection,
+        _permit: ConnectionPermit,
         stop: watch::Receiver<bool>,
     ) {
         let (key, address) = (connection.get_peer_key(), connection.get_remote_address());
@@ -309,6 +322,17 @@ impl<A: Authorizer> Server<A> {
                 runner.get_session().notify_changed(repository);
             }
         }
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        self.counts.send_modify(|counts| {
+            counts.total -= 1;
+            if let Some(count @ 2..) = counts.by_key.remove(&self.key) {
+                counts.by_key.insert(self.key, count - 1);
+            }
+        });
     }
 }
 

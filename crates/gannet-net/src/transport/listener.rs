@@ -6,11 +6,15 @@ use gannet_core::PeerKey;
 use rustls::ServerConfig;
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::mpsc,
     task::{AbortHandle, JoinSet},
 };
 
-use super::{Connection, Identity, TransportError, noise::Responder, noise_tcp, tcp, tls, udp};
+use super::{
+    Connection, Identity, TransportError, noise::Responder, noise_tcp, port_sharing::PortSharing,
+    tcp, tls, udp,
+};
 use crate::url::RemoteUrl;
 
 /// The most unauthenticated connections. One more closes the oldest, so silent sockets lock nobody out.
@@ -24,6 +28,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The attempts to bind. A port picked for TCP may be taken for UDP, or a predecessor is still closing.
 const BIND_ATTEMPT_COUNT: u32 = 20;
 
+type SocketPair = (TcpListener, udp::Socket);
+
 /// A TCP and a UDP socket on one port number. Accepted connections outlive it.
 #[derive(Debug)]
 pub struct Listener {
@@ -36,35 +42,52 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address` as `identity`. Port 0 picks a free port.
     pub async fn bind(address: SocketAddr, identity: &Identity) -> Result<Self, TransportError> {
-        let (tcp_socket, udp_socket, local_address) =
-            bind_sockets(address)
+        let mut listeners = Self::bind_group(address, identity, &[Handle::current()]).await?;
+        Ok(listeners.remove(0))
+    }
+
+    /// Returns one listener per element of `runtimes`, whose connections run there. All share
+    /// one port, the replay cache and the limits.
+    pub async fn bind_group(
+        address: SocketAddr,
+        identity: &Identity,
+        runtimes: &[Handle],
+    ) -> Result<Vec<Self>, TransportError> {
+        let (sockets, local_address) =
+            bind_sockets(address, runtimes)
                 .await
                 .map_err(|cause| TransportError::Bind {
                     address,
                     cause: Arc::new(cause),
                 })?;
-        let (sender, connections) = mpsc::channel(MAX_UNACCEPTED_CONNECTIONS);
-        let mut tasks = JoinSet::new();
         let responder = Arc::new(Responder::new(identity.clone()));
         let tls_config = Arc::new(tls::build_server_config(identity));
-        tokio::spawn(udp::run_server(
-            udp_socket,
-            responder.clone(),
-            sender.clone(),
-        ));
-        tasks.spawn(accept_tcp(
-            tcp_socket,
-            responder,
-            tls_config,
-            MAX_PENDING_HANDSHAKES,
-            sender,
-        ));
-        Ok(Self {
-            local_address,
-            peer_key: identity.get_peer_key(),
-            connections,
-            _tasks: tasks,
-        })
+        let router = Arc::new(udp::Router::new());
+        let start_listener = |(runtime, (tcp_socket, udp_socket)): (&Handle, SocketPair)| {
+            let _context = runtime.enter();
+            let (sender, connections) = mpsc::channel(MAX_UNACCEPTED_CONNECTIONS);
+            let mut tasks = JoinSet::new();
+            tokio::spawn(udp::run_server(
+                udp_socket,
+                router.clone(),
+                responder.clone(),
+                sender.clone(),
+            ));
+            tasks.spawn(accept_tcp(
+                tcp_socket,
+                responder.clone(),
+                tls_config.clone(),
+                MAX_PENDING_HANDSHAKES / runtimes.len(),
+                sender,
+            ));
+            Self {
+                local_address,
+                peer_key: identity.get_peer_key(),
+                connections,
+                _tasks: tasks,
+            }
+        };
+        Ok(runtimes.iter().zip(sockets).map(start_listener).collect())
     }
 
     /// Returns the bound address, with the port that was picked.
@@ -87,11 +110,20 @@ impl Listener {
     }
 }
 
-async fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, udp::Socket, SocketAddr)> {
+async fn bind_sockets(
+    address: SocketAddr,
+    runtimes: &[Handle],
+) -> io::Result<(Vec<SocketPair>, SocketAddr)> {
     let bind = || -> io::Result<_> {
-        let tcp_socket = tcp::bind_listener(address)?;
-        let local_address = tcp_socket.local_addr()?;
-        Ok((tcp_socket, udp::Socket::bind(local_address)?, local_address))
+        let (mut sockets, mut local_address) = (Vec::new(), address);
+        for (index, runtime) in runtimes.iter().enumerate() {
+            let _context = runtime.enter();
+            let sharing = PortSharing::for_socket(index, runtimes.len());
+            let tcp_socket = tcp::bind_listener(local_address, sharing)?;
+            local_address = tcp_socket.local_addr()?;
+            sockets.push((tcp_socket, udp::Socket::bind(local_address, sharing)?));
+        }
+        Ok((sockets, local_address))
     };
     for _ in 1..BIND_ATTEMPT_COUNT {
         match bind() {
@@ -165,7 +197,8 @@ mod tests {
     #[tokio::test]
     async fn client_beyond_the_handshake_limit_displaces_the_oldest_silent_socket() {
         let identity = Identity::from_seed(&[1; 32]);
-        let socket = tcp::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let socket =
+            tcp::bind_listener(([127, 0, 0, 1], 0).into(), PortSharing::Exclusive).unwrap();
         let address = socket.local_addr().unwrap();
         let (sender, mut connections) = mpsc::channel(1);
         let responder = Arc::new(Responder::new(identity.clone()));

@@ -10,6 +10,7 @@ mod identity;
 mod listener;
 mod noise;
 mod noise_tcp;
+mod port_sharing;
 mod record;
 mod tcp;
 pub mod tls;

@@ -14,7 +14,7 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
 };
 
-use super::ByteCounters;
+use super::{ByteCounters, port_sharing::PortSharing};
 
 /// The unsent bytes above which the kernel refuses a write.
 const MAX_UNSENT_BYTES: u32 = 16 * 1024;
@@ -29,10 +29,10 @@ pub(super) struct Counted<S> {
 }
 
 /// Listens on `address`, even if connections of a killed process linger on it.
-pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+pub(super) fn bind_listener(address: SocketAddr, sharing: PortSharing) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
+    sharing.bind_socket(&socket2::SockRef::from(&socket), address)?;
     socket.listen(LISTEN_BACKLOG)
 }
 

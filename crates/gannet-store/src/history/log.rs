@@ -222,6 +222,33 @@ pub fn read_records(
     repository: &RepositoryId,
     ranges: &[Range<u64>],
 ) -> Result<Vec<SegmentRecord>, StoreError> {
+    let runs = group_ranges(ranges);
+    if runs.len() > 1 {
+        runs.iter()
+            .for_each(|(run, _)| filesystem::start_prefetch(file, run.clone()));
+    }
+    decode_runs(path, repository, ranges, runs, |run| {
+        read_range(file, path, run)
+    })
+}
+
+/// As [`read_records`], but returns `None` instead of waiting for the device or failing.
+pub fn read_cached_records(
+    file: &File,
+    path: &Path,
+    repository: &RepositoryId,
+    ranges: &[Range<u64>],
+) -> Option<Vec<SegmentRecord>> {
+    let read_run = |run: &Range<u64>| {
+        let mut bytes = allocate_buffer(path, run)?;
+        filesystem::read_cached(file, &mut bytes, run.start).with_path("read", path)?;
+        Ok(bytes.into())
+    };
+    decode_runs(path, repository, ranges, group_ranges(ranges), read_run).ok()
+}
+
+/// Joins adjacent ranges into runs, each with the number of ranges in it.
+fn group_ranges(ranges: &[Range<u64>]) -> Vec<(Range<u64>, usize)> {
     let mut runs: Vec<(Range<u64>, usize)> = Vec::new();
     for range in ranges {
         match runs.last_mut() {
@@ -235,13 +262,19 @@ pub fn read_records(
             _ => runs.push((range.clone(), 1)),
         }
     }
-    if runs.len() > 1 {
-        runs.iter()
-            .for_each(|(run, _)| filesystem::start_prefetch(file, run.clone()));
-    }
+    runs
+}
+
+fn decode_runs(
+    path: &Path,
+    repository: &RepositoryId,
+    ranges: &[Range<u64>],
+    runs: Vec<(Range<u64>, usize)>,
+    read_run: impl Fn(&Range<u64>) -> Result<Bytes, StoreError>,
+) -> Result<Vec<SegmentRecord>, StoreError> {
     let mut records = Vec::with_capacity(ranges.len());
     for (run, count) in runs {
-        let bytes = read_range(file, path, &run)?;
+        let bytes = read_run(&run)?;
         for range in &ranges[records.len()..][..count] {
             let frame =
                 bytes.slice((range.start - run.start) as usize..(range.end - run.start) as usize);
@@ -251,12 +284,17 @@ pub fn read_records(
     Ok(records)
 }
 
-fn read_range(file: &File, path: &Path, range: &Range<u64>) -> Result<Bytes, StoreError> {
+fn allocate_buffer(path: &Path, range: &Range<u64>) -> Result<Vec<u8>, StoreError> {
     let length = range
         .end
         .checked_sub(range.start)
         .filter(|length| *length <= MAX_READ_BYTES);
-    let mut bytes = vec![0; length.ok_or_else(|| report_damage(path, range.start))? as usize];
+    let length = length.ok_or_else(|| report_damage(path, range.start))?;
+    Ok(vec![0; length as usize])
+}
+
+fn read_range(file: &File, path: &Path, range: &Range<u64>) -> Result<Bytes, StoreError> {
+    let mut bytes = allocate_buffer(path, range)?;
     match file.read_exact_at(&mut bytes, range.start) {
         Err(error) if is_media_error(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
             Err(report_damage(path, range.start))

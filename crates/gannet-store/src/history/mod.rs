@@ -5,14 +5,17 @@
 mod cache;
 pub(crate) mod index;
 pub(crate) mod log;
+mod nonblocking;
 mod queue;
 mod repair;
 mod replay;
+mod row_cache;
 mod sequences;
 mod transaction;
 
 use std::{
     fs::File,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Weak, mpsc},
 };
@@ -26,7 +29,7 @@ use parking_lot::Mutex;
 pub use repair::{RepairReport, VerifyReport};
 use rusqlite::Connection;
 
-use self::{cache::StateCache, queue::WriteQueue, replay::ReplayMode};
+use self::{cache::StateCache, queue::WriteQueue, replay::ReplayMode, row_cache::RowCache};
 use crate::{
     StoreError,
     error::IoContext,
@@ -75,6 +78,7 @@ struct Shared {
     log: File,
     index: Database,
     cache: StateCache,
+    rows: Option<RowCache>,
     listeners: Mutex<Vec<Weak<Listener>>>,
 }
 
@@ -83,17 +87,14 @@ impl Store {
     ///
     /// It reads no history, except commits that a crash left out of the index.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
-        let store = Self::open_without_recovery(directory)?;
-        if store.get_change_counter()? != store.shared.get_log_length()? {
-            match store.shared.run_transaction(ReplayMode::Strict, |_| Ok(())) {
-                // What is indexed stays readable, and the next write tries again.
-                Err(error) if error.is_out_of_space() => {
-                    tracing::warn!(%error, "cannot index the latest commits")
-                }
-                result => result?,
-            }
-        }
-        Ok(store)
+        Self::open_without_recovery(directory, None)?.recover()
+    }
+
+    /// As [`Self::open`], and keeps the index rows that were written or listed lately in memory, for the `try_` reads.
+    ///
+    /// A repair renumbers rows, so the caller excludes [`Self::repair`] while the store is open.
+    pub fn open_with_row_cache(directory: &Path) -> Result<Self, StoreError> {
+        Self::open_without_recovery(directory, Some(RowCache::default()))?.recover()
     }
 
     /// Queues `writes` and returns at once. `on_complete` gets the result, usually on the writer thread, and must not block.
@@ -221,7 +222,21 @@ impl Store {
         self.read(|connection| index::has_root(connection, repository, root))
     }
 
-    fn open_without_recovery(directory: &Path) -> Result<Self, StoreError> {
+    /// Indexes the commits that a crash left out of the index.
+    fn recover(self) -> Result<Self, StoreError> {
+        if self.get_change_counter()? != self.shared.get_log_length()? {
+            match self.shared.run_transaction(ReplayMode::Strict, |_| Ok(())) {
+                // What is indexed stays readable, and the next write tries again.
+                Err(error) if error.is_out_of_space() => {
+                    tracing::warn!(%error, "cannot index the latest commits")
+                }
+                result => result?,
+            }
+        }
+        Ok(self)
+    }
+
+    fn open_without_recovery(directory: &Path, rows: Option<RowCache>) -> Result<Self, StoreError> {
         let index = Database::open(&directory.join(INDEX_FILE_NAME), SCHEMA)?;
         let log_path =
             std::path::absolute(directory.join(LOG_FILE_NAME)).with_path("resolve", directory)?;
@@ -233,6 +248,7 @@ impl Store {
             log,
             index,
             cache: StateCache::default(),
+            rows,
             listeners: Mutex::default(),
         });
         Ok(Self {
@@ -265,8 +281,12 @@ impl SegmentSource for Store {
         repository: &RepositoryId,
         entries: &[SegmentEntry],
     ) -> Result<Vec<Segment>, StorageError> {
-        let ranges =
-            self.read(|connection| index::locate_entries(connection, repository, entries))?;
+        let ranges = match self.shared.locate_cached_entries(repository, entries) {
+            Some(ranges) => ranges,
+            None => {
+                self.read(|connection| index::locate_entries(connection, repository, entries))?
+            }
+        };
         let records =
             log::read_records(&self.shared.log, &self.shared.log_path, repository, &ranges)?;
         Ok(records.into_iter().map(|record| record.segment).collect())
@@ -307,6 +327,9 @@ impl History for Store {
     ) -> Result<Vec<SegmentEntry>, StorageError> {
         let rows =
             self.read(|connection| index::list_rows(connection, repository, after, limit))?;
+        if let Some(cache) = &self.shared.rows {
+            cache.insert_rows(rows.iter().map(|row| (*repository, row.clone())));
+        }
         Ok(rows.into_iter().map(|row| row.entry).collect())
     }
 }
@@ -327,6 +350,20 @@ impl Shared {
             .metadata()
             .with_path("measure", &self.log_path)?
             .len())
+    }
+
+    /// Returns the log range of each entry if all of their rows are cached.
+    fn locate_cached_entries(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Option<Vec<Range<u64>>> {
+        let positions = entries.iter().map(|entry| entry.position);
+        let rows = self.rows.as_ref()?.get_rows(repository, positions)?;
+        let pairs = rows.into_iter().zip(entries);
+        pairs
+            .map(|(row, entry)| (row.entry == *entry).then_some(row.range))
+            .collect()
     }
 
     /// Announces states that just became visible.

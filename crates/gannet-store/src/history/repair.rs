@@ -156,13 +156,13 @@ impl Store {
 
         let log_path = directory.join(LOG_FILE_NAME);
         let lock = LockedFile::acquire(&log_path).with_path("lock", &log_path)?;
-        let remains = Self::open_without_recovery(directory)
+        let remains = Self::open_without_recovery(directory, None)
             .map(|store| store.read_remains())
             .unwrap_or_default();
         let log_length = lock.0.metadata().with_path("measure", &log_path)?.len();
         LogWriter::new(&lock.0, &log_path, log_length).protect_contents()?;
         Database::reset(&directory.join(INDEX_FILE_NAME))?;
-        let store = Self::open_without_recovery(directory)?;
+        let store = Self::open_without_recovery(directory, None)?;
         store
             .shared
             .run_locked_transaction(&lock, ReplayMode::Salvage, |transaction| {

@@ -30,6 +30,8 @@ pub(super) struct Transaction<'a> {
     repositories: HashMap<RepositoryId, OpenRepository>,
     /// By log offset, the orphans whose missing operation has arrived: repository and end offset.
     ready_orphans: BTreeMap<u64, (RepositoryId, u64)>,
+    /// Collects the inserted rows if the store has a row cache.
+    new_rows: Option<&'a mut Vec<(RepositoryId, SegmentRow)>>,
 }
 
 /// A repository that the transaction has written to.
@@ -73,6 +75,7 @@ impl Shared {
         mode: ReplayMode,
         update: impl FnOnce(&mut Transaction) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
+        let mut new_rows = Vec::new();
         let (value, states) = self.index.write(|connection| {
             let indexed_length = index::get_log_length(connection)?;
             let file_length = self.get_log_length()?;
@@ -82,6 +85,7 @@ impl Shared {
                 cache: &self.cache,
                 repositories: HashMap::new(),
                 ready_orphans: BTreeMap::new(),
+                new_rows: self.rows.is_some().then_some(&mut new_rows),
             };
             if file_length != indexed_length {
                 transaction.replay(indexed_length..file_length, mode)?;
@@ -90,6 +94,9 @@ impl Shared {
             let value = update(&mut transaction)?;
             Ok::<_, StoreError>((value, transaction.commit(indexed_length)?))
         })?;
+        if let Some(cache) = &self.rows {
+            cache.insert_rows(new_rows);
+        }
         self.publish(states);
         Ok(value)
     }
@@ -297,7 +304,11 @@ impl Sink<'_, '_> {
             )?,
         };
         let number = self.rows.stored.number;
-        index::insert_segment(connection, repository, number, &SegmentRow { entry, range })?;
+        let row = SegmentRow { entry, range };
+        index::insert_segment(connection, repository, number, &row)?;
+        if let Some(new_rows) = &mut self.transaction.new_rows {
+            new_rows.push((*repository, row));
+        }
         sequences::insert_entry(connection, repository, number, &entry)?;
         for root in iter_roots(segment.get_segment()) {
             index::insert_root(connection, number, root, entry.position)?;

@@ -22,13 +22,14 @@ use gannet_core::PeerKey;
 use tokio::sync::oneshot;
 
 use super::{
-    ByteCounters, ConnectionReader, Identity, TransportError, early_data::Attempt, noise::Initiator,
+    ByteCounters, ConnectionReader, Identity, TransportError, early_data::Attempt,
+    noise::Initiator, port_sharing::PortSharing,
 };
 use endpoint::{Endpoint, Path, Validation};
 pub use flow::IDLE_TIMEOUT;
 use packet::{PROLOGUE, PacketCipher};
 pub use server::MAX_UNVALIDATED_CONNECTIONS;
-pub(super) use server::run_server;
+pub(super) use server::{Router, run_server};
 pub(super) use socket::Socket;
 use stream::Source;
 
@@ -40,10 +41,11 @@ pub(super) fn start_attempt(
     counters: &ByteCounters,
 ) -> Result<Attempt, TransportError> {
     let (initiator, request, early_key) = Initiator::start(identity, pin, PROLOGUE)?;
-    let socket = Arc::new(Socket::bind(match address {
+    let local_address = match address {
         SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
         SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-    })?);
+    };
+    let socket = Arc::new(Socket::bind(local_address, PortSharing::Exclusive)?);
     socket.connect(address)?;
     let mut connection_id = [0; 8];
     getrandom::fill(&mut connection_id).map_err(std::io::Error::other)?;

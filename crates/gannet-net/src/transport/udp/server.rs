@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use parking_lot::{Mutex, RwLock};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::JoinSet,
@@ -32,11 +33,16 @@ const MAX_QUEUED_REQUESTS: usize = 16;
 
 type ConnectionKey = (SocketAddr, ConnectionId);
 
+/// The connections of all sockets on one port. The kernel may move a client to another of those sockets.
+pub(crate) struct Router {
+    connections: RwLock<HashMap<ConnectionKey, mpsc::Sender<Datagram>>>,
+    sharer_counts: Mutex<HashMap<IpAddr, SharerCounts>>,
+    validation_permits: Arc<Semaphore>,
+}
+
 struct Server {
     context: Arc<Context>,
-    connections: HashMap<ConnectionKey, mpsc::Sender<Datagram>>,
-    sharer_counts: HashMap<IpAddr, SharerCounts>,
-    validation_permits: Arc<Semaphore>,
+    router: Arc<Router>,
     tasks: JoinSet<ConnectionKey>,
 }
 
@@ -59,6 +65,7 @@ struct Arrival {
 /// Serves `socket` until `accepted` is closed and every connection has ended.
 pub(crate) async fn run_server(
     socket: Socket,
+    router: Arc<Router>,
     responder: Arc<Responder>,
     accepted: mpsc::Sender<Connection>,
 ) {
@@ -69,9 +76,7 @@ pub(crate) async fn run_server(
     });
     let mut server = Server {
         context: context.clone(),
-        connections: HashMap::new(),
-        sharer_counts: HashMap::new(),
-        validation_permits: Arc::new(Semaphore::new(MAX_UNVALIDATED_CONNECTIONS)),
+        router,
         tasks: JoinSet::new(),
     };
     let mut datagrams = Vec::new();
@@ -82,10 +87,47 @@ pub(crate) async fn run_server(
                 datagrams.drain(..).for_each(|datagram| server.route_datagram(datagram));
             }
             Some(outcome) = server.tasks.join_next() => match outcome {
-                Ok(key) => server.remove_connection(&key),
-                Err(_) => server.connections.retain(|_, sender| !sender.is_closed()),
+                Ok(key) => server.router.remove_connection(&key),
+                Err(_) => server.router.connections.write().retain(|_, sender| !sender.is_closed()),
             },
             () = context.accepted.closed(), if server.tasks.is_empty() => return,
+        }
+    }
+}
+
+impl Router {
+    pub fn new() -> Self {
+        Self {
+            connections: RwLock::default(),
+            sharer_counts: Mutex::default(),
+            validation_permits: Arc::new(Semaphore::new(MAX_UNVALIDATED_CONNECTIONS)),
+        }
+    }
+
+    /// Returns the queue and the address's counts of a new connection, unless `key` is known or the limit is reached.
+    fn add_connection(
+        &self,
+        key: ConnectionKey,
+    ) -> Option<(mpsc::Receiver<Datagram>, SharerCounts)> {
+        let mut connections = self.connections.write();
+        if connections.len() >= MAX_CONNECTIONS || connections.contains_key(&key) {
+            return None;
+        }
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_DATAGRAMS);
+        connections.insert(key, sender);
+        let mut sharer_counts = self.sharer_counts.lock();
+        let counts = sharer_counts.entry(get_site_address(key.0)).or_default();
+        Some((receiver, counts.clone()))
+    }
+
+    fn remove_connection(&self, key: &ConnectionKey) {
+        self.connections.write().remove(key);
+        let (mut sharer_counts, ip) = (self.sharer_counts.lock(), get_site_address(key.0));
+        if sharer_counts
+            .get(&ip)
+            .is_some_and(|count| Arc::strong_count(count) == 1)
+        {
+            sharer_counts.remove(&ip);
         }
     }
 }
@@ -95,9 +137,9 @@ impl Server {
         let Some((connection_id, header)) = Header::decode(&datagram.bytes) else {
             return;
         };
+        let connections = self.router.connections.read();
         match (
-            self.connections
-                .get(&(datagram.remote_address, connection_id)),
+            connections.get(&(datagram.remote_address, connection_id)),
             header,
         ) {
             (Some(sender), Header::Request(_))
@@ -105,6 +147,7 @@ impl Server {
             // A datagram for a full queue is lost, as on a link.
             (Some(sender), Header::Request(_) | Header::Data) => drop(sender.try_send(datagram)),
             (None, Header::Request(request)) => {
+                drop(connections);
                 self.add_connection(connection_id, request, datagram)
             }
             (None, Header::Data) => self
@@ -120,26 +163,23 @@ impl Server {
         request: noise::Request,
         datagram: Datagram,
     ) {
-        let Ok(permit) = self.validation_permits.clone().try_acquire_owned() else {
+        let Ok(permit) = self.router.validation_permits.clone().try_acquire_owned() else {
             return;
         };
-        if self.connections.len() >= MAX_CONNECTIONS || self.context.accepted.is_closed() {
+        if self.context.accepted.is_closed() {
             return;
         }
         let key = (datagram.remote_address, connection_id);
-        let (sender, later_datagrams) = mpsc::channel(MAX_QUEUED_DATAGRAMS);
-        self.connections.insert(key, sender);
+        let Some((later_datagrams, sharer_counts)) = self.router.add_connection(key) else {
+            return;
+        };
         let arrival = Arrival {
             connection_id,
             request,
             datagram,
             later_datagrams,
             permit,
-            sharer_counts: self
-                .sharer_counts
-                .entry(get_site_address(key.0))
-                .or_default()
-                .clone(),
+            sharer_counts,
         };
         let context = self.context.clone();
         self.tasks.spawn(async move {
@@ -148,18 +188,6 @@ impl Server {
             }
             key
         });
-    }
-
-    fn remove_connection(&mut self, key: &ConnectionKey) {
-        self.connections.remove(key);
-        let ip = get_site_address(key.0);
-        if self
-            .sharer_counts
-            .get(&ip)
-            .is_some_and(|count| Arc::strong_count(count) == 1)
-        {
-            self.sharer_counts.remove(&ip);
-        }
     }
 }
 

@@ -8,10 +8,11 @@ use std::{
 };
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Type};
 use tokio::{io::Interest, net::UdpSocket};
 
 use super::flow::MAX_DATAGRAM_BYTES;
+use crate::transport::port_sharing::PortSharing;
 
 /// The requested size of each kernel buffer. `net.core.rmem_max` and `wmem_max` cap it.
 const KERNEL_BUFFER_BYTES: usize = 8 << 20;
@@ -41,8 +42,10 @@ pub(super) struct Datagram {
 }
 
 impl Socket {
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = std::net::UdpSocket::bind(address)?;
+    pub fn bind(address: SocketAddr, sharing: PortSharing) -> io::Result<Self> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        sharing.bind_socket(&socket, address)?;
+        let socket = std::net::UdpSocket::from(socket);
         let state = UdpSocketState::new((&socket).into())?;
         // Smaller buffers only cost speed.
         let _ = SockRef::from(&socket).set_recv_buffer_size(KERNEL_BUFFER_BYTES);

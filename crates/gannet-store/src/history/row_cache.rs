@@ -1,0 +1,76 @@
+//! A bounded cache of the index's segment rows. A row never changes once it is committed.
+
+use std::collections::{BTreeMap, HashMap};
+
+use gannet_core::{BranchIndex, RepositoryId, SegmentEntry};
+use parking_lot::RwLock;
+
+use super::index::SegmentRow;
+
+/// The most cached rows, which take about 25 MB.
+const MAX_ROW_COUNT: usize = 100_000;
+/// The newest rows of a repository that [`RowCache::find_entry`] searches.
+const MAX_SEARCHED_ROW_COUNT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct RowCache(RwLock<Rows>);
+
+#[derive(Default)]
+struct Rows {
+    /// Each repository's rows by position.
+    by_repository: HashMap<RepositoryId, BTreeMap<u64, SegmentRow>>,
+    count: usize,
+}
+
+impl RowCache {
+    /// Adds committed rows. Beyond [`MAX_ROW_COUNT`], every repository loses the older half of its rows.
+    pub fn insert_rows(&self, new_rows: impl IntoIterator<Item = (RepositoryId, SegmentRow)>) {
+        let cache = &mut *self.0.write();
+        for (repository, row) in new_rows {
+            let rows = cache.by_repository.entry(repository).or_default();
+            cache.count += usize::from(rows.insert(row.entry.position, row).is_none());
+        }
+        while cache.count > MAX_ROW_COUNT {
+            cache.by_repository.retain(|_, rows| {
+                let first_kept = rows.keys().nth(rows.len().div_ceil(2)).copied();
+                first_kept
+                    .inspect(|position| *rows = rows.split_off(position))
+                    .is_some()
+            });
+            cache.count = cache.by_repository.values().map(BTreeMap::len).sum();
+        }
+    }
+
+    /// Returns the rows at `positions` if all of them are cached.
+    pub fn get_rows(
+        &self,
+        repository: &RepositoryId,
+        positions: impl Iterator<Item = u64>,
+    ) -> Option<Vec<SegmentRow>> {
+        let cache = self.0.read();
+        let rows = cache.by_repository.get(repository)?;
+        positions
+            .map(|position| rows.get(&position).cloned())
+            .collect()
+    }
+
+    /// Returns the entry of `branch` that contains `sequence`, if it is among the newest cached rows.
+    pub fn find_entry(
+        &self,
+        repository: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Option<SegmentEntry> {
+        let cache = self.0.read();
+        let newest_first = cache.by_repository.get(repository)?.values().rev();
+        let mut entries = newest_first
+            .take(MAX_SEARCHED_ROW_COUNT)
+            .map(|row| &row.entry);
+        entries
+            .find(|entry| {
+                entry.branch == branch
+                    && (entry.first_sequence..=entry.last_sequence).contains(&sequence)
+            })
+            .copied()
+    }
+}

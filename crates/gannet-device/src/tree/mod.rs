@@ -109,7 +109,15 @@ impl Tree {
 
     /// Iterates over the visible files whose content is in blocks, in ascending order of path.
     pub fn iter_block_files(&self) -> Result<impl Iterator<Item = Result<FileEntry>>> {
-        self.scan_files(Filter::Blocks, |entry| {
+        self.iter_block_files_after(0)
+    }
+
+    /// Like [`Tree::iter_block_files`], but may leave out files that no segment above `position` changes.
+    pub(crate) fn iter_block_files_after(
+        &self,
+        position: u64,
+    ) -> Result<impl Iterator<Item = Result<FileEntry>>> {
+        self.scan_files(Filter::BlocksChangedAfter(position), |entry| {
             matches!(entry.content, ContentRef::Blocks(_))
         })
     }
@@ -146,16 +154,21 @@ impl Tree {
     /// `None` means that any path may differ: the membership or the conflict copies changed, or the
     /// history was restored.
     pub fn list_changed_paths(&self, since: &TreeCursor) -> Result<Option<Vec<TreePath>>> {
-        let current = self.get_cursor()?;
-        if current == *since {
-            return Ok(Some(Vec::new()));
-        }
-        if current.conflict_digest != since.conflict_digest || !self.is_extension(&since.history)? {
+        let Some(position) = self.find_unchanged_position(since)? else {
             return Ok(None);
-        }
-        let states = self.scan(Filter::ChangedAfter(since.history.position))?;
+        };
+        let states = self.scan(Filter::ChangedAfter(position))?;
         let paths = states.map(|state| state.map(|(path, _)| path));
         paths.collect::<Result<_>>().map(Some)
+    }
+
+    /// Returns a position such that only paths changed above it differ from the tree at `since`, if there is one.
+    pub(crate) fn find_unchanged_position(&self, since: &TreeCursor) -> Result<Option<u64>> {
+        let current = self.get_cursor()?;
+        let is_comparable = current == *since
+            || (current.conflict_digest == since.conflict_digest
+                && self.is_extension(&since.history)?);
+        Ok(is_comparable.then_some(since.history.position))
     }
 
     /// Returns whether only changes operations were admitted after `cursor`.

@@ -55,8 +55,8 @@ pub(super) enum Filter<'a> {
     ChangedAfter(u64),
     /// Those with a conflict, and those that occupy a possible conflict name.
     Conflicts,
-    /// Those with a live version in blocks.
-    Blocks,
+    /// Those with a live version in blocks and a change above this position.
+    BlocksChangedAfter(u64),
 }
 
 /// Reads the states of nearby paths, keeping the last page.
@@ -99,7 +99,9 @@ impl<'a> Filter<'a> {
             }
             Self::ChangedAfter(position) => changed_position > position,
             Self::Conflicts => flags & FLAG_CONFLICT != 0,
-            Self::Blocks => flags & FLAG_BLOCKS != 0,
+            Self::BlocksChangedAfter(position) => {
+                flags & FLAG_BLOCKS != 0 && changed_position > position
+            }
         }
     }
 
@@ -121,7 +123,11 @@ impl<'a> Filter<'a> {
             ),
             Self::ChangedAfter(position) => query("changed_position > ?1", &[&(position as i64)]),
             Self::Conflicts => query("flags > 0 AND flags IN (1, 3)", &[]),
-            Self::Blocks => query("flags > 0 AND flags IN (2, 3)", &[]),
+            Self::BlocksChangedAfter(0) => query("flags > 0 AND flags IN (2, 3)", &[]),
+            Self::BlocksChangedAfter(position) => query(
+                "changed_position > ?1 AND flags IN (2, 3)",
+                &[&(position as i64)],
+            ),
         }?;
         first_paths.sort_unstable();
         Ok(first_paths)

@@ -50,20 +50,12 @@ impl Repository {
         let loss_cursor = store.get_loss_cursor(&id)?;
         let complete_trees = self.get_device().get_complete_trees();
         let complete_tree = complete_trees.lock().get(&id).cloned();
-        let changed_paths =
+        let unchanged_position =
             match complete_tree.filter(|complete| complete.loss_cursor == loss_cursor) {
-                Some(complete) => tree.list_changed_paths(&complete.cursor)?,
+                Some(complete) => tree.find_unchanged_position(&complete.cursor)?,
                 None => None,
             };
-        let entries: Box<dyn Iterator<Item = Result<FileEntry>>> = match &changed_paths {
-            Some(paths) => Box::new(
-                paths
-                    .iter()
-                    .filter_map(|path| tree.get_file(path).transpose()),
-            ),
-            None => Box::new(tree.iter_block_files()?),
-        };
-        for entry in entries {
+        for entry in tree.iter_block_files_after(unchanged_position.unwrap_or(0))? {
             let entry = entry?;
             let is_wanted = match &workdir {
                 Some(workdir) if selection.is_compact() && workdir.has_file(&entry)? => false,

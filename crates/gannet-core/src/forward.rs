@@ -1,4 +1,4 @@
-//! Delegation for types that wrap a [`SegmentSource`](crate::SegmentSource) or a [`History`](crate::History).
+//! Delegation for types that wrap a history or a block storage.
 
 /// Implements the named methods of [`SegmentSource`](crate::SegmentSource) or
 /// [`History`](crate::History) by calling them on an expression of `self`.
@@ -46,5 +46,37 @@ macro_rules! forward_reads {
         fn $method(&$self, $($parameter: $type),+) -> std::result::Result<$output, $crate::StorageError> {
             $inner.$method($($parameter),+)
         }
+    };
+}
+
+/// Implements every method of [`BlockStorage`](crate::transfer::BlockStorage) except `read_block` and
+/// `get_quota` by calling it on an expression of `self`, which may use `?`.
+#[macro_export]
+macro_rules! forward_block_storage {
+    ($self:ident => $inner:expr) => {
+        $crate::forward_block_storage! { @define $self, $inner;
+            contains_blocks(repository: &$crate::RepositoryId, ids: &[$crate::BlockId]) -> Vec<bool>;
+            read_partial_blocks(repository: &$crate::RepositoryId, ids: &[$crate::BlockId])
+                -> Vec<($crate::BlockId, $crate::transfer::PartialBlock)>;
+            get_root_states(repository: &$crate::RepositoryId, ids: &[$crate::BlockId])
+                -> Vec<$crate::transfer::RootState>;
+            list_wants(repository: &$crate::RepositoryId, after: Option<(u64, $crate::BlockId)>, limit: usize)
+                -> Vec<$crate::transfer::Want>;
+            sum_wants(repository: &$crate::RepositoryId) -> u64;
+            list_unacknowledged(remote: &$crate::PeerKey, repository: &$crate::RepositoryId, after: u64, limit: usize)
+                -> (Vec<$crate::transfer::Root>, u64);
+            get_usage(repository: &$crate::RepositoryId) -> $crate::transfer::Usage;
+            load_remote(remote: &$crate::PeerKey) -> $crate::transfer::RemoteRecord;
+            issue_stamp() -> $crate::transfer::Stamp;
+            contains_stamp(stamp: &$crate::transfer::Stamp) -> bool;
+            list_losses(loss_cursor: u64) -> (Vec<$crate::RepositoryId>, u64);
+            reconcile_damage() -> Option<$crate::RepositoryId>;
+            write_batch(batch: &$crate::transfer::TransferBatch) -> ();
+        }
+    };
+    (@define $self:ident, $inner:expr; $($method:ident($($parameter:ident: $type:ty),*) -> $output:ty;)+) => {
+        $(fn $method(&$self, $($parameter: $type),*) -> std::result::Result<$output, $crate::transfer::StorageError> {
+            $crate::transfer::BlockStorage::$method($inner, $($parameter),*)
+        })+
     };
 }

@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gannet_core::{RepositoryId, transfer};
+use bytes::Bytes;
+use gannet_core::{
+    BlockId, RepositoryId, forward_block_storage,
+    transfer::{BlockStorage, Quota, StorageError},
+};
 use gannet_net::{
     blocks::{BlockService, Mode},
     driver::{Node, PartyKind, run_blocking},
@@ -12,17 +16,45 @@ use rayon::prelude::*;
 
 use crate::{Device, Error, Result, pool::get_thread_pool};
 
-/// Creates the node of `device` on the current runtime. Without `has_blocks`, the block store stays closed.
+/// Opens the device's block store in the first storage job, so that its fsync does not delay the first packet.
+struct LazyBlockStorage(Device);
+
+impl LazyBlockStorage {
+    fn get_store(&self) -> Result<&dyn BlockStorage, StorageError> {
+        match self.0.get_block_store() {
+            Ok(store) => Ok(store),
+            Err(error) => Err(StorageError(error.to_string())),
+        }
+    }
+}
+
+impl BlockStorage for LazyBlockStorage {
+    forward_block_storage!(self => self.get_store()?);
+
+    fn read_block(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+    ) -> Result<Option<Bytes>, StorageError> {
+        self.get_store()?.read_block(repository, id)
+    }
+
+    /// A device has no quota.
+    fn get_quota(&self) -> Quota {
+        Quota::default()
+    }
+}
+
+/// Creates the node of `device` on the current runtime. It does not open the block store.
 pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Arc<Node>> {
     let identity = Identity::from_seed(&device.get_secret()?.get_signing_seed());
     let node = Node::new(PartyKind::Device, identity, device.get_replica()?.clone());
     if !has_blocks {
         return Ok(Arc::new(node));
     }
-    let (storage, device) = (Arc::new(device.get_block_store()?.clone()), device.clone());
+    let (storage, device) = (Arc::new(LazyBlockStorage(device.clone())), device.clone());
     let hook = move |repository: &RepositoryId| {
-        update_tree(&device, repository, true)
-            .map_err(|error| transfer::StorageError(error.to_string()))
+        update_tree(&device, repository, true).map_err(|error| StorageError(error.to_string()))
     };
     Ok(Arc::new(node.with_blocks(BlockService::with_want_hook(
         storage,

@@ -117,6 +117,8 @@ impl LiveNetwork {
             .build()
             .map_err(NetworkError::Runtime)?;
         let _context = runtime.enter();
+        // The node opens it lazily, and a failure must be reported at the start.
+        device.get_block_store()?;
         let shared = Arc::new(Shared {
             device: device.clone(),
             node: create_node(device, true)?,

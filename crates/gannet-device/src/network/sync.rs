@@ -135,7 +135,7 @@ pub fn sync(
         let (outcomes, tree_errors) = runtime.block_on(async {
             let _deferral = device.defer_index_writes();
             let transfer = Transfer::new(device, repositories, &content_repositories, on_event)?;
-            let outcomes = transfer.run(plans, options).await;
+            let outcomes = transfer.run(plans, options).await?;
             Ok::<_, Error>((outcomes, transfer.tree_errors.into_inner()))
         })?;
         runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
@@ -221,7 +221,11 @@ impl<'a> Transfer<'a> {
         })
     }
 
-    async fn run(&self, plans: Vec<RemotePlan>, options: &SyncOptions) -> Vec<RemoteOutcome> {
+    async fn run(
+        &self,
+        plans: Vec<RemotePlan>,
+        options: &SyncOptions,
+    ) -> Result<Vec<RemoteOutcome>> {
         let counters: Vec<_> = plans
             .iter()
             .map(|plan| plan.options.counters.clone())
@@ -259,9 +263,12 @@ impl<'a> Transfer<'a> {
                 }
             }
         };
+        let device = self.device.clone();
+        let open_block_store = run_blocking(move || device.get_block_store().map(drop));
         tokio::select! {
             biased;
-            outcomes = sync_remotes(&self.node, plans, settings, self) => outcomes,
+            outcomes = sync_remotes(&self.node, plans, settings, self) => Ok(outcomes),
+            Err(error) = open_block_store, if self.node.get_blocks().is_some() => Err(error),
             never = report_progress => never,
             never = follow_changes => never,
             () = self.check_out_completed() => unreachable!("it never returns"),

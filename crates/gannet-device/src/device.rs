@@ -18,7 +18,9 @@ use crate::{
 };
 
 /// The most trees that a device keeps open for reuse. Each holds a few file descriptors.
-const MAX_IDLE_TREES: usize = 8;
+pub(crate) const MAX_IDLE_TREES: usize = 16;
+/// No tree starts to collect unwritten changes while this many idle ones have some. It bounds memory.
+const MAX_PREFETCHED_TREES: usize = 2;
 
 /// A handle to a device's home. Clones, threads and other processes may use one home at once.
 ///
@@ -26,14 +28,16 @@ const MAX_IDLE_TREES: usize = 8;
 #[derive(Clone)]
 pub struct Device(Arc<DeviceParts>);
 
+/// Index writes are deferred while a clone exists besides the device's own.
+pub(crate) type IndexWriteDeferral = Arc<()>;
+
 struct DeviceParts {
     home: Home,
     registry: Registry,
     secret: Lazy<DeviceSecret>,
     replica: Lazy<Arc<DeviceReplica>>,
     block_store: Lazy<BlockStore>,
-    /// Each deferral of index writes holds a clone.
-    deferral: Arc<()>,
+    deferral: IndexWriteDeferral,
     idle_trees: Mutex<VecDeque<(RepositoryId, Tree)>>,
     complete_trees: Mutex<HashMap<RepositoryId, CompleteTree>>,
 }
@@ -216,7 +220,7 @@ impl Device {
     }
 
     /// Has small tree updates stay in memory until the result is dropped. The next update then writes them.
-    pub(crate) fn defer_index_writes(&self) -> impl Drop + use<> {
+    pub(crate) fn defer_index_writes(&self) -> IndexWriteDeferral {
         self.0.deferral.clone()
     }
 
@@ -230,11 +234,9 @@ impl Device {
         trees.remove(index).map(|(_, tree)| tree)
     }
 
-    pub(crate) fn has_other_prefetch(&self, repository: &RepositoryId) -> bool {
+    pub(crate) fn has_room_for_prefetch(&self) -> bool {
         let trees = self.0.idle_trees.lock();
-        trees
-            .iter()
-            .any(|(id, tree)| id != repository && tree.has_prefetch())
+        trees.iter().filter(|(_, tree)| tree.has_prefetch()).count() < MAX_PREFETCHED_TREES
     }
 
     /// Returns each repository's latest tree whose content this process found complete.

@@ -54,7 +54,7 @@ pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Arc<Node>
     }
     let (storage, device) = (Arc::new(LazyBlockStorage(device.clone())), device.clone());
     let hook = move |repository: &RepositoryId| {
-        update_tree(&device, repository, true).map_err(|error| StorageError(error.to_string()))
+        update_tree(&device, repository).map_err(|error| StorageError(error.to_string()))
     };
     Ok(Arc::new(node.with_blocks(BlockService::with_want_hook(
         storage,
@@ -69,40 +69,45 @@ pub(super) async fn update_trees(
     node: &Node,
     repositories: BTreeSet<RepositoryId>,
 ) -> Vec<(RepositoryId, Error)> {
-    if repositories.is_empty() {
-        return Vec::new();
-    }
     let (device, service) = (device.clone(), node.get_blocks().cloned());
-    let is_single = repositories.len() == 1;
     let update = move |repository: RepositoryId| {
-        let result = update_tree(&device, &repository, service.is_some());
+        let result = update_tree(&device, &repository);
         service
             .iter()
             .for_each(|service| service.refresh(repository));
         result.err().map(|error| (repository, error))
     };
-    run_blocking(move || match is_single {
-        true => repositories.into_iter().filter_map(update).collect(),
-        false => {
-            get_thread_pool().install(|| repositories.into_par_iter().filter_map(update).collect())
-        }
+    let errors = map_in_parallel(Vec::from_iter(repositories), update).await;
+    errors.into_iter().flatten().collect()
+}
+
+/// Applies the blocking `function` to `items` off the reactor. A single item does not start the thread pool.
+pub(super) async fn map_in_parallel<T: Send + 'static, R: Send + 'static>(
+    items: Vec<T>,
+    function: impl Fn(T) -> R + Send + Sync + 'static,
+) -> Vec<R> {
+    if items.is_empty() {
+        return Vec::new();
+    }
+    run_blocking(move || match items.len() {
+        1 => items.into_iter().map(function).collect(),
+        _ => get_thread_pool().install(|| {
+            items
+                .into_par_iter()
+                .with_max_len(1)
+                .map(function)
+                .collect()
+        }),
     })
     .await
 }
 
-/// Starts the tree updates of `repositories`, whose operations are still arriving.
-pub(super) async fn prefetch_trees(device: &Device, repositories: BTreeSet<RepositoryId>) {
-    let device = device.clone();
-    // The update that follows repeats what fails here, and reports it.
-    let prefetch = move |id| device.get_repository(&id).ok()??.prefetch_tree().ok();
-    run_blocking(move || repositories.into_iter().map(prefetch).for_each(drop)).await;
-}
-
-fn update_tree(device: &Device, id: &RepositoryId, has_blocks: bool) -> Result<()> {
+fn update_tree(device: &Device, id: &RepositoryId) -> Result<()> {
     match device.get_repository(id)? {
-        Some(repository) if repository.get_state()?.get_position() == 0 => Ok(()),
-        Some(repository) if has_blocks => repository.update_wants(),
-        Some(repository) => repository.get_tree().map(drop),
-        None => Ok(()),
+        Some(repository) if repository.get_state()?.get_position() > 0 => {
+            repository.get_tree()?;
+            repository.update_wants()
+        }
+        _ => Ok(()),
     }
 }

@@ -8,6 +8,7 @@ mod plan;
 mod removal;
 mod report;
 mod sync;
+mod trees;
 
 use std::{io, path::PathBuf};
 

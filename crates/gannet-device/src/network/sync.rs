@@ -9,10 +9,9 @@ use std::{
 
 use gannet_core::{RepositoryId, transfer::BlockStorage};
 use gannet_net::driver::{
-    DEFAULT_IDLE_TIMEOUT, Node, RemoteOutcome, RemotePlan, Subscription, SyncDelegate,
-    SyncSettings, run_blocking, sync_remotes,
+    DEFAULT_IDLE_TIMEOUT, Node, RemoteOutcome, RemotePlan, SyncDelegate, SyncSettings,
+    run_blocking, sync_remotes,
 };
-use parking_lot::Mutex;
 use tokio::{
     runtime::Builder,
     sync::watch,
@@ -21,9 +20,10 @@ use tokio::{
 
 use super::{
     NetworkError, SyncEvent, SyncPhase, SyncProblem, SyncProgress, SyncReport,
-    endpoint::{create_node, prefetch_trees, update_trees},
+    endpoint::create_node,
     plan::{group_remotes, inherit_settings},
     removal::record_removal_reports,
+    trees::TreeUpdater,
 };
 use crate::{
     Device, Error, RemoteConfig, Repository, Result,
@@ -31,8 +31,6 @@ use crate::{
 };
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
-/// The wait before a tree update during a transfer, so that each update takes a large batch.
-const TREE_UPDATE_DELAY: Duration = Duration::from_millis(20);
 /// The least wait between checkouts while content is still arriving.
 const MIN_CHECKOUT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -65,10 +63,7 @@ struct Transfer<'a> {
     node: Arc<Node>,
     /// The repositories whose content some remote may supply.
     content_repositories: Arc<BTreeSet<RepositoryId>>,
-    changes: Subscription,
-    /// The repositories whose trees are due. It is locked during an update.
-    stale_trees: tokio::sync::Mutex<BTreeSet<RepositoryId>>,
-    tree_errors: Mutex<BTreeMap<RepositoryId, Error>>,
+    trees: TreeUpdater,
     is_synced: watch::Sender<bool>,
     on_event: EventCallback<'a>,
 }
@@ -126,18 +121,24 @@ pub fn sync(
     let with_content = remotes.iter().filter(|(_, remote)| !remote.operations_only);
     let content_repositories: BTreeSet<_> = with_content.map(|(id, _)| *id).collect();
     let plans = group_remotes(remotes, options.idle_timeout);
-    let mut has_current_wants = false;
+    let (mut has_current_wants, mut changed) = (false, BTreeSet::new());
     if !plans.is_empty() {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .build()
             .map_err(NetworkError::Runtime)?;
-        let (outcomes, tree_errors) = runtime.block_on(async {
-            let _deferral = device.defer_index_writes();
-            let transfer = Transfer::new(device, repositories, &content_repositories, on_event)?;
+        let (outcomes, (received, tree_errors)) = runtime.block_on(async {
+            let transfer = Transfer::new(
+                device,
+                repositories,
+                &content_repositories,
+                &plans,
+                on_event,
+            )?;
             let outcomes = transfer.run(plans, options).await?;
-            Ok::<_, Error>((outcomes, transfer.tree_errors.into_inner()))
+            Ok::<_, Error>((outcomes, transfer.trees.into_results()))
         })?;
+        changed = received;
         runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
         // Every remote settled, which happens only after the wants are updated.
         has_current_wants = !content_repositories.is_empty()
@@ -158,7 +159,7 @@ pub fn sync(
             .get(&id)
             .is_some_and(|config| config.name.is_empty());
         if is_unnamed
-            && report.operations_received > 0
+            && changed.contains(&id)
             && let Err(error) = repository.adopt_shared_name()
         {
             report.add_local_problem(id, error);
@@ -200,22 +201,16 @@ impl<'a> Transfer<'a> {
         device: &'a Device,
         repositories: &[Repository],
         content_repositories: &BTreeSet<RepositoryId>,
+        plans: &[RemotePlan],
         on_event: EventCallback<'a>,
     ) -> Result<Self> {
         let node = create_node(device, !content_repositories.is_empty())?;
-        let mut changes = node.get_changes().subscribe();
-        changes.add_topic(None);
+        let counters = plans.iter().map(|plan| plan.options.counters.clone());
         Ok(Self {
+            trees: TreeUpdater::new(device, &node, repositories, counters.collect()),
             device,
             node,
             content_repositories: Arc::new(content_repositories.clone()),
-            changes,
-            stale_trees: repositories
-                .iter()
-                .map(Repository::get_id)
-                .collect::<BTreeSet<_>>()
-                .into(),
-            tree_errors: Mutex::default(),
             is_synced: watch::Sender::new(false),
             on_event,
         })
@@ -247,22 +242,6 @@ impl<'a> Transfer<'a> {
                 (self.on_event)(SyncEvent::Progress(progress));
             }
         };
-        let follow_changes = async {
-            self.update_wants().await;
-            loop {
-                self.changes.wait_for_change().await;
-                sleep(TREE_UPDATE_DELAY).await;
-                if *self.is_synced.borrow() {
-                    self.update_wants().await;
-                } else {
-                    let mut stale_trees = self.stale_trees.lock().await;
-                    let repositories: BTreeSet<_> =
-                        self.changes.take_changes().into_iter().collect();
-                    stale_trees.extend(&repositories);
-                    prefetch_trees(self.device, repositories).await;
-                }
-            }
-        };
         let device = self.device.clone();
         let open_block_store = run_blocking(move || device.get_block_store().map(drop));
         tokio::select! {
@@ -270,7 +249,7 @@ impl<'a> Transfer<'a> {
             outcomes = sync_remotes(&self.node, plans, settings, self) => Ok(outcomes),
             Err(error) = open_block_store, if self.node.get_blocks().is_some() => Err(error),
             never = report_progress => never,
-            never = follow_changes => never,
+            never = self.trees.follow_changes(self.is_synced.subscribe()) => never,
             () = self.check_out_completed() => unreachable!("it never returns"),
         }
     }
@@ -321,20 +300,17 @@ impl SyncDelegate for Transfer<'_> {
 
     fn handle_synced(&self) {
         self.is_synced.send_replace(true);
-        if self.tree_errors.lock().is_empty() {
+        if !self.trees.has_errors() {
             (self.on_event)(SyncEvent::Synced);
         }
     }
 
+    async fn update_trees(&self) {
+        self.trees.update_trees().await;
+    }
+
     async fn update_wants(&self) {
-        let mut stale_trees = self.stale_trees.lock().await;
-        stale_trees.extend(self.changes.take_changes());
-        let repositories = std::mem::take(&mut *stale_trees);
-        self.tree_errors
-            .lock()
-            .retain(|repository, _| !repositories.contains(repository));
-        let errors = update_trees(self.device, &self.node, repositories).await;
-        self.tree_errors.lock().extend(errors);
+        self.trees.update_wants().await;
     }
 
     async fn has_pending_content(&self) -> bool {

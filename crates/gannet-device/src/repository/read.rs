@@ -13,6 +13,7 @@ use crate::{
         find_missing_versions, find_operation, list_entries_at, visit_canonical, visit_descending,
     },
     member::MemberNames,
+    tree::PrefetchOutcome,
 };
 
 /// The decrypted operations that a repository handle keeps. Files of one commit are mostly read in order.
@@ -30,30 +31,26 @@ pub struct LogOptions {
 impl Repository {
     /// Returns a snapshot of the visible files, after bringing the tree index up to date.
     pub fn get_tree(&self) -> Result<Tree> {
-        let mut tree = self.take_tree();
-        let (path, history) = (self.get_index_path(), self.get_history()?);
-        self.use_keyring(|keyring| tree.update_indexed(&path, history, &self.0.id, keyring))?;
-        tree.owner = Some(self.clone());
-        Ok(tree)
+        self.update_tree(self.take_tree())
     }
 
-    /// Does the reading and decryption of the next [`Repository::get_tree`] while operations are still arriving.
-    pub fn prefetch_tree(&self) -> Result<()> {
-        // One repository at a time keeps unwritten states, which bounds memory.
-        if !self.0.device.has_other_prefetch(&self.0.id) {
-            let mut tree = self.take_tree();
+    /// Does the reading and decryption of the next [`Repository::get_tree`] while operations are still
+    /// arriving. Returns whether that call still has to write the index.
+    pub fn prefetch_tree(&self) -> Result<bool> {
+        let mut tree = self.take_tree();
+        if self.0.device.has_room_for_prefetch() {
             let (path, history) = (self.get_index_path(), self.get_history()?);
-            // After an error, `get_tree` repairs the index or reports it.
-            if let Ok(fits) =
-                self.use_keyring(|keyring| tree.prefetch(&path, history, &self.0.id, keyring))
-            {
-                self.store_idle_tree(tree);
-                if fits {
-                    return Ok(());
+            match self.use_keyring(|keyring| tree.prefetch(&path, history, &self.0.id, keyring)) {
+                Ok(PrefetchOutcome::WritePending) => {
+                    self.store_idle_tree(tree);
+                    return Ok(true);
                 }
+                Ok(PrefetchOutcome::UpdateDue) => {}
+                // The update repairs the index or reports the error.
+                Err(_) => tree = Tree::default(),
             }
         }
-        self.get_tree().map(drop)
+        self.update_tree(tree).map(|_| false)
     }
 
     /// Returns the files as of `operation`: the tree of it and its ancestors.
@@ -182,6 +179,13 @@ impl Repository {
             &*self.get_state()?,
             versions.into_iter().collect(),
         )
+    }
+
+    fn update_tree(&self, mut tree: Tree) -> Result<Tree> {
+        let (path, history) = (self.get_index_path(), self.get_history()?);
+        self.use_keyring(|keyring| tree.update_indexed(&path, history, &self.0.id, keyring))?;
+        tree.owner = Some(self.clone());
+        Ok(tree)
     }
 
     fn take_tree(&self) -> Tree {

@@ -10,7 +10,7 @@ use gannet_store::{StoreError, sqlite::Database};
 use rusqlite::Connection;
 
 use super::{
-    Tree,
+    Overlay, Tree,
     delta::Delta,
     pages::{SCHEMA, delete_states, read_progress, write_delta, write_progress},
     replay::Progress,
@@ -22,8 +22,9 @@ const MAX_UNINDEXED_OPERATIONS: u64 = 128;
 /// The most body bytes that readers replay instead of writing the index.
 const MAX_UNINDEXED_BYTES: u64 = 64 * 1024;
 
-/// Multiplies both while a sync is on the network, so that a small one writes the index afterward.
-const DEFERRAL_FACTOR: u64 = 16;
+/// Replace both while a sync is on the network, so that a small one writes the index afterward.
+pub(crate) const MAX_DEFERRED_OPERATIONS: u64 = 8192;
+const MAX_DEFERRED_BYTES: u64 = 2 << 20;
 
 /// A write visits each page once, so a larger cache would only hold memory.
 const WRITER_CACHE_KIB: i64 = 1024;
@@ -41,13 +42,31 @@ pub(super) struct Prefetch {
     base: Option<Progress>,
     /// Whether `delta` replaces the index's states instead of extending them.
     is_rebuild: bool,
+    /// What the index reflects once `overlay` has replaced its states and `delta` is merged into them.
     progress: Progress,
+    overlay: Overlay,
     delta: Delta,
 }
 
+/// The body bytes of the segments above the index, up to `position`.
+#[derive(Default)]
+pub(super) struct Backlog {
+    position: u64,
+    byte_count: u64,
+}
+
+/// What is left to do after [`Tree::prefetch`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PrefetchOutcome {
+    /// The index write can wait for more operations.
+    WritePending,
+    /// [`Tree::update_indexed`] is due: it needs no write, or no more changes fit in memory.
+    UpdateDue,
+}
+
 impl Tree {
-    /// Does the reading and decryption of the next [`Tree::update_indexed`] ahead of it, and returns
-    /// whether the result fits in memory. The tree is not readable until then.
+    /// Does the reading and decryption of the next [`Tree::update_indexed`] ahead of it. The tree is
+    /// not readable until then.
     ///
     /// Writing the index after each batch of a catch-up would rewrite most of its pages each time.
     pub(crate) fn prefetch(
@@ -56,17 +75,22 @@ impl Tree {
         history: &dyn History,
         repository: &RepositoryId,
         keyring: &mut Keyring,
-    ) -> Result<bool> {
+    ) -> Result<PrefetchOutcome> {
         self.acquire_snapshot(path)?;
         self.release_snapshot()?;
         let state = history.get_state_or_empty(repository)?;
         if !self.is_write_due(history, &state, keyring)? {
-            return Ok(true);
+            return Ok(PrefetchOutcome::UpdateDue);
         }
-        let mut work = Prefetch::resume(self.prefetch.take(), self.base.clone(), history, &state)?;
+        let mut work = self
+            .take_prefetch()
+            .resume(self.base.clone(), history, &state)?;
         let is_complete = (work.progress).advance(history, &state, keyring, &mut work.delta)?;
         self.prefetch = Some(work);
-        Ok(is_complete)
+        Ok(match is_complete {
+            true => PrefetchOutcome::WritePending,
+            false => PrefetchOutcome::UpdateDue,
+        })
     }
 
     pub(crate) fn has_prefetch(&self) -> bool {
@@ -124,34 +148,40 @@ impl Tree {
     }
 
     fn is_write_due(
-        &self,
+        &mut self,
         history: &dyn History,
         state: &RepositoryState,
         keyring: &mut Keyring,
     ) -> Result<bool> {
         let empty = Progress::default();
         let base = self.base.as_ref().unwrap_or(&empty);
-        let factor = if self.is_write_deferred {
-            DEFERRAL_FACTOR
-        } else {
-            1
+        let (max_operation_count, max_byte_count) = match self.is_write_deferred {
+            true => (MAX_DEFERRED_OPERATIONS, MAX_DEFERRED_BYTES),
+            false => (MAX_UNINDEXED_OPERATIONS, MAX_UNINDEXED_BYTES),
         };
         if !base.is_valid(history, state)?
-            || base.estimate_backlog(state, keyring) > factor * MAX_UNINDEXED_OPERATIONS
+            || base.estimate_backlog(state, keyring) > max_operation_count
         {
             return Ok(true);
         }
-        let repository = state.get_repository();
-        let mut byte_count = 0;
-        for entry in scan_entries(
-            history,
-            repository,
-            base.cursor.position,
-            state.get_position(),
-        ) {
-            byte_count += u64::from(entry?.body_length);
+        let start = self.backlog.position.max(base.cursor.position);
+        for entry in scan_entries(history, state.get_repository(), start, state.get_position()) {
+            let entry = entry?;
+            self.backlog.position = entry.position;
+            self.backlog.byte_count += u64::from(entry.body_length);
         }
-        Ok(byte_count > factor * MAX_UNINDEXED_BYTES)
+        Ok(self.backlog.byte_count > max_byte_count)
+    }
+
+    /// Removes and returns all that was read beyond the index, so that a write need not read it again.
+    fn take_prefetch(&mut self) -> Prefetch {
+        self.prefetch.take().unwrap_or_else(|| Prefetch {
+            base: self.base.clone(),
+            is_rebuild: false,
+            progress: mem::replace(&mut self.progress, self.base.clone().unwrap_or_default()),
+            overlay: mem::take(&mut self.overlay),
+            delta: Delta::default(),
+        })
     }
 
     fn acquire_snapshot(&mut self, path: &Path) -> Result<()> {
@@ -165,6 +195,7 @@ impl Tree {
         let base = read_progress(&index.connection, Progress::decode)?;
         if base != self.base {
             self.overlay.clear();
+            self.backlog = Backlog::default();
             self.progress = base.clone().unwrap_or_default();
             self.base = base;
         }
@@ -183,19 +214,23 @@ impl Tree {
             Some(index) => index,
             None => Index::open(path)?,
         };
-        let prefetch = self.prefetch.take();
+        let prefetch = self.take_prefetch();
         self.index.insert(index).database.write(|connection| {
             connection.pragma_update(None, "cache_size", -WRITER_CACHE_KIB)?;
             let base = read_progress(connection, Progress::decode)?;
             let state = history.get_state_or_empty(repository)?;
-            let mut work = Prefetch::resume(prefetch, base, history, &state)?;
+            let mut work = prefetch.resume(base, history, &state)?;
             if work.is_rebuild {
                 delete_states(connection)?;
             }
             let mut is_complete = false;
             while !is_complete {
                 is_complete = (work.progress).advance(history, &state, keyring, &mut work.delta)?;
-                write_delta(connection, mem::take(&mut work.delta))?;
+                write_delta(
+                    connection,
+                    mem::take(&mut work.overlay),
+                    mem::take(&mut work.delta),
+                )?;
             }
             write_progress(connection, work.progress.encode())
         })
@@ -203,17 +238,15 @@ impl Tree {
 }
 
 impl Prefetch {
-    /// Returns `previous` if it still extends the index at `base`, or else starts from that index or from nothing.
+    /// Returns `self` if it still extends the index at `base`, or else starts from that index or from nothing.
     fn resume(
-        previous: Option<Self>,
+        self,
         base: Option<Progress>,
         history: &dyn History,
         state: &RepositoryState,
     ) -> Result<Self> {
-        if let Some(previous) = previous.filter(|previous| previous.base == base)
-            && previous.progress.is_valid(history, state)?
-        {
-            return Ok(previous);
+        if self.base == base && self.progress.is_valid(history, state)? {
+            return Ok(self);
         }
         let progress = base.clone().unwrap_or_default();
         let is_rebuild = !progress.is_valid(history, state)?;
@@ -225,6 +258,7 @@ impl Prefetch {
             },
             base,
             is_rebuild,
+            overlay: Overlay::new(),
             delta: Delta::default(),
         })
     }

@@ -27,11 +27,14 @@ pub use self::{
     diff::FileDifference,
     entry::{Conflict, FileEntry, TreeCursor},
 };
-pub(crate) use self::{conflict::format_conflict_path, index::reset_index};
+pub(crate) use self::{
+    conflict::format_conflict_path,
+    index::{MAX_DEFERRED_OPERATIONS, PrefetchOutcome, reset_index},
+};
 use self::{
     delta::{Delta, Merge},
     entry::list_entries,
-    index::{Index, Prefetch},
+    index::{Backlog, Index, Prefetch},
     pages::{Filter, PageReader, scan_states},
     replay::Progress,
     state::PathState,
@@ -52,6 +55,7 @@ pub struct Tree {
     progress: Progress,
     /// What the pages reflect, or `None` if they are absent or unused.
     base: Option<Progress>,
+    backlog: Backlog,
     index: Option<Index>,
     /// What the next write of the index starts from.
     prefetch: Option<Prefetch>,

@@ -9,6 +9,7 @@ use gannet_store::sqlite::Schema;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::{
+    Overlay,
     delta::{Delta, Merge},
     page::{
         Entries, Entry, FLAG_BLOCKS, FLAG_CONFLICT, append_checksum, compute_flags,
@@ -180,8 +181,13 @@ pub(super) fn scan_states<'a>(
     }))
 }
 
-/// Merges `delta` into the stored states, rewriting each page that it affects once.
-pub(super) fn write_delta(connection: &Connection, delta: Delta) -> Result<()> {
+/// Replaces stored states by those in `overlay` and then merges `delta`, rewriting each affected page once.
+pub(super) fn write_delta(
+    connection: &Connection,
+    mut overlay: Overlay,
+    mut delta: Delta,
+) -> Result<()> {
+    overlay.keys().for_each(|path| delta.add_path(path.clone()));
     let mut merge = Merge::new(delta, Some(connection));
     while let Some(path) = merge.peek_path() {
         let page = Page::load(connection, path)?;
@@ -193,11 +199,11 @@ pub(super) fn write_delta(connection: &Connection, delta: Delta) -> Result<()> {
                 found.map_or_else(|index| (index, index), |index| (index, index + 1));
             writer.copy_entries(&page.entries, above_index..unwritten_count)?;
             unwritten_count = index;
-            let state = found
-                .ok()
-                .map(|index| page.entries.decode_state(index))
-                .transpose()?;
-            let (path, mut state) = merge.merge_next(state.unwrap_or_default())?;
+            let state = match (overlay.remove(path), found) {
+                (None, Ok(index)) => page.entries.decode_state(index)?,
+                (state, _) => state.unwrap_or_default(),
+            };
+            let (path, mut state) = merge.merge_next(state)?;
             archive_tombstones(connection, &path, &mut state)?;
             archive_positions(connection, &path, &mut state)?;
             writer.push(|output| Entry::encode(&path, &state, output))?;

@@ -35,6 +35,12 @@ impl Repository {
     /// Tells the block store what to fetch: the selected files of the current tree, and the earlier
     /// versions that were asked for. Call it after operations arrive or the selection changes.
     pub fn update_wants(&self) -> Result<()> {
+        let (id, device) = (self.get_id(), self.get_device());
+        let store = device.get_block_store()?;
+        // Every wanted root is named by an operation, so without one the tree can stay closed.
+        if device.get_store()?.list_roots(&id, 0, 1)?.is_empty() {
+            return Ok(store.set_wants(&id, &[])?);
+        }
         let selection = self.get_selection()?;
         // An unmounted working directory only makes this fetch what the rules alone select.
         let workdir = match selection.is_everything() && !selection.is_compact() {
@@ -42,13 +48,9 @@ impl Repository {
             false => Workdir::open_configured(self).ok().flatten(),
         };
         let mut wants = self.list_open_requests()?;
-        let (id, store, tree) = (
-            self.get_id(),
-            self.get_device().get_block_store()?,
-            self.get_tree()?,
-        );
+        let tree = self.get_tree()?;
         let loss_cursor = store.get_loss_cursor(&id)?;
-        let complete_trees = self.get_device().get_complete_trees();
+        let complete_trees = device.get_complete_trees();
         let complete_tree = complete_trees.lock().get(&id).cloned();
         let unchanged_position =
             match complete_tree.filter(|complete| complete.loss_cursor == loss_cursor) {

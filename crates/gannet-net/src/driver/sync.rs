@@ -33,8 +33,13 @@ pub trait SyncDelegate: Sync {
     /// Called once, when a relay, or else every remote, has acknowledged each repository's operations.
     fn handle_pushed(&self) {}
 
-    /// Called once, after `update_wants`, when the same holds for the exchange in both directions.
+    /// Called once, after `update_trees`, when the same holds for the exchange in both directions.
     fn handle_synced(&self) {}
+
+    /// Completes when the operations that were received so far are visible.
+    fn update_trees(&self) -> impl Future<Output = ()> + Send {
+        ready(())
+    }
 
     /// Completes when the block service wants the content of every operation that is stored now.
     fn update_wants(&self) -> impl Future<Output = ()> + Send {
@@ -273,7 +278,7 @@ impl<D: SyncDelegate> Coordinator<'_, D> {
         }
         if !self.has_reported_synced && self.has_reached(RemoteStatus::has_synced) {
             self.has_reported_synced = true;
-            self.delegate.update_wants().await;
+            self.delegate.update_trees().await;
             self.delegate.handle_synced();
         }
     }

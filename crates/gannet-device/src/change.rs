@@ -8,7 +8,7 @@ use gannet_core::{
     codec::{DecodeError, Reader, Writer},
 };
 
-use crate::{Error, MAX_PATH_BYTES, Result, TreePath};
+use crate::{Error, Result, TreePath};
 
 /// The largest content that an operation carries itself, in bytes.
 pub const MAX_INLINE_BYTES: usize = 4096;
@@ -166,14 +166,8 @@ impl Base {
 
     /// Reads a value that [`Base::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let path = reader.read_bytes("path length", MAX_PATH_BYTES)?;
         Ok(Self {
-            source_path: TreePath::from_bytes(path.to_vec()).map_err(|_| {
-                DecodeError::InvalidValue {
-                    field: "path",
-                    value: path.len() as u64,
-                }
-            })?,
+            source_path: TreePath::decode(reader)?,
             versions: reader.read_list("version count", reader.len(), VersionRef::decode)?,
         })
     }

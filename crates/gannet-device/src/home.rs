@@ -1,13 +1,16 @@
 //! The files of a device's home. `docs/library.md` lists them.
 
 use std::{
-    fs::{self, DirBuilder, File, OpenOptions},
-    io::{self, Read, Write},
+    fs::{DirBuilder, File},
+    io::{self, Read},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
 use gannet_core::RepositoryId;
-use gannet_store::filesystem::{LockedFile, create_directory, sync_parent};
+use gannet_store::filesystem::{
+    LockedFile, create_directory, replace_file, sync_parent, write_new_file,
+};
 
 use crate::{DeviceSecret, Error, Result};
 
@@ -15,6 +18,7 @@ use crate::{DeviceSecret, Error, Result};
 pub const KEY_FILE_NAME: &str = "device.key";
 /// The largest file that can hold a secret key.
 const MAX_SECRET_FILE_BYTES: u64 = 4096;
+const PRIVATE_FILE_MODE: u32 = 0o600;
 
 /// The paths inside a home directory.
 #[derive(Clone, Debug)]
@@ -52,7 +56,10 @@ impl Home {
     pub fn create(&self) -> Result<()> {
         let create_private = || {
             self.0.parent().map_or(Ok(()), create_directory)?;
-            platform::restrict_directory(DirBuilder::new().recursive(true)).create(&self.0)?;
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(&self.0)?;
             sync_parent(&self.0)
         };
         match self.0.is_dir() {
@@ -94,9 +101,13 @@ impl DeviceSecret {
 
     /// Writes the secret durably to a new file that only its owner can read. It fails if `path` exists.
     pub fn write_file(&self, path: &Path) -> Result<()> {
-        write_private_file(path, format!("{}\n", self.export_secret()).as_bytes())
-            .and_then(|()| sync_parent(path))
-            .map_err(Error::from_io("create", path))
+        write_new_file(
+            path,
+            format!("{}\n", self.export_secret()).as_bytes(),
+            PRIVATE_FILE_MODE,
+        )
+        .and_then(|()| sync_parent(path))
+        .map_err(Error::from_io("create", path))
     }
 }
 
@@ -119,53 +130,5 @@ pub(crate) fn acquire_lock(path: &Path) -> Result<LockedFile> {
 
 /// Replaces the file at `path` atomically and durably. The caller holds a lock that covers it.
 pub(crate) fn replace_private_file(path: &Path, content: &[u8]) -> Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    // A crash may have left one. If it cannot be removed, creating it fails.
-    let _ = fs::remove_file(&temporary_path);
-    write_private_file(&temporary_path, content)
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .and_then(|()| sync_parent(path))
-        .map_err(Error::from_io("write", path))
-}
-
-/// Creates the file at `path`, readable only by its owner. It fails if the file exists.
-pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
-    platform::restrict_file(OpenOptions::new().write(true).create_new(true)).open(path)
-}
-
-fn write_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = create_private_file(path)?;
-    file.write_all(content)?;
-    file.sync_all()
-}
-
-pub(crate) use platform::is_executable;
-
-#[cfg(unix)]
-mod platform {
-    use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-
-    use super::*;
-
-    pub fn restrict_directory(builder: &mut DirBuilder) -> &mut DirBuilder {
-        builder.mode(0o700)
-    }
-
-    pub fn restrict_file(options: &mut OpenOptions) -> &mut OpenOptions {
-        options.mode(0o600)
-    }
-
-    pub fn is_executable(metadata: &fs::Metadata) -> bool {
-        metadata.permissions().mode() & 0o100 != 0
-    }
-}
-
-/// Elsewhere, new files inherit the access rules of the user's profile directory.
-#[cfg(not(unix))]
-mod platform {
-    pub use std::convert::{identity as restrict_directory, identity as restrict_file};
-
-    pub fn is_executable(_: &std::fs::Metadata) -> bool {
-        false
-    }
+    replace_file(path, content, PRIVATE_FILE_MODE).map_err(Error::from_io("write", path))
 }

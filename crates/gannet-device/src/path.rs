@@ -2,6 +2,8 @@
 
 use std::{borrow::Borrow, fmt, ops::Deref, str::FromStr};
 
+use gannet_core::codec::{DecodeError, Reader};
+
 /// The longest path, in bytes.
 pub const MAX_PATH_BYTES: usize = 4096;
 /// The longest path component, in bytes.
@@ -73,6 +75,15 @@ impl TreePath {
             let text = String::from_utf8_lossy(error.as_bytes());
             PathError::new(&text, PathViolation::InvalidUtf8)
         })?)
+    }
+
+    /// Reads a path that was written as length-prefixed bytes.
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let bytes = reader.read_bytes("path length", MAX_PATH_BYTES)?;
+        Self::from_bytes(bytes.to_vec()).map_err(|_| DecodeError::InvalidValue {
+            field: "path",
+            value: bytes.len() as u64,
+        })
     }
 
     /// Wraps `text`, which the caller derived from a valid path in a way that keeps it safe.

@@ -2,9 +2,9 @@
 
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
-    io,
+    io::{self, Write},
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -32,6 +32,27 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
         result => result?,
     }
     sync_parent(directory)
+}
+
+/// Creates the file at `path`, which must not exist, with `mode` and `content`. Its name is not durable yet.
+pub fn write_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(mode)
+        .open(path)?;
+    file.write_all(content)?;
+    file.sync_all()
+}
+
+/// Creates or replaces the file at `path` atomically and durably. Calls for one `path` must not overlap.
+pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    // A crash may have left one. If it cannot be removed, creating it fails.
+    let _ = fs::remove_file(&temporary_path);
+    write_new_file(&temporary_path, content, mode)?;
+    fs::rename(&temporary_path, path)?;
+    sync_parent(path)
 }
 
 /// Makes the directory entry of `path` durable.
@@ -134,18 +155,25 @@ pub struct LockedFile(pub File);
 impl LockedFile {
     /// Opens or creates `path`, and waits up to `LOCK_TIMEOUT` for its lock.
     pub fn acquire(path: &Path) -> io::Result<Self> {
+        Self::try_acquire(path, LOCK_TIMEOUT)?.ok_or_else(|| {
+            let message = format!("another process has held the lock for {LOCK_TIMEOUT:?}");
+            io::Error::new(io::ErrorKind::TimedOut, message)
+        })
+    }
+
+    /// Opens or creates `path`, and returns its lock, or `None` if it is still taken after `timeout`.
+    pub fn try_acquire(path: &Path, timeout: Duration) -> io::Result<Option<Self>> {
         let file = open_or_create(path)?;
         let start = Instant::now();
         while !try_lock(&file)? {
-            if start.elapsed() > LOCK_TIMEOUT {
-                let message = format!("another process has held the lock for {LOCK_TIMEOUT:?}");
-                return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+            if start.elapsed() >= timeout {
+                return Ok(None);
             }
             thread::sleep(
                 (start.elapsed() / 8).clamp(MIN_LOCK_POLL_INTERVAL, MAX_LOCK_POLL_INTERVAL),
             );
         }
-        Ok(Self(file))
+        Ok(Some(Self(file)))
     }
 }
 

@@ -4,11 +4,10 @@ mod common;
 
 use std::{fs, path::Path};
 
-use common::{
-    copy_directory, create_blocks, flip_bit, generator::Generator, list_files, read_history,
-};
+use common::{create_blocks, flip_bit, generator::Generator, list_files, read_history};
 use gannet_core::{History, RepositoryId};
 use gannet_store::{BlockStore, BlockStoreOptions, Store, StoreError};
+use gannet_testing::copy_directory;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tempfile::tempdir;
 

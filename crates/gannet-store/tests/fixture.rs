@@ -4,9 +4,10 @@ mod common;
 
 use std::{fs, path::Path};
 
-use common::{copy_directory, create_blocks, generator::Generator, list_files, read_history};
+use common::{create_blocks, generator::Generator, list_files, read_history};
 use gannet_core::{Checkpoint, History, PeerKey, RepositoryId, Write, transfer::Root};
 use gannet_store::{BlockStore, BlockStoreOptions, Store};
+use gannet_testing::copy_directory;
 use tempfile::tempdir;
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixture/version-1");

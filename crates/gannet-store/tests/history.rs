@@ -4,12 +4,13 @@ mod common;
 
 use std::{fs, sync::mpsc};
 
-use common::{copy_directory, flip_bit, generator::Generator, list_files, read_history};
+use common::{flip_bit, generator::Generator, list_files, read_history};
 use gannet_core::{
     AdmissionError, Body, Checkpoint, History, MemoryHistory, PeerKey, RepositoryId, SegmentSource,
     VerifiedSegment, Write,
 };
 use gannet_store::{Store, StoreError};
+use gannet_testing::copy_directory;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::{TempDir, tempdir};
 

@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -13,7 +14,7 @@ use super::{
     writer::{convert_to_unix_ns, get_unix_time_s, overwrite_files},
 };
 use crate::{
-    Error, FileData, MAX_INLINE_BYTES, Result, TreePath, content::Importer, home::is_executable,
+    Error, FileData, MAX_INLINE_BYTES, Result, TreePath, content::Importer,
     payload::NANOSECONDS_PER_SECOND,
 };
 
@@ -117,7 +118,7 @@ fn import_file(importer: &Importer, path: &Path) -> Result<FileData> {
             Ok((
                 metadata.len(),
                 metadata.modified()?,
-                is_executable(&metadata),
+                metadata.mode() & 0o100 != 0,
             ))
         });
         stat.map_err(Error::from_io("read", path))

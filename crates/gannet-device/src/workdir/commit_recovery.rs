@@ -10,7 +10,7 @@ use gannet_core::codec::{DecodeError, Reader, Writer};
 use super::{
     Locked, Workdir,
     filesystem::{DirectoryCache, FileStat, list_ancestors, split_path, sync_file_system},
-    install::{decode_path, should_sync_separately},
+    install::should_sync_separately,
     record::{Fingerprint, Record, decode_stat, encode_stat},
     state::{StateUpdate, Variable},
     versions::{LiveVersions, find_equal_entry},
@@ -105,7 +105,7 @@ pub(super) fn decode_journal(
     };
     reader.read_list("change count", reader.len(), |reader| {
         Ok((
-            decode_path(reader)?,
+            TreePath::decode(reader)?,
             reader.read_option("file flag", decode_file)?,
         ))
     })

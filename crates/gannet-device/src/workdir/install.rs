@@ -28,7 +28,7 @@ use super::{
     record::{Fingerprint, Record},
     state::{StateUpdate, Variable},
 };
-use crate::{Error, MAX_PATH_BYTES, Result, TreePath, tree::format_conflict_path};
+use crate::{Error, Result, TreePath, tree::format_conflict_path};
 
 const STAGING_DIRECTORY_NAME: &str = "staging";
 /// The most files or directories that are fsynced one by one. More share one sync of the file system.
@@ -163,7 +163,7 @@ impl<'a> Installer<'a> {
             if self.put_back(&step.path, &slot, new, destinations)? {
                 return Ok(Err(obstacle));
             }
-            return Ok(Ok(step.new.clone().map(distrust)));
+            return Ok(Ok(step.new.clone().map(invalidate_stat)));
         }
         let Some(mut record) = step.new.clone() else {
             destinations.prune_parents(&step.path);
@@ -289,7 +289,7 @@ impl<'a> Installer<'a> {
                 }
                 update
                     .records
-                    .push((entry.path.clone(), entry.new.map(distrust)));
+                    .push((entry.path.clone(), entry.new.map(invalidate_stat)));
             }
             update.pending.push((entry.path, None));
         }
@@ -394,7 +394,7 @@ fn is_closed(directory: &Directory, name: &str) -> bool {
         .is_ok_and(|(file, _)| !has_writer(&file))
 }
 
-fn distrust(record: Record) -> Record {
+fn invalidate_stat(record: Record) -> Record {
     Record {
         stat: record.stat.to_untrusted(),
         ..record
@@ -412,18 +412,9 @@ fn encode_step(output: &mut Vec<u8>, step: &Step) {
 
 pub(super) fn decode_entry(reader: &mut Reader) -> Result<JournalEntry, DecodeError> {
     Ok(JournalEntry {
-        path: decode_path(reader)?,
+        path: TreePath::decode(reader)?,
         slot: reader.read_varint()? as usize,
         old: reader.read_option("old file flag", Fingerprint::decode)?,
         new: reader.read_option("new file flag", Record::decode)?,
-    })
-}
-
-/// Reads a path that [`Writer::write_bytes`] wrote.
-pub(super) fn decode_path(reader: &mut Reader) -> Result<TreePath, DecodeError> {
-    let bytes = reader.read_bytes("path length", MAX_PATH_BYTES)?;
-    TreePath::from_bytes(bytes.to_vec()).map_err(|_| DecodeError::InvalidValue {
-        field: "path",
-        value: bytes.len() as u64,
     })
 }

@@ -17,6 +17,7 @@ mod filesystem;
 pub mod fuzzing;
 mod ignore;
 mod install;
+mod json_file;
 mod plan;
 mod record;
 mod refill;
@@ -32,14 +33,14 @@ mod walk;
 mod wants;
 
 use std::{
-    fs::{self, File, TryLockError},
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use gannet_core::RepositoryId;
+use gannet_store::filesystem::{LockedFile, create_directory, replace_file};
 
 pub(crate) use self::wants::CompleteTree;
 pub use self::{
@@ -66,7 +67,6 @@ const LOCK_FILE_NAME: &str = "lock";
 const STATE_FILE_NAME: &str = "state.sqlite";
 /// How long a command waits for another one that is changing the same working directory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1800);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// An open working directory. Any number of threads and processes may have it open at once.
 pub struct Workdir {
@@ -180,37 +180,27 @@ impl Workdir {
 
     /// Waits for exclusive use of the directory, and finishes whatever a crash interrupted.
     fn lock(&self) -> Result<Locked<'_>> {
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        loop {
-            match self.try_lock()? {
-                Some(locked) => return Ok(locked),
-                None if Instant::now() < deadline => std::thread::sleep(LOCK_POLL_INTERVAL),
-                None => {
-                    let (root, timeout_s) = (self.root_path.clone(), LOCK_TIMEOUT.as_secs());
-                    return Err(WorkdirError::Busy { root, timeout_s }.into());
-                }
-            }
-        }
+        self.try_lock_for(LOCK_TIMEOUT)?.ok_or_else(|| {
+            let (root, timeout_s) = (self.root_path.clone(), LOCK_TIMEOUT.as_secs());
+            WorkdirError::Busy { root, timeout_s }.into()
+        })
     }
 
     fn try_lock(&self) -> Result<Option<Locked<'_>>> {
-        self.check_marker()?;
+        self.try_lock_for(Duration::ZERO)
+    }
+
+    fn try_lock_for(&self, timeout: Duration) -> Result<Option<Locked<'_>>> {
         let path = self
             .root_path
             .join(STATE_DIRECTORY_NAME)
             .join(LOCK_FILE_NAME);
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(&path);
-        let file = file.map_err(Error::from_io("open", &path))?;
-        match file.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Ok(None),
-            Err(TryLockError::Error(error)) => return Err(Error::from_io("lock", &path)(error)),
-        }
-        let lock = LockGuard(file);
+        let lock = LockedFile::try_acquire(&path, timeout);
+        // The directory may have gone during the wait, which also explains a failure to lock it.
+        self.check_marker()?;
+        let Some(lock) = lock.map_err(Error::from_io("lock", &path))? else {
+            return Ok(None);
+        };
         let locked = Locked {
             workdir: self,
             installer: Installer::open(self)?,
@@ -254,10 +244,8 @@ impl Workdir {
 struct Locked<'a> {
     workdir: &'a Workdir,
     installer: Installer<'a>,
-    lock: LockGuard,
+    lock: LockedFile,
 }
-
-struct LockGuard(File);
 
 impl Locked<'_> {
     /// Returns whether the file system stores modes. FAT shows every file as executable, the lock file too.
@@ -268,13 +256,6 @@ impl Locked<'_> {
     fn read_clock_ns(&self) -> Result<i64> {
         read_clock_ns(&self.lock.0)
             .map_err(self.workdir.describe_io("read the file system time of"))
-    }
-}
-
-impl Drop for LockGuard {
-    fn drop(&mut self) {
-        // A child process that is being spawned shares the descriptor, and would extend the lock.
-        let _ = self.0.unlock();
     }
 }
 
@@ -311,7 +292,7 @@ fn reach_fault_point() -> Result<()> {
 }
 
 fn write_marker(state_path: &Path, repository: &RepositoryId) -> io::Result<()> {
-    gannet_store::filesystem::create_directory(state_path)?;
+    create_directory(state_path)?;
     // Records without a marker belong to an unknown repository.
     for suffix in ["", "-wal", "-shm"] {
         match fs::remove_file(state_path.join(format!("{STATE_FILE_NAME}{suffix}"))) {
@@ -319,11 +300,6 @@ fn write_marker(state_path: &Path, repository: &RepositoryId) -> io::Result<()> 
             _ => {}
         }
     }
-    let path = state_path.join(MARKER_FILE_NAME);
-    let temporary_path = path.with_extension("new");
-    let mut file = File::create(&temporary_path)?;
-    writeln!(file, "{MARKER_PREFIX}{repository}")?;
-    file.sync_all()?;
-    fs::rename(&temporary_path, &path)?;
-    gannet_store::filesystem::sync_parent(&path)
+    let marker = format!("{MARKER_PREFIX}{repository}\n");
+    replace_file(&state_path.join(MARKER_FILE_NAME), marker.as_bytes(), 0o666)
 }

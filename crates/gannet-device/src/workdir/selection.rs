@@ -1,18 +1,13 @@
 //! Which files' content this device holds.
 
-use std::{fs, io};
-
 use ignore::{
     Match,
     gitignore::{Gitignore, GitignoreBuilder},
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use super::{Workdir, WorkdirError, ignore::is_ignore_file};
-use crate::{
-    ContentRef, Error, FileEntry, Repository, Result,
-    home::{acquire_lock, replace_private_file},
-};
+use crate::{ContentRef, FileEntry, Repository, Result};
 
 const SELECTION_EXTENSION: &str = "selection";
 /// The most rules in a selection.
@@ -159,39 +154,6 @@ impl Repository {
             stored.is_compact = is_compact;
             Ok(())
         })
-    }
-
-    /// Returns the value in this repository's file with `extension`, or the default if there is none.
-    pub(super) fn read_json<T: DeserializeOwned + Default>(&self, extension: &str) -> Result<T> {
-        let path = self
-            .get_device()
-            .get_layout()
-            .get_repository_path(&self.get_id(), extension);
-        match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
-            bytes => bytes
-                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
-                .map_err(Error::from_io("read", &path)),
-        }
-    }
-
-    /// Applies `change` to that value, and stores it durably if `change` succeeds.
-    pub(super) fn update_json<T: DeserializeOwned + Serialize + Default, R>(
-        &self,
-        extension: &str,
-        change: impl FnOnce(&mut T) -> Result<R>,
-    ) -> Result<R> {
-        let get_path = |extension| {
-            self.get_device()
-                .get_layout()
-                .get_repository_path(&self.get_id(), extension)
-        };
-        let _lock = acquire_lock(&get_path("selection-lock"))?;
-        let mut value = self.read_json(extension)?;
-        let result = change(&mut value)?;
-        let bytes =
-            serde_json::to_vec(&value).expect("strings, numbers and flags always serialize");
-        replace_private_file(&get_path(extension), &bytes).map(|()| result)
     }
 
     fn add_selection_rule(&self, pattern: &str, is_pinned: bool) -> Result<Selection> {

@@ -1,11 +1,12 @@
 //! A device in a temporary directory.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use gannet_core::{OperationId, RepositoryState, Role, VerifiedSegment};
 use gannet_device::{
     ApplyItem, Device, FileSource, InitOptions, Repository, RepositoryConfig, TreePath,
 };
+pub use gannet_testing::{copy_directory, list_files};
 use tempfile::TempDir;
 
 use crate::node::list_segments;
@@ -138,28 +139,4 @@ pub fn append_segments(repository: &Repository, segments: Vec<VerifiedSegment>) 
             .rejection,
         None
     );
-}
-
-/// Returns every file below `directory`.
-pub fn list_files(directory: &Path) -> Vec<std::path::PathBuf> {
-    let paths = fs::read_dir(directory)
-        .unwrap()
-        .map(|entry| entry.unwrap().path());
-    paths
-        .flat_map(|path| {
-            if path.is_dir() {
-                list_files(&path)
-            } else {
-                vec![path]
-            }
-        })
-        .collect()
-}
-
-fn copy_directory(source: &Path, destination: &Path) {
-    for path in list_files(source) {
-        let target = destination.join(path.strip_prefix(source).unwrap());
-        fs::create_dir_all(target.parent().unwrap()).unwrap();
-        fs::copy(path, target).unwrap();
-    }
 }

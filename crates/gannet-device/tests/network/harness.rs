@@ -5,7 +5,6 @@ use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
     path::PathBuf,
-    time::{Duration, Instant},
 };
 
 use gannet_core::Role;
@@ -19,10 +18,8 @@ use gannet_device::{
 use gannet_faults::get_private_address;
 use gannet_net::url::RemoteUrl;
 use gannet_relay::{Relay, RelayConfig};
+pub use gannet_testing::{TIMEOUT, generate_bytes, list_files, wait_until};
 use tempfile::TempDir;
-
-/// The limit on any one sync or wait. It is generous, since test machines may be loaded.
-pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Environment(TempDir);
 
@@ -255,16 +252,6 @@ pub fn create_options() -> SyncOptions {
     }
 }
 
-/// Returns incompressible bytes that follow from `seed`.
-pub fn generate_bytes(seed: u8, length: usize) -> Vec<u8> {
-    let mut bytes = vec![0; length];
-    blake3::Hasher::new()
-        .update(&[seed])
-        .finalize_xof()
-        .fill(&mut bytes);
-    bytes
-}
-
 #[track_caller]
 pub fn assert_same_history(left: &Member, right: &Member) {
     assert!(
@@ -284,18 +271,6 @@ pub fn assert_problem(report: &SyncReport, is_retryable: bool, expected: &str) {
         is_found && report.is_retryable() == is_retryable,
         "{report:#?}"
     );
-}
-
-#[track_caller]
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "timed out waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(10));
-    }
 }
 
 pub fn send_http(address: SocketAddr, request: &str) -> String {

@@ -1,21 +1,10 @@
 //! A relay's backup, damage and volumes, as `docs/relay.md` describes them.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{fs, path::Path};
 
 use gannet_relay::{Relay, RelayConfig};
 
 use crate::harness::*;
-
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let expand = |entry: std::io::Result<fs::DirEntry>| match entry.unwrap().path() {
-        path if path.is_dir() => list_files(&path),
-        path => vec![path],
-    };
-    fs::read_dir(directory).unwrap().flat_map(expand).collect()
-}
 
 fn flip_middle_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();

@@ -1,8 +1,7 @@
 //! Volumes: directories of pack files. A marker file identifies each, and a volume without its marker is offline.
 
 use std::{
-    fs::{self, File},
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -237,11 +236,8 @@ fn create_marker(volume_path: &Path) -> Result<String, StoreError> {
         filesystem::create_directory(volume_path)?;
         let _lock = LockedFile::acquire(&path.with_extension("lock"))?;
         if !path.try_exists()? {
-            let temporary_path = path.with_extension("new");
-            let mut file = File::create(&temporary_path)?;
-            file.write_all(format!("{:032x}\n", rand::random::<u128>()).as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, &path)?;
+            let marker = format!("{:032x}\n", rand::random::<u128>());
+            filesystem::replace_file(&path, marker.as_bytes(), 0o666)?;
         }
         Ok(fs::read_to_string(&path)?.trim().into())
     };

@@ -4,7 +4,7 @@
 pub mod generator;
 
 use std::{
-    fs::{self, OpenOptions},
+    fs::OpenOptions,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -27,24 +27,14 @@ pub fn create_blocks(seed: u64, count: usize, length: usize) -> Vec<VerifiedBloc
 
 /// Returns the files below `directory` whose name contains `pattern`, sorted.
 pub fn list_files(directory: &Path, pattern: &str) -> Vec<PathBuf> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-        if entry.path().is_dir() {
-            files.extend(list_files(&entry.path(), pattern));
-        } else if entry.file_name().to_string_lossy().contains(pattern) {
-            files.push(entry.path());
-        }
-    }
-    files.sort();
-    files
-}
-
-pub fn copy_directory(source: &Path, destination: &Path) {
-    for path in list_files(source, "") {
-        let copy = destination.join(path.strip_prefix(source).unwrap());
-        fs::create_dir_all(copy.parent().unwrap()).unwrap();
-        fs::copy(path, copy).unwrap();
-    }
+    let mut paths = gannet_testing::list_files(directory);
+    paths.retain(|path| {
+        path.file_name()
+            .unwrap()
+            .to_string_lossy()
+            .contains(pattern)
+    });
+    paths
 }
 
 pub fn flip_bit(path: &Path, offset: u64, bit: u8) {

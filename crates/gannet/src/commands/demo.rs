@@ -44,7 +44,7 @@ struct Demo<'a> {
 
 impl Demo<'_> {
     fn start_relays(&mut self, root: &Path, relay_count: u16) -> Result<()> {
-        narrate(
+        print_step(
             self.ui,
             HEADING,
             format!(
@@ -55,7 +55,7 @@ impl Demo<'_> {
         for number in 1..=relay_count {
             let relay = RelayProcess::start(&root.join(format!("relay-{number}")))?;
             let address = relay.url.split('?').next().unwrap_or_default();
-            narrate(
+            print_step(
                 self.ui,
                 PLAIN,
                 format!(
@@ -69,7 +69,7 @@ impl Demo<'_> {
     }
 
     fn share_repository(&mut self, root: &Path, device_count: u16) -> Result<()> {
-        narrate(
+        print_step(
             self.ui,
             HEADING,
             "2. device-1 creates a repository and the others clone it",
@@ -107,7 +107,7 @@ impl Demo<'_> {
     }
 
     fn edit_offline(&mut self) -> Result<()> {
-        narrate(
+        print_step(
             self.ui,
             HEADING,
             format!("3. Offline, every device edits {SHARED_FILE} and adds a file"),
@@ -119,12 +119,12 @@ impl Demo<'_> {
                 b"species,count\ngannet,412\n",
             )?;
             device.run(&["commit", "-m", "Record today's count"])?;
-            let unheld_count = &device.run_json(&["status"])?["operations_not_held"];
-            narrate(
+            let not_held_count = &device.run_json(&["status"])?["operations_not_held"];
+            print_step(
                 self.ui,
                 PLAIN,
                 format!(
-                    "   {}: committed; operations saved only there: {unheld_count}",
+                    "   {}: committed; operations saved only there: {not_held_count}",
                     device.name
                 ),
             )?;
@@ -133,7 +133,7 @@ impl Demo<'_> {
     }
 
     fn sync_in_turn(&mut self) -> Result<()> {
-        narrate(
+        print_step(
             self.ui,
             HEADING,
             "4. Each device connects alone, never together with another",
@@ -141,10 +141,10 @@ impl Demo<'_> {
         for device in &self.devices {
             device.transfer(self.ui, &["sync"])?;
         }
-        narrate(self.ui, HEADING, "5. Each device connects once more")?;
+        print_step(self.ui, HEADING, "5. Each device connects once more")?;
         if self.relays.len() > 1 {
             self.relays.remove(0);
-            narrate(
+            print_step(
                 self.ui,
                 PLAIN,
                 "   relay-1 is stopped; the devices use relay-2",
@@ -156,7 +156,7 @@ impl Demo<'_> {
     }
 
     fn compare_devices(self) -> Result<()> {
-        narrate(
+        print_step(
             self.ui,
             HEADING,
             "6. Compare `gannet export-history` and the working directories",
@@ -166,7 +166,7 @@ impl Demo<'_> {
         for device in &self.devices {
             let history = device.run(&["export-history"])?;
             let hash = blake3::hash(&history).to_hex();
-            narrate(
+            print_step(
                 self.ui,
                 PLAIN,
                 format!(
@@ -194,13 +194,13 @@ impl Demo<'_> {
                 device.name
             );
         }
-        narrate(
+        print_step(
             self.ui,
             PLAIN,
             "   Every device has these files, with each concurrent edit kept:",
         )?;
         for (name, content) in &expected_files {
-            narrate(
+            print_step(
                 self.ui,
                 PLAIN,
                 format!("   {:>9}  {name}", format_size(content.len() as u64)),
@@ -272,7 +272,7 @@ impl DemoDevice {
         };
         let sent = describe("operations_sent", "bytes_sent");
         let received = describe("operations_received", "bytes_received");
-        narrate(
+        print_step(
             ui,
             PLAIN,
             format!(
@@ -357,7 +357,7 @@ fn get_text_field(object: &Value, field: &str) -> Result<String> {
         .to_owned())
 }
 
-fn narrate(ui: &mut Ui, style: anstyle::Style, line: impl std::fmt::Display) -> Result<()> {
+fn print_step(ui: &mut Ui, style: anstyle::Style, line: impl std::fmt::Display) -> Result<()> {
     if !ui.is_json() {
         ui.print_styled(style, line)?;
         ui.flush()?;

@@ -10,7 +10,8 @@ mod selection;
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
-    fs,
+    fs::{self, File},
+    io::Write,
     path::{Path, PathBuf},
     rc::Rc,
 };
@@ -279,20 +280,14 @@ fn converge(left: &Replica, right: &Replica) {
 }
 
 fn read_directory(root: &Path) -> Files {
-    let mut files = Files::new();
-    let mut directories = vec![root.to_owned()];
-    while let Some(directory) = directories.pop() {
-        for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
-            let (path, kind) = (entry.path(), entry.file_type().unwrap());
-            if kind.is_dir() {
-                directories.push(path);
-            } else if kind.is_file() {
-                let name = path.strip_prefix(root).unwrap().to_string_lossy();
-                files.insert(name.into(), fs::read(&path).unwrap());
-            }
-        }
-    }
-    files
+    let read_file = |path: PathBuf| {
+        let name = path.strip_prefix(root).unwrap().to_string_lossy();
+        (name.into(), fs::read(&path).unwrap())
+    };
+    gannet_testing::list_files(root)
+        .into_iter()
+        .map(read_file)
+        .collect()
 }
 
 fn replace_directory(root: &Path, files: &Files) {

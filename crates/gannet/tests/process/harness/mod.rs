@@ -20,28 +20,23 @@ mod relay;
 use std::{
     path::{Path, PathBuf},
     process::Command,
-    thread,
-    time::{Duration, Instant},
 };
 
+pub use gannet_testing::{TIMEOUT, copy_directory, list_files, wait_until};
 pub use rustix::process::Signal;
 use tempfile::TempDir;
 
 pub use self::{
     browser::Browser,
     device::Device,
-    files::{copy_directory, generate_bytes, list_files, read_files},
+    files::{generate_bytes, read_files},
     namespace::Namespace,
     process::{Output, Process},
     relay::Relay,
 };
 
-/// The limit on any one command or wait. It is generous, since test machines may be loaded.
-pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// The path of the binary under test.
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_gannet");
-
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The temporary directory of one test. Declare it first, so that it outlives the processes.
 pub struct Environment {
@@ -146,19 +141,6 @@ pub fn check_prerequisite(command: &[&str]) -> Option<()> {
     );
     eprintln!("SKIPPED: {message}");
     None
-}
-
-/// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].
-#[track_caller]
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "timed out after {TIMEOUT:?} waiting until {description}"
-        );
-        thread::sleep(POLL_INTERVAL);
-    }
 }
 
 /// Syncs each device in turn, twice, which is what convergence through a relay takes.

@@ -1,0 +1,45 @@
+//! Small per-repository values in the device's home, one JSON file each.
+
+use std::{fs, io};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Error, Repository, Result,
+    home::{acquire_lock, replace_private_file},
+};
+
+impl Repository {
+    /// Returns the value in this repository's file with `extension`, or the default if there is none.
+    pub(super) fn read_json<T: DeserializeOwned + Default>(&self, extension: &str) -> Result<T> {
+        let path = self
+            .get_device()
+            .get_layout()
+            .get_repository_path(&self.get_id(), extension);
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+            bytes => bytes
+                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+                .map_err(Error::from_io("read", &path)),
+        }
+    }
+
+    /// Applies `change` to that value, and stores it durably if `change` succeeds.
+    pub(super) fn update_json<T: DeserializeOwned + Serialize + Default, R>(
+        &self,
+        extension: &str,
+        change: impl FnOnce(&mut T) -> Result<R>,
+    ) -> Result<R> {
+        let get_path = |extension| {
+            self.get_device()
+                .get_layout()
+                .get_repository_path(&self.get_id(), extension)
+        };
+        let _lock = acquire_lock(&get_path("selection-lock"))?;
+        let mut value = self.read_json(extension)?;
+        let result = change(&mut value)?;
+        let bytes =
+            serde_json::to_vec(&value).expect("strings, numbers and flags always serialize");
+        replace_private_file(&get_path(extension), &bytes).map(|()| result)
+    }
+}

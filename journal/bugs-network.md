@@ -10,3 +10,4 @@
 | The write size grew to 256 KiB while the first writes only filled buffers, so each slow connection bound several such buffers. | Peak RSS in the overload storm. See [scheduling](scheduling.md). |
 | Every push caused a step on every connection of its repository, which is quadratic in an overload. | A profile of the overload storm. See [scheduling](scheduling.md). |
 | The lying relay encoded an empty list of tips as one zero byte, which is a truncated locator. `hidden_tips_are_harmless` failed in about a third of its runs, and passed only when no `Tips` was sent. Endless acknowledgements had the same defect. | Repeating the test: 3 of 8 runs failed before the fix and 0 of 60 after it. |
+| Only `sync` recorded a remote's report that the device was removed, so `status` on a removed device that ran the daemon kept saying "matches the relay". | Review. Both now record it through `network/removal.rs`, and the daemon has a process test. |

@@ -21,7 +21,7 @@ use gannet_sync::session::{Access, Policy};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Runtime},
-    sync::{broadcast::error::RecvError, oneshot},
+    sync::{Notify, broadcast::error::RecvError, oneshot},
     task::JoinHandle,
     time::sleep,
 };
@@ -30,6 +30,7 @@ use super::{
     NetworkError, SyncPhase, SyncProgress,
     endpoint::{create_node, update_trees},
     plan::{group_remotes, is_same_plan},
+    removal::{list_removal_reports, record_removal_reports},
 };
 use crate::{Device, Repository, Result};
 
@@ -39,6 +40,8 @@ const MAX_PEER_CONNECTION_COUNT: usize = 256;
 const MAX_DISCOVERED_PEER_COUNT: usize = 1024;
 /// The interval at which the store is checked for the commits of other processes.
 const STORE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The least time between two searches of the remotes' results for a reported removal.
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const WORKER_THREAD_COUNT: usize = 2;
 
 /// What a [`LiveNetwork`] does.
@@ -95,6 +98,7 @@ struct Shared {
     inbound_counters: Arc<TrafficCounters>,
     peers: Mutex<BTreeMap<PeerKey, RemoteUrl>>,
     remotes: Mutex<Vec<Remote>>,
+    remote_status_changed: Arc<Notify>,
     on_change: Box<dyn Fn(RepositoryId) + Send + Sync>,
 }
 
@@ -126,10 +130,12 @@ impl LiveNetwork {
             inbound_counters: Arc::default(),
             peers: Mutex::default(),
             remotes: Mutex::default(),
+            remote_status_changed: Arc::default(),
             on_change: Box::new(on_change),
         });
         runtime.spawn(shared.clone().follow_operations());
         runtime.spawn(shared.clone().poll_store());
+        runtime.spawn(shared.clone().follow_removal_reports());
         if let Some(service) = shared.node.get_blocks() {
             runtime.spawn(shared.clone().follow_content(service.clone()));
         }
@@ -258,8 +264,14 @@ impl Shared {
                 .position(|plan| is_same_plan(plan, remote.get_plan()));
             index.map(|index| plans.swap_remove(index)).is_some()
         });
-        let start =
-            |plan| Remote::start(self.node.clone(), plan, RetryPolicy::Live, Arc::default());
+        let start = |plan| {
+            Remote::start(
+                self.node.clone(),
+                plan,
+                RetryPolicy::Live,
+                self.remote_status_changed.clone(),
+            )
+        };
         remotes.extend(plans.into_iter().map(start));
         Ok(())
     }
@@ -324,6 +336,23 @@ impl Shared {
                     .for_each(&self.on_change),
                 Err(RecvError::Closed) => return,
             }
+        }
+    }
+
+    /// Records only new reports, so that an old one never replaces that of a later `sync`.
+    async fn follow_removal_reports(self: Arc<Self>) {
+        let mut previous_reports = BTreeSet::new();
+        loop {
+            self.remote_status_changed.notified().await;
+            let reports: BTreeSet<_> = (self.remotes.lock().iter())
+                .flat_map(|remote| list_removal_reports(remote.get_plan(), &remote.get_status()))
+                .collect();
+            let (device, new_reports) = (self.device.clone(), &reports - &previous_reports);
+            if !new_reports.is_empty() {
+                run_blocking(move || record_removal_reports(&device, new_reports)).await;
+            }
+            previous_reports = reports;
+            sleep(REMOVAL_CHECK_INTERVAL).await;
         }
     }
 

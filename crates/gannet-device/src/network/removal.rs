@@ -2,37 +2,63 @@
 //!
 //! A removed device is sent no operations, so its history never has the revocation.
 
-use gannet_net::driver::{RemoteOutcome, RepositoryError};
+use gannet_core::{PeerKey, RepositoryId};
+use gannet_net::driver::{RemotePlan, RemoteStatus, RepositoryError};
 use gannet_sync::session::{ExchangeError, Refusal};
 
-use crate::{Device, RemoteConfig, Result, registry::Configs};
+use crate::{Device, RemoteConfig, Result};
 
-/// Updates [`RemoteConfig::has_reported_removal`] wherever `outcomes` differ from `configs`.
-pub(super) fn record_removal_reports(
-    device: &Device,
-    configs: &Configs,
-    outcomes: &[RemoteOutcome],
-) -> Result<()> {
-    for outcome in outcomes {
-        for (id, result) in &outcome.status.results {
-            let is_removed = match result {
+/// What a remote's latest exchange of a repository says about this device's membership.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct RemovalReport {
+    repository: RepositoryId,
+    remote: PeerKey,
+    is_removed: bool,
+}
+
+/// Returns a report for each exchange in `status` that succeeded or was refused for a revocation.
+pub(super) fn list_removal_reports(plan: &RemotePlan, status: &RemoteStatus) -> Vec<RemovalReport> {
+    let results = status.results.iter();
+    let reports = results.filter_map(|(repository, result)| {
+        Some(RemovalReport {
+            repository: *repository,
+            remote: plan.url.pin,
+            is_removed: match result {
                 Ok(()) => false,
                 Err(RepositoryError::Exchange(ExchangeError::Refused(Refusal::Revoked))) => true,
-                Err(_) => continue,
-            };
-            let is_stale = |remote: &RemoteConfig| {
-                remote.url.pin == outcome.plan.url.pin && remote.has_reported_removal != is_removed
-            };
-            if (configs.get(id)).is_some_and(|config| config.remotes.iter().any(is_stale))
-                && let Some(repository) = device.get_repository(id)?
-            {
-                repository.update_config(|config| {
-                    for remote in config.remotes.iter_mut().filter(|remote| is_stale(remote)) {
-                        remote.has_reported_removal = is_removed;
-                    }
-                    Ok(())
-                })?;
-            }
+                Err(_) => return None,
+            },
+        })
+    });
+    reports.collect()
+}
+
+/// Updates [`RemoteConfig::has_reported_removal`] wherever `reports` differ from it. A failure is logged.
+pub(super) fn record_removal_reports(
+    device: &Device,
+    reports: impl IntoIterator<Item = RemovalReport>,
+) {
+    if let Err(error) = update_configs(device, reports) {
+        tracing::warn!(%error, "cannot record whether a remote reports this device as removed");
+    }
+}
+
+fn update_configs(device: &Device, reports: impl IntoIterator<Item = RemovalReport>) -> Result<()> {
+    let configs = device.get_registry().load()?;
+    for report in reports {
+        let is_stale = |remote: &RemoteConfig| {
+            remote.url.pin == report.remote && remote.has_reported_removal != report.is_removed
+        };
+        let config = configs.get(&report.repository);
+        if config.is_some_and(|config| config.remotes.iter().any(is_stale))
+            && let Some(repository) = device.get_repository(&report.repository)?
+        {
+            repository.update_config(|config| {
+                for remote in config.remotes.iter_mut().filter(|remote| is_stale(remote)) {
+                    remote.has_reported_removal = report.is_removed;
+                }
+                Ok(())
+            })?;
         }
     }
     Ok(())

@@ -22,7 +22,7 @@ use super::{
     NetworkError, SyncEvent, SyncPhase, SyncProblem, SyncProgress, SyncReport,
     endpoint::create_node,
     plan::{group_remotes, inherit_settings},
-    removal::record_removal_reports,
+    removal::{list_removal_reports, record_removal_reports},
     trees::TreeUpdater,
 };
 use crate::{
@@ -145,9 +145,9 @@ pub fn sync(
             && tree_errors.is_empty()
             && outcomes.iter().all(|outcome| outcome.error.is_none());
         report.add_outcomes(&outcomes);
-        if let Err(error) = record_removal_reports(device, &configs, &outcomes) {
-            tracing::warn!(%error, "cannot record whether a remote reports this device as removed");
-        }
+        let removals = (outcomes.iter())
+            .flat_map(|outcome| list_removal_reports(&outcome.plan, &outcome.status));
+        record_removal_reports(device, removals);
         for (repository, error) in tree_errors {
             report.add_local_problem(repository, error);
         }

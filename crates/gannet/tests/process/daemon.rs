@@ -96,6 +96,25 @@ fn work_done_while_the_relay_is_down_is_sent_when_it_returns() {
 }
 
 #[test]
+fn daemon_records_a_reported_removal_until_the_device_is_added_again() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let has_reported_removal = || bob.get_status()["remotes"][0]["has_reported_removal"] == true;
+    let mut daemon = bob.start_daemon(&[]);
+    daemon.wait_for_log("connected to");
+
+    alice.run_ok(&["member", "remove", "bob"]);
+    alice.run_ok(&["sync"]);
+    wait_until("the daemon records the removal", has_reported_removal);
+
+    alice.add_member(&bob, "writer");
+    alice.run_ok(&["sync"]);
+    bob.write_file("notes.md", "starts an exchange");
+    wait_until("the daemon clears the removal", || !has_reported_removal());
+}
+
+#[test]
 fn a_listening_daemon_serves_peers_and_updates_its_directory() {
     let environment = Environment::new();
     let mut relay = environment.start_relay("relay");

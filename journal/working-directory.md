@@ -71,7 +71,7 @@ after `rm -r` of 100,000 files took 11, 29 and 55 s of system time in three runs
 | **Files and blocks** | 2.00 for incompressible data | |
 | Reflinks | | Blocks are encrypted, so they share no extent with the file. |
 | Drop blocks, and encrypt the working file again to serve them | 1 | An edit in place destroys the committed version before Gannet sees it, after peers were told that it is held. Not built. |
-| Drop blocks that another holder has (`gannet compact`) | 1.00 | The device stops serving peers and cannot refill a relay. |
+| Drop blocks that another holder has (`gannet compact`) | 1.00 | The device stops serving peers, and refills a relay only with current files. |
 
 ## Selection
 

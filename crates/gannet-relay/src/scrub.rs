@@ -15,7 +15,7 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The most bytes of one step, which bounds the delay of a shutdown.
 const MAX_STEP_BYTES: u64 = 256 << 20;
 
-/// Checks volumes, and blocks at `bytes_per_second`, until the future is dropped.
+/// Checks volumes and packs, and blocks at `bytes_per_second`, until the future is dropped.
 pub async fn run_scrub(
     store: BlockStore,
     service: BlockService,
@@ -37,6 +37,9 @@ pub async fn run_scrub(
         let store = store.clone();
         let step = move || {
             store.check_volumes()?;
+            if let Err(error) = store.check_packs() {
+                tracing::error!(%error, "cannot check the lengths of the packs");
+            }
             is_due.then(|| store.scrub(step_bytes)).transpose()
         };
         match run_blocking(step).await {

@@ -47,6 +47,10 @@ impl Job {
                     self.commit(services, &workdir, &mut outcome),
                     self.check_out(services, &workdir, &mut outcome),
                 ];
+                // Either step may have rebuilt lost blocks, which remotes must be offered.
+                if matches!(self.scope, Some(Scope::Everything)) {
+                    services.network.notify_changed(self.repository);
+                }
                 outcome.problems.extend(
                     results
                         .iter()
@@ -67,13 +71,13 @@ impl Job {
     ) -> Result<()> {
         let scope = match &self.scope {
             None => return Ok(()),
-            Some(Scope::Everything) => workdir::Scope::all(),
-            Some(Scope::Paths(paths)) => {
-                workdir::Scope::from_paths(paths.iter().filter_map(|path| path.to_str()))
-            }
+            Some(Scope::Everything) => None,
+            Some(Scope::Paths(paths)) => Some(workdir::Scope::from_paths(
+                paths.iter().filter_map(|path| path.to_str()),
+            )),
         };
         let report = workdir.commit(&CommitOptions {
-            scope: Some(&scope),
+            scope: scope.as_ref(),
             is_before_sync: true,
             progress: Some(&|progress| {
                 services

@@ -83,7 +83,12 @@ impl Workdir {
     /// Writes the tree's changes to the directory. A file appears only complete and verified, and
     /// one with an uncommitted edit is left alone.
     pub fn checkout(&self, progress: Option<ProgressCallback>) -> Result<CheckoutReport> {
-        self.lock()?.checkout(progress)
+        let locked = self.lock()?;
+        let report = locked.checkout(progress)?;
+        if let Err(error) = locked.refill_lapsed_content() {
+            tracing::warn!(%error, "cannot rebuild the compacted content that no remote holds");
+        }
+        Ok(report)
     }
 }
 

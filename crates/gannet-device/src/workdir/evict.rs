@@ -180,6 +180,7 @@ impl Repository {
             }
         }
         if !options.dry_run {
+            self.reset_refill_state(options)?;
             self.set_compact(true)?;
         }
         let mut report = EvictReport::default();
@@ -194,6 +195,24 @@ impl Repository {
             .filter(|root| dropped.contains(root))
             .count();
         Ok(report)
+    }
+
+    /// Drops the blocks of those of `roots` that have another copy.
+    pub(super) fn drop_acknowledged_roots(
+        &self,
+        roots: &HashSet<BlockId>,
+        options: &EvictOptions,
+    ) -> Result<()> {
+        let _writer = self.lock()?;
+        let mut candidates = self.list_candidates(&|_| true, &[])?;
+        candidates.roots.retain(|root, _| roots.contains(root));
+        self.drop_roots(
+            &candidates,
+            &HashSet::new(),
+            options,
+            &mut EvictReport::default(),
+        )
+        .map(drop)
     }
 
     /// Reads the history for the roots of all versions. Those of `current` count as matched, whatever

@@ -1,16 +1,48 @@
 //! A relay's backup, damage and volumes, as `docs/relay.md` describes them.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
+use gannet_device::{
+    RemovalOptions,
+    workdir::{EvictOptions, Workdir},
+};
 use gannet_relay::{Relay, RelayConfig};
 
 use crate::harness::*;
+
+const TRUST_RELAY: EvictOptions = EvictOptions {
+    dry_run: false,
+    trust_relay: true,
+};
 
 fn flip_middle_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let index = bytes.iter().rposition(|byte| *byte != 0).unwrap() / 2;
     bytes[index] ^= 1;
     fs::write(path, bytes).unwrap();
+}
+
+fn list_packs(environment: &Environment) -> Vec<PathBuf> {
+    let mut paths = list_files(&environment.get_path("relay/packs"));
+    paths.retain(|path| path.extension() == Some("pack".as_ref()));
+    paths
+}
+
+fn delete_packs(environment: &Environment) {
+    for path in list_packs(environment) {
+        fs::remove_file(path).unwrap();
+    }
+}
+
+/// Leaves the packs as in a backup of the volume that is older than the index.
+fn truncate_packs(environment: &Environment) {
+    for path in list_packs(environment) {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    }
 }
 
 /// Returns Alice, who has synced a file `video`. The device `carol` is a member that has not cloned yet.
@@ -112,5 +144,100 @@ fn lost_volume_is_refilled_onto_an_added_one() {
     })
     .unwrap();
     assert!(alice.sync_ok().bytes_sent > 3_000_000);
+    assert_clone_is_complete(&environment, &alice, &relay);
+}
+
+#[test]
+fn pack_lost_while_the_relay_is_stopped_is_refilled_at_the_next_sync() {
+    for damage_packs in [delete_packs, truncate_packs] {
+        let environment = Environment::new();
+        let relay = environment.start_relay("relay");
+        let (alice, url) = (upload_video(&environment, &relay), relay.get_url().clone());
+        drop(relay);
+        damage_packs(&environment);
+        let relay = Relay::start(RelayConfig {
+            scrub_bytes_per_second: 0,
+            ..environment.configure_restart("relay", &url)
+        })
+        .unwrap();
+        alice.sync_ok();
+        assert_clone_is_complete(&environment, &alice, &relay);
+    }
+}
+
+#[test]
+fn pack_lost_under_a_running_relay_is_refilled_without_a_read() {
+    let environment = Environment::new();
+    let relay = Relay::start(RelayConfig {
+        scrub_bytes_per_second: 0,
+        ..environment.configure_relay("relay")
+    })
+    .unwrap();
+    let alice = upload_video(&environment, &relay);
+    delete_packs(&environment);
+    wait_until("the holder sends the content again", || {
+        alice.sync_ok().bytes_sent > 3_000_000
+    });
+    assert_clone_is_complete(&environment, &alice, &relay);
+}
+
+#[test]
+fn one_failed_read_reveals_every_block_of_a_lost_pack() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let alice = upload_video(&environment, &relay);
+    delete_packs(&environment);
+    let (carol, report) = environment.clone_from(&alice, relay.get_url(), "carol");
+    assert_eq!(report.files_pending, 1);
+    alice.sync_ok();
+    let workdir = Workdir::open(&alice.repository, &alice.directory).unwrap();
+    let eviction = alice
+        .repository
+        .evict(Some(&workdir), "video", &TRUST_RELAY);
+    assert_eq!(eviction.unwrap().file_count, 1);
+    carol.sync_ok();
+    assert!(carol.read_file("video") == Some(generate_bytes(1, 3_000_000)));
+}
+
+#[test]
+fn upload_does_not_conceal_the_truncation_of_a_pack() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let alice = upload_video(&environment, &relay);
+    truncate_packs(&environment);
+    alice.commit_file("photo", generate_bytes(2, 100_000));
+    alice.sync_ok();
+    alice.sync_ok();
+    assert_clone_is_complete(&environment, &alice, &relay);
+}
+
+#[test]
+fn compacted_device_refills_a_wiped_relay_from_its_working_files() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let (alice, url) = (upload_video(&environment, &relay), relay.get_url().clone());
+    let count_block_bytes = || {
+        let store = alice.get_device().get_block_store().unwrap();
+        store.get_usage().unwrap().byte_count
+    };
+    // A removal starts a new key epoch, so the newest key does not reproduce the blocks.
+    let removed = environment.open_device("removed");
+    alice.grant(&removed);
+    let removal =
+        (alice.repository).remove_member(&removed.get_key().unwrap(), &RemovalOptions::default());
+    removal.unwrap();
+    let count_not_held = || alice.repository.get_status().unwrap().blocks_not_held;
+    let workdir = Workdir::open(&alice.repository, &alice.directory).unwrap();
+    alice.repository.compact(&workdir, &TRUST_RELAY).unwrap();
+    alice.sync_ok();
+    assert_eq!(count_block_bytes(), 0);
+
+    drop(relay);
+    fs::remove_dir_all(environment.get_path("relay")).unwrap();
+    let relay = Relay::start(environment.configure_restart("relay", &url)).unwrap();
+    alice.sync_ok();
+    assert!(count_not_held() > 0);
+    alice.sync_ok();
+    assert_eq!((count_not_held(), count_block_bytes()), (0, 0));
     assert_clone_is_complete(&environment, &alice, &relay);
 }

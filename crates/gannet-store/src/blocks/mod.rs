@@ -3,6 +3,7 @@
 pub(crate) mod index;
 mod maintenance;
 pub(crate) mod pack;
+mod truncation;
 mod volume;
 mod writer;
 
@@ -16,6 +17,7 @@ use std::{
 
 use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock};
 pub use maintenance::{BlockRepairReport, ScrubReport};
+use parking_lot::Mutex;
 pub use volume::VolumeStatus;
 pub use writer::BlockWriter;
 
@@ -74,6 +76,10 @@ struct Shared {
     options: BlockStoreOptions,
     index: Database,
     incarnation: u64,
+    /// The number below which [`BlockStore::check_packs`] continues.
+    pack_check_cursor: Mutex<Option<i64>>,
+    /// Held while the index is searched for truncated blocks, so that concurrent reads share one search.
+    truncation_lock: Mutex<()>,
 }
 
 impl BlockStore {
@@ -84,9 +90,15 @@ impl BlockStore {
             options,
             index: Database::open(&directory.join(INDEX_FILE_NAME), SCHEMA)?,
             incarnation: rand::random(),
+            pack_check_cursor: Mutex::default(),
+            truncation_lock: Mutex::default(),
         }));
         store.register_volumes()?;
         store.check_volumes()?;
+        // One unreadable pack, or a full disk, must not keep the others from being served.
+        if let Err(error) = store.check_packs() {
+            tracing::warn!(%error, "cannot check the lengths of the packs");
+        }
         Ok(store)
     }
 
@@ -228,6 +240,9 @@ impl BlockStore {
             }
             self.check_volumes()?;
             failed_location = Some(location);
+        }
+        if let Some(location) = &failed_location {
+            self.drop_truncated_blocks(std::slice::from_ref(&location.pack))?;
         }
         self.get_index().write(|connection| {
             if index::find_block(connection, repository, block)? == failed_location {

@@ -77,6 +77,16 @@ impl BlockStore {
         self.0.directory.join(&pack.volume_path).join(&pack.name)
     }
 
+    /// Returns the length up to which the index has examined `pack`, or `None` if it is deleted.
+    pub(super) fn get_indexed_length(&self, pack: &Pack) -> Result<Option<u64>, StoreError> {
+        self.get_index().read(|connection| {
+            let mut statement =
+                connection.prepare_cached("SELECT max(length, 0) FROM packs WHERE number = ?1")?;
+            let length = statement.query_row([pack.number], |row| row.get(0));
+            Ok(length.optional()?)
+        })
+    }
+
     /// Leases a pack of `volume` that has room, and creates one if all are in use.
     pub(super) fn lease_pack(&self, volume: &Volume) -> Result<PackLease, StoreError> {
         let open_packs = self.get_index().read(|connection| {
@@ -105,6 +115,11 @@ impl BlockStore {
                 .metadata()
                 .with_path("measure", &lease.path)?
                 .len();
+            if file_length < lease.indexed_length {
+                // An append would fill the gap with zeros, which only reading every block reveals.
+                self.drop_truncated_blocks(&[pack])?;
+                continue;
+            }
             if file_length > lease.indexed_length {
                 // A writer died here. Its intact blocks are kept, since the index may be what lost them.
                 self.adopt_blocks(&lease, lease.indexed_length..file_length)?;
@@ -118,19 +133,8 @@ impl BlockStore {
 
     /// Leases `pack` unless it is in use, deleted or lost.
     pub(super) fn try_lease_pack(&self, pack: &Pack) -> Result<Option<PackLease>, StoreError> {
-        let get_length = || {
-            self.get_index().read(|connection| {
-                let mut statement = connection
-                    .prepare_cached("SELECT max(length, 0) FROM packs WHERE number = ?1")?;
-                Ok::<Option<u64>, StoreError>(
-                    statement
-                        .query_row([pack.number], |row| row.get(0))
-                        .optional()?,
-                )
-            })
-        };
         let path = self.get_pack_path(pack);
-        let is_new = get_length()? == Some(0);
+        let is_new = self.get_indexed_length(pack)? == Some(0);
         let file = match OpenOptions::new()
             .read(true)
             .write(true)
@@ -144,7 +148,7 @@ impl BlockStore {
             return Ok(None);
         }
         let file = LockedFile(file);
-        let Some(indexed_length) = get_length()? else {
+        let Some(indexed_length) = self.get_indexed_length(pack)? else {
             return Ok(None);
         };
         if indexed_length == 0 {

@@ -316,3 +316,18 @@ fn a_daemon_fetches_content_again_that_was_dropped_beside_it() {
 
     bob.wait_for_file("scan.bin", &scan);
 }
+
+#[test]
+fn daemon_rebuilds_lost_blocks_from_the_working_file_and_uploads_them() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let scan = generate_bytes(1, 1_000_000);
+    alice.write_file("scan.bin", &scan);
+    alice.run_ok(&["commit"]);
+    fs::remove_dir_all(alice.home.join("blocks/packs")).unwrap();
+
+    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
+
+    bob.wait_for_file("scan.bin", &scan);
+}

@@ -14,3 +14,4 @@
 | `bundle create` after `compact` left out the content of files that `ls` shows as complete, and said nothing. | Review, then `field_use::bundle_create_reports_the_files_whose_content_it_lacks` |
 | `sync` left out a file that was being written, and said nothing. | Review, then `field_use::sync_warns_of_a_file_that_is_still_being_written` |
 | The relays of `demo` inherited `GANNET_MIRRORS`, and would have mirrored an operator's real relay. | Review |
+| A relay that refused content counted as replaced by an operations-only one, so `sync` exited with status 0 although no relay held the content. | Review, then `field_use::an_operations_only_relay_does_not_replace_one_that_refuses_content` |

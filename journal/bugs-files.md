@@ -18,4 +18,6 @@
 | `evict` removed a matching `.gannetignore` from the directory, so the next commit published every file that it had excluded. | Review, then reproduced with the command. Ignore files are now always selected. |
 | A scope that named a `.gannetignore` grew to its whole directory, a rule that only the daemon needs and already had. `resolve .gannetignore` therefore committed a mass deletion without confirmation, and `diff .gannetignore` listed every change. | Review, then reproduced with the command. |
 | A removed remote still counted as a known copy, so `evict` could drop the only one. | Review, then reproduced with the command. |
+| One flipped bit in a recorded path made that path a missing file. The intact file adopted the version, and the same commit deleted it on every device. Records and reusable content now have checksums. | Review: the bit rot tests covered the home only. Reproduced with the command. |
+| A corrupt `state.sqlite` failed every command with the advice to run `verify --repair`, which did not look at it. | The same. |
 | Not fixed: two devices that each know the other as the only holder can both evict a file before they next meet. No offline check can see that; `docs/files.md` states it. | Review. |

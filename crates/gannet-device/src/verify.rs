@@ -23,7 +23,7 @@ pub struct VerifyReport {
 }
 
 impl Device {
-    /// Rechecks every signature, predecessor, block and tree index on disk.
+    /// Rechecks every signature, predecessor, block, tree index and working directory record on disk.
     ///
     /// A damaged block is reported and dropped, so that it is never served and a sync fetches it again.
     pub fn verify(&self) -> Result<VerifyReport> {
@@ -37,6 +37,7 @@ impl Device {
         if report.errors.is_empty() {
             for repository in self.list_repositories()? {
                 report.record_damage(verify_tree(&repository))?;
+                report.record_damage(repository.verify_workdir_state())?;
             }
         }
         let blocks = self.get_block_store().and_then(|store| Ok(store.verify()?));
@@ -60,6 +61,18 @@ impl Device {
         repaired.extend(blocks.dropped_blocks.iter().map(describe_damaged_block));
         if blocks.is_index_rebuilt {
             repaired.push("the block index was corrupt".into());
+        }
+        for repository in self.list_repositories()? {
+            match repository.verify_workdir_state() {
+                Err(error) if error.is_damage() => {
+                    repository.reset_workdir_state()?;
+                    let id = repository.get_id();
+                    repaired.push(format!(
+                        "the working directory records of repository {id} were damaged"
+                    ));
+                }
+                result => result?,
+            }
         }
         let needs_sync = !repaired.is_empty();
         for repository in self.list_repositories()? {

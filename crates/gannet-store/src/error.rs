@@ -30,7 +30,9 @@ pub enum StoreError {
         expected: u32,
     },
     /// Stored data failed a checksum or a consistency check.
-    #[error("the store is damaged: {description}; run `gannet verify --repair`")]
+    #[error(
+        "the store is damaged: {description}; run `gannet verify --repair`, or restart a relay with --repair"
+    )]
     Damaged { description: String },
     /// A stored block was unreadable or did not match its id, and was removed from the index.
     #[error(

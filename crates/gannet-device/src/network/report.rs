@@ -274,6 +274,15 @@ impl SyncReport {
             }
             if let count @ 1.. = outcome.blocks.refused_root_count {
                 let verdict = outcome.blocks.refusal.unwrap_or(Verdict::Deferred);
+                let has_content_relay = |repository| {
+                    outcomes.iter().any(|other| {
+                        other.is_complete_relay_of(repository)
+                            && !other.plan.operations_only.contains(repository)
+                    })
+                };
+                let plan = &outcome.plan;
+                let is_covered =
+                    (plan.repositories.difference(&plan.operations_only)).all(has_content_relay);
                 self.add_problem(
                     SyncProblem::ContentRefused {
                         remote,

@@ -21,6 +21,7 @@ mod json_file;
 mod plan;
 mod record;
 mod refill;
+mod repair;
 mod restore;
 mod scan;
 mod selection;

@@ -12,6 +12,7 @@ use gannet_store::{
     sqlite::{Database, Schema},
 };
 use rusqlite::{Connection, OptionalExtension, Row};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
     filesystem::FileStat,
@@ -20,13 +21,15 @@ use super::{
 use crate::{Base, BlockContent, CONFLICT_MARKER, ContentRef, TreePath, content::Digest};
 
 type Result<T> = std::result::Result<T, StoreError>;
+type Checksum = [u8; 8];
 
 const SCHEMA: Schema = Schema {
-    version: 1,
+    version: 2,
     statements: &["
         CREATE TABLE files (path TEXT PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
         CREATE TABLE contents (
-            size INTEGER, digest BLOB, root BLOB NOT NULL, key BLOB NOT NULL, PRIMARY KEY (size, digest)) WITHOUT ROWID;
+            size INTEGER, digest BLOB, root BLOB NOT NULL, key BLOB NOT NULL, checksum BLOB NOT NULL,
+            PRIMARY KEY (size, digest)) WITHOUT ROWID;
         CREATE TABLE pending (path TEXT PRIMARY KEY, reason TEXT) WITHOUT ROWID;
         CREATE TABLE variables (name INTEGER PRIMARY KEY, value BLOB NOT NULL);
     "],
@@ -72,6 +75,12 @@ impl State {
         Database::open(path, SCHEMA).map(Self)
     }
 
+    /// Fails with [`StoreError::Damaged`] unless the database and every record are intact.
+    pub fn verify(&self) -> Result<()> {
+        self.0.check_integrity()?;
+        self.for_each_record(|_, _| {})
+    }
+
     pub fn get_variable(&self, variable: Variable) -> Result<Option<Vec<u8>>> {
         self.0.read(|connection| {
             let mut query =
@@ -104,7 +113,7 @@ impl State {
                 .into_iter()
                 .map(|path| {
                     let bytes = query.query_row([path], |row| row.get(0)).optional()?;
-                    bytes.map(decode_record).transpose()
+                    bytes.map(|bytes| decode_record(path, bytes)).transpose()
                 })
                 .collect()
         })
@@ -119,7 +128,7 @@ impl State {
         self.for_each_row("", |path, record| {
             visit(
                 TreePath::new_unchecked(path),
-                decode_record(record.to_vec())?,
+                decode_record(path, record.to_vec())?,
             );
             Ok(())
         })
@@ -129,7 +138,7 @@ impl State {
         let mut bases = CopyBases::new();
         self.for_each_row("", |path, record| {
             if path.contains(CONFLICT_MARKER) {
-                let base = decode_record(record.to_vec())?.base;
+                let base = decode_record(path, record.to_vec())?.base;
                 bases
                     .entry(base.source_path.clone())
                     .or_default()
@@ -170,16 +179,20 @@ impl State {
     /// Returns the blocks that a file with this content was last recorded with, even if it is gone.
     pub fn find_content(&self, size: u64, digest: &Digest) -> Result<Option<BlockContent>> {
         self.0.read(|connection| {
-            let mut query = connection
-                .prepare_cached("SELECT root, key FROM contents WHERE size = ? AND digest = ?")?;
+            let mut query = connection.prepare_cached(
+                "SELECT root, key, checksum FROM contents WHERE size = ? AND digest = ?",
+            )?;
             let content = query.query_row((size as i64, digest), |row| {
-                Ok(BlockContent {
+                let content = BlockContent {
                     root: BlockId(row.get(0)?),
                     key: row.get(1)?,
                     digest: *digest,
-                })
+                };
+                // A damaged row only costs encrypting the content again.
+                let checksum: Checksum = row.get(2)?;
+                Ok((checksum == compute_content_checksum(&content)).then_some(content))
             });
-            Ok(content.optional()?)
+            Ok(content.optional()?.flatten())
         })
     }
 
@@ -259,7 +272,7 @@ impl State {
 fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Result<()> {
     let mut replace = connection.prepare_cached("REPLACE INTO files VALUES (?, ?)")?;
     let mut delete = connection.prepare_cached("DELETE FROM files WHERE path = ?")?;
-    let mut remember = connection.prepare_cached("REPLACE INTO contents VALUES (?, ?, ?, ?)")?;
+    let mut remember = connection.prepare_cached("REPLACE INTO contents VALUES (?, ?, ?, ?, ?)")?;
     let mut bytes = Vec::new();
     for (path, record) in &update.records {
         match record {
@@ -270,10 +283,12 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
                         content.digest,
                         content.root.0,
                         content.key,
+                        compute_content_checksum(content),
                     ))?;
                 }
                 bytes.clear();
                 record.encode(&mut bytes);
+                bytes.extend(compute_checksum(path.as_bytes(), &bytes));
                 replace.execute((path.as_str(), &bytes))?
             }
             None => delete.execute([path.as_str()])?,
@@ -303,8 +318,27 @@ fn get_columns<'a>(row: &'a Row) -> rusqlite::Result<(&'a str, &'a [u8])> {
     Ok((row.get_ref(0)?.as_str()?, row.get_ref(1)?.as_blob()?))
 }
 
-fn decode_record(bytes: Vec<u8>) -> Result<Record> {
-    Record::decode(&mut Reader::new(bytes)).map_err(describe_damage)
+fn decode_record(path: &str, bytes: Vec<u8>) -> Result<Record> {
+    match bytes.split_last_chunk() {
+        Some((record, checksum)) if *checksum == compute_checksum(path.as_bytes(), record) => {
+            Record::decode(&mut Reader::new(bytes)).map_err(describe_damage)
+        }
+        _ => Err(describe_damage(format_args!(
+            "the record of {path:?} fails its checksum"
+        ))),
+    }
+}
+
+/// SQLite does not detect bit rot, and a record under a wrong path would be committed as a deletion.
+fn compute_checksum(key: &[u8], value: &[u8]) -> Checksum {
+    xxh3_64_with_seed(value, xxh3_64(key)).to_le_bytes()
+}
+
+fn compute_content_checksum(content: &BlockContent) -> Checksum {
+    compute_checksum(
+        &content.digest,
+        [content.root.0, content.key].as_flattened(),
+    )
 }
 
 fn describe_damage(cause: impl std::fmt::Display) -> StoreError {

@@ -380,3 +380,17 @@ fn sync_warns_of_a_file_that_is_still_being_written() {
     });
     output.assert_stderr_contains("\"sensor.log\" is still being written");
 }
+
+#[test]
+fn an_operations_only_relay_does_not_replace_one_that_refuses_content() {
+    let environment = Environment::new();
+    let full_relay = environment.start_relay_with("full", &["--block-quota", "1kB"]);
+    let metered_relay = environment.start_relay("metered");
+    let [alice] = environment.create_team(&full_relay, ["alice"]);
+    alice.run_ok(&["remote", "add", &metered_relay.url, "--operations-only"]);
+    alice.write_file("scan.bin", generate_bytes(1, 100_000));
+    alice
+        .run(&["sync"])
+        .assert_status(3)
+        .assert_stderr_contains("did not store the content");
+}

@@ -1,5 +1,6 @@
 //! The working directory never loses work.
 
+mod damaged_state;
 mod edits;
 #[cfg(target_os = "linux")]
 mod faults;

@@ -111,8 +111,40 @@ A replayed first flight can only repeat a push of signed segments, and its answe
 refuses it anyway. A timestamp would close the gap after a restart, but clocks may be decades apart. The first flight is not forward secret;
 what it holds is known to the relay, whose key would have to be stolen.
 
+## Delayed first flights
+
+The guess was that duplicates of one first flight from changing ports would fill a key's 64 connections. They do not: the replay cache
+admits one. But 64 different flights that arrive late do. Each held its connection for 15 s, and the device's next sync was refused 8 times.
+
+| Option | Outcome |
+|---|---|
+| Serve a connection only once it is confirmed | Costs every sync a round trip. Not built. |
+| Count only confirmed connections | The limit would no longer bound file descriptors or work. Not built. |
+| **At a limit, replace the oldest unconfirmed connection** | No refusal. A grace period of 3 s keeps an overload from aborting honest handshakes, so that a refusal stays cheap. |
+
+A TCP client used the session key only at its next write, up to 5 s later, so it now confirms with an empty record of 18 bytes.
+
+## UDP that fails after the handshake
+
+Every new connection passed the handshake and chose UDP again. Times are for an upload of 1 MB at 100 ms and 20 Mbit/s, in a debug
+build, one run each (`gannet-device/tests/network/udp_faults.rs`):
+
+| Middlebox | Before | After |
+|---|---|---|
+| Passes 8 datagrams | Failed after 75 s | 5.6 s |
+| Passes 60 datagrams | Unfinished after 6 minutes | 6.2 s |
+| Drops datagrams above 1,000 bytes | 2.5 s, with the smaller packet size | 2.5 s |
+| Drops datagrams above 300 bytes | Failed after 20 s | 5.5 s |
+| The same from the relay only (a clone) | Failed after 40 s | 5.5 s |
+| Changes the source port every 6 datagrams | Failed after 20 s | 2.3 s |
+
+Changing to TCP after any stall would be simpler, but outages are the common case, and each would cost the faster transport. So a stall only
+starts a TCP probe. Silence is not enough as the sign of a stall, since pings pass where stream data does not; the server's backlog flag now
+covers unacknowledged data, so that the client can tell. A background UDP probe cannot decide when to return, because these firewalls pass
+a short probe. A live connection is instead replaced every 10 minutes, which costs about 4 s each time while UDP stays blocked.
+
 ## Not tested
 
 No real radio link was available. Wi-Fi aggregation and token-bucket policers can make the first train look faster than the link; the jump is
-capped at 640 KiB per round trip for that reason. A network that lets the UDP handshake pass and then drops UDP is not detected, and needs `GANNET_TRANSPORT=tcp`.
+capped at 640 KiB per round trip for that reason.
 With a queue of 3% of a round trip, one flow takes 74% beside CUBIC's 8% in the simulator.

@@ -3,7 +3,9 @@
 mod harness;
 mod interruptions;
 mod liars;
+mod middlebox;
 mod mirrors;
 mod peers;
 mod relay;
 mod relay_storage;
+mod udp_faults;

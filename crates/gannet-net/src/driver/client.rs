@@ -14,7 +14,7 @@ use gannet_sync::{
     blocks::PeerKind,
     session::{ExchangeError, Initiator, InitiatorEvent, Refusal, Session},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     BlockLane, ConnectionError, ConnectionState, Hello, Measurement, PartyKind, Peer,
@@ -26,7 +26,10 @@ use super::{
     stall::Expectation,
     turns::TurnTaker,
 };
-use crate::{blocks::BlockLink, transport::connect};
+use crate::{blocks::BlockLink, transport::Fallback};
+
+/// The idle timeouts after which a live connection that fell back to TCP is replaced, to try UDP again.
+const FALLBACK_TIMEOUT_FACTOR: u32 = 30;
 
 struct Client<'a> {
     context: &'a Arc<RemoteContext>,
@@ -58,10 +61,11 @@ struct Presumption {
     has_nothing_to_push: bool,
 }
 
-/// Connects and syncs until the context's `stop` is set, which returns `Ok`.
+/// Connects and syncs until the context's `stop` is set or UDP is due for a retry. Both return `Ok`.
 pub(super) async fn run_client(
     context: &Arc<RemoteContext>,
     connect_timeout: Duration,
+    fallback: &Fallback,
 ) -> Result<(), ConnectionError> {
     let (plan, node) = (&context.plan, &context.node);
     let (wire, endpoints, close) = Wire::new(plan.options.clone());
@@ -76,17 +80,24 @@ pub(super) async fn run_client(
         drop(result_sender.send(reason));
         result
     };
+    let mut is_udp_retry_due = false;
+    let wait_for_udp_retry = async {
+        fallback.wait_until_used().await;
+        sleep(FALLBACK_TIMEOUT_FACTOR * plan.options.idle_timeout).await;
+        is_udp_retry_due = true;
+    };
     // On a stop the wire ends first, so that the session stores what it has received.
     let closer = async {
         tokio::select! {
             () = context.wait_for_stop() => drop(close),
+            () = wait_for_udp_retry, if context.policy == RetryPolicy::Live => drop(close),
             reason = result_receiver => send_close_reason(close, reason.ok().flatten()),
         }
     };
-    let wire = wire.run(connect(&plan.url, &node.identity, connect_timeout));
+    let wire = wire.run(fallback.connect(&plan.url, &node.identity, connect_timeout));
     let (wire_result, session_result, ()) = tokio::join!(wire, session, closer);
     match merge_results(wire_result, session_result) {
-        Err(ConnectionError::Closed) if *context.stop.borrow() => Ok(()),
+        Err(ConnectionError::Closed) if *context.stop.borrow() || is_udp_retry_due => Ok(()),
         result => result,
     }
 }

@@ -4,6 +4,7 @@
 //! [`Remote`] keeps one outgoing connection synced, and [`sync_remotes`] runs one sync with several.
 //! `docs/connections.md` describes the framing, the timeouts and the scheduling.
 
+mod admission;
 mod changes;
 mod client;
 mod control;
@@ -24,6 +25,7 @@ mod turns;
 mod unauthorized;
 mod wire;
 
+pub use admission::{CONFIRMATION_GRACE_PERIOD, MAX_CONNECTIONS_PER_KEY};
 pub use changes::{ChangeFeed, Subscription};
 pub use control::{CloseReason, ControlMessage, Hello, PROTOCOL_VERSION, PartyKind};
 pub use error::{ConnectionError, RepositoryError};
@@ -34,7 +36,7 @@ pub use options::{ConnectionOptions, Counter, DEFAULT_IDLE_TIMEOUT, TrafficCount
 pub use remote::{ConnectionState, Remote, RemotePlan, RemoteStatus, RetryPolicy};
 pub use replica::{MemoryReplica, Replica, WriteCallback};
 pub use scheduler::run_blocking;
-pub use server::{Authorizer, MAX_CONNECTIONS_PER_KEY, Server};
+pub use server::{Authorizer, Server};
 pub use sync::{FAILOVER_TIMEOUT, RemoteOutcome, SyncDelegate, SyncSettings, sync_remotes};
 pub use unauthorized::MAX_UNAUTHORIZED_BYTES;
 pub use wire::{Wire, WireEndpoints, WireStatus, refuse_connection};

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     blocks::{BlockLink, LinkReport, TransferError},
-    transport::TransportError,
+    transport::{ConnectionEnd, Fallback, TransportError},
     url::RemoteUrl,
 };
 
@@ -271,18 +271,34 @@ impl RemoteContext {
         }
     }
 
+    fn mark_disconnected(&self, error: Option<ConnectionError>) {
+        self.update_status(|status| {
+            status.state = ConnectionState::Connecting;
+            status.is_waiting = false;
+            status.error = error.map(Arc::new);
+        });
+    }
+
     async fn run_attempts(self: Arc<Self>) {
         // A panic must not leave the coordinator waiting.
         let _stopped = MarkStoppedOnDrop(&self);
         let (mut backoff, mut window_start) = (self.create_backoff(), None);
         let (mut progress, mut has_contact) = ((0, 0, 0), false);
+        let mut fallback = Fallback::default();
         for attempt_index in 0u32.. {
             // A lost handshake packet is resent ever more rarely, so later attempts start over sooner.
             let is_short = !attempt_index.is_multiple_of(4);
             let connect_timeout = self.plan.options.idle_timeout / if is_short { 4 } else { 1 };
             let start_time = Instant::now();
-            let Err(error) = run_client(&self, connect_timeout).await else {
-                return;
+            let result = run_client(&self, connect_timeout, &fallback).await;
+            has_contact |= fallback.record_end(classify_end(&result));
+            let error = match result {
+                Ok(()) if *self.stop.borrow() => return,
+                Ok(()) => {
+                    self.mark_disconnected(None);
+                    continue;
+                }
+                Err(error) => error,
             };
             let (counters, status) = (&self.plan.options.counters, self.status.borrow().clone());
             let was_connected = status.state == ConnectionState::Connected;
@@ -324,11 +340,7 @@ impl RemoteContext {
             if self.policy == RetryPolicy::Live && (was_connected || attempt_index == 0) {
                 tracing::warn!(remote = %self.plan.url, %error, "remote is disconnected");
             }
-            self.update_status(|status| {
-                status.state = ConnectionState::Connecting;
-                status.is_waiting = false;
-                status.error = Some(Arc::new(error));
-            });
+            self.mark_disconnected(Some(error));
             tokio::select! {
                 () = sleep(delay), if should_retry => {}
                 () = self.sync_request.notified(), if should_retry => {}
@@ -360,6 +372,14 @@ impl Drop for MarkStoppedOnDrop<'_> {
 fn add_jitter(delay: Duration) -> Duration {
     let fraction = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
     delay.mul_f64(0.5 + fraction / 2.0)
+}
+
+fn classify_end(result: &Result<(), ConnectionError>) -> ConnectionEnd {
+    match result {
+        Err(ConnectionError::Transport(TransportError::UdpBlocked)) => ConnectionEnd::UdpBlocked,
+        Err(error) if is_cut(error) => ConnectionEnd::Reset,
+        _ => ConnectionEnd::Other,
+    }
 }
 
 fn is_cut(error: &ConnectionError) -> bool {

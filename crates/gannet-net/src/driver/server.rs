@@ -1,7 +1,6 @@
 //! Accepts connections and answers them with a responder.
 
 use std::{
-    collections::HashMap,
     pin::pin,
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
@@ -20,7 +19,11 @@ use tokio::{
 
 use super::{
     BlockLane, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement, Node, Peer,
-    Wire, WireEndpoints, refuse_connection, runner::SessionRunner, stall::Expectation,
+    Wire, WireEndpoints,
+    admission::{Admission, ConnectionPermit},
+    refuse_connection,
+    runner::SessionRunner,
+    stall::Expectation,
     unauthorized::UnauthorizedInput,
 };
 use crate::{
@@ -28,8 +31,6 @@ use crate::{
     transport::{Connection, Listener},
 };
 
-/// The most connections of one key. A device has one per process, and cut ones last until they time out.
-pub const MAX_CONNECTIONS_PER_KEY: usize = 64;
 /// The most refusals that are being delivered. Further connections are closed without a reason.
 const MAX_PENDING_REFUSALS: usize = 1024;
 /// What a refused initiator is told.
@@ -67,22 +68,8 @@ pub struct Server<A> {
     node: Arc<Node>,
     authorizer: A,
     options: ConnectionOptions,
-    max_connection_count: usize,
-    counts: watch::Sender<ConnectionCounts>,
+    admission: Admission,
     unauthorized_bytes: Arc<AtomicUsize>,
-}
-
-/// The connections that are being served, from all listeners.
-#[derive(Default)]
-struct ConnectionCounts {
-    total: usize,
-    by_key: HashMap<PeerKey, usize>,
-}
-
-/// Counts one connection until it is dropped.
-struct ConnectionPermit {
-    counts: watch::Sender<ConnectionCounts>,
-    key: PeerKey,
 }
 
 impl<A: Authorizer> Server<A> {
@@ -97,15 +84,14 @@ impl<A: Authorizer> Server<A> {
             node,
             authorizer,
             options,
-            max_connection_count,
-            counts: watch::Sender::default(),
+            admission: Admission::new(max_connection_count),
             unauthorized_bytes: Arc::default(),
         })
     }
 
     /// Returns the number of connections that are being served.
     pub fn get_connection_count(&self) -> usize {
-        self.counts.borrow().total
+        self.admission.get_connection_count()
     }
 
     /// Serves until `shutdown` completes. It then refuses new connections, and closes each open one
@@ -121,7 +107,8 @@ impl<A: Authorizer> Server<A> {
                 Some(_) = connections.join_next() => {}
                 Some(_) = refusals.join_next() => {}
                 connection = listener.accept() => {
-                    if let Some(permit) = self.admit_connection(connection.get_peer_key()) {
+                    let (key, confirmation) = (connection.get_peer_key(), connection.get_confirmation());
+                    if let Some(permit) = self.admission.admit_connection(key, confirmation) {
                         connections.spawn(self.clone().serve_connection(connection, permit, stop_receiver.clone()));
                     } else {
                         (self.node.monitor)(Measurement::Overloaded);
@@ -135,10 +122,9 @@ impl<A: Authorizer> Server<A> {
         }
         stop_sender.send_replace(true);
         let drain = async {
-            let mut counts = self.counts.subscribe();
             while self.get_connection_count() > 0 {
                 tokio::select! {
-                    _ = counts.changed() => {}
+                    () = self.admission.wait_until_empty() => {}
                     connection = listener.accept(), if refusals.len() < MAX_PENDING_REFUSALS => {
                         refusals.spawn(refuse_connection(connection, CloseReason::ShuttingDown));
                     }
@@ -153,43 +139,36 @@ impl<A: Authorizer> Server<A> {
         }
     }
 
-    fn admit_connection(&self, key: PeerKey) -> Option<ConnectionPermit> {
-        let is_admitted = self.counts.send_if_modified(|counts| {
-            let has_room = counts.total < self.max_connection_count
-                && counts.by_key.get(&key) < Some(&MAX_CONNECTIONS_PER_KEY);
-            if has_room {
-                counts.total += 1;
-                *counts.by_key.entry(key).or_default() += 1;
-            }
-            has_room
-        });
-        is_admitted.then(|| ConnectionPermit {
-            counts: self.counts.clone(),
-            key,
-        })
-    }
-
     async fn serve_connection(
         self: Arc<Self>,
         connection: Connection,
-        _permit: ConnectionPermit,
+        mut permit: ConnectionPermit,
         stop: watch::Receiver<bool>,
     ) {
         let (key, address) = (connection.get_peer_key(), connection.get_remote_address());
         let (wire, endpoints, close) = Wire::new(self.options.clone());
         let input = UnauthorizedInput::new(self.unauthorized_bytes.clone());
         *endpoints.status.unauthorized_input.lock() = Some(input);
+        let (reason_sender, reason_receiver) = oneshot::channel();
         let session = async {
             let result = self.run_responder(key, endpoints, stop).await;
             let reason = match &result {
                 Ok(()) => Some(CloseReason::ShuttingDown),
                 Err(error) => error.get_close_reason(),
             };
-            send_close_reason(close, reason);
+            send_close_reason(reason_sender, reason);
             result
         };
-        let (wire_result, session_result) =
-            tokio::join!(wire.run(async { Ok(connection) }), session);
+        // On a replacement the wire ends first, so that the session stores what it has received.
+        let closer = async {
+            let reason = tokio::select! {
+                reason = reason_receiver => reason.ok(),
+                () = permit.wait_until_replaced() => Some(OVERLOADED),
+            };
+            send_close_reason(close, reason);
+        };
+        let (wire_result, session_result, ()) =
+            tokio::join!(wire.run(async { Ok(connection) }), session, closer);
         match merge_results(wire_result, session_result) {
             Ok(()) | Err(ConnectionError::Closed) => {}
             Err(error) => {
@@ -322,17 +301,6 @@ impl<A: Authorizer> Server<A> {
                 runner.get_session().notify_changed(repository);
             }
         }
-    }
-}
-
-impl Drop for ConnectionPermit {
-    fn drop(&mut self) {
-        self.counts.send_modify(|counts| {
-            counts.total -= 1;
-            if let Some(count @ 2..) = counts.by_key.remove(&self.key) {
-                counts.by_key.insert(self.key, count - 1);
-            }
-        });
     }
 }
 

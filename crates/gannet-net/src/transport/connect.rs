@@ -13,14 +13,16 @@ use std::{
 
 use gannet_core::PeerKey;
 use tokio::{
+    io::AsyncWriteExt,
     net::TcpStream,
-    sync::Notify,
+    sync::{Notify, SetOnce},
     time::{Instant, timeout, timeout_at},
 };
 
 use super::{
-    ByteCounters, Connection, Identity, TransportError,
+    ByteCounters, Confirmation, Connection, Identity, TransportError,
     early_data::{EarlyData, Established, spawn_connection},
+    fallback::{Choice, Fallback},
     noise_tcp, tcp, tls, udp,
 };
 use crate::url::RemoteUrl;
@@ -35,6 +37,10 @@ const LOCAL_NETWORK_RTT: Duration = Duration::from_millis(1);
 /// Bounds on the time for which an open TCP connection waits for UDP's handshake.
 const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(50);
 const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(2);
+/// The time for which UDP waits for TCP to connect, after it has failed on the previous connection.
+const PREFERRED_TCP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time in which a TCP probe must complete its handshake.
+const TCP_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How a client connects. A [`Listener`](super::Listener) accepts all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,6 +68,8 @@ struct Dialer {
     counters: ByteCounters,
     early_data: EarlyData,
     is_tcp_accepted: AtomicBool,
+    prefers_tcp: bool,
+    choice: Arc<SetOnce<Choice>>,
 }
 
 /// Connects to the server at `url`, which must hold the key `url.pin`, as `identity`.
@@ -74,8 +82,7 @@ pub async fn connect(
     identity: &Identity,
     timeout: Duration,
 ) -> Result<Connection, TransportError> {
-    let setting = std::env::var_os("GANNET_TRANSPORT").unwrap_or_default();
-    connect_with_protocol(url, identity, timeout, setting.to_string_lossy().parse()?).await
+    Fallback::default().connect(url, identity, timeout).await
 }
 
 /// Like [`connect`], with `protocol` in place of the environment's setting.
@@ -84,6 +91,36 @@ pub async fn connect_with_protocol(
     identity: &Identity,
     timeout: Duration,
     protocol: Protocol,
+) -> Result<Connection, TransportError> {
+    open_connection(url, identity, timeout, protocol, &Fallback::default()).await
+}
+
+impl Fallback {
+    /// Like [`connect`], but tries TCP first if UDP failed after the previous connection's handshake.
+    pub async fn connect(
+        &self,
+        url: &RemoteUrl,
+        identity: &Identity,
+        timeout: Duration,
+    ) -> Result<Connection, TransportError> {
+        let setting = std::env::var_os("GANNET_TRANSPORT").unwrap_or_default();
+        open_connection(
+            url,
+            identity,
+            timeout,
+            setting.to_string_lossy().parse()?,
+            self,
+        )
+        .await
+    }
+}
+
+async fn open_connection(
+    url: &RemoteUrl,
+    identity: &Identity,
+    timeout: Duration,
+    protocol: Protocol,
+    fallback: &Fallback,
 ) -> Result<Connection, TransportError> {
     let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
     let addresses = timeout_at(deadline, resolve_host(url))
@@ -118,6 +155,8 @@ pub async fn connect_with_protocol(
             counters: counters.clone(),
             early_data,
             is_tcp_accepted: AtomicBool::new(false),
+            prefers_tcp: fallback.prefers_tcp,
+            choice: fallback.choice.clone(),
         };
         async move {
             let outcome = timeout_at(deadline, dialer.establish(protocol, stream)).await;
@@ -133,6 +172,7 @@ pub async fn connect_with_protocol(
         peer_key: url.pin,
         remote_address,
         counters,
+        confirmation: Confirmation::create_set(),
     })
 }
 
@@ -144,7 +184,7 @@ impl Dialer {
     ) -> Result<Established, TransportError> {
         match (stream, protocol) {
             (Some(stream), _) => self.run_tcp_attempt(stream).await,
-            (None, Protocol::Udp) => self.run_udp_attempt().await,
+            (None, Protocol::Udp) => Ok(self.run_udp_attempt().await?.0),
             (None, _) => self.race_protocols().await,
         }
     }
@@ -157,6 +197,11 @@ impl Dialer {
         if let Ok(stream) = timeout(LOCAL_NETWORK_RTT, &mut dial).await {
             return self.run_tcp_attempt(stream?).await;
         }
+        if self.prefers_tcp
+            && let Ok(stream) = timeout(PREFERRED_TCP_TIMEOUT, &mut dial).await
+        {
+            return self.run_fallback_attempt(stream?).await;
+        }
         let udp_failed = Notify::new();
         let mut tcp_attempt = pin!(async {
             let stream = dial.await;
@@ -164,13 +209,18 @@ impl Dialer {
                 .elapsed()
                 .clamp(MIN_FALLBACK_DELAY, MAX_FALLBACK_DELAY);
             let _ = timeout(delay, udp_failed.notified()).await;
-            self.run_tcp_attempt(stream?).await
+            self.run_fallback_attempt(stream?).await
         });
         tokio::select! {
             biased;
             outcome = self.run_udp_attempt() => match outcome {
                 Err(error) if error.is_retryable() => udp_failed.notify_one(),
-                outcome => return outcome,
+                Err(error) => return Err(error),
+                Ok((established, monitor)) => {
+                    self.record_choice(Choice::Udp { handshake_time: Instant::now() });
+                    self.start_monitor(monitor);
+                    return Ok(established);
+                }
             },
             outcome = &mut tcp_attempt => return outcome,
         }
@@ -183,10 +233,37 @@ impl Dialer {
         self.early_data.clone().run_attempt(attempt).await
     }
 
-    async fn run_udp_attempt(&self) -> Result<Established, TransportError> {
-        let attempt =
+    async fn run_fallback_attempt(&self, stream: TcpStream) -> Result<Established, TransportError> {
+        let established = self.run_tcp_attempt(stream).await?;
+        self.record_choice(Choice::Tcp);
+        Ok(established)
+    }
+
+    async fn run_udp_attempt(&self) -> Result<(Established, udp::PathMonitor), TransportError> {
+        let (attempt, monitor) =
             udp::start_attempt(self.addresses[0], &self.identity, self.pin, &self.counters)?;
-        self.early_data.clone().run_attempt(attempt).await
+        Ok((self.early_data.clone().run_attempt(attempt).await?, monitor))
+    }
+
+    fn record_choice(&self, choice: Choice) {
+        self.choice.set(choice).expect("only one attempt completes");
+    }
+
+    /// The probe is a whole handshake, since a proxy or a stopped server's kernel also accepts TCP.
+    fn start_monitor(&self, monitor: udp::PathMonitor) {
+        let (addresses, identity) = (self.addresses.clone(), self.identity.clone());
+        let (pin, counters) = (self.pin, self.counters.clone());
+        tokio::spawn(async move {
+            let run_handshake = || async {
+                let stream = tcp::dial_any(addresses.clone()).await?;
+                let mut attempt = noise_tcp::start_attempt(stream, &identity, pin, &counters)?;
+                attempt.writer.flush().await?;
+                attempt.handshake.await
+            };
+            let probe_tcp =
+                || async { matches!(timeout(TCP_PROBE_TIMEOUT, run_handshake()).await, Ok(Ok(_))) };
+            monitor.detect_blocking(probe_tcp).await
+        });
     }
 }
 

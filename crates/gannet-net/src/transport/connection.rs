@@ -6,7 +6,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     task::{Context, Poll},
 };
@@ -30,7 +30,13 @@ pub struct Connection {
     pub(super) peer_key: PeerKey,
     pub(super) remote_address: SocketAddr,
     pub(super) counters: ByteCounters,
+    pub(super) confirmation: Confirmation,
 }
+
+/// Whether the client has used the session keys, which a delayed or replayed first flight cannot do.
+/// Clones share the flag.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Confirmation(Arc<AtomicBool>);
 
 /// Bytes that a connection has passed to and from its sockets, including the handshake and
 /// encryption overhead. Clones share the counts and outlive the connection.
@@ -59,9 +65,28 @@ impl Connection {
         self.counters.clone()
     }
 
+    pub(crate) fn get_confirmation(&self) -> Confirmation {
+        self.confirmation.clone()
+    }
+
     /// Splits the connection into halves for separate tasks. It closes when both are dropped.
     pub fn into_split(self) -> (ConnectionReader, ConnectionWriter) {
         (self.reader, self.writer)
+    }
+}
+
+impl Confirmation {
+    /// Returns a flag that is already set, for a client's side and for a handshake without early data.
+    pub(super) fn create_set() -> Self {
+        Self(Arc::new(true.into()))
+    }
+
+    pub fn set(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
     }
 }
 

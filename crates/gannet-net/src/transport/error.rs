@@ -46,6 +46,9 @@ pub enum TransportError {
     /// The other side closed the connection before the handshake completed.
     #[error("the connection was closed during the handshake")]
     ClosedDuringHandshake,
+    /// A UDP connection stalled while the server answered over TCP.
+    #[error("the network stopped passing UDP; the next connection uses TCP")]
+    UdpBlocked,
     /// A web server answered.
     #[error(
         "received an HTTP response instead of a Gannet handshake; a captive portal intercepts the connection, or the port belongs to a web server"

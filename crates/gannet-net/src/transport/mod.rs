@@ -4,6 +4,7 @@ mod connect;
 mod connection;
 mod early_data;
 mod error;
+mod fallback;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod identity;
@@ -17,9 +18,11 @@ pub mod tls;
 mod udp;
 
 pub use connect::{Protocol, connect, connect_with_protocol};
+pub(crate) use connection::Confirmation;
 pub use connection::{ByteCounters, Connection, ConnectionReader, ConnectionWriter};
 pub use early_data::MAX_EARLY_BYTES;
 pub use error::TransportError;
+pub(crate) use fallback::{ConnectionEnd, Fallback};
 pub use identity::Identity;
 pub use listener::{HANDSHAKE_TIMEOUT, Listener, MAX_PENDING_HANDSHAKES};
 pub use udp::{IDLE_TIMEOUT, MAX_UNVALIDATED_CONNECTIONS};

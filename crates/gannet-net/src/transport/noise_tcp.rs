@@ -99,6 +99,7 @@ pub(super) async fn accept(
     writer.flush().await?;
     let reader = RecordReader::new(source, accepted.keys.receiving, Some(accepted.early_key));
     Ok(Connection {
+        confirmation: reader.get_confirmation(),
         reader: Box::new(reader),
         writer: Box::new(writer),
         peer_key: accepted.peer_key,

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use super::{
-    TransportError,
+    Confirmation, TransportError,
     noise::{TAG_BYTES, TrafficKey},
 };
 
@@ -33,6 +33,8 @@ pub(super) struct RecordReader<R> {
     key: TrafficKey,
     /// A server's key for the client's first records. It is dropped at the first record under `key`.
     early_key: Option<TrafficKey>,
+    /// Set by the first authentic record under `key`.
+    confirmation: Confirmation,
     record_count: u64,
     buffer: Vec<u8>,
     /// The part of `buffer` that is decrypted and unread.
@@ -59,12 +61,17 @@ impl<R: AsyncRead + Unpin> RecordReader<R> {
             source,
             key,
             early_key,
+            confirmation: Confirmation::default(),
             record_count: 0,
             buffer: vec![0; READ_BUFFER_BYTES.start],
             plaintext: 0..0,
             ciphertext: 0..0,
             has_failed: false,
         }
+    }
+
+    pub fn get_confirmation(&self) -> Confirmation {
+        self.confirmation.clone()
     }
 
     /// Decrypts the next record if all of it is buffered and it is authentic.
@@ -83,6 +90,9 @@ impl<R: AsyncRead + Unpin> RecordReader<R> {
         let opened = key.and_then(|key| key.open_in_place(self.record_count, header, sealed));
         self.has_failed = opened.is_none();
         opened?;
+        if header_value & EARLY_FLAG == 0 {
+            self.confirmation.set();
+        }
         self.record_count += 1;
         let start = self.ciphertext.start + HEADER_BYTES;
         self.plaintext = start..start + length;
@@ -155,6 +165,24 @@ impl<W: AsyncWrite + Unpin> RecordWriter<W> {
         }
     }
 
+    /// Changes to the session key if it has just arrived, and returns whether it did.
+    fn adopt_session_key(&mut self) -> bool {
+        let Some(Ok(key)) = self.session_key.as_mut().map(oneshot::Receiver::try_recv) else {
+            return false;
+        };
+        (self.key, self.session_key) = (key, None);
+        true
+    }
+
+    fn append_record(&mut self, plaintext: &[u8]) {
+        let flag = self.session_key.as_ref().map_or(0, |_| EARLY_FLAG);
+        let header = (plaintext.len() as u16 | flag).to_be_bytes();
+        self.output.extend_from_slice(&header);
+        self.key
+            .seal(self.record_count, &header, plaintext, &mut self.output);
+        self.record_count += 1;
+    }
+
     fn poll_send_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while self.sent_byte_count < self.output.len() {
             let unsent = &self.output[self.sent_byte_count..];
@@ -177,21 +205,14 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for RecordWriter<W> {
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         ready!(this.poll_send_output(context))?;
-        if let Some(Ok(key)) = this.session_key.as_mut().map(oneshot::Receiver::try_recv) {
-            (this.key, this.session_key) = (key, None);
-        }
-        let flag = this.session_key.as_ref().map_or(0, |_| EARLY_FLAG);
+        this.adopt_session_key();
         let accepted = &bytes[..bytes.len().min(MAX_WRITE_BYTES)];
         let record_count = accepted.len().div_ceil(MAX_RECORD_PLAINTEXT_BYTES);
         this.output
             .reserve(accepted.len() + record_count * (HEADER_BYTES + TAG_BYTES));
         // Records of equal size avoid a tiny last one.
         for plaintext in accepted.chunks(accepted.len().div_ceil(record_count.max(1)).max(1)) {
-            let header = (plaintext.len() as u16 | flag).to_be_bytes();
-            this.output.extend_from_slice(&header);
-            this.key
-                .seal(this.record_count, &header, plaintext, &mut this.output);
-            this.record_count += 1;
+            this.append_record(plaintext);
         }
         if let Poll::Ready(Err(error)) = this.poll_send_output(context) {
             return Poll::Ready(Err(error));
@@ -200,6 +221,10 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for RecordWriter<W> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // An empty record confirms the handshake for a client that has nothing more to send.
+        if self.adopt_session_key() {
+            self.append_record(&[]);
+        }
         self.poll_send_output(context)
     }
 
@@ -249,6 +274,24 @@ mod tests {
             assert!(result.is_err(), "bit {bit_index}");
             assert_eq!(plaintext, b"early"[..expected_length]);
         }
+    }
+
+    #[tokio::test]
+    async fn flush_confirms_the_handshake_only_after_the_session_key_has_arrived() {
+        let (sender, receiver) = oneshot::channel();
+        let early_key = TrafficKey::new(EARLY_SECRET);
+        let mut writer = RecordWriter::new(Vec::new(), Vec::new(), early_key, Some(receiver));
+        writer.write_all(b"early").await.unwrap();
+        let mut is_confirmed_after_flush = async || {
+            writer.flush().await.unwrap();
+            let [key, early_key] = [SESSION_SECRET, EARLY_SECRET].map(TrafficKey::new);
+            let mut reader = RecordReader::new(&writer.destination[..], key, Some(early_key));
+            assert_eq!(reader.read_to_end(&mut Vec::new()).await.unwrap(), 5);
+            reader.get_confirmation().is_set()
+        };
+        assert!(!is_confirmed_after_flush().await);
+        assert!(sender.send(TrafficKey::new(SESSION_SECRET)).is_ok());
+        assert!(is_confirmed_after_flush().await);
     }
 
     #[tokio::test]

@@ -21,7 +21,7 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::{ByteCounters, Connection, Identity, TransportError, tcp::Counted};
+use super::{ByteCounters, Confirmation, Connection, Identity, TransportError, tcp::Counted};
 
 /// The first byte that a TLS client sends.
 pub(super) const HANDSHAKE_RECORD_TYPE: u8 = 22;
@@ -119,6 +119,7 @@ fn create_connection(
         peer_key,
         remote_address,
         counters,
+        confirmation: Confirmation::create_set(),
     })
 }
 

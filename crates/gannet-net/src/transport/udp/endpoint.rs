@@ -17,7 +17,7 @@ use super::{
     packet::PacketCipher,
     socket::{Datagram, Socket},
 };
-use crate::transport::{ByteCounters, TransportError, noise::TAG_BYTES};
+use crate::transport::{ByteCounters, Confirmation, TransportError, noise::TAG_BYTES};
 
 /// The time in which a client must confirm the handshake, and so its address.
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -49,7 +49,10 @@ pub(super) struct Path {
 /// What waits for the peer to confirm the handshake.
 pub(super) enum Validation {
     AwaitingServer(oneshot::Sender<Result<(), TransportError>>),
-    AwaitingClient { _permit: OwnedSemaphorePermit },
+    AwaitingClient {
+        _permit: OwnedSemaphorePermit,
+        confirmation: Confirmation,
+    },
     Done,
 }
 
@@ -109,6 +112,9 @@ impl Endpoint {
         };
         self.counters.add_received(packet.size);
         if self.cipher.is_confirmed() {
+            if let Validation::AwaitingClient { confirmation, .. } = &self.validation {
+                confirmation.set();
+            }
             self.flow.validate_address();
             self.end_validation(Ok(()));
         }
@@ -150,6 +156,11 @@ impl Endpoint {
             deadline = deadline.min(self.flow.get_activity_deadline());
         }
         self.start_time + deadline
+    }
+
+    /// Returns [`Flow::get_wait_start`] as an instant.
+    pub fn get_wait_start(&self) -> Option<Instant> {
+        Some(self.start_time + self.flow.get_wait_start()?)
     }
 
     /// Closes the connection as soon as what was written has been delivered.

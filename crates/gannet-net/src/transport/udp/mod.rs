@@ -7,6 +7,7 @@ mod endpoint;
 mod flow;
 #[cfg(fuzzing)]
 pub(super) mod fuzzing;
+mod monitor;
 mod packet;
 mod server;
 mod socket;
@@ -27,6 +28,7 @@ use super::{
 };
 use endpoint::{Endpoint, Path, Validation};
 pub use flow::IDLE_TIMEOUT;
+pub(super) use monitor::PathMonitor;
 use packet::{PROLOGUE, PacketCipher};
 pub use server::MAX_UNVALIDATED_CONNECTIONS;
 pub(super) use server::{Router, run_server};
@@ -39,7 +41,7 @@ pub(super) fn start_attempt(
     identity: &Identity,
     pin: PeerKey,
     counters: &ByteCounters,
-) -> Result<Attempt, TransportError> {
+) -> Result<(Attempt, PathMonitor), TransportError> {
     let (initiator, request, early_key) = Initiator::start(identity, pin, PROLOGUE)?;
     let local_address = match address {
         SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
@@ -64,14 +66,16 @@ pub(super) fn start_attempt(
     );
     let (reader, writer, task) = stream::create_stream(endpoint, Source::Socket(socket));
     tokio::spawn(task);
+    let monitor = PathMonitor(reader.get_endpoint());
     let handshake = async move {
         let outcome = outcome
             .await
             .map_err(|_| TransportError::ClosedDuringHandshake)?;
         outcome.map(|()| reader as ConnectionReader)
     };
-    Ok(Attempt {
+    let attempt = Attempt {
         writer,
         handshake: Box::pin(handshake),
-    })
+    };
+    Ok((attempt, monitor))
 }

@@ -19,7 +19,7 @@ use super::{
     stream::{Source, create_stream},
 };
 use crate::transport::{
-    ByteCounters, Connection,
+    ByteCounters, Confirmation, Connection,
     noise::{self, Rejection, Responder},
 };
 
@@ -205,7 +205,7 @@ impl Context {
             }
         };
         let (peer_key, remote_address) = (accepted.peer_key, datagram.remote_address);
-        let counters = ByteCounters::default();
+        let (counters, confirmation) = (ByteCounters::default(), Confirmation::default());
         let mut endpoint = Endpoint::new(
             Path {
                 socket: self.socket.clone(),
@@ -215,6 +215,7 @@ impl Context {
             PacketCipher::for_server(connection_id, accepted),
             Validation::AwaitingClient {
                 _permit: arrival.permit,
+                confirmation: confirmation.clone(),
             },
             counters.clone(),
             datagram.arrival_time,
@@ -230,6 +231,7 @@ impl Context {
             peer_key,
             remote_address,
             counters,
+            confirmation,
         });
         Some(task)
     }

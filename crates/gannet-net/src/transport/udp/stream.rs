@@ -5,7 +5,7 @@
 use std::{
     io,
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, Waker},
     time::Instant,
 };
@@ -34,6 +34,8 @@ pub(super) enum Source {
 
 pub(super) struct Reader(Arc<Shared>);
 pub(super) struct Writer(Arc<Shared>);
+/// Reaches the endpoint without keeping the connection open.
+pub(super) struct WeakEndpoint(Weak<Shared>);
 /// Fails the connection if the task is dropped with its runtime.
 struct TaskGuard(Arc<Shared>);
 
@@ -100,6 +102,25 @@ async fn run_task(guard: TaskGuard, mut source: Source) {
             () = shared.deadline_changed.notified() => Ok(()),
             () = &mut timer => Ok(()),
         };
+    }
+}
+
+impl Reader {
+    pub fn get_endpoint(&self) -> WeakEndpoint {
+        WeakEndpoint(Arc::downgrade(&self.0))
+    }
+}
+
+impl WeakEndpoint {
+    /// Calls `update` and sends what is then due. Returns `None` if the connection has ended.
+    pub fn update<T>(&self, update: impl FnOnce(&mut Endpoint) -> T) -> Option<T> {
+        let shared = self.0.upgrade()?;
+        let mut state = shared.state.lock();
+        state.endpoint.error.is_none().then(|| {
+            let value = update(&mut state.endpoint);
+            shared.transmit(&mut state);
+            value
+        })
     }
 }
 

@@ -12,6 +12,7 @@ mod send_buffer;
 mod sent_packets;
 #[cfg(test)]
 mod simulation;
+mod stall;
 mod tail_repair;
 #[cfg(test)]
 mod tests;
@@ -94,6 +95,7 @@ pub(super) struct Flow {
     controller: RateController,
     pacer: Pacer,
     transmission: transmit::State,
+    stall: stall::State,
     /// Whether the peer has shown that it receives at its address. A server sends little until then.
     is_address_validated: bool,
     /// A server's count of the connections from its client's address that are uploading.
@@ -117,6 +119,7 @@ impl Flow {
             controller: RateController::new(),
             pacer: Pacer::new(),
             transmission: transmit::State::default(),
+            stall: stall::State::default(),
             is_address_validated: role == Role::Client,
             uploader_count: 1,
             has_peer_backlog: false,
@@ -254,6 +257,7 @@ impl Flow {
         let max_ack_delay = self.get_max_ack_delay();
         self.received_packets
             .insert(packet.number, packet.size, time, &frame, max_ack_delay);
+        self.update_wait(time);
         Ok(())
     }
 

@@ -51,6 +51,7 @@ pub(super) struct State {
     /// When a packet in flight was last acknowledged or a probe was sent, and the probes since.
     progress_time: Duration,
     probe_count: u32,
+    is_probe_requested: bool,
     advertised_offset: u64,
     /// The first packet with stream data for which no repair symbols were built.
     first_unprotected_number: Option<u64>,
@@ -75,6 +76,11 @@ impl State {
 impl Flow {
     pub fn get_next_packet_number(&self) -> u64 {
         self.transmission.next_number
+    }
+
+    /// Makes a ping due now.
+    pub fn request_probe(&mut self) {
+        self.transmission.is_probe_requested = true;
     }
 
     /// Appends the plaintext of the next packet to `output`, or returns `false` if none is due.
@@ -111,7 +117,13 @@ impl Flow {
         };
         let last_send_time = self.transmission.last_send_time;
         frame.is_back_to_back = last_send_time.is_some_and(|time| now <= time + BACK_TO_BACK_GAP);
-        frame.has_backlog = self.send_buffer.count_unsent_bytes() > 0;
+        frame.has_backlog = match (self.role, &frame.body) {
+            (Role::Client, _) | (_, Body::Repair { .. }) => {
+                self.send_buffer.count_unsent_bytes() > 0
+            }
+            // This tells a client that gets only small packets that it is missing others.
+            (Role::Server, _) => !self.is_delivered(),
+        };
         let start = output.len();
         frame.encode(output);
         self.record_packet(&frame, span, output.len() - start + overhead_bytes, now);
@@ -298,6 +310,7 @@ impl Flow {
         state.next_number += 1;
         if frame.body.elicits_ack() {
             state.last_send_time = Some(now);
+            self.stall.record_transmission(now);
             self.pacer.consume(size);
             self.sent_packets.insert(SentPacket {
                 number: state.next_number - 1,
@@ -313,6 +326,7 @@ impl Flow {
     fn record_probe(&mut self, now: Duration) {
         let state = &mut self.transmission;
         state.progress_time = now;
+        state.is_probe_requested = false;
         if self.sent_packets.get_oldest_send_time().is_some() {
             state.probe_count += 1;
         }
@@ -324,7 +338,8 @@ impl Flow {
     /// Returns when to send a ping, whose acknowledgement reveals losses, the window, or a lost peer.
     fn get_probe_deadline(&self) -> Option<Duration> {
         let state = &self.transmission;
-        let Some(last_send_time) = state.last_send_time else {
+        let Some(last_send_time) = state.last_send_time.filter(|_| !state.is_probe_requested)
+        else {
             return Some(Duration::ZERO);
         };
         let timeout = self

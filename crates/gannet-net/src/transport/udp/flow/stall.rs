@@ -1,0 +1,52 @@
+//! Measures for how long a flow has waited for its path without a result.
+
+use std::time::Duration;
+
+use super::Flow;
+
+/// A wait of this time plus [`STALL_ROUND_TRIP_COUNT`] round trips is not explained by random loss.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const STALL_ROUND_TRIP_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct State {
+    wait_start: Option<Duration>,
+    /// The stream bytes delivered in both directions, as of the last packet.
+    delivered_bytes: u64,
+}
+
+impl State {
+    /// Records that a packet that elicits an acknowledgement left at `now`.
+    pub fn record_transmission(&mut self, now: Duration) {
+        self.wait_start.get_or_insert(now);
+    }
+}
+
+impl Flow {
+    /// Returns since when no packet has been answered, or outstanding stream data has not advanced.
+    pub fn get_wait_start(&self) -> Option<Duration> {
+        self.stall.wait_start
+    }
+
+    /// Returns the wait after which the flow counts as stalled.
+    pub fn get_stall_timeout(&self) -> Duration {
+        let round_trip = self.sent_packets.get_round_trip();
+        MIN_STALL_TIMEOUT
+            + STALL_ROUND_TRIP_COUNT * round_trip.map_or(Duration::ZERO, |rtt| rtt.smoothed)
+    }
+
+    /// Updates the wait after a packet that arrived at `time`.
+    pub(super) fn update_wait(&mut self, time: Duration) {
+        let acknowledged_offset = self.send_buffer.get_acknowledged_offset();
+        let delivered_bytes = acknowledged_offset + self.receive_buffer.get_contiguous_offset();
+        // With unread bytes, the peer may be waiting for the window and not for the path.
+        let has_outstanding_data = self.send_buffer.get_sent_offset() > acknowledged_offset
+            || (self.has_peer_backlog && self.count_readable_bytes() == 0);
+        let state = &mut self.stall;
+        let wait_start = state
+            .wait_start
+            .filter(|_| delivered_bytes == state.delivered_bytes);
+        state.wait_start = has_outstanding_data.then_some(wait_start.unwrap_or(time));
+        state.delivered_bytes = delivered_bytes;
+    }
+}

@@ -3,10 +3,11 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    path::{Path, PathBuf},
-    thread,
-    time::{Duration, Instant},
+    path::PathBuf,
+    time::Duration,
 };
+
+use gannet_store::filesystem::LockedFile;
 
 use super::DaemonError;
 use crate::{Device, Error, Result, home::replace_private_file};
@@ -16,13 +17,15 @@ const PAGE_URL_FILE_NAME: &str = "daemon.url";
 const SYNC_REQUEST_FILE_NAME: &str = "daemon.sync";
 /// How long a starting daemon waits for the lock, which [`is_running`] holds for an instant.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns whether a daemon is running on the home of `device`.
 pub fn is_running(device: &Device) -> Result<bool> {
     let path = device.get_home().join(LOCK_FILE_NAME);
     match File::open(&path) {
-        Ok(file) => Ok(!check_locked(file.try_lock_shared(), &path)?),
+        Ok(file) => match file.try_lock_shared() {
+            Err(TryLockError::Error(error)) => Err(Error::from_io("lock", &path)(error)),
+            attempt => Ok(attempt.is_err()),
+        },
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
         Err(error) => Err(Error::from_io("open", &path)(error)),
     }
@@ -53,7 +56,7 @@ pub fn request_sync(device: &Device) -> Result<()> {
 /// The right to be the one daemon of a home.
 pub(super) struct HomeControl {
     home: PathBuf,
-    _lock: File,
+    _lock: LockedFile,
 }
 
 impl HomeControl {
@@ -61,14 +64,10 @@ impl HomeControl {
         device.get_layout().create()?;
         let home = device.get_home().to_owned();
         let path = home.join(LOCK_FILE_NAME);
-        let lock = File::create(&path).map_err(Error::from_io("create", &path))?;
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        while !check_locked(lock.try_lock(), &path)? {
-            if Instant::now() > deadline {
-                return Err(DaemonError::AlreadyRunning { home }.into());
-            }
-            thread::sleep(LOCK_POLL_INTERVAL);
-        }
+        let lock = LockedFile::try_acquire(&path, LOCK_TIMEOUT);
+        let Some(lock) = lock.map_err(Error::from_io("lock", &path))? else {
+            return Err(DaemonError::AlreadyRunning { home }.into());
+        };
         // Only a daemon that was killed leaves one.
         let _ = fs::remove_file(home.join(PAGE_URL_FILE_NAME));
         Ok(Self { home, _lock: lock })
@@ -88,14 +87,5 @@ impl Drop for HomeControl {
     fn drop(&mut self) {
         // A leftover file is ignored, since the lock is free.
         let _ = fs::remove_file(self.home.join(PAGE_URL_FILE_NAME));
-    }
-}
-
-/// Returns whether an attempt to lock `path` succeeded.
-fn check_locked(attempt: Result<(), TryLockError>, path: &Path) -> Result<bool> {
-    match attempt {
-        Ok(()) => Ok(true),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error)) => Err(Error::from_io("lock", path)(error)),
     }
 }

@@ -65,11 +65,7 @@ impl Workdir {
         let lost_bases = self.find_lost_bases()?;
         let pending: BTreeMap<_, _> = self.state.list_pending()?.into_iter().collect();
         let current = (tree.get_cursor()?, selection.compute_digest());
-        let stored = self
-            .state
-            .decode_variable(Variable::CheckoutCursor, |reader| {
-                Ok((TreeCursor::decode(reader)?, reader.read_array()?))
-            })?;
+        let stored = self.state.get_checkout_cursor()?;
         let changed_paths = match &stored {
             Some((cursor, digest)) if *digest == current.1 && lost_bases.is_empty() => {
                 tree.list_changed_paths(cursor)?

@@ -18,7 +18,9 @@ use super::{
     filesystem::FileStat,
     record::{Record, decode_stat},
 };
-use crate::{Base, BlockContent, CONFLICT_MARKER, ContentRef, TreePath, content::Digest};
+use crate::{
+    Base, BlockContent, CONFLICT_MARKER, ContentRef, TreeCursor, TreePath, content::Digest,
+};
 
 type Result<T> = std::result::Result<T, StoreError>;
 type Checksum = [u8; 8];
@@ -78,7 +80,19 @@ impl State {
     /// Fails with [`StoreError::Damaged`] unless the database and every record are intact.
     pub fn verify(&self) -> Result<()> {
         self.0.check_integrity()?;
+        // Only a query notices a damaged column name.
+        self.find_content(0, &Digest::default())?;
+        self.list_pending()?;
+        self.get_checkout_cursor()?;
+        self.decode_variable(Variable::RecordCursor, TreeCursor::decode)?;
         self.for_each_record(|_, _| {})
+    }
+
+    /// Returns [`Variable::CheckoutCursor`], with the digest of the selection that it is valid for.
+    pub fn get_checkout_cursor(&self) -> Result<Option<(TreeCursor, [u8; 32])>> {
+        self.decode_variable(Variable::CheckoutCursor, |reader| {
+            Ok((TreeCursor::decode(reader)?, reader.read_array()?))
+        })
     }
 
     pub fn get_variable(&self, variable: Variable) -> Result<Option<Vec<u8>>> {

@@ -148,8 +148,10 @@ impl BlockStore {
                         .with_path("measure", &lease.path)?
                         .len();
                     report.recovered_block_count += self.adopt_blocks(&lease, 0..length)?;
+                    drop(lease);
+                    // A pack that was in use was not scanned, so the index may lack its blocks.
+                    self.delete_pack_if_empty(&pack)?;
                 }
-                self.delete_pack_if_empty(&pack)?;
             }
         }
         let mut lost_blocks = Vec::new();

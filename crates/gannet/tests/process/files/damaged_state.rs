@@ -36,6 +36,15 @@ fn flipped_bit_in_a_recorded_path_deletes_no_file() {
 }
 
 #[test]
+fn damaged_column_name_is_repaired() {
+    check_repair(|path| {
+        let database = rusqlite::Connection::open(path).unwrap();
+        let statement = "ALTER TABLE variables RENAME COLUMN value TO walue";
+        database.execute_batch(statement).unwrap();
+    });
+}
+
+#[test]
 fn corrupt_database_is_repaired() {
     check_repair(|path| {
         // Closing the last connection moves the write-ahead log into the database.

@@ -20,4 +20,8 @@
 | A removed remote still counted as a known copy, so `evict` could drop the only one. | Review, then reproduced with the command. |
 | One flipped bit in a recorded path made that path a missing file. The intact file adopted the version, and the same commit deleted it on every device. Records and reusable content now have checksums. | Review: the bit rot tests covered the home only. Reproduced with the command. |
 | A corrupt `state.sqlite` failed every command with the advice to run `verify --repair`, which did not look at it. | The same. |
+| `verify` passed damaged column names and cursors that failed every sync. | 2,000 random bit flips in `state.sqlite`: none changed a file or the history, and 14 were not repaired. Now 2 are not; they change the format version, which is refused. |
+| `restore` reported a deleted file as restored and did not write it, if it was unpinned. | Trying combinations of commands. |
+| `resolve` kept the last committed content, and reported success, when the file's edit could not be committed. | The same. |
+| `evict .` in a subdirectory evicted the whole repository. | The same. |
 | Not fixed: two devices that each know the other as the only holder can both evict a file before they next meet. No offline check can see that; `docs/files.md` states it. | Review. |

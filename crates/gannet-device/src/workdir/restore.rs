@@ -3,8 +3,8 @@
 use gannet_core::OperationId;
 
 use super::{
-    CheckoutReport, CommitOptions, Locked, Workdir, WorkdirError, state::StateUpdate,
-    versions::LiveVersions, walk::Scope,
+    CheckoutReport, CommitOptions, CommitReport, Locked, SkipReason, Workdir, WorkdirError,
+    plan::Task, state::StateUpdate, versions::LiveVersions, walk::Scope,
 };
 use crate::{Base, Edit, FileData, FileEntry, Repository, Result, Tree, TreePath};
 
@@ -76,7 +76,7 @@ impl Repository {
         }
         report.file_count = restored.len();
         if let Some(locked) = &locked {
-            let mut update = StateUpdate::default();
+            let mut missing_paths = Vec::new();
             for (path, _) in locked.workdir.scan(&scope, &Default::default())?.missing {
                 if entries
                     .binary_search_by(|entry| entry.path.cmp(&path))
@@ -86,12 +86,10 @@ impl Repository {
                         .binary_search_by(|(entry, _)| entry.path.cmp(&path))
                         .is_ok();
                     report.file_count += usize::from(!is_counted);
-                    update.records.push((path.clone(), None));
-                    update.pending.push((path, None));
+                    missing_paths.push(path);
                 }
             }
-            locked.workdir.state.apply(&update)?;
-            report.checkout = locked.checkout(None)?;
+            report.checkout = locked.undo_deletions(missing_paths)?;
         }
         Ok(report)
     }
@@ -133,10 +131,18 @@ impl Repository {
         };
         let mut shown_base = None;
         if let Some(locked) = &locked {
-            report.operation_ids = locked.save_edits(
+            let commit = locked.save_edits(
                 &Scope::from_paths(paths.iter().map(|path| path.as_str())),
                 true,
             )?;
+            let mut skipped = commit.skipped.into_iter().filter(|skipped| {
+                skipped.reason.is_error() || skipped.reason == SkipReason::BeingWritten
+            });
+            if let Some(first) = skipped.next() {
+                let count = 1 + skipped.count();
+                return Err(WorkdirError::NotCommitted { first, count }.into());
+            }
+            report.operation_ids = commit.operation_ids;
             shown_base = locked
                 .workdir
                 .state
@@ -204,12 +210,42 @@ impl Repository {
 
 impl Locked<'_> {
     /// Commits the edits in `scope`.
-    fn save_edits(&self, scope: &Scope, includes_deletions: bool) -> Result<Vec<OperationId>> {
+    fn save_edits(&self, scope: &Scope, includes_deletions: bool) -> Result<CommitReport> {
         let options = CommitOptions {
             scope: Some(scope),
             allow_mass_deletion: true,
             ..CommitOptions::default()
         };
-        Ok(self.commit(&options, includes_deletions)?.operation_ids)
+        self.commit(&options, includes_deletions)
+    }
+
+    /// Runs a checkout that also writes the missing files at `paths`, whether or not they are pinned.
+    fn undo_deletions(&self, paths: Vec<TreePath>) -> Result<CheckoutReport> {
+        let repository = &self.workdir.repository;
+        let (tree, selection) = (repository.get_tree()?, repository.get_selection()?);
+        let (mut update, mut unpinned) = (StateUpdate::default(), Vec::new());
+        for path in paths {
+            unpinned.extend(
+                tree.get_file(&path)?
+                    .filter(|entry| !selection.contains(entry)),
+            );
+            update.records.push((path.clone(), None));
+            update.pending.push((path, None));
+        }
+        drop(tree);
+        self.workdir.state.apply(&update)?;
+        unpinned.sort_by_key(|entry| entry.size);
+        let tasks = unpinned.iter().map(|entry| Task {
+            path: entry.path.clone(),
+            record: None,
+            entry: Some(entry.clone()),
+            has_lost_base: false,
+            has_moved_base: false,
+        });
+        let blocked = self.run_tasks(&Vec::from_iter(tasks), None, None)?.blocked;
+        let mut report = self.checkout(None)?;
+        report.blocked.extend(blocked);
+        repository.require_contents(&unpinned)?;
+        Ok(report)
     }
 }

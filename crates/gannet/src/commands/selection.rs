@@ -16,7 +16,8 @@ use crate::{
 
 pub fn pin_files(context: &mut Context, pattern: &str) -> Result<()> {
     let target = context.get_target()?;
-    apply_selection(context, &target, &target.repository.pin(pattern)?)?;
+    let selection = target.repository.pin(&resolve_pattern(&target, pattern)?)?;
+    apply_selection(context, &target, &selection)?;
     context
         .ui
         .print_note("Content that is not here yet arrives with the next `gannet sync`.");
@@ -25,7 +26,10 @@ pub fn pin_files(context: &mut Context, pattern: &str) -> Result<()> {
 
 pub fn unpin_files(context: &mut Context, pattern: &str) -> Result<()> {
     let target = context.get_target()?;
-    apply_selection(context, &target, &target.repository.unpin(pattern)?)?;
+    let selection = target
+        .repository
+        .unpin(&resolve_pattern(&target, pattern)?)?;
+    apply_selection(context, &target, &selection)?;
     context
         .ui
         .print_note("Content that is here stays until `gannet evict`.");
@@ -37,7 +41,7 @@ pub fn evict_files(context: &mut Context, arguments: &EvictArguments) -> Result<
     let options = build_options(&arguments.eviction);
     let report = target.repository.evict(
         target.open_workdir()?.as_ref(),
-        &arguments.selection.pattern,
+        &resolve_pattern(&target, &arguments.selection.pattern)?,
         &options,
     )?;
     print_eviction(context.ui, &report, &options)
@@ -60,6 +64,23 @@ pub fn compact_store(context: &mut Context, arguments: &CompactArguments) -> Res
             .compact(&target.require_workdir()?, &options)?,
         &options,
     )
+}
+
+/// Anchors `.`, and a pattern that starts with `./`, at the current directory.
+fn resolve_pattern(target: &Target, pattern: &str) -> Result<String> {
+    let is_relative = pattern == "." || pattern.starts_with("./");
+    let Some(directory) = target.resolve_prefix(is_relative.then_some("."))? else {
+        return Ok(pattern.to_owned());
+    };
+    let mut resolved = String::from("/");
+    for character in directory.chars() {
+        resolved.extend("\\*?[]{}".contains(character).then_some('\\'));
+        resolved.push(character);
+    }
+    Ok(format!(
+        "{resolved}/{}",
+        pattern.get(2..).unwrap_or_default()
+    ))
 }
 
 fn apply_selection(context: &mut Context, target: &Target, selection: &Selection) -> Result<()> {

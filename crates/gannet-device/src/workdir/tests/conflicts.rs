@@ -228,3 +228,20 @@ fn file_renamed_over_an_equal_one_that_another_device_deleted_is_kept() {
     converge(&left, &right);
     assert_eq!(right.list_texts(), ["same"]);
 }
+
+#[test]
+fn resolve_fails_if_the_file_to_keep_cannot_be_committed() {
+    let [left, right] = create_replicas();
+    left.write_file("note", "left");
+    right.write_file("note", "right");
+    converge(&left, &right);
+    left.write_file("note", "merged");
+    left.write_file(IGNORE_FILE_NAME, "[z-a]");
+    let repository = left.get_repository();
+    let result = repository.resolve_conflict(Some(&left.workdir), &parse_path("note"), None);
+    assert!(matches!(
+        result,
+        Err(Error::Workdir(WorkdirError::NotCommitted { .. }))
+    ));
+    assert_eq!(repository.get_status().unwrap().conflicts.len(), 1);
+}

@@ -119,3 +119,35 @@ fn compact_stores_about_one_byte_per_working_byte() {
     assert!(measure_disk_use(&bob) > 8 * SIZE);
     assert!(bob.run_ok(&["cat", "video"]).stdout == generate_bytes(1, 4 * SIZE));
 }
+
+#[test]
+fn restore_brings_back_a_deleted_file_that_is_unpinned() {
+    let environment = Environment::new();
+    let alice = environment.create_device("alice");
+    let content = generate_bytes(1, 10_000);
+    alice.write_file("scan.bin", &content);
+    alice.run_ok(&["init"]);
+    alice.commit();
+    alice.run_ok(&["unpin", "scan.bin"]);
+    alice.remove_file("scan.bin");
+    assert_eq!(alice.run_json(&["restore", "."])["file_count"], 1);
+    assert!(alice.read_file("scan.bin") == Some(content));
+}
+
+#[test]
+fn pattern_that_starts_with_a_dot_component_is_relative_to_the_current_directory() {
+    let environment = Environment::new();
+    let alice = environment.create_device("alice");
+    for path in ["a", "site [1]/a", "site [1]/b"] {
+        alice.write_file(path, path);
+    }
+    alice.run_ok(&["init"]);
+    alice.commit();
+    alice.run_ok(&["-C", "site [1]", "evict", "./a"]);
+    assert_eq!(
+        Vec::from_iter(alice.read_files().keys()),
+        ["a", "site [1]/b"]
+    );
+    alice.run_ok(&["-C", "site [1]", "evict", "."]);
+    assert_eq!(Vec::from_iter(alice.read_files().keys()), ["a"]);
+}

@@ -8,6 +8,8 @@ use std::{
 
 /// More changed paths than this are replaced by one scan of the whole directory.
 const MAX_PENDING_PATHS: usize = 10_000;
+/// The time without a further deletion after which deletions are committed.
+pub(super) const REMOVAL_DELAY: Duration = Duration::from_secs(1);
 
 /// What happened to a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,7 @@ impl ChangeKind {
             // A copy in progress is not worth a version; a log that stays open gets one a minute.
             Self::InProgress => (Duration::from_secs(2), Duration::from_secs(60)),
             // A recursive deletion must be seen whole, or it passes the mass deletion check in parts.
-            Self::Removal => (Duration::from_secs(1), Duration::from_secs(600)),
+            Self::Removal => (REMOVAL_DELAY, Duration::from_secs(600)),
         }
     }
 }

@@ -4,7 +4,10 @@ use std::error::Error as _;
 
 use gannet_core::RepositoryId;
 
-use super::{Services, debounce::Scope};
+use super::{
+    Services,
+    debounce::{REMOVAL_DELAY, Scope},
+};
 use crate::{
     Error, Result,
     workdir::{self, CommitOptions, Workdir},
@@ -79,6 +82,8 @@ impl Job {
         let report = workdir.commit(&CommitOptions {
             scope: scope.as_ref(),
             is_before_sync: true,
+            // The debouncer has already waited for the deletions among changed paths.
+            deletion_rescan_delay: (self.scope == Some(Scope::Everything)).then_some(REMOVAL_DELAY),
             progress: Some(&|progress| {
                 services
                     .schedule

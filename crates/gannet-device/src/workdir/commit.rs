@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     sync::OnceLock,
+    time::Duration,
 };
 
 use gannet_core::{OperationId, codec::Writer};
@@ -39,6 +40,8 @@ const MIN_INDEXED_COMMIT_FILES: usize = 1000;
 const MIN_MASS_DELETION_COUNT: u64 = 20;
 /// Deleting this many files is a mass deletion however many remain.
 const MAX_UNCONFIRMED_DELETION_COUNT: u64 = 1000;
+/// The most repeated scans of one commit, so that continuous deletions do not stall it.
+const MAX_DELETION_RESCANS: usize = 3;
 /// Deletions that follow each other within this time count together.
 const DELETION_WINDOW_NS: u64 = 10_000_000_000;
 
@@ -54,6 +57,9 @@ pub struct CommitOptions<'a> {
     /// Whether a sync follows. Files whose versions a restored home has lost then wait for that
     /// sync, which usually brings the versions back.
     pub is_before_sync: bool,
+    /// If set, a scan that finds further files missing is repeated after this time, so that a recursive
+    /// deletion in progress reaches the mass deletion check whole.
+    pub deletion_rescan_delay: Option<Duration>,
     /// Receives the bytes read.
     pub progress: Option<ProgressCallback<'a>>,
 }
@@ -106,7 +112,7 @@ impl Workdir {
     pub fn commit(&self, options: &CommitOptions) -> Result<CommitReport> {
         let locked = self.lock()?;
         let report = locked.commit(options, true)?;
-        if options.is_before_sync && options.scope.is_none() {
+        if options.is_before_sync && options.scope.is_none_or(Scope::is_all) {
             // The commit stands. Whatever this cannot rebuild, such as on a reader, stays wanted from holders.
             let _ = locked.refill_blocks();
         }
@@ -133,7 +139,17 @@ impl Locked<'_> {
         } else {
             &lost_bases
         };
-        let mut scan = workdir.scan(options.scope.unwrap_or(&Scope::all()), forced_paths)?;
+        let run_scan = || workdir.scan(options.scope.unwrap_or(&Scope::all()), forced_paths);
+        let (mut scan, mut missing_count, mut rescan_count) = (run_scan()?, 0, 0);
+        while let Some(delay) = options.deletion_rescan_delay
+            && scan.missing.len() > missing_count
+            && rescan_count < MAX_DELETION_RESCANS
+        {
+            std::thread::sleep(delay);
+            reach_fault_point()?;
+            (missing_count, rescan_count) = (scan.missing.len(), rescan_count + 1);
+            scan = run_scan()?;
+        }
         if !includes_deletions {
             scan.missing.clear();
         }

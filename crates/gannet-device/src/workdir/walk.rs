@@ -102,6 +102,10 @@ impl Scope {
         }))
     }
 
+    pub(super) fn is_all(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// Returns disjoint paths that make up the scope. The empty path is the root.
     pub(super) fn list_roots(&self) -> Vec<&str> {
         match &self.0 {
@@ -147,7 +151,7 @@ pub(super) fn walk(workdir: &Workdir, scope: &Scope) -> Result<Listing, StoreErr
         path: "",
         rules: None,
         is_ignored: false,
-        is_in_scope: scope.0.is_none(),
+        is_in_scope: scope.is_all(),
     };
     visit.list_directory(&workdir.root)
 }

@@ -428,3 +428,24 @@ fn lost_blocks_that_no_one_else_holds_are_rebuilt_from_the_working_file() {
     }
     converge(&left, &right);
 }
+
+#[test]
+fn scan_that_overlaps_a_recursive_deletion_sees_it_whole() {
+    let [local] = create_replicas();
+    for index in 0..30 {
+        local.write_file(&format!("data/{index}"), index.to_string());
+    }
+    local.commit();
+    local.remove_file("data/0");
+    let directory = local.get_path("data");
+    let options = CommitOptions {
+        deletion_rescan_delay: Some(Duration::ZERO),
+        ..CommitOptions::default()
+    };
+    run_with_faults(
+        usize::MAX,
+        move |_| _ = fs::remove_dir_all(&directory),
+        || local.workdir.commit(&options),
+    );
+    assert_eq!(local.list_tree_paths().len(), 30);
+}

@@ -16,4 +16,3 @@
 | The relays of `demo` inherited `GANNET_MIRRORS`, and would have mirrored an operator's real relay. | Review |
 | A relay that refused content counted as replaced by an operations-only one, so `sync` exited with status 0 although no relay held the content. | Review, then `field_use::an_operations_only_relay_does_not_replace_one_that_refuses_content` |
 | A full scan of the daemon that overlapped the start of an `rm -r` committed its first deletions, here 4 of 500, since only events were debounced. | One failure of `daemon::a_mass_deletion_waits_for_confirmation` under load |
-| The daemon never rebuilt lost blocks from working files: its full scan passes a scope, and only a commit without one did that. | Review, then `daemon::blocks_lost_before_their_upload_are_rebuilt_from_the_working_file` |

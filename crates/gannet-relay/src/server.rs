@@ -1,12 +1,6 @@
 //! Starting and stopping a relay.
 
-use std::{
-    fs::{self, File, TryLockError},
-    net::SocketAddr,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fs, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use gannet_core::transfer::BlockStorage;
 use gannet_net::{
@@ -15,7 +9,7 @@ use gannet_net::{
     transport::Listener,
     url::RemoteUrl,
 };
-use gannet_store::{BlockStore, BlockStoreOptions, Store};
+use gannet_store::{BlockStore, BlockStoreOptions, Store, filesystem::LockedFile};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::TcpListener,
@@ -37,7 +31,6 @@ use crate::{
 const LOCK_FILE_NAME: &str = "relay.lock";
 /// The time for which a start waits for a relay that is still exiting.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The most file descriptors that are kept from connections, for the stores and for handshakes.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
 /// Each runtime takes six file descriptors. Further cores run only bulk steps and block jobs.
@@ -52,7 +45,7 @@ pub struct Relay {
     /// Each serves a share of the connections. The first also runs the background tasks.
     runtimes: Vec<Runtime>,
     // Declared last: the stores close with the runtimes, before the lock is released.
-    _lock: File,
+    _lock: LockedFile,
 }
 
 /// What a relay serves from.
@@ -236,25 +229,13 @@ fn create_runtimes() -> std::io::Result<Vec<Runtime>> {
     (0..runtime_count).map(|_| builder.build()).collect()
 }
 
-fn lock_directory(directory: &Path) -> Result<File, RelayError> {
-    let create = || {
-        fs::create_dir_all(directory).and_then(|()| File::create(directory.join(LOCK_FILE_NAME)))
-    };
-    let file = create().map_err(describe_directory(directory))?;
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::Error(cause)) => return Err(describe_directory(directory)(cause)),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                std::thread::sleep(LOCK_POLL_INTERVAL);
-            }
-            Err(TryLockError::WouldBlock) => {
-                let path = directory.to_owned();
-                return Err(RelayError::DataDirectoryInUse { path });
-            }
-        }
-    }
+fn lock_directory(directory: &Path) -> Result<LockedFile, RelayError> {
+    fs::create_dir_all(directory)
+        .and_then(|()| LockedFile::try_acquire(&directory.join(LOCK_FILE_NAME), LOCK_TIMEOUT))
+        .map_err(describe_directory(directory))?
+        .ok_or_else(|| RelayError::DataDirectoryInUse {
+            path: directory.to_owned(),
+        })
 }
 
 fn describe_directory(path: &Path) -> impl FnOnce(std::io::Error) -> RelayError {

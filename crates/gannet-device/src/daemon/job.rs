@@ -74,13 +74,14 @@ impl Job {
     ) -> Result<()> {
         let scope = match &self.scope {
             None => return Ok(()),
-            Some(Scope::Everything) => None,
-            Some(Scope::Paths(paths)) => Some(workdir::Scope::from_paths(
-                paths.iter().filter_map(|path| path.to_str()),
-            )),
+            // With a scope, the commit counts recent deletions toward a mass deletion.
+            Some(Scope::Everything) => workdir::Scope::all(),
+            Some(Scope::Paths(paths)) => {
+                workdir::Scope::from_paths(paths.iter().filter_map(|path| path.to_str()))
+            }
         };
         let report = workdir.commit(&CommitOptions {
-            scope: scope.as_ref(),
+            scope: Some(&scope),
             is_before_sync: true,
             // The debouncer has already waited for the deletions among changed paths.
             deletion_rescan_delay: (self.scope == Some(Scope::Everything)).then_some(REMOVAL_DELAY),

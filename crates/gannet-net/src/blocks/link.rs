@@ -81,7 +81,7 @@ impl BlockLink {
         }
     }
 
-    /// Exchanges the blocks of `repository` with the peer, which the session has authorised.
+    /// Exchanges the blocks of `repository` with the peer, which the session has authorized.
     /// A repeated call looks for new wants and new roots to offer.
     pub fn grant(&self, repository: RepositoryId) {
         self.shared

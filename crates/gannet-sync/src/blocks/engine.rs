@@ -122,7 +122,7 @@ impl Engine {
         self.apply_effects();
     }
 
-    /// Exchanges the blocks of `repository` with a peer that the session has authorised. A repeated
+    /// Exchanges the blocks of `repository` with a peer that the session has authorized. A repeated
     /// call looks for new wants and new roots to offer.
     pub fn grant(&mut self, id: LinkId, repository: RepositoryId) {
         if self.links.contains_key(&id) {

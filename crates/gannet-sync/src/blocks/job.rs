@@ -62,7 +62,7 @@ pub(super) enum Completion {
 pub(super) enum LinkCompletion {
     Remote(RemoteRecord),
     Answer(Message),
-    Judged(Judgement),
+    Classified(OfferVerdicts),
     Listed(Vec<OfferPage>),
     /// The blocks of the oldest unread requests, and the first failure if a read failed.
     Read(Vec<Option<Bytes>>, Option<StorageError>),
@@ -80,7 +80,7 @@ pub(super) enum Inspection {
     Held(Vec<BlockLink>),
 }
 
-pub(super) struct Judgement {
+pub(super) struct OfferVerdicts {
     pub repository: RepositoryId,
     pub accepted: Vec<(BlockId, u64)>,
     pub answered: BTreeMap<Verdict, Vec<BlockId>>,
@@ -142,12 +142,12 @@ pub(super) fn answer_query(
 }
 
 /// Decides which offered roots to fetch, and answers for the others.
-pub(super) fn judge_offers(
+pub(super) fn classify_offers(
     context: JobContext<'_>,
     mode: Mode,
     repository: RepositoryId,
     offers: Vec<(BlockId, u64)>,
-) -> Result<Judgement, StorageError> {
+) -> Result<OfferVerdicts, StorageError> {
     let ids: Vec<_> = offers.iter().map(|(id, _)| *id).collect();
     let mut states = context.storage.get_root_states(&repository, &ids)?;
     if mode == Mode::Device && states.contains(&RootState::Unknown) {
@@ -164,7 +164,7 @@ pub(super) fn judge_offers(
     } else {
         quota.get_free_bytes(Usage::default())
     };
-    let mut judgement = Judgement {
+    let mut verdicts = OfferVerdicts {
         repository,
         accepted: Vec::new(),
         answered: BTreeMap::new(),
@@ -176,16 +176,16 @@ pub(super) fn judge_offers(
             RootState::Unknown if mode == Mode::Device => Verdict::Declined,
             _ if bytes > size_limit => Verdict::QuotaExceeded,
             _ => {
-                judgement.accepted.push((id, bytes));
+                verdicts.accepted.push((id, bytes));
                 continue;
             }
         };
-        judgement.answered.entry(verdict).or_default().push(id);
+        verdicts.answered.entry(verdict).or_default().push(id);
     }
-    if judgement.answered.contains_key(&Verdict::Held) {
-        judgement.stamp = Some(context.storage.issue_stamp()?);
+    if verdicts.answered.contains_key(&Verdict::Held) {
+        verdicts.stamp = Some(context.storage.issue_stamp()?);
     }
-    Ok(judgement)
+    Ok(verdicts)
 }
 
 /// Lists about `limit` roots to offer. Repositories that it does not reach get no page.

@@ -79,7 +79,7 @@ pub struct LinkReport {
     pub is_banned: bool,
     /// Offered roots that the peer has neither acknowledged nor declined.
     pub refused_root_count: u64,
-    /// The gravest of the peer's answers for those.
+    /// The most severe of the peer's answers for those.
     pub refusal: Option<Verdict>,
     /// The latest failure of local storage while this connection was open.
     pub storage_error: Option<StorageError>,

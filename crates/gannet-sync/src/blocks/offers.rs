@@ -220,7 +220,7 @@ impl Offerer {
             && self.outstanding.is_empty()
     }
 
-    /// Returns the number of refused roots, and the gravest verdict.
+    /// Returns the number of refused roots, and the most severe verdict.
     pub fn summarize_refusals(&self) -> (u64, Option<Verdict>) {
         let refusals = self.refusals.values();
         (

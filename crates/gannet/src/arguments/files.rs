@@ -68,7 +68,7 @@ pub struct ResolveArguments {
 
 #[derive(Debug, Args)]
 pub struct PatternArguments {
-    /// A gitignore pattern, relative to the repository root, such as `videos/` or `*.tif`
+    /// A gitignore pattern, such as `videos/` or `*.tif`, relative to the repository root unless it starts with `./`
     pub pattern: String,
 }
 

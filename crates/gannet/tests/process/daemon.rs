@@ -6,8 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::{
-    Environment, Namespace, Signal, assert_converged, generate_bytes, list_files, sync_all,
-    wait_until,
+    Environment, Namespace, Signal, assert_converged, generate_bytes, sync_all, wait_until,
 };
 
 #[test]
@@ -331,26 +330,4 @@ fn daemon_rebuilds_lost_blocks_from_the_working_file_and_uploads_them() {
     let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
 
     bob.wait_for_file("scan.bin", &scan);
-}
-
-#[test]
-fn blocks_lost_before_their_upload_are_rebuilt_from_the_working_file() {
-    let environment = Environment::new();
-    let relay = environment.start_relay("relay");
-    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
-    let content = generate_bytes(1, 100_000);
-    alice.write_file("scan.bin", &content);
-    alice.commit();
-    for path in list_files(&alice.home) {
-        if path
-            .extension()
-            .is_some_and(|extension| extension == "pack")
-        {
-            fs::write(path, "").unwrap();
-        }
-    }
-
-    let _daemons = [&alice, &bob].map(|device| device.start_daemon(&[]));
-
-    bob.wait_for_file("scan.bin", &content);
 }

@@ -221,7 +221,7 @@ impl Link {
             Err(error) => self.error = Some(error.into()),
             Ok(LinkCompletion::Remote(record)) => self.handle_remote(record, shared),
             Ok(LinkCompletion::Answer(message)) => self.outbox.push_back(message),
-            Ok(LinkCompletion::Judged(judgement)) => self.handle_judgement(judgement, shared),
+            Ok(LinkCompletion::Classified(verdicts)) => self.handle_verdicts(verdicts, shared),
             Ok(LinkCompletion::Listed(pages)) => self.offerer.handle_pages(pages),
             Ok(LinkCompletion::Read(blocks, error)) => {
                 self.storage_error = error.or(self.storage_error.take());
@@ -267,11 +267,11 @@ impl Link {
                     loss_cursor: record.loss_cursor,
                 });
             }
-            None => self.become_ready(shared),
+            None => self.mark_ready(shared),
         }
     }
 
-    fn become_ready(&mut self, shared: &mut Shared) {
+    fn mark_ready(&mut self, shared: &mut Shared) {
         self.phase = Phase::Ready;
         for repository in self.granted.clone() {
             self.start_repository(repository, shared);

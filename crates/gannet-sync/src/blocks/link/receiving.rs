@@ -8,7 +8,7 @@ use gannet_core::{
 use super::{Link, Phase, Shared};
 use crate::blocks::{
     LinkError, Mode, PeerKind, Verdict,
-    job::{self, Judgement, LinkCompletion},
+    job::{self, LinkCompletion, OfferVerdicts},
     limits::{MAX_INTERESTS, MAX_OUTSTANDING_OFFERS, MAX_OUTSTANDING_QUERIES},
     message::{Holding, Message},
 };
@@ -39,7 +39,7 @@ impl Link {
                 update
                     .map(|(stamp, _)| self.store_stamp(stamp, shared))
                     .transpose()?;
-                self.become_ready(shared);
+                self.mark_ready(shared);
             }
             Message::Checked { .. } => {
                 return Err(LinkError::UnexpectedMessage { message: "Checked" });
@@ -193,7 +193,7 @@ impl Link {
         }
         let mode = shared.mode;
         self.start_job(shared, move |context| {
-            job::judge_offers(context, mode, repository, roots).map(LinkCompletion::Judged)
+            job::classify_offers(context, mode, repository, roots).map(LinkCompletion::Classified)
         });
         Ok(())
     }
@@ -204,13 +204,13 @@ impl Link {
         self.send_receipts(repository, Verdict::NotGranted, None, &ids);
     }
 
-    pub(super) fn handle_judgement(&mut self, judgement: Judgement, shared: &mut Shared) {
-        let Judgement {
+    pub(super) fn handle_verdicts(&mut self, verdicts: OfferVerdicts, shared: &mut Shared) {
+        let OfferVerdicts {
             repository,
             accepted,
             answered,
             stamp,
-        } = judgement;
+        } = verdicts;
         for (verdict, roots) in answered {
             shared.scheduler.count_refusals(verdict, roots.len());
             self.send_receipts(repository, verdict, stamp, &roots);

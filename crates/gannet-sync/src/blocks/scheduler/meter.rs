@@ -70,7 +70,7 @@ impl Meter {
     }
 
     /// Excludes the time up to `now`, in which the source was not read, from its measurements.
-    pub fn excuse_silence(&mut self, now: Duration) {
+    pub fn exclude_paused_time(&mut self, now: Duration) {
         (self.asked_at, self.active_at, self.sample) = (None, now, None);
     }
 

@@ -173,7 +173,7 @@ impl Scheduler {
         let (now, is_congested) = (self.now, self.is_congested(link));
         let source = self.get_source(link);
         if is_congested {
-            return source.meter.excuse_silence(now);
+            return source.meter.exclude_paused_time(now);
         }
         let has_stalled = source.is_waiting() && source.meter.detect_stall(now);
         let is_blocked = source

@@ -73,6 +73,14 @@ enum Backend {
     Proxy { proxy: Box<Proxy>, reason: String },
 }
 
+impl EmulatorHealth {
+    /// Returns the share of late packets among those delivered after `earlier`.
+    pub fn compute_late_fraction_since(self, earlier: Self) -> f64 {
+        let delivered_count = self.delivered_packet_count - earlier.delivered_packet_count;
+        (self.late_packet_count - earlier.late_packet_count) as f64 / delivered_count.max(1) as f64
+    }
+}
+
 impl Default for EmulatorConfig {
     fn default() -> Self {
         Self {

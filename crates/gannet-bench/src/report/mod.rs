@@ -22,6 +22,8 @@ use crate::workload::Workload;
 
 /// Timings are invalid above this utilization of the cores outside the relay.
 const MAX_VALID_UTILIZATION: f64 = 0.8;
+/// They are also invalid if a larger share of the transport baseline's packets was late.
+const MAX_VALID_BASELINE_LATE_FRACTION: f64 = 0.05;
 
 /// Everything that one host measured. It is saved as `record.json`.
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -78,6 +80,8 @@ pub struct Conditions {
     /// The TCP congestion control of the transport baseline; empty if that was skipped.
     #[serde(default)]
     pub baseline_congestion_control: String,
+    /// The share of the transport baseline's packets that were late, which would inflate the baseline.
+    pub baseline_late_packet_fraction: f64,
 }
 
 /// The relay's resources in the measured phase, summed over its restarts.
@@ -170,7 +174,9 @@ impl Record {
             full_device_count,
             simulated_device_count: self.traffic.len() - full_device_count,
             not_enforced: self.not_enforced.clone(),
-            are_timings_valid: self.conditions.max_core_utilization <= MAX_VALID_UTILIZATION,
+            are_timings_valid: self.conditions.max_core_utilization <= MAX_VALID_UTILIZATION
+                && self.conditions.baseline_late_packet_fraction
+                    <= MAX_VALID_BASELINE_LATE_FRACTION,
             conditions: self.conditions.clone(),
             relay: self.relay.clone(),
             groups: samples::summarize_groups(plan, &self.samples, &self.traffic),
@@ -194,6 +200,9 @@ impl Conditions {
             .max_window_lateness_ms
             .max(other.max_window_lateness_ms);
         self.late_packet_fraction = self.late_packet_fraction.max(other.late_packet_fraction);
+        self.baseline_late_packet_fraction = self
+            .baseline_late_packet_fraction
+            .max(other.baseline_late_packet_fraction);
         self.kernel_drop_count = self.kernel_drop_count.max(other.kernel_drop_count);
         self.device_peak_rss_bytes = self.device_peak_rss_bytes.max(other.device_peak_rss_bytes);
     }

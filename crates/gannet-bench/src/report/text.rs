@@ -91,7 +91,7 @@ impl Display for Report {
         )?;
         writeln!(
             formatter,
-            "timings {}: core utilization up to {:.0}%, windows up to {} ms late, {:.2}% of packets late",
+            "timings {}: core utilization up to {:.0}%, windows up to {} ms late, {:.2}% of packets late ({:.2}% in the baseline)",
             if self.are_timings_valid {
                 "valid"
             } else {
@@ -100,6 +100,7 @@ impl Display for Report {
             conditions.max_core_utilization * 100.0,
             conditions.max_window_lateness_ms,
             conditions.late_packet_fraction * 100.0,
+            conditions.baseline_late_packet_fraction * 100.0,
         )?;
         for item in &self.not_enforced {
             writeln!(formatter, "not enforced: {item}")?;

@@ -19,10 +19,11 @@ use crate::report::Sample;
 
 /// Transfers start at this share of the relay's bandwidth, so that they rarely queue behind each other.
 const RELAY_LOAD_FRACTION: f64 = 0.25;
-/// The upper bound of that rate, which the emulator forwards without delay on few cores.
-const MAX_LOAD_KBIT_S: f64 = 600_000.0;
+/// The upper bound of that rate. The emulator's threads also run the kernel's TCP receive path, and
+/// two of them fall seconds behind at 600 Mbit/s.
+const MAX_LOAD_KBIT_S: f64 = 200_000.0;
 /// The least time between the starts of two transfers.
-const MIN_START_INTERVAL: Duration = Duration::from_micros(500);
+const MIN_START_INTERVAL: Duration = Duration::from_millis(2);
 /// A transfer is abandoned, and its samples have no baseline, after this multiple of its floor...
 const TIMEOUT_FLOOR_RATIO: f64 = 10.0;
 /// ...plus this time.

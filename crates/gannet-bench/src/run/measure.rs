@@ -57,7 +57,7 @@ pub fn measure_sites(
         }
         let health = run.network.emulator.get_health();
         record.conditions.late_packet_fraction =
-            health.late_packet_count as f64 / health.delivered_packet_count.max(1) as f64;
+            health.compute_late_fraction_since(Default::default());
         record.conditions.kernel_drop_count = health.kernel_drop_count;
 
         // A site that failed has closed its channel, and its error is returned below.

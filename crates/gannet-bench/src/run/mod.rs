@@ -258,9 +258,13 @@ fn run_phases(
     if !options.skip_baseline {
         eprintln!("transport baseline: {} samples", record.samples.len());
         run.network.emulator.set_shaping(true);
+        let earlier_health = run.network.emulator.get_health();
         record.conditions.baseline_congestion_control = runtime.block_on(
             baseline::measure_baselines(plan, &run.network, &mut record.samples),
         )?;
+        let health = run.network.emulator.get_health();
+        record.conditions.baseline_late_packet_fraction =
+            health.compute_late_fraction_since(earlier_health);
     }
     runtime.shutdown_background();
     Ok(())

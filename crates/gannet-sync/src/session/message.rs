@@ -24,6 +24,10 @@ pub enum Message {
     Tips { locators: Bytes, is_last: bool },
     /// Either side: one segment.
     Segment(Bytes),
+    /// Initiator: one segment whose predecessors the responder may lack. It is stored once they are.
+    Stage(Bytes),
+    /// Initiator: the staged segments up to `index` follow here in the push.
+    Release { index: u64 },
     /// Initiator: the push is complete.
     End,
     /// Initiator: asks for an `Ack`, to learn what others have pushed of the logs that it stated.
@@ -119,6 +123,14 @@ impl Message {
                 write_tag(3);
                 frame.write_bytes(segment);
             }
+            Self::Stage(segment) => {
+                write_tag(12);
+                frame.write_bytes(segment);
+            }
+            Self::Release { index } => {
+                write_tag(13);
+                frame.write_varint(*index);
+            }
             Self::End => write_tag(4),
             Self::Poll => write_tag(15),
             Self::Cancel => write_tag(5),
@@ -171,6 +183,8 @@ impl Message {
             Self::Open(_) => "Open",
             Self::Tips { .. } => "Tips",
             Self::Segment(_) => "Segment",
+            Self::Stage(_) => "Stage",
+            Self::Release { .. } => "Release",
             Self::End => "End",
             Self::Poll => "Poll",
             Self::Cancel => "Cancel",
@@ -187,6 +201,7 @@ impl Message {
 
     fn decode(reader: &mut Reader) -> Result<(Channel, Self), DecodeError> {
         let header = reader.read_varint()?;
+        let channel = header >> TAG_BITS;
         let message = match header & ((1 << TAG_BITS) - 1) {
             0 => Self::Open(Box::new(Open::decode(reader)?)),
             tag @ (1 | 2) => Self::Tips {
@@ -220,7 +235,11 @@ impl Message {
                     Refusal::Unavailable,
                 ][reader.read_bounded("refusal", 4)? as usize],
             ),
-            tag @ (12 | 13) => Self::Watch { is_all: tag == 13 },
+            tag @ (12 | 13) if channel == 0 => Self::Watch { is_all: tag == 13 },
+            12 => Self::Stage(read_segment(reader)?),
+            13 => Self::Release {
+                index: reader.read_varint()?,
+            },
             14 => Self::Changed(RepositoryId(reader.read_array()?)),
             value => {
                 return Err(DecodeError::InvalidValue {
@@ -229,7 +248,7 @@ impl Message {
                 });
             }
         };
-        Ok((header >> TAG_BITS, message))
+        Ok((channel, message))
     }
 }
 

@@ -34,6 +34,8 @@ pub const MAX_OPEN_EXCHANGE_COUNT: usize = 1024;
 pub const MAX_TIP_COUNT: usize = 100_000;
 /// The most `Tips` messages that follow the responder's first ones in one exchange.
 const MAX_TIP_UPDATE_COUNT: u64 = 64;
+/// `Stage` is allowed while the staged payloads of a connection's open exchanges total less than this.
+const MAX_STAGED_BYTES: usize = 32 * 1024;
 
 /// Counters of one session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

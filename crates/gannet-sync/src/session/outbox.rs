@@ -34,6 +34,10 @@ impl Outbox {
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.full_frames.is_empty() && self.open_frame.is_empty()
+    }
+
     pub(super) fn has_full_frame(&self) -> bool {
         !self.full_frames.is_empty()
     }

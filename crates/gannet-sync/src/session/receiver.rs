@@ -10,6 +10,13 @@ use gannet_core::{
 
 use super::{Channel, ExchangeError};
 
+/// A segment that is decoded and hashed, but not verified.
+#[derive(Debug)]
+pub(super) struct Incoming {
+    pub(super) segment: HashedSegment,
+    pub(super) payload_bytes: usize,
+}
+
 /// The inbound half of one exchange. After an invalid segment it still stores the valid ones before it.
 #[derive(Debug)]
 pub(super) struct Receiver {
@@ -41,23 +48,34 @@ impl Receiver {
         }
     }
 
-    /// Queues the payload of a `Segment` message and returns it, unless it or an earlier one is invalid.
-    pub(super) fn receive(&mut self, payload: Bytes) -> Option<&HashedSegment> {
+    /// Decodes the payload of a `Segment` or `Stage` message, unless it or an earlier one is invalid.
+    pub(super) fn receive(&mut self, payload: Bytes) -> Option<Incoming> {
         if self.has_failed() {
             return None;
         }
-        let byte_count = payload.len();
+        let payload_bytes = payload.len();
         let segment = self
             .decode(payload)
             .map_err(|error| self.error = Some(error))
             .ok()?;
         self.decoder.remember(segment.get_last_locator());
+        Some(Incoming {
+            segment,
+            payload_bytes,
+        })
+    }
+
+    /// Queues `incoming` for the next [`Receiver::flush`], unless an earlier segment is invalid.
+    pub(super) fn enqueue(&mut self, incoming: Incoming) {
+        if self.has_failed() {
+            return;
+        }
+        let segment = incoming.segment;
         // Tiny operations and dictionary references take far more memory than wire bytes.
-        self.queued_bytes += byte_count
+        self.queued_bytes += incoming.payload_bytes
             + segment.get_ids().len() * size_of::<(Body, OperationId)>()
             + size_of_val(segment.get_segment().dependencies.as_slice());
         self.queued.push(segment);
-        self.queued.last()
     }
 
     /// Verifies the queued segments, and adds the valid ones to `batch`.

@@ -5,12 +5,12 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use gannet_core::{
-    BranchIndex, Coverage, History, Locator, MAX_SEGMENT_BODY_BYTES, Point, RepositoryState,
-    Segment, SegmentEncoder, SegmentEntry, StorageError, hash_stored, list_entry_page,
+    BranchIndex, Coverage, History, Locator, MAX_SEGMENT_BODY_BYTES, PeerKey, Point,
+    RepositoryState, Segment, SegmentEncoder, SegmentEntry, StorageError, hash_stored,
+    list_entry_page,
 };
-
-use super::Message;
 
 /// The index entries that one read returns.
 const ENTRY_PAGE_COUNT: u64 = 128;
@@ -19,7 +19,7 @@ const READ_AHEAD_BYTES: usize = 64 * 1024;
 
 /// A segment that is ready to send.
 pub(super) struct Outgoing {
-    pub(super) message: Message,
+    pub(super) payload: Bytes,
     pub(super) operation_count: u64,
     pub(super) body_length: usize,
     pub(super) last_point: Point,
@@ -56,8 +56,28 @@ impl Sender {
         &self.state
     }
 
+    pub(super) fn get_coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
     pub(super) fn get_coverage_mut(&mut self) -> &mut Coverage {
         &mut self.coverage
+    }
+
+    /// Leaves out the operation at `point` and its same-log ancestors.
+    pub(super) fn skip_through(&mut self, point: Point) {
+        self.coverage.insert(&self.state, point);
+    }
+
+    /// Leaves out the logs that `author` did not write.
+    pub(super) fn skip_other_authors(&mut self, author: PeerKey) {
+        for (branch, details) in self.state.iter_branches() {
+            if self.state.get_branch_author(branch) != Some(author) {
+                let sequence = details.tip.sequence;
+                self.coverage
+                    .insert(&self.state, Point { branch, sequence });
+            }
+        }
     }
 
     /// Continues into the later snapshot `state`.
@@ -99,6 +119,18 @@ impl Sender {
         first: SegmentEntry,
         encoder: &mut SegmentEncoder,
     ) -> Result<Outgoing, StorageError> {
+        self.take_within(history, first, encoder, MAX_SEGMENT_BODY_BYTES)
+    }
+
+    /// Like [`Sender::take`], but joins segments only while their bodies total at most `max_body_bytes`.
+    pub(super) fn take_within(
+        &mut self,
+        history: &dyn History,
+        first: SegmentEntry,
+        encoder: &mut SegmentEncoder,
+        max_body_bytes: usize,
+    ) -> Result<Outgoing, StorageError> {
+        let max_body_bytes = max_body_bytes.min(MAX_SEGMENT_BODY_BYTES);
         self.load(history)?;
         let covered_count = self.coverage.count_covered(&first) as usize;
         let mut segment = self.pop_loaded();
@@ -111,7 +143,7 @@ impl Sender {
         while let Some(next) = self.peek(history)? {
             if next.branch != last.branch
                 || next.first_sequence != last.last_sequence + 1
-                || body_length + next.body_length as usize > MAX_SEGMENT_BODY_BYTES
+                || body_length + next.body_length as usize > max_body_bytes
             {
                 break;
             }
@@ -137,9 +169,9 @@ impl Sender {
             branch: last.branch,
             sequence: last.last_sequence,
         };
-        self.coverage.insert(&self.state, last_point);
+        self.skip_through(last_point);
         Ok(Outgoing {
-            message: Message::Segment(payload.into()),
+            payload: payload.into(),
             operation_count: segment.bodies.len() as u64,
             body_length,
             last_point,

@@ -3,14 +3,15 @@
 use std::{collections::HashSet, sync::Arc};
 
 use gannet_core::{
-    BranchIndex, Checkpoint, Coverage, History, Locator, PeerKey, Point, RepositoryState,
-    SegmentEncoder, WriteOutcome,
+    BranchIndex, Checkpoint, Coverage, History, Locator, PeerKey, Point, SegmentEncoder,
+    WriteOutcome,
 };
 
 use super::{
     deferral::{Decision, Deferral},
     job::{Job, Stop},
     ledger::Ledger,
+    staging::Staging,
 };
 use crate::session::{
     Channel, ExchangeError, MAX_TIP_COUNT, MAX_TIP_UPDATE_COUNT, Message, Open, RepositoryName,
@@ -19,7 +20,7 @@ use crate::session::{
     frontier::{Comparison, decode_locators, list_samples, send_tips},
     outbox::Outbox,
     receiver::Receiver,
-    sender::Sender,
+    sender::{Outgoing, Sender},
 };
 
 /// The most bytes pushed before the responder's tips arrive.
@@ -46,6 +47,9 @@ pub(super) struct Exchange {
     ack_count: u64,
     tip_update_count: u64,
     deferral: Deferral,
+    /// Whether the checkpoint makes it likely that the responder lacks the own segments.
+    can_stage: bool,
+    staging: Staging,
     has_ended: bool,
     is_pushed: bool,
     /// Received locators that are not compared yet.
@@ -139,6 +143,8 @@ impl Exchange {
             ack_count: 0,
             tip_update_count: 0,
             deferral: Deferral::default(),
+            can_stage: has_cursor && !job.is_proof_required,
+            staging: Staging::default(),
             has_ended: stated_tips.is_empty() || job.is_pull_only,
             is_pushed: false,
             remote_tips: Vec::new(),
@@ -169,6 +175,10 @@ impl Exchange {
 
     pub(super) fn count_tips(&self) -> usize {
         self.stated_tips.len()
+    }
+
+    pub(super) fn count_staged_bytes(&self) -> usize {
+        self.staging.get_byte_count()
     }
 
     pub(super) fn count_remaining(&self) -> u64 {
@@ -232,13 +242,15 @@ impl Exchange {
                 self.tips_phase = TipsPhase::Compared;
             }
             Message::Segment(payload) => {
-                let Some(segment) = self.receiver.receive(payload) else {
+                let Some(incoming) = self.receiver.receive(payload) else {
                     return Ok(());
                 };
-                statistics.operations_delivered += segment.get_ids().len() as u64;
-                self.ledger.record_delivery(segment);
+                statistics.operations_delivered += incoming.segment.get_ids().len() as u64;
+                self.ledger.record_delivery(&incoming.segment);
+                self.receiver.enqueue(incoming);
             }
-            Message::Pushed if self.has_ended && !self.is_pushed && !self.job.is_pull_only => {
+            Message::Pushed if !self.is_pushed && !self.job.is_pull_only => {
+                self.has_ended = true;
                 self.report_push();
                 self.job.checkpoint.acknowledged = self.stated_tips[..self.branch_count].to_vec();
             }
@@ -320,6 +332,11 @@ impl Exchange {
                 outbox.push(channel, &Message::End);
                 break;
             };
+            if let Some((index, last_point)) = self.staging.find_segment(&entry) {
+                self.sender.skip_through(last_point);
+                outbox.push(channel, &Message::Release { index });
+                continue;
+            }
             // Devices that share a link hold each other's segments. By the time the first flight is
             // acknowledged, their authors have usually pushed them, and `Ack` says so.
             let is_foreign =
@@ -337,17 +354,46 @@ impl Exchange {
                     }
                 }
             }
-            let outgoing = self.sender.take(history, entry, &mut self.encoder)?;
+            // Joining could include a staged segment, and so deliver it twice.
+            let outgoing = if !is_foreign && self.staging.has_segment_after(entry.position) {
+                self.sender
+                    .take_within(history, entry, &mut self.encoder, 0)?
+            } else {
+                self.sender.take(history, entry, &mut self.encoder)?
+            };
             if !has_tips {
                 self.first_flight_budget = self
                     .first_flight_budget
                     .saturating_sub(outgoing.body_length);
                 self.first_flight.push(outgoing.last_point);
             }
-            self.sent_segment_count += 1;
-            self.job.summary.operations_sent += outgoing.operation_count;
-            statistics.operations_sent += outgoing.operation_count;
-            outbox.push(channel, &outgoing.message);
+            self.record_sent(&outgoing, statistics);
+            outbox.push(channel, &Message::Segment(outgoing.payload));
+        }
+        Ok(())
+    }
+
+    /// Stages own segments of a push that must wait, and subtracts their size from `budget_bytes`.
+    pub(super) fn stage_segments(
+        &mut self,
+        history: &dyn History,
+        channel: Channel,
+        outbox: &mut Outbox,
+        statistics: &mut Statistics,
+        budget_bytes: &mut usize,
+    ) -> Result<(), Stop> {
+        while self.can_stage
+            && let Some(outgoing) = self.staging.take_segment(
+                history,
+                &self.sender,
+                self.local_key,
+                *budget_bytes,
+                &mut self.encoder,
+            )?
+        {
+            *budget_bytes = budget_bytes.saturating_sub(outgoing.payload.len());
+            self.record_sent(&outgoing, statistics);
+            outbox.push(channel, &Message::Stage(outgoing.payload));
         }
         Ok(())
     }
@@ -360,7 +406,7 @@ impl Exchange {
             self.tips_phase = TipsPhase::Compared;
             // `Tips` overrides earlier acknowledgements, which a restored responder may have lost.
             self.job.checkpoint.acknowledged.clear();
-            self.sender = Sender::new(Arc::clone(&state), self.create_base_coverage(&state));
+            self.restart_sender();
             if comparison.has_fork && !self.job.is_proof_required {
                 return Err(Stop::Fork(None));
             }
@@ -388,23 +434,22 @@ impl Exchange {
         Ok(())
     }
 
-    /// Returns what needs no push whatever the responder's tips are.
-    fn create_base_coverage(&self, state: &RepositoryState) -> Coverage {
-        let mut coverage = Coverage::new(self.base_position);
-        let is_excluded = |index: BranchIndex| {
-            self.job.is_own_logs_only && state.get_branch_author(index) != Some(self.local_key)
-        };
-        let excluded = state
-            .iter_branches()
-            .filter(|(index, _)| is_excluded(*index))
-            .map(|(index, branch)| Point {
-                branch: index,
-                sequence: branch.tip.sequence,
-            });
-        for point in excluded.chain(self.first_flight.iter().copied()) {
-            coverage.insert(state, point);
+    /// Starts the push again, leaving out only what needs none whatever the responder's tips are.
+    fn restart_sender(&mut self) {
+        let state = Arc::clone(self.sender.get_state());
+        self.sender = Sender::new(state, Coverage::new(self.base_position));
+        if self.job.is_own_logs_only {
+            self.sender.skip_other_authors(self.local_key);
         }
-        coverage
+        for &point in &self.first_flight {
+            self.sender.skip_through(point);
+        }
+    }
+
+    fn record_sent(&mut self, outgoing: &Outgoing, statistics: &mut Statistics) {
+        self.sent_segment_count += 1;
+        self.job.summary.operations_sent += outgoing.operation_count;
+        statistics.operations_sent += outgoing.operation_count;
     }
 
     fn report_push(&mut self) {

@@ -4,6 +4,7 @@ mod deferral;
 mod exchange;
 mod job;
 mod ledger;
+mod staging;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
@@ -13,8 +14,8 @@ use gannet_core::{Checkpoint, History, PeerKey, RepositoryId, Write, WriteOutcom
 use job::{Job, Stop};
 
 use super::{
-    Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_TIP_COUNT, Message, Session, SessionError,
-    Statistics,
+    Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_STAGED_BYTES, MAX_TIP_COUNT, Message,
+    Session, SessionError, Statistics,
     outbox::Outbox,
     receiver::{Batch, BatchQueue},
 };
@@ -275,10 +276,19 @@ impl Session for Initiator {
             .map(|(&channel, exchange)| (exchange.count_remaining(), channel))
             .collect();
         order.sort_unstable();
-        for (_, channel) in order {
+        for &(_, channel) in &order {
             self.step_exchange(channel, |exchange, outbox, statistics| {
                 exchange.send_segments(history, channel, outbox, statistics)
             });
+        }
+        if self.outbox.is_empty() && !order.is_empty() {
+            let staged_bytes = self.exchanges.values().map(Exchange::count_staged_bytes);
+            let mut budget_bytes = MAX_STAGED_BYTES.saturating_sub(staged_bytes.sum());
+            for (_, channel) in order {
+                self.step_exchange(channel, |exchange, outbox, statistics| {
+                    exchange.stage_segments(history, channel, outbox, statistics, &mut budget_bytes)
+                });
+            }
         }
         self.outbox.take_frame()
     }

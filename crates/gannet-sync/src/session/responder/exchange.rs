@@ -7,6 +7,7 @@ use gannet_core::{
     SegmentEncoder, Standing, StorageError, Ticket, WriteOutcome,
 };
 
+use super::staging::Staging;
 use crate::session::{
     Channel, ExchangeError, MAX_TIP_COUNT, MAX_TIP_UPDATE_COUNT, Message, Open, Refusal,
     SessionError, Statistics,
@@ -61,6 +62,8 @@ pub(super) struct Exchange {
     phase: Phase,
     stated_tips: Vec<Locator>,
     stated_logs: HashSet<LogId>,
+    /// How many of the first `stated_tips` are known to be stored.
+    held_tip_count: usize,
     presumed: Vec<Point>,
     has_ended: bool,
     is_ack_due: bool,
@@ -72,6 +75,7 @@ pub(super) struct Exchange {
     pushed_bytes: usize,
     encoder: SegmentEncoder,
     sender: Sender,
+    staging: Staging,
     pub(super) receiver: Receiver,
 }
 
@@ -95,6 +99,7 @@ impl Exchange {
             },
             stated_tips: Vec::new(),
             stated_logs: HashSet::new(),
+            held_tip_count: 0,
             presumed: Vec::new(),
             has_ended: !open.has_tips,
             is_ack_due: false,
@@ -108,6 +113,7 @@ impl Exchange {
                 open.is_own_logs_only.then_some(peer),
             ),
             sender: Sender::new(state, Coverage::new(cursor.position)),
+            staging: Staging::default(),
             open,
         }
     }
@@ -118,6 +124,10 @@ impl Exchange {
 
     pub(super) fn count_tips(&self) -> usize {
         self.stated_tips.len()
+    }
+
+    pub(super) fn count_staged_bytes(&self) -> usize {
+        self.staging.get_byte_count()
     }
 
     pub(super) fn count_remaining(&self) -> u64 {
@@ -142,15 +152,35 @@ impl Exchange {
                     self.phase = Phase::Comparing;
                 }
             }
+            // Others completed the push, and the initiator has not seen `Pushed` yet.
+            Message::Segment(_) | Message::Stage(_) | Message::Release { .. }
+                if is_pushing && self.phase == Phase::Finishing =>
+            {
+                return Ok(());
+            }
             Message::Segment(payload) if is_pushing => {
                 self.pushed_bytes += payload.len();
                 if self.is_over_quota() {
                     return Ok(());
                 }
-                let Some(segment) = self.receiver.receive(payload) else {
+                let Some(incoming) = self.receiver.receive(payload) else {
                     return Ok(());
                 };
-                statistics.operations_delivered += segment.get_ids().len() as u64;
+                statistics.operations_delivered += incoming.segment.get_ids().len() as u64;
+                self.receiver.enqueue(incoming);
+            }
+            Message::Stage(payload) if is_pushing && !self.open.is_own_logs_only => {
+                let Some(incoming) = self.receiver.receive(payload) else {
+                    return Ok(());
+                };
+                statistics.operations_delivered += incoming.segment.get_ids().len() as u64;
+                self.staging.push(incoming);
+            }
+            Message::Release { index } if is_pushing => {
+                while let Some(incoming) = self.staging.pop_through(index) {
+                    self.receiver.enqueue(incoming);
+                }
+                return Ok(());
             }
             Message::Poll if is_pushing => {
                 // It does not count as progress, so it cannot keep a stalled exchange open.
@@ -187,15 +217,19 @@ impl Exchange {
         if self.phase != Phase::Streaming {
             return Ok(());
         }
+        let state = history.get_state_or_empty(&self.get_repository())?;
+        while let Some(incoming) = self.staging.pop_admissible(history, &state)? {
+            self.receiver.enqueue(incoming);
+        }
         let is_settled = self.receiver.is_settled();
-        if matches!(is_settled, Ok(true)) && self.has_ended && !self.is_over_quota() {
-            return self.take_final_snapshot(history, channel, outbox);
+        if matches!(is_settled, Ok(true))
+            && !self.is_over_quota()
+            && (self.has_ended || self.check_stated_tips(history, &state)?)
+        {
+            return self.take_final_snapshot(history, state, channel, outbox);
         }
         if std::mem::take(&mut self.is_ack_due) {
-            let mut tips = self.list_tips(
-                &*history.get_state_or_empty(&self.get_repository())?,
-                self.acknowledged_position,
-            );
+            let mut tips = self.list_tips(&state, self.acknowledged_position);
             tips.truncate(TIP_PAGE_COUNT);
             outbox.push(
                 channel,
@@ -208,7 +242,7 @@ impl Exchange {
             && !self.has_ended
             && self.update_count < MAX_TIP_UPDATE_COUNT
         {
-            self.send_tip_update(history, channel, outbox)?;
+            self.send_tip_update(&state, channel, outbox);
         }
         match is_settled {
             Ok(true) if self.is_over_quota() => Err(Refusal::Revoked.into()),
@@ -236,7 +270,7 @@ impl Exchange {
             };
             let outgoing = self.sender.take(history, entry, &mut self.encoder)?;
             statistics.operations_sent += outgoing.operation_count;
-            outbox.push(channel, &outgoing.message);
+            outbox.push(channel, &Message::Segment(outgoing.payload));
         }
         if self.phase == Phase::Streaming || self.sender.count_remaining() > 0 {
             return Ok(());
@@ -297,37 +331,45 @@ impl Exchange {
     }
 
     /// Tells the initiator of stated logs that other devices have pushed, so that it need not poll for them.
-    fn send_tip_update(
-        &mut self,
-        history: &dyn History,
-        channel: Channel,
-        outbox: &mut Outbox,
-    ) -> Result<(), Stop> {
-        let state = history.get_state_or_empty(&self.get_repository())?;
+    fn send_tip_update(&mut self, state: &RepositoryState, channel: Channel, outbox: &mut Outbox) {
         let position = self.acknowledged_position;
-        let mut tips = self.list_tips(&state, position);
+        let mut tips = self.list_tips(state, position);
         if tips
             .iter()
             .all(|tip| state.get_log_author(&tip.log) == Some(self.peer))
         {
             // The next `Ack` reports these.
             self.acknowledged_position = position;
-            return Ok(());
+            return;
         }
         tips.truncate(TIP_PAGE_COUNT);
         send_tips(&tips, &mut self.encoder, channel, outbox);
         self.update_count += 1;
-        Ok(())
     }
 
-    /// Takes the snapshot that `Done` describes. It is past the push, and no later write postpones it.
+    /// Returns whether `state` has every stated tip, so that the push is complete without `End`.
+    fn check_stated_tips(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+    ) -> Result<bool, StorageError> {
+        while let Some(tip) = self.stated_tips.get(self.held_tip_count) {
+            if state.locate(history, tip)?.is_none() {
+                return Ok(false);
+            }
+            self.held_tip_count += 1;
+        }
+        Ok(true)
+    }
+
+    /// Makes `state` the snapshot that `Done` describes. It is past the push, and no later write postpones it.
     fn take_final_snapshot(
         &mut self,
         history: &dyn History,
+        state: Arc<RepositoryState>,
         channel: Channel,
         outbox: &mut Outbox,
     ) -> Result<(), Stop> {
-        let state = history.get_state_or_empty(&self.get_repository())?;
         let comparison = Comparison::new(history, &state, &self.stated_tips)?;
         if !self.open.is_pull_only {
             let mut proven = Coverage::default();

@@ -1,6 +1,7 @@
 //! The answering side of a session. It stores nothing about the initiator.
 
 mod exchange;
+mod staging;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
@@ -11,8 +12,8 @@ use gannet_core::{
 };
 
 use super::{
-    Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_TIP_COUNT, Message, Open, Policy, Refusal,
-    RepositoryName, Session, SessionError, Statistics,
+    Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_STAGED_BYTES, MAX_TIP_COUNT, Message,
+    Open, Policy, Refusal, RepositoryName, Session, SessionError, Statistics,
     access::authorize,
     outbox::Outbox,
     receiver::{Batch, BatchQueue},
@@ -102,6 +103,10 @@ impl Responder {
         channel: Channel,
         message: Message,
     ) -> Result<(), SessionError> {
+        if matches!(message, Message::Stage(_)) {
+            let staged_bytes = self.exchanges.values().map(Exchange::count_staged_bytes);
+            SessionError::check_limit("staged bytes", staged_bytes.sum(), MAX_STAGED_BYTES - 1)?;
+        }
         match message {
             Message::Open(open) if channel > self.last_channel => {
                 self.last_channel = channel;
@@ -123,7 +128,12 @@ impl Responder {
                 }
             }
             Message::Cancel => self.remove_exchange(channel),
-            Message::Tips { .. } | Message::Segment(_) | Message::Poll | Message::End
+            Message::Tips { .. }
+            | Message::Segment(_)
+            | Message::Stage(_)
+            | Message::Release { .. }
+            | Message::Poll
+            | Message::End
                 if channel <= self.last_channel =>
             {
                 // The initiator may not have seen yet that the exchange has ended.

@@ -68,6 +68,7 @@ pub(super) struct Sample {
 pub(super) struct Pacing {
     rate: f64,
     sharer_count: f64,
+    is_first_flight: bool,
     is_rate_confirmed: bool,
 }
 
@@ -141,6 +142,7 @@ impl RateController {
         Pacing {
             rate: self.rate,
             sharer_count: self.sharer_count,
+            is_first_flight: self.min_rtt.is_infinite(),
             is_rate_confirmed: self.is_rate_confirmed,
         }
     }
@@ -189,7 +191,10 @@ impl RateController {
         }
         self.capacity = capacity.or(self.capacity);
         self.jump_to_capacity();
-        if let Some(interval) = self.complete_interval(sample) {
+        // A first flight leaves as a burst, so its delivery says nothing about this flow's share.
+        if !sample.pacing.is_first_flight
+            && let Some(interval) = self.complete_interval(sample)
+        {
             self.is_rate_confirmed = self.capacity.is_some();
             let rate = self.compute_rate(&interval);
             self.rate = self
@@ -319,6 +324,8 @@ impl RateController {
         let rate_fraction = match (has_queue, has_loss) {
             (true, true) => OVERFLOW_REBASE_RATE_FRACTION,
             (true, false) => DELAY_REBASE_RATE_FRACTION,
+            // Sharers take what this flow gives up, and their queue may be part of its base delay.
+            (false, _) if self.sharer_count > 1.0 => OVERFLOW_REBASE_RATE_FRACTION,
             (false, _) => LOSS_REBASE_RATE_FRACTION,
         };
         if interval.delivery_rate > rate_fraction * backoff.peak_rate {

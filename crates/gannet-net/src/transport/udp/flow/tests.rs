@@ -146,7 +146,7 @@ fn request_of_500_repositories_does_not_wait_for_the_first_answer() {
     let link = create_link(600, [10_000, 10_000], 0.0);
     let outcome = Scenario::new(link, 1, &[11_000], 7500).run().unwrap();
     assert!(
-        outcome.completion_times[0] < link.rtt.mul_f64(1.7),
+        outcome.completion_times[0] < link.rtt.mul_f64(1.1),
         "{:?}",
         outcome.completion_times
     );

@@ -16,9 +16,10 @@ use super::{
 /// The bytes in flight that stop a first flight. With its repair symbols, those of eight clients fit a 32-packet queue.
 const CLIENT_FIRST_FLIGHT_BYTES: usize = 3 * MAX_DATAGRAM_BYTES;
 const SERVER_FIRST_FLIGHT_BYTES: usize = 10 * MAX_DATAGRAM_BYTES;
-/// Until it is answered, a client whose whole request fits this size sends the rest, one packet per interval.
-const MAX_EXTENDED_FLIGHT_BYTES: u64 = 12 * 1024;
-const EXTENDED_FLIGHT_INTERVAL: Duration = Duration::from_millis(50);
+/// A client then continues up to this offset, about TCP's initial window, at one packet per interval.
+/// A full queue therefore drops these packets and not the first ones of another client.
+const MAX_EXTENDED_FLIGHT_BYTES: u64 = 12_000;
+const EXTENDED_FLIGHT_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_IN_FLIGHT_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 /// Until a client's address is validated, a server sends at most this many times the bytes received.
 const AMPLIFICATION_FACTOR: u64 = 3;
@@ -237,7 +238,7 @@ impl Flow {
         let is_first_flight = self.is_in_first_flight();
         let is_extended_flight = is_first_flight
             && has_data
-            && self.send_buffer.get_written_offset() <= MAX_EXTENDED_FLIGHT_BYTES;
+            && self.send_buffer.get_sent_offset() < MAX_EXTENDED_FLIGHT_BYTES;
         if is_extended_flight && state.has_built_repair {
             return Some((
                 state.last_stream_send_time + EXTENDED_FLIGHT_INTERVAL,
@@ -346,7 +347,13 @@ impl Flow {
             .sent_packets
             .get_round_trip()
             .map_or(INITIAL_PROBE_TIMEOUT, |rtt| {
-                rtt.smoothed.max(rtt.latest) + 4 * rtt.variation + 2 * self.get_max_ack_delay()
+                let timeout =
+                    rtt.smoothed.max(rtt.latest) + 4 * rtt.variation + 2 * self.get_max_ack_delay();
+                if self.has_first_flight_in_transit() {
+                    timeout.min(INITIAL_PROBE_TIMEOUT)
+                } else {
+                    timeout
+                }
             });
         let is_waiting = self.sent_packets.get_oldest_send_time().is_some() || !self.is_delivered();
         if is_waiting {
@@ -364,6 +371,15 @@ impl Flow {
 
     fn is_in_first_flight(&self) -> bool {
         self.role == Role::Client && self.sent_packets.get_round_trip().is_none()
+    }
+
+    /// Returns whether a packet that a client sent before its first answer is neither acknowledged nor known lost.
+    fn has_first_flight_in_transit(&self) -> bool {
+        let times = self
+            .sent_packets
+            .get_oldest_send_time()
+            .zip(self.controller.get_min_rtt());
+        self.role == Role::Client && times.is_some_and(|(send_time, rtt)| send_time < rtt)
     }
 
     fn get_in_flight_limit(&self) -> usize {

@@ -287,6 +287,11 @@ impl World {
         let mut piece = Vec::new();
         for decoded in Message::decode_frame(frame) {
             let (channel, message) = decoded.map_err(|error| connection.report(error))?;
+            match message {
+                Message::Stage(_) => self.counters.increment("message: Stage"),
+                Message::Release { .. } => self.counters.increment("message: Release"),
+                _ => {}
+            }
             match connection
                 .liar
                 .as_mut()

@@ -29,6 +29,10 @@ impl Counters {
         self.0.iter().map(|(name, count)| (name.as_str(), *count))
     }
 
+    pub(crate) fn increment(&mut self, case: &str) {
+        *self.0.entry(case.to_owned()).or_default() += 1;
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         for (name, count) in other.0 {
             *self.0.entry(name).or_default() += count;
@@ -151,7 +155,7 @@ impl World {
     /// Counts one occurrence of `case`, and prints `detail` when tracing.
     pub(crate) fn record(&mut self, case: &str, detail: impl std::fmt::Debug) {
         self.trace(format_args!("{case} {detail:?}"));
-        *self.counters.0.entry(case.to_owned()).or_default() += 1;
+        self.counters.increment(case);
     }
 
     pub(crate) fn trace(&self, line: std::fmt::Arguments<'_>) {

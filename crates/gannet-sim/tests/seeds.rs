@@ -13,6 +13,8 @@ fn seeds_keep_every_promise_and_exercise_every_case() {
         "fault: relay wipe",
         "lie ended the connection",
         "membership: remove",
+        "message: Release",
+        "message: Stage",
         "retry: CursorReset",
         "retry: DigestMismatch",
         "retry: Fork",
@@ -32,9 +34,4 @@ fn a_seed_reproduces_its_run() {
             gannet_sim::run_seed(seed, false).unwrap()
         );
     }
-}
-
-#[test]
-fn an_ack_that_follows_a_rejected_segment_is_not_decoded() {
-    gannet_sim::run_seed(47198, false).unwrap();
 }

@@ -159,7 +159,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
                         return Ok(());
                     }
                 }
-                Ok(_) = self.sender.reserve(), if worker.may_have_output => return Ok(()),
+                true = wait_for_send_capacity(&self.sender, &self.status), if worker.may_have_output => return Ok(()),
                 () = sleep_until(self.next_check_time) => {}
             }
         }
@@ -184,7 +184,9 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         let budget = node.bulk_write_budget.clone();
         let reserved_bytes = if is_bulk { input_bytes as u32 } else { 0 };
         let reservation = budget.acquire_many_owned(reserved_bytes).await.ok();
-        let can_send = self.sender.capacity() > 0 && !self.sender.is_closed();
+        let can_send = self.sender.capacity() > 0
+            && !self.sender.is_closed()
+            && !*self.status.has_session_backlog.borrow();
         let kind = if is_bulk {
             StepKind::Bulk
         } else if input_bytes > MAX_INLINE_INPUT_BYTES || worker.replica.can_block_reactor() {
@@ -315,6 +317,14 @@ impl<S: Session> Worker<S> {
         };
         self.replica.submit_writes(writes, Box::new(on_complete));
     }
+}
+
+/// Waits until the socket is about to need another batch. Returns `false` if the connection has ended.
+async fn wait_for_send_capacity(sender: &mpsc::Sender<Vec<Bytes>>, status: &WireStatus) -> bool {
+    let mut backlog = status.has_session_backlog.subscribe();
+    // It cannot fail, since `status` holds the sending end.
+    drop(backlog.wait_for(|has_backlog| !has_backlog).await);
+    sender.reserve().await.is_ok()
 }
 
 async fn wait_for_write(

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf},
-    sync::{Notify, mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -36,6 +36,8 @@ const SESSION_RECEIVE_QUEUE_BYTES: usize = 512 * 1024;
 const BLOCK_RECEIVE_QUEUE_BYTES: usize = 4 * 1024 * 1024;
 /// Block messages that wait for the socket.
 const BLOCK_SEND_QUEUE_BYTES: usize = 64 * 1024;
+/// A session is asked for frames only when this many writes would send those that it has produced.
+const MAX_BACKLOG_WRITE_COUNT: usize = 2;
 const READ_BUFFER_BYTES: usize = 64 * 1024;
 /// The shortest keepalive interval that a remote can ask for.
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(50);
@@ -78,6 +80,8 @@ pub struct WireStatus {
     pub(super) options: ConnectionOptions,
     /// The bytes that the socket takes in one short write.
     pub(super) write_bytes: AtomicUsize,
+    /// Whether more than [`MAX_BACKLOG_WRITE_COUNT`] writes of session bytes wait for the socket.
+    pub(super) has_session_backlog: watch::Sender<bool>,
     /// Session bytes that were written.
     pub(super) session_bytes_sent: Counter,
     /// Session bytes that were read, those of incomplete messages included.
@@ -122,6 +126,7 @@ impl Wire {
         let status = Arc::new(WireStatus {
             options,
             write_bytes: INITIAL_WRITE_BYTES.into(),
+            has_session_backlog: watch::Sender::new(false),
             session_bytes_sent: Counter::default(),
             session_bytes_received: Counter::default(),
             unauthorized_input: Mutex::default(),
@@ -360,12 +365,16 @@ impl Outbound {
             }
             let session_bytes_before = session.get_pending_bytes();
             buffer.clear();
+            buffer.shrink_to(2 * target_bytes);
             buffer.reserve(
                 (session_bytes_before + blocks.get_pending_bytes()).min(target_bytes) + 128,
             );
             control.encode(&mut buffer, usize::MAX);
             session.encode(&mut buffer, target_bytes);
             blocks.encode(&mut buffer, target_bytes);
+            let has_backlog = session.get_pending_bytes() > MAX_BACKLOG_WRITE_COUNT * target_bytes;
+            (status.has_session_backlog)
+                .send_if_modified(|value| std::mem::replace(value, has_backlog) && !has_backlog);
             if buffer.is_empty() {
                 buffer = Vec::new();
                 tokio::select! {

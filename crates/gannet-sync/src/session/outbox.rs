@@ -29,6 +29,7 @@ impl Outbox {
     /// shared one with segments would wait for their transfer.
     pub(super) fn end_frame(&mut self) {
         if !self.open_frame.is_empty() {
+            self.open_frame.shrink_to_fit();
             self.full_frames
                 .push_back(std::mem::take(&mut self.open_frame));
         }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -15,7 +16,9 @@ use gannet_core::{
 /// The index entries that one read returns.
 const ENTRY_PAGE_COUNT: u64 = 128;
 /// The segment bytes that are read ahead of the socket.
-const READ_AHEAD_BYTES: usize = 64 * 1024;
+const READ_AHEAD_BYTES: RangeInclusive<usize> = 16 * 1024..=64 * 1024;
+/// Within that range they are this fraction of the bytes read so far, so only long transfers hold much memory.
+const READ_AHEAD_DIVISOR: usize = 32;
 
 /// A segment that is ready to send.
 pub(super) struct Outgoing {
@@ -36,6 +39,7 @@ pub(super) struct Sender {
     listed: VecDeque<SegmentEntry>,
     /// The segments of the first entries of `listed`.
     loaded: VecDeque<Segment>,
+    read_bytes: usize,
     /// By branch, a lower bound on the position of its first uncovered segment.
     next_positions: HashMap<BranchIndex, u64>,
 }
@@ -48,6 +52,7 @@ impl Sender {
             coverage,
             listed: VecDeque::new(),
             loaded: VecDeque::new(),
+            read_bytes: 0,
             next_positions: HashMap::new(),
         }
     }
@@ -222,10 +227,12 @@ impl Sender {
     /// Makes `loaded` non-empty. `listed` must not be empty.
     fn load(&mut self, history: &dyn History) -> Result<(), StorageError> {
         if self.loaded.is_empty() {
-            let mut byte_count = 0;
+            let limit = self.read_bytes
+                + (self.read_bytes / READ_AHEAD_DIVISOR)
+                    .clamp(*READ_AHEAD_BYTES.start(), *READ_AHEAD_BYTES.end());
             let has_room = |entry: &&SegmentEntry| {
-                let has_room = byte_count < READ_AHEAD_BYTES;
-                byte_count += entry.body_length as usize;
+                let has_room = self.read_bytes < limit;
+                self.read_bytes += entry.body_length as usize;
                 has_room
             };
             let entries: Vec<_> = self.listed.iter().take_while(has_room).copied().collect();

@@ -1,6 +1,7 @@
 //! One side of a connection: joins its flow, its keys and its socket.
 
 use std::{
+    cell::Cell,
     io,
     net::{IpAddr, SocketAddr},
     sync::{
@@ -25,6 +26,11 @@ const VALIDATION_TIMEOUT: Duration = Duration::from_secs(15);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A close is not retransmitted, so it is sent this many times.
 const CLOSE_PACKET_COUNT: usize = 2;
+
+thread_local! {
+    /// The buffers of a batch, a header and a plaintext, kept between transmissions.
+    static SEND_BUFFERS: Cell<[Vec<u8>; 3]> = Cell::default();
+}
 
 pub(super) struct Endpoint {
     pub flow: Flow,
@@ -66,7 +72,6 @@ struct Sharing {
 }
 
 /// Datagrams for one system call. All but the last have the same size.
-#[derive(Default)]
 struct Batch {
     contents: Vec<u8>,
     datagram_bytes: usize,
@@ -194,11 +199,16 @@ impl Endpoint {
         &mut self,
         mut write_packet: impl FnMut(&mut Flow, usize, &mut Vec<u8>) -> Result<bool, FlowError>,
     ) {
-        let (mut batch, mut plaintext) = (Batch::default(), Vec::new());
+        let [contents, mut header, mut plaintext] = SEND_BUFFERS.take();
+        let mut batch = Batch {
+            contents,
+            datagram_bytes: 0,
+        };
         while self.error.is_none() {
             let number = self.flow.get_next_packet_number();
-            let header = self.cipher.build_header(number);
+            header.clear();
             plaintext.clear();
+            self.cipher.write_header(number, &mut header);
             match write_packet(&mut self.flow, header.len() + TAG_BYTES, &mut plaintext) {
                 Ok(true) => {}
                 Ok(false) => break,
@@ -213,6 +223,7 @@ impl Endpoint {
                 .seal(number, &header, &plaintext, &mut batch.contents);
         }
         self.send_batch(&mut batch);
+        SEND_BUFFERS.set([batch.contents, header, plaintext]);
     }
 
     fn send_batch(&mut self, batch: &mut Batch) {

@@ -81,8 +81,16 @@ impl Header {
     }
 
     pub fn encode(&self, connection_id: &ConnectionId) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write_bytes(connection_id, &mut bytes);
+        bytes
+    }
+
+    fn write_bytes(&self, connection_id: &ConnectionId, output: &mut Vec<u8>) {
         let (kind, message) = self.get_parts();
-        [&[kind][..], connection_id, message].concat()
+        output.push(kind);
+        output.extend_from_slice(connection_id);
+        output.extend_from_slice(message);
     }
 
     fn get_parts(&self) -> (u8, &[u8]) {
@@ -138,17 +146,16 @@ impl PacketCipher {
         )
     }
 
-    /// Returns the cleartext header of packet `number`.
-    pub fn build_header(&self, number: u64) -> Vec<u8> {
+    /// Appends the cleartext header of packet `number` to `output`.
+    pub fn write_header(&self, number: u64, output: &mut Vec<u8>) {
         let header = match &self.state {
             State::Requesting { request, .. } => Header::Request(*request),
             State::Keyed { unconfirmed, .. } => unconfirmed
                 .as_ref()
                 .map_or(Header::Data, |(response, _)| Header::Response(*response)),
         };
-        let mut bytes = header.encode(&self.connection_id);
-        bytes.write_varint(number);
-        bytes
+        header.write_bytes(&self.connection_id, output);
+        output.write_varint(number);
     }
 
     /// Appends the datagram of packet `number`, whose header is `header`, to `output`.

@@ -1,15 +1,15 @@
 //! A UDP socket with batching, segmentation offload and kernel receive timestamps.
 
 use std::{
-    cell::RefCell,
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
     time::{Duration, Instant, SystemTime},
 };
 
+use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Type};
-use tokio::{io::Interest, net::UdpSocket};
+use tokio::{io::Interest, net::UdpSocket, task::coop::consume_budget};
 
 use super::flow::MAX_DATAGRAM_BYTES;
 use crate::transport::port_sharing::PortSharing;
@@ -17,16 +17,15 @@ use crate::transport::port_sharing::PortSharing;
 /// The requested size of each kernel buffer. `net.core.rmem_max` and `wmem_max` cap it.
 const KERNEL_BUFFER_BYTES: usize = 8 << 20;
 /// The messages that one system call receives, and the size of one that the kernel has coalesced.
-const RECEIVE_BATCH_MESSAGES: usize = 32;
+const RECEIVE_BATCH_MESSAGES: usize = quinn_udp::BATCH_SIZE;
 const MESSAGE_BYTES: usize = 65_536;
 /// The most datagrams in one segmented send, which must stay below 64 KiB.
 const MAX_SEND_BATCH_DATAGRAMS: usize = 48;
 /// An older timestamp means that the wall clock has been set.
 const MAX_TIMESTAMP_AGE: Duration = Duration::from_secs(1);
 
-thread_local! {
-    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; RECEIVE_BATCH_MESSAGES * MESSAGE_BYTES]);
-}
+/// Unused buffers of 2 MiB. They are not thread-local, since a reactor changes threads at `block_in_place`.
+static RECEIVE_BUFFERS: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
 
 pub(crate) struct Socket {
     socket: UdpSocket,
@@ -86,18 +85,43 @@ impl Socket {
 
     /// Waits for datagrams and appends them to `datagrams`. Cancelling the wait loses none.
     pub(super) async fn receive(&self, datagrams: &mut Vec<Datagram>) -> io::Result<()> {
-        let receive =
-            || RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_batch(buffer, datagrams));
-        self.socket
-            .async_io(Interest::READABLE | Interest::ERROR, receive)
-            .await
+        let previous_count = datagrams.len();
+        while datagrams.len() == previous_count {
+            consume_budget().await;
+            let ready = self
+                .socket
+                .ready(Interest::READABLE | Interest::ERROR)
+                .await?;
+            // `try_io` takes no combination of interests.
+            let interest = if ready.is_error() {
+                Interest::ERROR
+            } else {
+                Interest::READABLE
+            };
+            let unused = RECEIVE_BUFFERS.lock().pop();
+            let mut buffer =
+                unused.unwrap_or_else(|| vec![0; RECEIVE_BATCH_MESSAGES * MESSAGE_BYTES]);
+            let result = self.socket.try_io(interest, || {
+                match self.receive_batch(&mut buffer, datagrams)? {
+                    RECEIVE_BATCH_MESSAGES => Ok(()),
+                    // The queue is empty. Clearing the readiness now saves the system call that would find that.
+                    _ => Err(io::ErrorKind::WouldBlock.into()),
+                }
+            });
+            RECEIVE_BUFFERS.lock().push(buffer);
+            match result {
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
-    fn receive_batch(&self, buffer: &mut [u8], datagrams: &mut Vec<Datagram>) -> io::Result<()> {
-        let mut messages: Vec<_> = buffer
-            .chunks_mut(MESSAGE_BYTES)
-            .map(IoSliceMut::new)
-            .collect();
+    /// Returns the number of messages, each of which holds one or more datagrams.
+    fn receive_batch(&self, buffer: &mut [u8], datagrams: &mut Vec<Datagram>) -> io::Result<usize> {
+        let mut chunks = buffer.chunks_mut(MESSAGE_BYTES);
+        let mut messages: [_; RECEIVE_BATCH_MESSAGES] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_MESSAGES];
         let count = self
             .state
@@ -122,6 +146,6 @@ impl Socket {
                 },
             ));
         }
-        Ok(())
+        Ok(count)
     }
 }

@@ -6,6 +6,7 @@ mod congestion;
 mod erasure_code;
 mod frame;
 mod pacer;
+mod paged_bytes;
 mod receive_buffer;
 mod received_packets;
 mod send_buffer;

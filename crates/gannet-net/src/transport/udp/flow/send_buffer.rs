@@ -2,10 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use super::{INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES, copy_range};
-
-/// An empty buffer keeps at most this much memory.
-const IDLE_CAPACITY_BYTES: usize = 32 * 1024;
+use super::{INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES, paged_bytes::PagedBytes};
 
 /// A part of the stream that one packet carries.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -18,7 +15,7 @@ pub(super) struct Span {
 #[derive(Default)]
 pub(super) struct SendBuffer {
     /// The bytes from `acknowledged_offset` on.
-    bytes: VecDeque<u8>,
+    bytes: PagedBytes,
     acknowledged_offset: u64,
     sent_offset: u64,
     /// Bytes before this offset are sent even if they do not fill a packet.
@@ -36,7 +33,7 @@ impl SendBuffer {
         let length = bytes
             .len()
             .min(unsent_limit.saturating_sub(self.count_unsent_bytes()));
-        self.bytes.extend(&bytes[..length]);
+        self.bytes.push_bytes(&bytes[..length]);
         length
     }
 
@@ -124,20 +121,16 @@ impl SendBuffer {
     pub fn handle_ack(&mut self, contiguous_offset: u64, window_bytes: u64) {
         self.permitted_offset = self.permitted_offset.max(contiguous_offset + window_bytes);
         let released_bytes = contiguous_offset.saturating_sub(self.acknowledged_offset);
-        self.bytes.drain(..released_bytes as usize);
+        self.bytes.remove_prefix(released_bytes as usize);
         self.acknowledged_offset += released_bytes;
         self.discard_delivered_spans();
-        if self.bytes.is_empty() {
-            self.bytes.shrink_to(IDLE_CAPACITY_BYTES);
-        }
     }
 
     /// Copies `range`, which must not be acknowledged yet.
     pub fn copy_bytes(&self, range: &Range<u64>) -> Vec<u8> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
         let start = (range.start - self.acknowledged_offset) as usize;
-        copy_range(&self.bytes, start, &mut bytes);
-        bytes
+        self.bytes
+            .copy_bytes(start, (range.end - range.start) as usize)
     }
 
     fn discard_delivered_spans(&mut self) {

@@ -224,8 +224,7 @@ pub fn read_records(
 ) -> Result<Vec<SegmentRecord>, StoreError> {
     let runs = group_ranges(ranges);
     if runs.len() > 1 {
-        runs.iter()
-            .for_each(|(run, _)| filesystem::start_prefetch(file, run.clone()));
+        prefetch_records(file, ranges);
     }
     decode_runs(path, repository, ranges, runs, |run| {
         read_range(file, path, run)
@@ -245,6 +244,13 @@ pub fn read_cached_records(
         Ok(bytes.into())
     };
     decode_runs(path, repository, ranges, group_ranges(ranges), read_run).ok()
+}
+
+/// Starts reading the segments at `ranges` into the page cache.
+pub fn prefetch_records(file: &File, ranges: &[Range<u64>]) {
+    for (run, _) in group_ranges(ranges) {
+        filesystem::start_prefetch(file, run);
+    }
 }
 
 /// Joins adjacent ranges into runs, each with the number of ranges in it.

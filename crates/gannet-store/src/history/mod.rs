@@ -52,6 +52,9 @@ const LOAD_GROUP_BYTES: u64 = 64 << 20;
 /// The index pages that [`Store::load`] keeps in memory.
 const LOAD_CACHE_KIB: i64 = 1 << 20;
 
+/// The following segments that a read brings into the page cache, in a store with a row cache.
+const PREFETCH_BYTES: u64 = 256 << 10;
+
 /// The result of a batch: one outcome per write, all of them durable.
 ///
 /// After an error the batch is not acknowledged, but it may still appear later, whole.
@@ -289,6 +292,11 @@ impl SegmentSource for Store {
         };
         let records =
             log::read_records(&self.shared.log, &self.shared.log_path, repository, &ranges)?;
+        if let (Some(cache), Some(last)) = (&self.shared.rows, entries.last()) {
+            // Cached rows were listed for sending, so their segments are most likely read next.
+            let ranges = cache.list_ranges(repository, last.position, PREFETCH_BYTES);
+            log::prefetch_records(&self.shared.log, &ranges);
+        }
         Ok(records.into_iter().map(|record| record.segment).collect())
     }
 }

@@ -1,6 +1,9 @@
 //! A bounded cache of the index's segment rows. A row never changes once it is committed.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use gannet_core::{BranchIndex, RepositoryId, SegmentEntry};
 use parking_lot::RwLock;
@@ -52,6 +55,23 @@ impl RowCache {
         positions
             .map(|position| rows.get(&position).cloned())
             .collect()
+    }
+
+    /// Returns the log ranges of the cached rows that follow `after` without a gap, up to `max_bytes` in total.
+    pub fn list_ranges(
+        &self,
+        repository: &RepositoryId,
+        after: u64,
+        max_bytes: u64,
+    ) -> Vec<Range<u64>> {
+        let (cache, mut remaining_bytes) = (self.0.read(), max_bytes);
+        let rows = cache.by_repository.get(repository);
+        let take_range = |position| {
+            let range = rows?.get(&position)?.range.clone();
+            remaining_bytes = remaining_bytes.checked_sub(range.end - range.start)?;
+            Some(range)
+        };
+        (after + 1..).map_while(take_range).collect()
     }
 
     /// Returns the entry of `branch` that contains `sequence`, if it is among the newest cached rows.

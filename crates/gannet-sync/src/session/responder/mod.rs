@@ -41,7 +41,8 @@ pub enum ResponderEvent {
 pub struct Responder {
     peer: PeerKey,
     policy: Box<dyn Policy>,
-    exchanges: BTreeMap<Channel, Exchange>,
+    /// Boxed, because a tree node allocates room for eleven values.
+    exchanges: BTreeMap<Channel, Box<Exchange>>,
     last_channel: Channel,
     /// The tips that the open exchanges hold.
     tip_count: usize,
@@ -104,7 +105,10 @@ impl Responder {
         message: Message,
     ) -> Result<(), SessionError> {
         if matches!(message, Message::Stage(_)) {
-            let staged_bytes = self.exchanges.values().map(Exchange::count_staged_bytes);
+            let staged_bytes = self
+                .exchanges
+                .values()
+                .map(|exchange| exchange.count_staged_bytes());
             SessionError::check_limit("staged bytes", staged_bytes.sum(), MAX_STAGED_BYTES - 1)?;
         }
         match message {
@@ -194,13 +198,16 @@ impl Responder {
         };
         self.exchanges.insert(
             channel,
-            Exchange::new(self.peer, open, cursor, state, ticket),
+            Box::new(Exchange::new(self.peer, open, cursor, state, ticket)),
         );
         Ok(())
     }
 
     fn stop_exchange(&mut self, channel: Channel, stop: Stop) {
-        let repository = self.exchanges.get(&channel).map(Exchange::get_repository);
+        let repository = self
+            .exchanges
+            .get(&channel)
+            .map(|exchange| exchange.get_repository());
         self.remove_exchange(channel);
         let message = match stop {
             Stop::Done {
@@ -256,7 +263,7 @@ impl Responder {
         let open: BTreeSet<_> = self
             .exchanges
             .values()
-            .map(Exchange::get_repository)
+            .map(|exchange| exchange.get_repository())
             .collect();
         let ready: Vec<_> = self
             .changed

@@ -50,8 +50,10 @@ const INITIAL_UNSENT_BYTES: usize = 32 * 1024;
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer that is silent for this long beyond a round trip no longer counts as sharing its link.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
-/// After this long without stream data, the rate is forgotten and memory is released.
+/// After this long without stream data, the rate is forgotten.
 const PAUSE_DURATION: Duration = Duration::from_secs(10);
+/// Repair symbols follow their stream data at once. After this long, the bytes kept for them are released.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
@@ -224,7 +226,7 @@ impl Flow {
         }
         match frame.body.clone() {
             Body::Empty | Body::Ping { .. } => {
-                if time > self.last_stream_arrival_time + PAUSE_DURATION {
+                if time > self.last_stream_arrival_time + REPAIR_TIMEOUT {
                     self.receive_buffer.release_memory();
                 }
             }

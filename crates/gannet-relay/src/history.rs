@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use gannet_core::{
@@ -17,11 +20,20 @@ use gannet_store::{Store, Subscription};
 use parking_lot::RwLock;
 use tokio::task::block_in_place;
 
+/// The repository lookups without a cache miss after which the next request is expected to have none.
+const WARM_LOOKUP_COUNT: u64 = 64;
+
 /// A store that only this handle and its clones write to.
 pub struct ExclusiveStore {
+    cache: CachedHistory,
+    lookups_since_miss: AtomicU64,
+    _subscription: Subscription,
+}
+
+/// The part of a store that is in memory. Every other read fails.
+struct CachedHistory {
     store: Store,
     latest: Arc<LatestStates>,
-    _subscription: Subscription,
 }
 
 /// The latest position and state of each repository that was used. The references are weak, so the
@@ -35,9 +47,15 @@ impl ExclusiveStore {
         let recorder = latest.clone();
         Self {
             _subscription: store.subscribe(move |state| recorder.record(state)),
-            store,
-            latest,
+            cache: CachedHistory { store, latest },
+            lookups_since_miss: AtomicU64::new(0),
         }
+    }
+
+    /// Runs `read`, while another thread takes over this one's tasks if it is a reactor.
+    fn read_disk<T>(&self, read: impl FnOnce(&Store) -> T) -> T {
+        self.lookups_since_miss.store(0, Relaxed);
+        block_in_place(|| read(&self.cache.store))
     }
 }
 
@@ -52,22 +70,18 @@ impl LatestStates {
     }
 }
 
-impl History for ExclusiveStore {
+impl History for CachedHistory {
     fn get_state(
         &self,
         repository: &RepositoryId,
     ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
-        let known = self
-            .latest
-            .0
-            .read()
-            .get(repository)
-            .and_then(|(_, state)| state.upgrade());
-        if known.is_some() {
-            return Ok(known);
-        }
-        Ok(block_in_place(|| self.store.get_state(repository))?
-            .inspect(|state| self.latest.record(state)))
+        let states = self.latest.0.read();
+        require_cached(
+            states
+                .get(repository)
+                .and_then(|(_, state)| state.upgrade()),
+        )
+        .map(Some)
     }
 
     fn find_repository(
@@ -76,17 +90,9 @@ impl History for ExclusiveStore {
     ) -> Result<Option<RepositoryId>, StorageError> {
         let mut lowest = RepositoryId::ZERO;
         lowest.0[..prefix.len()].copy_from_slice(prefix);
-        let known = self
-            .latest
-            .0
-            .read()
-            .range(lowest..)
-            .next()
-            .map(|(id, _)| *id);
-        match known.filter(|id| id.get_prefix() == *prefix) {
-            None => block_in_place(|| self.store.find_repository(prefix)),
-            known => Ok(known),
-        }
+        let states = self.latest.0.read();
+        let next = states.range(lowest..).next().map(|(id, _)| *id);
+        require_cached(next.filter(|id| id.get_prefix() == *prefix)).map(Some)
     }
 
     fn list_entries(
@@ -95,10 +101,57 @@ impl History for ExclusiveStore {
         after: u64,
         limit: usize,
     ) -> Result<Vec<SegmentEntry>, StorageError> {
-        match self.store.try_list_entries(repository, after, limit) {
-            Some(entries) => Ok(entries),
-            None => block_in_place(|| self.store.list_entries(repository, after, limit)),
-        }
+        require_cached(self.store.try_list_entries(repository, after, limit))
+    }
+}
+
+impl SegmentSource for CachedHistory {
+    fn find_entry(
+        &self,
+        repository: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        require_cached(self.store.try_find_entry(repository, branch, sequence)).map(Some)
+    }
+
+    fn read_segments(
+        &self,
+        repository: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<Segment>, StorageError> {
+        require_cached(self.store.try_read_segments(repository, entries))
+    }
+}
+
+impl History for ExclusiveStore {
+    fn get_state(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
+        self.cache.get_state(repository).or_else(|_| {
+            let state = self.read_disk(|store| store.get_state(repository))?;
+            Ok(state.inspect(|state| self.cache.latest.record(state)))
+        })
+    }
+
+    fn find_repository(
+        &self,
+        prefix: &RepositoryPrefix,
+    ) -> Result<Option<RepositoryId>, StorageError> {
+        self.lookups_since_miss.fetch_add(1, Relaxed);
+        (self.cache.find_repository(prefix))
+            .or_else(|_| self.read_disk(|store| store.find_repository(prefix)))
+    }
+
+    fn list_entries(
+        &self,
+        repository: &RepositoryId,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<SegmentEntry>, StorageError> {
+        (self.cache.list_entries(repository, after, limit))
+            .or_else(|_| self.read_disk(|store| store.list_entries(repository, after, limit)))
     }
 }
 
@@ -109,10 +162,8 @@ impl SegmentSource for ExclusiveStore {
         branch: BranchIndex,
         sequence: u64,
     ) -> Result<Option<SegmentEntry>, StorageError> {
-        match self.store.try_find_entry(repository, branch, sequence) {
-            None => block_in_place(|| self.store.find_entry(repository, branch, sequence)),
-            cached => Ok(cached),
-        }
+        (self.cache.find_entry(repository, branch, sequence))
+            .or_else(|_| self.read_disk(|store| store.find_entry(repository, branch, sequence)))
     }
 
     fn read_segments(
@@ -120,16 +171,14 @@ impl SegmentSource for ExclusiveStore {
         repository: &RepositoryId,
         entries: &[SegmentEntry],
     ) -> Result<Vec<Segment>, StorageError> {
-        match self.store.try_read_segments(repository, entries) {
-            Some(segments) => Ok(segments),
-            None => block_in_place(|| self.store.read_segments(repository, entries)),
-        }
+        (self.cache.read_segments(repository, entries))
+            .or_else(|_| self.read_disk(|store| store.read_segments(repository, entries)))
     }
 }
 
 impl Replica for ExclusiveStore {
     fn submit_writes(&self, writes: Vec<Write>, on_complete: WriteCallback) {
-        self.store.submit_writes(writes, on_complete);
+        self.cache.store.submit_writes(writes, on_complete);
     }
 
     fn get_checkpoint(
@@ -137,14 +186,22 @@ impl Replica for ExclusiveStore {
         remote: &PeerKey,
         repository: &RepositoryId,
     ) -> Result<Checkpoint, StorageError> {
-        block_in_place(|| Replica::get_checkpoint(&self.store, remote, repository))
+        self.read_disk(|store| Replica::get_checkpoint(store, remote, repository))
     }
 
     fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError> {
-        block_in_place(|| Replica::list_repositories(&self.store))
+        self.read_disk(|store| Replica::list_repositories(store))
     }
 
-    fn can_block_reactor(&self) -> bool {
-        false
+    fn is_in_memory(&self) -> bool {
+        self.lookups_since_miss.load(Relaxed) >= WARM_LOOKUP_COUNT
     }
+
+    fn get_cache(&self) -> Option<&dyn History> {
+        Some(&self.cache)
+    }
+}
+
+fn require_cached<T>(value: Option<T>) -> Result<T, StorageError> {
+    value.ok_or_else(|| StorageError::new("the value is not cached"))
 }

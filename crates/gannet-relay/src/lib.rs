@@ -4,7 +4,6 @@
 //! this one depends on can sign an operation or decrypt a body.
 
 mod access;
-mod allocator;
 mod config;
 mod error;
 mod history;
@@ -15,7 +14,6 @@ mod mirror;
 mod scrub;
 mod server;
 
-pub use allocator::limit_allocator_arenas;
 pub use config::{DEFAULT_MAX_CONNECTION_COUNT, DEFAULT_SCRUB_BYTES_PER_SECOND, RelayConfig};
 pub use error::RelayError;
 pub use identity::RelayIdentity;

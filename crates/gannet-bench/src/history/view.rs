@@ -176,8 +176,8 @@ impl Replica for SharedView {
         on_complete(result);
     }
 
-    fn can_block_reactor(&self) -> bool {
-        false
+    fn is_in_memory(&self) -> bool {
+        true
     }
 
     fn get_checkpoint(

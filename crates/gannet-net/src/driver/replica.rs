@@ -27,9 +27,16 @@ pub trait Replica: History + Send + Sync {
     /// Returns the ids of the stored repositories.
     fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError>;
 
-    /// Returns whether a call on the reactor could stall its other tasks. If not, short steps run there.
-    fn can_block_reactor(&self) -> bool {
-        true
+    /// Returns whether calls are expected to need no disk, so that short steps may run on the reactor.
+    /// A replica that ever returns `true` makes every disk read within `block_in_place`.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
+
+    /// Returns a view whose reads fail instead of waiting for the disk. A replica that has one
+    /// makes every disk read within `block_in_place`.
+    fn get_cache(&self) -> Option<&dyn History> {
+        None
     }
 
     /// Returns the replica that is served to the initiator `peer`, if that is not this one.
@@ -78,8 +85,8 @@ impl Replica for MemoryReplica {
         Ok(self.0.read().list_repositories())
     }
 
-    fn can_block_reactor(&self) -> bool {
-        false
+    fn is_in_memory(&self) -> bool {
+        true
     }
 }
 

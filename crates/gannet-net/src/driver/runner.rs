@@ -63,6 +63,8 @@ struct Worker<S> {
     output: Option<Vec<Bytes>>,
     /// Whether the session may have frames that no step has taken.
     may_have_output: bool,
+    /// Whether the last step polled frames without a cache miss. Until more input, only segments remain to be read.
+    is_streaming: bool,
     is_first_step: bool,
     statistics: Statistics,
 }
@@ -89,6 +91,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
                 outcomes: Vec::new(),
                 output: None,
                 may_have_output: true,
+                is_streaming: false,
                 is_first_step: true,
                 statistics: Statistics::default(),
             })),
@@ -168,6 +171,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
     /// Runs one step and returns its events. Cancelling it makes the runner unusable.
     pub(super) async fn run_step(&mut self) -> Result<Vec<S::Event>, ConnectionError> {
         self.flush_output();
+        self.get_worker().collect_outcomes()?;
         let mut worker = self.worker.take().expect("no step is running");
         let mut input_bytes: usize = worker.input.iter().map(Bytes::len).sum();
         while input_bytes < STEP_INPUT_BYTES
@@ -187,15 +191,18 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         let can_send = self.sender.capacity() > 0
             && !self.sender.is_closed()
             && !*self.status.has_session_backlog.borrow();
+        let is_cache_only = !is_bulk && worker.can_continue_from_cache();
         let kind = if is_bulk {
             StepKind::Bulk
-        } else if input_bytes > MAX_INLINE_INPUT_BYTES || worker.replica.can_block_reactor() {
-            StepKind::Interactive
-        } else {
+        } else if is_cache_only
+            || (input_bytes <= MAX_INLINE_INPUT_BYTES && worker.replica.is_in_memory())
+        {
             StepKind::Inline
+        } else {
+            StepKind::Interactive
         };
         let step = move || {
-            let result = worker.run_step(can_send, reservation);
+            let result = worker.run_step(can_send, is_cache_only, reservation);
             (worker, result)
         };
         let (worker, result) = node.scheduler.run_step(kind, step).await;
@@ -239,12 +246,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
 }
 
 impl<S: Session> Worker<S> {
-    fn run_step(
-        &mut self,
-        can_send: bool,
-        reservation: Option<OwnedSemaphorePermit>,
-    ) -> Result<Vec<S::Event>, ConnectionError> {
-        let replica = self.replica.clone();
+    fn collect_outcomes(&mut self) -> Result<(), StorageError> {
         while let Some(oldest) = self.pending_writes.front_mut()
             && !oldest.is_empty()
             && let Ok(result) = oldest.try_recv()
@@ -252,6 +254,26 @@ impl<S: Session> Worker<S> {
             self.pending_writes.pop_front();
             self.outcomes.push(result?);
         }
+        Ok(())
+    }
+
+    fn can_continue_from_cache(&self) -> bool {
+        self.is_streaming
+            && self.input.is_empty()
+            && self.outcomes.is_empty()
+            && self.commands.is_empty()
+            && self.replica.get_cache().is_some()
+    }
+
+    /// With `is_cache_only`, it stops at the first segment that needs the disk.
+    fn run_step(
+        &mut self,
+        can_send: bool,
+        is_cache_only: bool,
+        reservation: Option<OwnedSemaphorePermit>,
+    ) -> Result<Vec<S::Event>, ConnectionError> {
+        let replica = self.replica.clone();
+        let cache = replica.get_cache().filter(|_| is_cache_only);
         for outcomes in take(&mut self.outcomes) {
             self.session.handle_written(&*replica, outcomes);
         }
@@ -264,10 +286,16 @@ impl<S: Session> Worker<S> {
         // Writes go first, so that their fsync overlaps the reads for the answer.
         self.submit_writes(reservation);
         self.may_have_output = true;
+        self.is_streaming = can_send;
         if can_send {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
             while self.may_have_output && byte_count < self.status.write_bytes.load(Relaxed) {
-                let frame = self.session.poll_frame(&*replica);
+                let result = match cache {
+                    Some(cache) => self.session.poll_cached_frame(&*replica, cache),
+                    None => Ok(self.session.poll_frame(&*replica)),
+                };
+                self.is_streaming = result.is_ok();
+                let Ok(frame) = result else { break };
                 self.may_have_output = frame.is_some();
                 byte_count += frame.as_ref().map_or(0, Bytes::len);
                 batch.extend(frame);

@@ -6,7 +6,7 @@ use std::{
     thread,
 };
 
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, task::coop::consume_budget};
 
 /// A connection whose session has moved more than this since it was last idle is bulk work.
 pub const BULK_THRESHOLD_BYTES: u64 = 512 * 1024;
@@ -55,14 +55,15 @@ impl Scheduler {
         self.step_count.fetch_add(1, Relaxed);
         let _counted = DecrementOnDrop(&self.step_count);
         let slots = match kind {
+            StepKind::Inline => {
+                consume_budget().await;
+                return step();
+            }
+            StepKind::Interactive => &self.interactive_slots,
             StepKind::Bulk => &self.bulk_slots,
-            StepKind::Inline | StepKind::Interactive => &self.interactive_slots,
         };
         let _slot = slots.acquire().await;
-        match kind {
-            StepKind::Inline => step(),
-            StepKind::Interactive | StepKind::Bulk => run_blocking(step).await,
-        }
+        run_blocking(step).await
     }
 }
 

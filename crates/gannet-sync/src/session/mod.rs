@@ -50,6 +50,10 @@ pub struct Statistics {
     pub progress_count: u64,
 }
 
+/// The next frame needs [`Session::poll_frame`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheMiss;
+
 /// The part of the interface that both roles share.
 pub trait Session: Send {
     /// What the role reports to its driver.
@@ -61,6 +65,16 @@ pub trait Session: Send {
     /// Returns the next frame to send. Call it only when the transport can take one, so that an
     /// acknowledgement or a small repository never queues behind a long catch-up.
     fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes>;
+
+    /// As [`Self::poll_frame`], but reads the segments to send from `cache`. A failure there ends
+    /// no exchange, and the next call repeats the read.
+    fn poll_cached_frame(
+        &mut self,
+        _history: &dyn History,
+        _cache: &dyn History,
+    ) -> Result<Option<Bytes>, CacheMiss> {
+        Err(CacheMiss)
+    }
 
     /// Verifies what has arrived and returns it as one batch, or an empty list. Several batches may be
     /// in flight, but they must be applied and reported in order. If one fails, close the connection.

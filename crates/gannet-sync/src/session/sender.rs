@@ -145,15 +145,15 @@ impl Sender {
             segment = hashed.into_segment();
         }
         let (mut last, mut body_length) = (first, first.body_length as usize);
-        while let Some(next) = self.peek(history)? {
+        // `segment` is no longer listed, so a failed read is left to the next call.
+        while let Ok(Some(next)) = self.peek(history) {
             if next.branch != last.branch
                 || next.first_sequence != last.last_sequence + 1
                 || body_length + next.body_length as usize > max_body_bytes
             {
                 break;
             }
-            self.load(history)?;
-            if !self.loaded[0].dependencies.is_empty() {
+            if self.load(history).is_err() || !self.loaded[0].dependencies.is_empty() {
                 break;
             }
             let continuation = self.pop_loaded();

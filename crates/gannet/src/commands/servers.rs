@@ -46,7 +46,6 @@ pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
         should_repair: arguments.repair,
         ..RelayConfig::new(arguments.data, arguments.listen)
     };
-    gannet_relay::limit_allocator_arenas();
     let stop_signals = StopSignals::register()?;
     let relay = Relay::start(config)?;
     let url = relay.get_url().to_string_with_token();

@@ -12,8 +12,8 @@ use gannet_core::{
 };
 
 use super::{
-    Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_STAGED_BYTES, MAX_TIP_COUNT, Message,
-    Open, Policy, Refusal, RepositoryName, Session, SessionError, Statistics,
+    CacheMiss, Channel, ExchangeError, MAX_OPEN_EXCHANGE_COUNT, MAX_STAGED_BYTES, MAX_TIP_COUNT,
+    Message, Open, Policy, Refusal, RepositoryName, Session, SessionError, Statistics,
     access::authorize,
     outbox::Outbox,
     receiver::{Batch, BatchQueue},
@@ -203,6 +203,49 @@ impl Responder {
         Ok(())
     }
 
+    /// Returns the next frame, with segments from `cache` if there is one.
+    fn produce_frame(
+        &mut self,
+        history: &dyn History,
+        cache: Option<&dyn History>,
+    ) -> Result<Option<Bytes>, CacheMiss> {
+        // Acknowledgements go first, then the segments of the repository with the least left to send.
+        let mut order = Vec::with_capacity(self.exchanges.len());
+        let mut stops = Vec::new();
+        for (&channel, exchange) in &mut self.exchanges {
+            if self.updated.contains(&exchange.get_repository()) {
+                exchange.notify_changed();
+            }
+            match exchange.advance(history, channel, &mut self.outbox) {
+                Ok(()) => order.push((exchange.count_remaining(), channel)),
+                Err(stop) => stops.push((channel, stop)),
+            }
+        }
+        self.updated.clear();
+        for (channel, stop) in stops {
+            self.stop_exchange(channel, stop);
+        }
+        self.outbox.end_frame();
+        order.sort_unstable();
+        for (_, channel) in order {
+            let Some(exchange) = self.exchanges.get_mut(&channel) else {
+                continue;
+            };
+            let source = cache.unwrap_or(history);
+            match exchange.send_segments(source, channel, &mut self.outbox, &mut self.statistics) {
+                Ok(()) => {}
+                Err(Stop::Failed(ExchangeError::Storage(_))) if cache.is_some() => {
+                    return Err(CacheMiss);
+                }
+                Err(stop) => self.stop_exchange(channel, stop),
+            }
+        }
+        if !self.outbox.has_full_frame() {
+            self.send_notices(history);
+        }
+        Ok(self.outbox.take_frame())
+    }
+
     fn stop_exchange(&mut self, channel: Channel, stop: Stop) {
         let repository = self
             .exchanges
@@ -309,36 +352,15 @@ impl Session for Responder {
     }
 
     fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes> {
-        // Acknowledgements go first, then the segments of the repository with the least left to send.
-        let mut order = Vec::with_capacity(self.exchanges.len());
-        let mut stops = Vec::new();
-        for (&channel, exchange) in &mut self.exchanges {
-            if self.updated.contains(&exchange.get_repository()) {
-                exchange.notify_changed();
-            }
-            match exchange.advance(history, channel, &mut self.outbox) {
-                Ok(()) => order.push((exchange.count_remaining(), channel)),
-                Err(stop) => stops.push((channel, stop)),
-            }
-        }
-        self.updated.clear();
-        for (channel, stop) in stops {
-            self.stop_exchange(channel, stop);
-        }
-        self.outbox.end_frame();
-        order.sort_unstable();
-        for (_, channel) in order {
-            if let Some(exchange) = self.exchanges.get_mut(&channel)
-                && let Err(stop) =
-                    exchange.send_segments(history, channel, &mut self.outbox, &mut self.statistics)
-            {
-                self.stop_exchange(channel, stop);
-            }
-        }
-        if !self.outbox.has_full_frame() {
-            self.send_notices(history);
-        }
-        self.outbox.take_frame()
+        self.produce_frame(history, None).unwrap_or_default()
+    }
+
+    fn poll_cached_frame(
+        &mut self,
+        history: &dyn History,
+        cache: &dyn History,
+    ) -> Result<Option<Bytes>, CacheMiss> {
+        self.produce_frame(history, Some(cache))
     }
 
     fn poll_writes(&mut self, history: &dyn History) -> Vec<Write> {

@@ -190,7 +190,7 @@ impl Replica for ExclusiveStore {
     }
 
     fn list_repositories(&self) -> Result<Vec<RepositoryId>, StorageError> {
-        self.read_disk(|store| Replica::list_repositories(store))
+        self.read_disk(Replica::list_repositories)
     }
 
     fn is_in_memory(&self) -> bool {
@@ -204,4 +204,26 @@ impl Replica for ExclusiveStore {
 
 fn require_cached<T>(value: Option<T>) -> Result<T, StorageError> {
     value.ok_or_else(|| StorageError::new("the value is not cached"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, time::Duration};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn other_tasks_of_the_reactor_run_during_a_disk_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = ExclusiveStore::new(Store::open_with_row_cache(directory.path()).unwrap());
+        store.lookups_since_miss.store(WARM_LOOKUP_COUNT, Relaxed);
+        assert!(store.is_in_memory());
+        let connection = tokio::spawn(async move {
+            let (sender, receiver) = mpsc::channel();
+            tokio::spawn(async move { sender.send(()) });
+            let result = store.read_disk(|_| receiver.recv_timeout(Duration::from_secs(30)));
+            (result, store.is_in_memory())
+        });
+        assert_eq!(connection.await.unwrap(), (Ok(()), false));
+    }
 }

@@ -16,7 +16,7 @@ const STEPS_PER_CORE: usize = 4;
 /// The queue and the thread of a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum StepKind {
-    /// Interactive, short and unable to block, so it runs on the reactor and wakes no thread.
+    /// Short and expected to need no disk, so it runs on the reactor at once and wakes no thread.
     Inline,
     Interactive,
     Bulk,

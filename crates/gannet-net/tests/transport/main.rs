@@ -2,6 +2,8 @@
 
 mod failures;
 mod links;
+#[cfg(target_os = "linux")]
+mod listener_group;
 mod streams;
 
 use std::{net::SocketAddr, time::Duration};

@@ -94,3 +94,39 @@ impl RowCache {
             .copied()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gannet_core::OperationId;
+
+    use super::*;
+
+    #[test]
+    fn older_half_of_each_repository_is_evicted_beyond_the_limit() {
+        let (cache, repositories) = (
+            RowCache::default(),
+            [1, 2].map(|byte| RepositoryId([byte; 32])),
+        );
+        let create_row = |position| SegmentRow {
+            entry: SegmentEntry {
+                position,
+                branch: 0,
+                first_sequence: 0,
+                last_sequence: 0,
+                first_depth: 0,
+                last_id: OperationId([0; 32]),
+                cursor_digest: Default::default(),
+                body_length: 0,
+            },
+            range: 0..1,
+        };
+        let end = MAX_ROW_COUNT as u64 / 2 + 2;
+        for repository in repositories {
+            cache.insert_rows((0..end).map(|position| (repository, create_row(position))));
+        }
+        assert_eq!(cache.0.read().count as u64, end);
+        for repository in &repositories {
+            assert!(cache.get_rows(repository, end / 2..end).is_some());
+        }
+    }
+}

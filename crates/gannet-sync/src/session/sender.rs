@@ -227,18 +227,22 @@ impl Sender {
     /// Makes `loaded` non-empty. `listed` must not be empty.
     fn load(&mut self, history: &dyn History) -> Result<(), StorageError> {
         if self.loaded.is_empty() {
-            let limit = self.read_bytes
-                + (self.read_bytes / READ_AHEAD_DIVISOR)
-                    .clamp(*READ_AHEAD_BYTES.start(), *READ_AHEAD_BYTES.end());
+            let limit = (self.read_bytes / READ_AHEAD_DIVISOR)
+                .clamp(*READ_AHEAD_BYTES.start(), *READ_AHEAD_BYTES.end());
+            let mut byte_count = 0;
             let has_room = |entry: &&SegmentEntry| {
-                let has_room = self.read_bytes < limit;
-                self.read_bytes += entry.body_length as usize;
+                let has_room = byte_count < limit;
+                byte_count += entry.body_length as usize;
                 has_room
             };
             let entries: Vec<_> = self.listed.iter().take_while(has_room).copied().collect();
             self.loaded = history
                 .read_segments(&self.state.get_repository(), &entries)?
                 .into();
+            self.read_bytes += entries
+                .iter()
+                .map(|entry| entry.body_length as usize)
+                .sum::<usize>();
         }
         Ok(())
     }

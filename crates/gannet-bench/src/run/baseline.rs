@@ -19,9 +19,8 @@ use crate::report::Sample;
 
 /// Transfers start at this share of the relay's bandwidth, so that they rarely queue behind each other.
 const RELAY_LOAD_FRACTION: f64 = 0.25;
-/// The upper bound of that rate. The emulator's threads also run the kernel's TCP receive path, and
-/// two of them fall seconds behind at 600 Mbit/s.
-const MAX_LOAD_KBIT_S: f64 = 200_000.0;
+/// The upper bound of that rate per thread of the emulator, which also runs the kernel's TCP receive path.
+const MAX_LOAD_KBIT_S_PER_THREAD: f64 = 40_000.0;
 /// The least time between the starts of two transfers.
 const MIN_START_INTERVAL: Duration = Duration::from_millis(2);
 /// A transfer is abandoned, and its samples have no baseline, after this multiple of its floor...
@@ -64,8 +63,8 @@ pub async fn measure_baselines(
             .sum::<u64>()
     };
     queues.sort_by_key(|(_, transfers)| std::cmp::Reverse(sum_floors(transfers)));
-    let load_kbit_s =
-        (plan.workload.relay_bandwidth_kbit_s * RELAY_LOAD_FRACTION).min(MAX_LOAD_KBIT_S);
+    let load_kbit_s = (plan.workload.relay_bandwidth_kbit_s * RELAY_LOAD_FRACTION)
+        .min(MAX_LOAD_KBIT_S_PER_THREAD * network.thread_count as f64);
     let next_start = Arc::new(Mutex::new(Instant::now()));
     let mut tasks = JoinSet::new();
     for (group_index, transfers) in queues {

@@ -19,18 +19,21 @@ pub struct Network {
     pub emulator: Emulator,
     /// The link that all traffic to and from the relay shares.
     pub relay_link: LinkId,
+    /// The emulator's forwarding threads.
+    pub thread_count: usize,
 }
 
 impl Network {
     /// Starts the emulator on `cores`. The calling thread, and only what it starts later, can use the links.
     pub fn start(workload: &Workload, cores: &[usize], force_proxy: bool) -> Result<Self> {
         let thread_count = (workload.relay_bandwidth_kbit_s / KBIT_S_PER_THREAD).ceil() as usize;
+        let thread_count = thread_count
+            .min(MAX_THREAD_COUNT)
+            .min(cores.len() / 2)
+            .max(1);
         let emulator = Emulator::start(&EmulatorConfig {
             seed: workload.seed,
-            thread_count: thread_count
-                .min(MAX_THREAD_COUNT)
-                .min(cores.len() / 2)
-                .max(1),
+            thread_count,
             cores: cores.to_vec(),
             force_proxy,
         })?;
@@ -40,6 +43,7 @@ impl Network {
         Ok(Self {
             emulator,
             relay_link,
+            thread_count,
         })
     }
 

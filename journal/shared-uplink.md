@@ -48,9 +48,47 @@ One run each, side by side on four cores, release build, simulated devices, 20 t
 Five later runs of the same groups had worse maxima: 1.8 to 2.3 for the ships, and for the camps 1.9 to 2.0 with the stores in memory,
 or up to 6.6 on a shared disk, where unrelated sites finished at the same instant after a stall.
 
-Two causes remain, neither in the transport, which sent 1.10 times the bytes that the relay wrote to it.
+Two causes remained, neither in the transport, which sent 1.10 times the bytes that the relay wrote to it.
 
 - A device's later segments leave only after it hears that their foreign predecessors are held, which is one round trip
-  more than the floor allows. A relay that kept such segments until their predecessors arrive would save it. Not built.
+  more than the floor allows. A relay that kept such segments until their predecessors arrive would save it: see below.
 - `Done` describes a snapshot after the device's push, so each device also downloads what its neighbours pushed meanwhile.
   The floor does not count those bytes. On one ship, 64 kB of uploads and 202 kB of downloads became 928 kB on the wire.
+
+## Staged segments
+
+**Problem.** The two classes that share a link were the only ones above 1.5 floors at p99. In each of the camps' 50 worst samples
+the push ended within 0.2 round trips of the sync, after 4.5 to 6 round trips against a floor of about 2.5. The chain was: first
+flight, the rest of the first own segments, news of the neighbours', the later own segments, `End`, `Done`.
+
+| Option | Verdict |
+|---|---|
+| Send all own segments first, and let the relay sort them | Unbounded relay memory. On a thin link with an absent neighbour, every window could be spent on segments that are never stored. Not built. |
+| Send them early, and again in order if needed | No ordering logic, but the copies cost a thin uplink most. Not built. |
+| **`Stage` up to 32 KiB while the push would wait, and `Release` where the segment belongs in the push** | Built. The relay needs only a queue, and each operation is sent once. |
+| **The responder finishes once it holds every stated tip** | Built. Without it, `End` costs the round trip that staging saves: the lockstep test takes one round trip with both, and fails with either removed. |
+
+The storm's two shared classes, simulated, with 20 to 500 missing operations and all arrivals within 30 s. One run each; cells are
+sync time over the floor at p50 / p90 / p99.
+
+| | Camps, 1,400 samples | Ships, 1,170 samples |
+|---|---|---|
+| Before | 1.23 / 1.63 / 1.88 | 1.22 / 1.72 / 2.58 |
+| Staging and finishing without `End` | 1.01 / 1.25 / 1.49 | 1.11 / 1.45 / 2.19 |
+| Also the 12 kB first flight of [transport.md](transport.md) | 0.98 / 1.10 / 1.40 | 1.08 / 1.41 / 2.22 |
+
+Two variants, with 6,000 evenly used repositories so that sites rarely download each other's pushes, and with the `camp` group added.
+Two runs shared the cores and the disk at a time, and stalls made the fast camps' tails useless.
+
+| | Ships, 800 samples | `camp`, 120 samples |
+|---|---|---|
+| Before | 1.24 / 1.59 / 1.81 | 1.71 / 1.94 / 2.02 |
+| As built | 1.08 / 1.41 / 1.74 | 1.14 / 1.30 / 1.51 |
+| 256 KiB of staging | 1.08 / 1.39 / 1.67 | 1.11 / 1.27 / 1.35 |
+| Two more polls before a foreign segment is sent | 1.10 / 1.41 / 1.76 | 1.15 / 1.29 / 1.51 |
+
+The limit stays at 32 KiB. 256 KiB gains a little, but is 95 s of a 22 kbit/s link, all lost if the window closes first.
+
+**What remains** is the neighbours' work in each download. `Done` could describe the opening snapshot plus the push, and the ratio would
+fall. A researcher would then get a shipmate's morning upload only in the next window, perhaps a day later, and the link would carry
+the same bytes then. That improves the figure and not the product, so it was not built.

@@ -105,6 +105,35 @@ Against the kernel (`compare_transports fairness`, 40 s, percent of capacity as 
 | The same, queue 32 packets | 95 | 12 each, 0.05% dropped | 28 : 67 | 70 : 25 |
 | 5 Mbit/s, 150 ms, queue 1 RTT | 95 | 11–13, no drops | 31 : 65 | 74 : 21 |
 
+## A first flight of 12 kB
+
+**Problem.** An unchanged sync of 500 repositories took 1.9 to 2.5 round trips against 1.03 for 8, because its 11 kB left at one packet
+per 50 ms. Any push above 3 packets also waited a round trip for the rest.
+
+Now every client continues to 12 kB at one packet per millisecond. The first 3 packets and their repair symbol still go ahead, so a
+queue that overflows takes every neighbour's `Open`. Median / p99 over the floor in virtual time, 2,000 samples per class:
+
+| Continuation | airport | starlink (4) | vsat (8) |
+|---|---|---|---|
+| None | 1.03 / 1.07 | 1.00 / 1.14 | 0.98 / 1.21 |
+| 12 kB, 50 ms apart | 1.00 / 1.06 | 0.99 / 1.13 | 1.02 / 1.20 |
+| **12 kB, 1 ms apart** | 0.96 / 1.06 | 0.94 / 1.11 | 1.01 / 1.26 |
+| 24 kB, 1 ms apart | 0.96 / 1.19 | 0.99 / 2.52 | 1.03 / 2.12 |
+
+That alone failed two existing tests, and each failure was a real defect.
+
+| Defect | Fix | Gain by itself |
+|---|---|---|
+| A ship's queue dropped the end of a flight, nothing followed to reveal it, and the probe waited for an inflated round trip. | Probe after 250 ms while a first-flight packet is undecided. | Worst ships of 300: 2.2 to 2.6 floors, then none above 1.7 |
+| The burst's delivery counted as a measured share. | First-flight packets give no rate sample. | Ships' p99 1.26 → 1.18 |
+| 16 flows on a 32-packet queue dropped 11.6% of their bytes, up from 9.2%. A flow that starts behind a full queue sees no queueing delay, and took the overflow for random loss. | With known sharers, a new loss baseline needs as much evidence as after an overflow. | 14 to 18 flows: 8.4–13.8% → 6.8–7.7% dropped |
+
+Two wrong guesses about the last row: a smaller additive increment under loss (7.6–11.2%), and a longer loss memory (9.1–13.4%). Together they
+passed the test's case of 16 flows, but dropped 15.8% with 17. Disabling each baseline rule in turn found the cause.
+
+**Cost.** Small transfers at 22 kbit/s and 1.5 s take 1.13 floors at the median instead of 1.06, since every first-flight packet repeats the
+129-byte handshake. The ships' p99.9 for small transfers is 1.42 instead of 1.23.
+
 ## Replay and forward secrecy
 
 A replayed first flight can only repeat a push of signed segments, and its answer is unreadable. A cache of recent ephemeral keys

@@ -13,7 +13,6 @@ use crate::{
         find_missing_versions, find_operation, list_entries_at, visit_canonical, visit_descending,
     },
     member::MemberNames,
-    tree::PrefetchOutcome,
 };
 
 /// The decrypted operations that a repository handle keeps. Files of one commit are mostly read in order.
@@ -41,11 +40,11 @@ impl Repository {
         if self.0.device.has_room_for_prefetch() {
             let (path, history) = (self.get_index_path(), self.get_history()?);
             match self.use_keyring(|keyring| tree.prefetch(&path, history, &self.0.id, keyring)) {
-                Ok(PrefetchOutcome::WritePending) => {
+                Ok(true) => {
                     self.store_idle_tree(tree);
                     return Ok(true);
                 }
-                Ok(PrefetchOutcome::UpdateDue) => {}
+                Ok(false) => {}
                 // The update repairs the index or reports the error.
                 Err(_) => tree = Tree::default(),
             }

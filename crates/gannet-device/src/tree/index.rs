@@ -55,42 +55,38 @@ pub(super) struct Backlog {
     byte_count: u64,
 }
 
-/// What is left to do after [`Tree::prefetch`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum PrefetchOutcome {
-    /// The index write can wait for more operations.
-    WritePending,
-    /// [`Tree::update_indexed`] is due: it needs no write, or no more changes fit in memory.
-    UpdateDue,
-}
-
 impl Tree {
-    /// Does the reading and decryption of the next [`Tree::update_indexed`] ahead of it. The tree is
-    /// not readable until then.
+    /// Does the reading and decryption of the next [`Tree::update_indexed`] ahead of it, if that
+    /// will write the index, and returns whether it will. The tree is not readable until then.
     ///
-    /// Writing the index after each batch of a catch-up would rewrite most of its pages each time.
+    /// Writing the index after each batch of a catch-up would rewrite most of its pages each time, so
+    /// this writes only when no more changes fit in memory.
     pub(crate) fn prefetch(
         &mut self,
         path: &Path,
         history: &dyn History,
         repository: &RepositoryId,
         keyring: &mut Keyring,
-    ) -> Result<PrefetchOutcome> {
+    ) -> Result<bool> {
         self.acquire_snapshot(path)?;
         self.release_snapshot()?;
-        let state = history.get_state_or_empty(repository)?;
+        let mut state = history.get_state_or_empty(repository)?;
         if !self.is_write_due(history, &state, keyring)? {
-            return Ok(PrefetchOutcome::UpdateDue);
+            return Ok(false);
         }
         let mut work = self
             .take_prefetch()
             .resume(self.base.clone(), history, &state)?;
-        let is_complete = (work.progress).advance(history, &state, keyring, &mut work.delta)?;
+        while !work.advance(history, &state, keyring)? {
+            work = self
+                .open_index(path)?
+                .write(work, history, repository, |_, _, _| Ok(()))?;
+            state = history.get_state_or_empty(repository)?;
+            let base = work.base.clone();
+            work = work.resume(base, history, &state)?;
+        }
         self.prefetch = Some(work);
-        Ok(match is_complete {
-            true => PrefetchOutcome::WritePending,
-            false => PrefetchOutcome::UpdateDue,
-        })
+        Ok(true)
     }
 
     pub(crate) fn has_prefetch(&self) -> bool {
@@ -210,30 +206,22 @@ impl Tree {
         keyring: &mut Keyring,
     ) -> Result<()> {
         self.release_snapshot()?;
-        let index = match self.index.take() {
-            Some(index) => index,
-            None => Index::open(path)?,
-        };
-        let prefetch = self.take_prefetch();
-        self.index.insert(index).database.write(|connection| {
-            connection.pragma_update(None, "cache_size", -WRITER_CACHE_KIB)?;
-            let base = read_progress(connection, Progress::decode)?;
-            let state = history.get_state_or_empty(repository)?;
-            let mut work = prefetch.resume(base, history, &state)?;
-            if work.is_rebuild {
-                delete_states(connection)?;
-            }
-            let mut is_complete = false;
-            while !is_complete {
-                is_complete = (work.progress).advance(history, &state, keyring, &mut work.delta)?;
-                write_delta(
-                    connection,
-                    mem::take(&mut work.overlay),
-                    mem::take(&mut work.delta),
-                )?;
-            }
-            write_progress(connection, work.progress.encode())
-        })
+        let work = self.take_prefetch();
+        let read_remainder =
+            |connection: &Connection, state: &RepositoryState, work: &mut Prefetch| {
+                while !work.advance(history, state, keyring)? {
+                    work.flush(connection)?;
+                }
+                Ok(())
+            };
+        self.open_index(path)?
+            .write(work, history, repository, read_remainder)
+            .map(drop)
+    }
+
+    fn open_index(&mut self, path: &Path) -> Result<&Index> {
+        let index = self.index.take().map_or_else(|| Index::open(path), Ok)?;
+        Ok(self.index.insert(index))
     }
 }
 
@@ -262,6 +250,30 @@ impl Prefetch {
             delta: Delta::default(),
         })
     }
+
+    /// Reads operations until the delta is full, and returns whether that was all of `state`.
+    fn advance(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        keyring: &mut Keyring,
+    ) -> Result<bool> {
+        (self.progress).advance(history, state, keyring, &mut self.delta)
+    }
+
+    /// Writes what was read to the index at `self.base`, and then extends the result.
+    fn flush(&mut self, connection: &Connection) -> Result<()> {
+        if mem::take(&mut self.is_rebuild) {
+            delete_states(connection)?;
+        }
+        write_delta(
+            connection,
+            mem::take(&mut self.overlay),
+            mem::take(&mut self.delta),
+        )?;
+        self.base = Some(self.progress.clone());
+        write_progress(connection, self.progress.encode())
+    }
 }
 
 impl Index {
@@ -270,6 +282,26 @@ impl Index {
         Ok(Self {
             connection: database.take_reader()?,
             database,
+        })
+    }
+
+    /// Writes `work` in one transaction, after `extend` has added to it. If another writer has changed
+    /// the index, `work` starts again from there.
+    fn write(
+        &self,
+        work: Prefetch,
+        history: &dyn History,
+        repository: &RepositoryId,
+        extend: impl FnOnce(&Connection, &RepositoryState, &mut Prefetch) -> Result<()>,
+    ) -> Result<Prefetch> {
+        self.database.write(|connection| {
+            connection.pragma_update(None, "cache_size", -WRITER_CACHE_KIB)?;
+            let base = read_progress(connection, Progress::decode)?;
+            let state = history.get_state_or_empty(repository)?;
+            let mut work = work.resume(base, history, &state)?;
+            extend(connection, &state, &mut work)?;
+            work.flush(connection)?;
+            Ok(work)
         })
     }
 

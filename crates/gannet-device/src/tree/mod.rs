@@ -29,7 +29,7 @@ pub use self::{
 };
 pub(crate) use self::{
     conflict::format_conflict_path,
-    index::{MAX_DEFERRED_OPERATIONS, PrefetchOutcome, reset_index},
+    index::{MAX_DEFERRED_OPERATIONS, reset_index},
 };
 use self::{
     delta::{Delta, Merge},

@@ -6,24 +6,41 @@ use indexmap::IndexMap;
 use rusqlite::Connection;
 
 use super::{
+    page::{Entries, Entry},
     pages::list_archived_tombstones,
     state::{PathState, RevokedChange, Version},
 };
 use crate::{Payload, Result, TreePath, VersionRef, history::OperationView};
 
-/// The most paths that a replay collects before it merges them. It bounds memory.
-const MAX_DELTA_PATHS: usize = 56_000;
+/// The most paths that a replay keeps decoded. An encoded state takes less than half the memory.
+const MAX_DECODED_PATHS: usize = 28_000;
+/// The most bytes of encoded states that a replay collects before it merges them.
+const MAX_RUN_BYTES: usize = 20 << 20;
 
-/// The changes of some operations, reduced by path. Insertion order keeps runs of paths sorted.
+/// The changes of some operations, reduced by path.
 #[derive(Default)]
-pub(super) struct Delta(IndexMap<TreePath, PathState, foldhash::fast::RandomState>);
+pub(super) struct Delta {
+    /// Earlier changes, oldest first. Each run is sorted by path, and a path may be in several.
+    runs: Vec<Entries>,
+    run_byte_count: usize,
+    /// The latest changes. Insertion order keeps consecutive paths sorted.
+    decoded: IndexMap<TreePath, PathState, foldhash::fast::RandomState>,
+}
+
+/// Iterates over the changes of a [`Delta`], one per path, in descending order of path.
+struct DescendingChanges {
+    /// Each run with the number of its entries that remain.
+    runs: Vec<(Entries, usize)>,
+    /// Ascending, and consumed from the end.
+    decoded: Vec<(TreePath, PathState)>,
+}
 
 /// Merges a [`Delta`] into earlier states, in descending order of path.
 ///
 /// That order puts a directory after its contents, so one pass also updates its descendant count.
 pub(super) struct Merge<'a> {
-    /// Ascending, and consumed from the end.
-    changes: Vec<(TreePath, PathState)>,
+    next_change: Option<(TreePath, PathState)>,
+    later_changes: DescendingChanges,
     count_changes: BTreeMap<TreePath, i64>,
     /// The index that holds the earlier states' archived tombstones.
     connection: Option<&'a Connection>,
@@ -32,17 +49,22 @@ pub(super) struct Merge<'a> {
 }
 
 impl Delta {
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= MAX_DELTA_PATHS
+    /// Encodes the decoded states if there are too many, and returns whether more changes fit in memory.
+    pub fn make_room(&mut self) -> bool {
+        if self.decoded.len() >= MAX_DECODED_PATHS && self.run_byte_count < MAX_RUN_BYTES {
+            self.encode_run();
+        }
+        self.decoded.len() < MAX_DECODED_PATHS
     }
 
     /// Adds `path` with no change.
     pub fn add_path(&mut self, path: TreePath) {
-        self.0.entry(path).or_default();
+        self.decoded.entry(path).or_default();
     }
 
+    /// Returns whether `path` was added since the last [`Delta::make_room`].
     pub fn has_path(&self, path: &TreePath) -> bool {
-        self.0.contains_key(path)
+        self.decoded.contains_key(path)
     }
 
     /// Adds the changes of `operation`, which must not have been added to this or a merged delta.
@@ -55,7 +77,7 @@ impl Delta {
         let (depth, id) = (operation.get_depth(), operation.get_id());
         let position = operation.entry.position;
         for change in payload.changes {
-            let state = self.0.entry(change.path).or_default();
+            let state = self.decoded.entry(change.path).or_default();
             state.add_position(position);
             if !is_effective {
                 state.add_revoked(RevokedChange {
@@ -78,14 +100,75 @@ impl Delta {
             }
         }
     }
+
+    fn encode_run(&mut self) {
+        let mut states = Vec::from_iter(
+            self.decoded
+                .iter()
+                .map(|(path, state)| (path.as_str(), state)),
+        );
+        states.sort_by_key(|(path, _)| *path);
+        let mut data = Vec::new();
+        for (path, state) in states {
+            Entry::encode(path, state, &mut data);
+        }
+        data.shrink_to_fit();
+        self.decoded.clear();
+        self.run_byte_count += data.len();
+        self.runs
+            .push(Entries::decode(data.into()).expect("the run was just encoded"));
+    }
+}
+
+impl DescendingChanges {
+    fn new(delta: Delta) -> Self {
+        let mut decoded = Vec::from_iter(delta.decoded);
+        decoded.sort_by(|(left, _), (right, _)| left.cmp(right));
+        let runs = delta.runs.into_iter().map(|run| {
+            let count = run.len();
+            (run, count)
+        });
+        Self {
+            runs: runs.collect(),
+            decoded,
+        }
+    }
+}
+
+impl Iterator for DescendingChanges {
+    type Item = (TreePath, PathState);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        const INVARIANT: &str = "a run holds only what `encode_run` wrote";
+        self.runs.retain(|(_, count)| *count > 0);
+        let last_entries = self.runs.iter().map(|(run, count)| run.get(count - 1));
+        let last_decoded = self.decoded.last().map(|(path, _)| path.as_bytes());
+        let path = match last_entries.max_by_key(Entry::get_path) {
+            Some(entry) if Some(entry.get_path()) >= last_decoded => {
+                entry.decode_path().expect(INVARIANT)
+            }
+            _ => return self.decoded.pop(),
+        };
+        let mut change = PathState::default();
+        for (run, count) in &mut self.runs {
+            if run.get(*count - 1).get_path() == path.as_bytes() {
+                *count -= 1;
+                change.merge(run.decode_state(*count).expect(INVARIANT));
+            }
+        }
+        if let Some((_, latest)) = self.decoded.pop_if(|(other, _)| *other == path) {
+            change.merge(latest);
+        }
+        Some((path, change))
+    }
 }
 
 impl<'a> Merge<'a> {
     pub fn new(delta: Delta, connection: Option<&'a Connection>) -> Self {
-        let mut changes: Vec<_> = delta.0.into_iter().collect();
-        changes.sort_by(|(left, _), (right, _)| left.cmp(right));
+        let mut changes = DescendingChanges::new(delta);
         Self {
-            changes,
+            next_change: changes.next(),
+            later_changes: changes,
             count_changes: BTreeMap::new(),
             connection,
             is_replacing: false,
@@ -102,17 +185,20 @@ impl<'a> Merge<'a> {
 
     /// Returns the greatest path that is still to be merged.
     pub fn peek_path(&self) -> Option<&TreePath> {
-        let changed = self.changes.last().map(|(path, _)| path);
+        let changed = self.next_change.as_ref().map(|(path, _)| path);
         changed.max(self.count_changes.keys().next_back())
     }
 
     /// Returns the path of [`Merge::peek_path`], which must exist, and the successor of its earlier `state`.
     pub fn merge_next(&mut self, mut state: PathState) -> Result<(TreePath, PathState)> {
         let counted = self.count_changes.keys().next_back();
-        let change = self.changes.pop_if(|(path, _)| Some(&*path) >= counted);
+        let change = self
+            .next_change
+            .take_if(|(path, _)| Some(&*path) >= counted);
         let is_replaced = self.is_replacing && change.is_some();
         let (path, change, mut count_change) = match change {
             Some((path, change)) => {
+                self.next_change = self.later_changes.next();
                 let count_change = self.count_changes.remove(&path).unwrap_or(0);
                 (path, change, count_change)
             }

@@ -76,7 +76,7 @@ impl Entries {
 
 impl<'a> Entry<'a> {
     /// Appends the entry for `path` to `output`.
-    pub fn encode(path: &TreePath, state: &PathState, output: &mut Vec<u8>) {
+    pub fn encode(path: &str, state: &PathState, output: &mut Vec<u8>) {
         let start = output.len();
         output.extend_from_slice(&(path.len() as u16).to_le_bytes());
         output.extend_from_slice(&[0; 4]);
@@ -118,7 +118,7 @@ impl<'a> Entry<'a> {
     }
 }
 
-pub(super) fn compute_flags(path: &TreePath, state: &PathState) -> u8 {
+pub(super) fn compute_flags(path: &str, state: &PathState) -> u8 {
     let affects_conflicts =
         state.has_conflict() || (state.is_occupied() && path.contains(CONFLICT_MARKER));
     let has_blocks =

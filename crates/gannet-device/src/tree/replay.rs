@@ -88,7 +88,7 @@ impl Progress {
                 range.last_position,
             ) {
                 let (entry, segment) = segment?;
-                if delta.is_full() {
+                if !delta.make_room() {
                     range.first_position = entry.position;
                     self.pending.insert(epoch, range);
                     return Ok(false);
@@ -104,7 +104,7 @@ impl Progress {
             state.get_position(),
         ) {
             let (entry, segment) = segment?;
-            if delta.is_full() {
+            if !delta.make_room() {
                 return Ok(false);
             }
             self.add_segment(&entry, &segment, None, state, keyring, delta);

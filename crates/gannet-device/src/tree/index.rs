@@ -294,7 +294,7 @@ impl Index {
         repository: &RepositoryId,
         extend: impl FnOnce(&Connection, &RepositoryState, &mut Prefetch) -> Result<()>,
     ) -> Result<Prefetch> {
-        self.database.write(|connection| {
+        let result = self.database.write(|connection| {
             connection.pragma_update(None, "cache_size", -WRITER_CACHE_KIB)?;
             let base = read_progress(connection, Progress::decode)?;
             let state = history.get_state_or_empty(repository)?;
@@ -302,7 +302,10 @@ impl Index {
             extend(connection, &state, &mut work)?;
             work.flush(connection)?;
             Ok(work)
-        })
+        });
+        // Every idle tree would otherwise keep a full page cache.
+        self.database.shrink_caches();
+        result
     }
 
     fn execute(&self, statement: &str) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Tests of the device library through its public API.
 
 mod bundle;
+mod catch_up;
 mod device;
 mod home;
 mod membership;

@@ -8,4 +8,5 @@ mod mirrors;
 mod peers;
 mod relay;
 mod relay_storage;
+mod trees;
 mod udp_faults;

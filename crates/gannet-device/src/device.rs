@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Author, DeviceSecret, Error, GenesisOptions, RemoteConfig, Repository, RepositoryConfig,
-    Result, Tree, history::MIN_ID_PREFIX_DIGITS, home::Home, registry::Registry,
+    Result, Tree, closer::Closer, history::MIN_ID_PREFIX_DIGITS, home::Home, registry::Registry,
     replica::DeviceReplica, workdir::CompleteTree,
 };
 
@@ -39,6 +39,7 @@ struct DeviceParts {
     block_store: Lazy<BlockStore>,
     deferral: IndexWriteDeferral,
     idle_trees: Mutex<VecDeque<(RepositoryId, Tree)>>,
+    closer: Closer,
     complete_trees: Mutex<HashMap<RepositoryId, CompleteTree>>,
 }
 
@@ -69,6 +70,7 @@ impl Device {
             block_store: Lazy::default(),
             deferral: Arc::default(),
             idle_trees: Mutex::default(),
+            closer: Closer::default(),
             complete_trees: Mutex::default(),
         })))
     }
@@ -255,9 +257,11 @@ impl Device {
         let mut trees = self.0.idle_trees.lock();
         trees.push_back((repository, tree));
         let evicted = (trees.len() > MAX_IDLE_TREES).then(|| trees.pop_front());
-        // Closing an index can write, so it happens outside the lock.
         drop(trees);
-        drop(evicted);
+        // Closing an index can checkpoint it, which would stall the tree updates of a catch-up.
+        if let Some(evicted) = evicted {
+            self.0.closer.drop_in_background(evicted);
+        }
     }
 }
 

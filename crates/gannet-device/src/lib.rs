@@ -23,6 +23,7 @@
 mod author;
 mod bundle;
 mod change;
+mod closer;
 pub mod content;
 pub mod daemon;
 mod device;

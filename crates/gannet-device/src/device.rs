@@ -19,7 +19,7 @@ use crate::{
 
 /// The most trees that a device keeps open for reuse. Each holds a few file descriptors.
 pub(crate) const MAX_IDLE_TREES: usize = 16;
-/// No tree starts to collect unwritten changes while this many idle ones have some. It bounds memory.
+/// A tree writes its changes at once while this many idle ones keep theirs unwritten. It bounds memory.
 const MAX_PREFETCHED_TREES: usize = 2;
 
 /// A handle to a device's home. Clones, threads and other processes may use one home at once.

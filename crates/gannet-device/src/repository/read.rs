@@ -34,20 +34,25 @@ impl Repository {
     }
 
     /// Does the reading and decryption of the next [`Repository::get_tree`] while operations are still
-    /// arriving. Returns whether that call still has to write the index.
+    /// arriving. Returns false if the tree is up to date without that call.
     pub fn prefetch_tree(&self) -> Result<bool> {
         let mut tree = self.take_tree();
-        if self.0.device.has_room_for_prefetch() {
-            let (path, history) = (self.get_index_path(), self.get_history()?);
-            match self.use_keyring(|keyring| tree.prefetch(&path, history, &self.0.id, keyring)) {
-                Ok(true) => {
-                    self.store_idle_tree(tree);
-                    return Ok(true);
-                }
-                Ok(false) => {}
-                // The update repairs the index or reports the error.
-                Err(_) => tree = Tree::default(),
+        let (id, path, history) = (&self.0.id, self.get_index_path(), self.get_history()?);
+        let result = self.use_keyring(|keyring| {
+            let is_pending = tree.prefetch(&path, history, id, keyring)?;
+            if is_pending && !self.0.device.has_room_for_prefetch() {
+                tree.write_index(&path, history, id, keyring)?;
             }
+            Ok(is_pending)
+        });
+        match result {
+            Ok(true) => {
+                self.store_idle_tree(tree);
+                return Ok(true);
+            }
+            Ok(false) => {}
+            // The update repairs the index or reports the error.
+            Err(_) => tree = Tree::default(),
         }
         self.update_tree(tree).map(|_| false)
     }

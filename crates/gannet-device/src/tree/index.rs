@@ -198,7 +198,8 @@ impl Tree {
         Ok(())
     }
 
-    fn write_index(
+    /// Writes the whole backlog. The tree is not readable until the next [`Tree::update_indexed`].
+    pub(crate) fn write_index(
         &mut self,
         path: &Path,
         history: &dyn History,

@@ -172,6 +172,9 @@ starts a TCP probe. Silence is not enough as the sign of a stall, since pings pa
 covers unacknowledged data, so that the client can tell. A background UDP probe cannot decide when to return, because these firewalls pass
 a short probe. A live connection is instead replaced every 10 minutes, which costs about 4 s each time while UDP stays blocked.
 
+In two storms of 240 devices, no connection fell back wrongly. The plain one started no probe. With 10% loss on every link, and huts of four
+devices on 22 kbit/s, there were six.
+
 ## Not tested
 
 No real radio link was available. Wi-Fi aggregation and token-bucket policers can make the first train look faster than the link; the jump is

@@ -64,6 +64,19 @@ after `rm -r` of 100,000 files took 11, 29 and 55 s of system time in three runs
 | Box each task's record; filter and sort the tasks without copying them | 238 MB |
 | Look paths up 4,096 at a time, and keep only the path of a file that waits | 213 MB |
 
+With files of 1 to 64 KiB (40% zeros, from a peer on the same four cores, no LTO), heaptrack shows a peak of only 130 MB in use: 45 MB of
+received blocks, about 48 MB of SQLite caches and 27 MB for the checkout. The rest of the RSS is mostly freed memory that glibc keeps. None of
+these changes had a gain beyond the spread of the runs, or enough runs to show one, and none was kept:
+
+| Change | Peak RSS | Runs |
+|---|---|---|
+| None | 226 to 287 MB | 10 |
+| `malloc_trim` after each checkout during the transfer | 219 to 288 MB | 6 |
+| All those checkouts on one thread, on the wrong guess that several arenas each kept a plan | 241 to 279 MB | 3 |
+| 16 MiB of unwritten blocks instead of 32, which doubles the fsyncs | 230 to 256 MB | 3 |
+| `MALLOC_ARENA_MAX=2` | 226 MB, in 21 s instead of 17 to 19 | 1 |
+| `MALLOC_MMAP_THRESHOLD_=2000000` | 228 MB, in 26 s | 1 |
+
 ## Disk use
 
 | Option | Bytes per working byte | Why not the default |

@@ -277,3 +277,21 @@ fn repair_rebuilds_a_destroyed_index_from_the_packs() {
         50
     );
 }
+
+#[test]
+fn open_drops_exactly_the_blocks_beyond_the_end_of_a_truncated_pack() {
+    // Three quarters of these are more than one transaction drops.
+    let blocks = create_blocks(1, 24_000, 32);
+    let directory = tempdir().unwrap();
+    open_store(directory.path())
+        .put_blocks(&FIRST, &blocks)
+        .unwrap();
+    let path = &list_files(directory.path(), ".pack")[0];
+    let pack = fs::File::options().write(true).open(path).unwrap();
+    pack.set_len(pack.metadata().unwrap().len() / 4).unwrap();
+
+    let ids: Vec<_> = blocks.iter().map(VerifiedBlock::get_id).collect();
+    let presence = open_store(directory.path()).has_blocks(&FIRST, &ids);
+    let expected = (0..ids.len()).map(|index| index < ids.len() / 4);
+    assert!(presence.unwrap().into_iter().eq(expected));
+}

@@ -1,7 +1,7 @@
 //! Keeps every repository of a device committed, synced and checked out. `docs/daemon.md` describes it.
 //!
-//! File events and network notices only mark a repository as due in the [`schedule`]. One thread
-//! starts a [`job`] for each due repository and polls for what sends no event. The daemon takes the
+//! File events and network notices only mark a repository as due in the `schedule`. One thread
+//! starts a `job` for each due repository and polls for what sends no event. The daemon takes the
 //! same locks as any command, so commands need not know that it runs.
 
 mod control;

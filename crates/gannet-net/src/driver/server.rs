@@ -95,7 +95,7 @@ impl<A: Authorizer> Server<A> {
     }
 
     /// Serves until `shutdown` completes. It then refuses new connections, and closes each open one
-    /// when its exchanges are done, or after [`SHUTDOWN_TIMEOUT`]. Concurrent calls share the connection limits.
+    /// when its exchanges are done, or after `SHUTDOWN_TIMEOUT`. Concurrent calls share the connection limits.
     pub async fn run(self: Arc<Self>, mut listener: Listener, shutdown: impl Future<Output = ()>) {
         let (stop_sender, stop_receiver) = watch::channel(false);
         let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());

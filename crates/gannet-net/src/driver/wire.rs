@@ -357,12 +357,7 @@ impl Outbound {
             if session.get_pending_bytes() == 0 {
                 session.extend(self.session.try_recv().into_iter().flatten());
             }
-            // A batch ends with the frame that exceeds the write size, and that excess is not worth a second write.
-            let target_bytes = match session.get_pending_bytes() {
-                pending_bytes if pending_bytes < 2 * write_bytes => pending_bytes.max(write_bytes),
-                _ => write_bytes,
-            };
-            let target_bytes = target_bytes.min(throttle.get_max_transfer_bytes());
+            let target_bytes = write_bytes.min(throttle.get_max_transfer_bytes());
             while session.get_pending_bytes() + blocks.get_pending_bytes() < target_bytes
                 && let Some(message) = self.blocks.try_recv()
             {

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::{
     flow::{Flow, FlowError, Role},
     packet::PacketCipher,
+    send_budget::SendBudget,
     socket::{Datagram, Socket},
 };
 use crate::transport::{ByteCounters, Confirmation, TransportError, noise::TAG_BYTES};
@@ -34,6 +35,8 @@ thread_local! {
 
 pub(super) struct Endpoint {
     pub flow: Flow,
+    /// A server replaces it with a part of its own total.
+    pub send_budget: SendBudget,
     /// Why the connection ended, once it has.
     pub error: Option<TransportError>,
     path: Path,
@@ -92,6 +95,7 @@ impl Endpoint {
                 Validation::AwaitingServer(_) => Role::Client,
                 _ => Role::Server,
             }),
+            send_budget: SendBudget::new(Arc::default()),
             error: None,
             path,
             cipher,

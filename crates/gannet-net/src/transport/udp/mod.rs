@@ -9,6 +9,7 @@ mod flow;
 pub(super) mod fuzzing;
 mod monitor;
 mod packet;
+mod send_budget;
 mod server;
 mod socket;
 mod stream;

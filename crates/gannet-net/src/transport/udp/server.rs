@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     net::{IpAddr, Ipv6Addr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicUsize},
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -15,6 +15,7 @@ use tokio::{
 use super::{
     endpoint::{Endpoint, Path, SharerCounts, Validation},
     packet::{ConnectionId, Header, PROLOGUE, PacketCipher},
+    send_budget::SendBudget,
     socket::{Datagram, Socket},
     stream::{Source, create_stream},
 };
@@ -38,6 +39,7 @@ pub(crate) struct Router {
     connections: RwLock<HashMap<ConnectionKey, mpsc::Sender<Datagram>>>,
     sharer_counts: Mutex<HashMap<IpAddr, SharerCounts>>,
     validation_permits: Arc<Semaphore>,
+    buffered_bytes: Arc<AtomicUsize>,
 }
 
 struct Server {
@@ -59,6 +61,7 @@ struct Arrival {
     datagram: Datagram,
     later_datagrams: mpsc::Receiver<Datagram>,
     permit: OwnedSemaphorePermit,
+    send_budget: SendBudget,
     sharer_counts: SharerCounts,
 }
 
@@ -100,6 +103,7 @@ impl Router {
         Self {
             connections: RwLock::default(),
             sharer_counts: Mutex::default(),
+            buffered_bytes: Arc::default(),
             validation_permits: Arc::new(Semaphore::new(MAX_UNVALIDATED_CONNECTIONS)),
         }
     }
@@ -179,6 +183,7 @@ impl Server {
             datagram,
             later_datagrams,
             permit,
+            send_budget: SendBudget::new(self.router.buffered_bytes.clone()),
             sharer_counts,
         };
         let context = self.context.clone();
@@ -221,6 +226,7 @@ impl Context {
             datagram.arrival_time,
             Some(arrival.sharer_counts),
         );
+        endpoint.send_budget = arrival.send_budget;
         endpoint.handle_datagram(datagram);
         let (reader, writer, task) =
             create_stream(endpoint, Source::Server(arrival.later_datagrams));

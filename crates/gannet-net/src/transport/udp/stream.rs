@@ -164,12 +164,15 @@ impl State {
     /// Sends what is due, wakes the halves that can proceed, and returns when more is due.
     fn transmit(&mut self) -> Instant {
         let deadline = self.endpoint.transmit();
+        let budget = &mut self.endpoint.send_budget;
+        budget.set_buffered_bytes(self.endpoint.flow.count_buffered_bytes());
         let (flow, has_ended) = (&self.endpoint.flow, self.endpoint.error.is_some());
         let can_read = flow.count_readable_bytes() > 0 || flow.is_receive_complete();
         let can_write = if flow.is_finished() {
             flow.is_end_sent()
         } else {
-            flow.is_writable()
+            // A connection without budget has bytes in flight, whose acknowledgements lead here again.
+            flow.is_writable() && budget.get_available_bytes() > 0
         };
         for (waker, can_proceed) in [
             (&mut self.reader_waker, can_read),
@@ -223,7 +226,10 @@ impl AsyncWrite for Writer {
         if state.endpoint.flow.is_finished() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        let byte_count = state.endpoint.flow.write(bytes);
+        let length = bytes
+            .len()
+            .min(state.endpoint.send_budget.get_available_bytes());
+        let byte_count = state.endpoint.flow.write(&bytes[..length]);
         if byte_count == 0 && !bytes.is_empty() {
             state.writer_waker = Some(context.waker().clone());
             return Poll::Pending;

@@ -141,6 +141,12 @@ impl Flow {
         self.send_buffer.count_unsent_bytes() <= self.get_unsent_limit() / 2
     }
 
+    /// Returns the bytes that were written and are not acknowledged.
+    pub fn count_buffered_bytes(&self) -> usize {
+        (self.send_buffer.get_written_offset() - self.send_buffer.get_acknowledged_offset())
+            as usize
+    }
+
     pub fn flush(&mut self) {
         self.send_buffer.flush();
     }

@@ -24,4 +24,4 @@
 | `restore` reported a deleted file as restored and did not write it, if it was unpinned. | Trying combinations of commands. |
 | `resolve` kept the last committed content, and reported success, when the file's edit could not be committed. | The same. |
 | `evict .` in a subdirectory evicted the whole repository. | The same. |
-| Not fixed: two devices that each know the other as the only holder can both evict a file before they next meet. No offline check can see that; `docs/files.md` states it. | Review. |
+| Two devices that each knew the other as the only holder could both evict a file before they next met. An online check would fail in the field, and still race. Now only the first author may rely on a device, so reliance has no cycle. | Review, then reproduced with the command. |

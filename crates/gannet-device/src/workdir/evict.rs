@@ -17,6 +17,8 @@ pub struct EvictOptions {
     pub dry_run: bool,
     /// Accept a relay's acknowledgement as a copy of content that this device authored.
     pub trust_relay: bool,
+    /// Accept another device's acknowledgement as a copy of content that this device was not the first to write.
+    pub trust_device: bool,
 }
 
 /// What an eviction or a compaction freed, or would free.
@@ -36,6 +38,8 @@ pub struct EvictReport {
 struct HeldRoot {
     size: u64,
     is_authored_here: bool,
+    /// Whether this device wrote the oldest version with this content.
+    is_first_authored_here: bool,
     /// Whether every version with this content is at a path that the call concerns.
     is_matched: bool,
 }
@@ -235,9 +239,12 @@ impl Repository {
                     let root = roots.entry(content.root).or_insert(HeldRoot {
                         size: file.size,
                         is_authored_here: false,
+                        is_first_authored_here: false,
                         is_matched: true,
                     });
-                    root.is_authored_here |= entry.author.signing == own_key;
+                    // The log lists the oldest version last.
+                    root.is_first_authored_here = entry.author.signing == own_key;
+                    root.is_authored_here |= root.is_first_authored_here;
                     root.is_matched &= is_matched(&change.path);
                 }
             }
@@ -277,23 +284,31 @@ impl Repository {
             .list_holders(&self.get_id(), root)?;
         holders
             .retain(|key| !matches!(state.get_membership().get_standing(key), Standing::Revoked));
-        let is_authored_here = candidates
-            .roots
-            .get(root)
-            .is_none_or(|root| root.is_authored_here);
-        Ok(if holders.is_empty() {
-            Some("has no other known copy; run `gannet sync` first")
-        } else if is_authored_here
-            && !options.trust_relay
-            && !holders
-                .iter()
-                .any(|key| candidates.member_keys.contains(key))
+        if holders.is_empty() {
+            return Ok(Some("has no other known copy; run `gannet sync` first"));
+        }
+        let held = candidates.roots.get(root);
+        let accepts_relay = options.trust_relay || held.is_some_and(|held| !held.is_authored_here);
+        // An acknowledgement can be stale. With one device relying on devices, no two rely on each other.
+        let accepts_device =
+            options.trust_device || held.is_some_and(|held| held.is_first_authored_here);
+        let is_accepted = |key| match candidates.member_keys.contains(key) {
+            true => accepts_device,
+            false => accepts_relay,
+        };
+        Ok(if holders.iter().any(is_accepted) {
+            None
+        } else if holders
+            .iter()
+            .any(|key| candidates.member_keys.contains(key))
         {
+            Some(
+                "is on another device, which may rely on this copy; sync with a relay, or pass --trust-device if that device keeps it",
+            )
+        } else {
             Some(
                 "was written here, and only a relay is known to hold it; sync directly with another device, or pass --trust-relay",
             )
-        } else {
-            None
         })
     }
 

@@ -108,8 +108,8 @@ impl Locked<'_> {
         }
         if !acknowledged.is_empty() {
             let options = EvictOptions {
-                dry_run: false,
                 trust_relay: state.trust_relay,
+                ..EvictOptions::default()
             };
             repository.drop_acknowledged_roots(&acknowledged, &options)?;
         }

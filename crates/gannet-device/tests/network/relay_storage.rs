@@ -16,6 +16,7 @@ use crate::harness::*;
 const TRUST_RELAY: EvictOptions = EvictOptions {
     dry_run: false,
     trust_relay: true,
+    trust_device: false,
 };
 
 fn flip_middle_bit(path: &Path) {

@@ -83,7 +83,7 @@ pub struct EvictArguments {
 #[derive(Debug, Args)]
 pub struct CompactArguments {
     /// Hold the blocks again, from the next sync on
-    #[arg(long, conflicts_with_all = ["dry_run", "trust_relay"])]
+    #[arg(long, conflicts_with_all = ["dry_run", "trust_relay", "trust_device"])]
     pub off: bool,
     #[command(flatten)]
     pub eviction: EvictionArguments,
@@ -94,6 +94,9 @@ pub struct EvictionArguments {
     /// Count a relay's acknowledgement as a copy, even of content that this device authored
     #[arg(long)]
     pub trust_relay: bool,
+    /// Count another device's acknowledgement as a copy, although that device may evict the content too
+    #[arg(long)]
+    pub trust_device: bool,
     /// Show what would be freed and change nothing
     #[arg(long)]
     pub dry_run: bool,

@@ -115,6 +115,7 @@ fn build_options(arguments: &EvictionArguments) -> EvictOptions {
     EvictOptions {
         dry_run: arguments.dry_run,
         trust_relay: arguments.trust_relay,
+        trust_device: arguments.trust_device,
     }
 }
 

@@ -3,6 +3,11 @@
 use super::*;
 
 const SIZE: usize = 600_000;
+const TRUST_DEVICE: EvictOptions = EvictOptions {
+    dry_run: false,
+    trust_relay: false,
+    trust_device: true,
+};
 
 fn evict(replica: &Replica, pattern: &str, options: EvictOptions) -> Result<EvictReport> {
     replica
@@ -77,15 +82,13 @@ fn unpinned_file_is_kept_up_to_date_until_it_is_evicted() {
         "video",
         EvictOptions {
             dry_run: true,
-            ..EvictOptions::default()
+            ..TRUST_DEVICE
         },
     )
     .unwrap();
     assert_eq!(tablet.read_files().len(), 1);
     assert_eq!(
-        evict(&tablet, "video", EvictOptions::default())
-            .unwrap()
-            .freed_bytes,
+        evict(&tablet, "video", TRUST_DEVICE).unwrap().freed_bytes,
         preview.freed_bytes
     );
     tablet.pull(&source);
@@ -107,6 +110,7 @@ fn evict_needs_another_device_for_content_authored_here() {
     author.commit();
     let trust_relay = EvictOptions {
         trust_relay: true,
+        trust_device: false,
         dry_run: true,
     };
     let is_refused = |options| {
@@ -145,7 +149,7 @@ fn evict_keeps_uncommitted_edits_and_shared_blocks() {
     source.write_file("kept", &bytes[..3 << 20]);
     converge(&source, &tablet);
     tablet.write_file("evicted/edited", "edit");
-    let report = evict(&tablet, "evicted", EvictOptions::default()).unwrap();
+    let report = evict(&tablet, "evicted", TRUST_DEVICE).unwrap();
     assert_eq!((report.file_count, report.blocked.len()), (1, 1));
     assert!(tablet.read_files().keys().eq(["evicted/edited", "kept"]));
     tablet.remove_file("kept");
@@ -161,7 +165,7 @@ fn compact_drops_only_blocks_with_another_copy_and_does_not_fetch_them_again() {
     laptop.commit();
     let report = laptop
         .get_repository()
-        .compact(&laptop.workdir, &EvictOptions::default())
+        .compact(&laptop.workdir, &TRUST_DEVICE)
         .unwrap();
     assert_eq!((report.file_count, report.retained_bytes), (1, SIZE as u64));
     converge(&source, &laptop);

@@ -101,6 +101,28 @@ fn author_evicts_only_after_another_device_holds_the_content() {
 }
 
 #[test]
+fn two_devices_cannot_both_evict_on_each_others_acknowledgement() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [author, other] = environment.create_team(&relay, ["author", "other"]);
+    author.write_file("video", generate_bytes(1, SIZE));
+    author.commit();
+    for (client, server) in [(&other, &author), (&author, &other)] {
+        let (_server, url) = server.serve();
+        client.run_ok(&["sync", &url]);
+    }
+    author.run_ok(&["evict", "video"]);
+    other
+        .run(&["evict", "video"])
+        .assert_status(1)
+        .assert_stderr_contains("may rely on this copy");
+    assert_eq!(list_states(&other), ["complete"]);
+    other.run_ok(&["evict", "video", "--trust-device", "--dry-run"]);
+    other.run_ok(&["sync"]);
+    other.run_ok(&["evict", "video"]);
+}
+
+#[test]
 fn compact_stores_about_one_byte_per_working_byte() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

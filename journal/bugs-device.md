@@ -5,6 +5,7 @@
 | `apply` of 300,000 lines peaked at 290 MB: each ciphertext kept a 512-byte buffer, and all files were listed twice | Timing every command | Buffers are sized exactly, and items stream |
 | A catch-up rewrote the whole tree index after each batch | Profile | See [the tree index](tree-index.md) |
 | No test reached the positions that move out of a page | A deliberate fault that survived | A test with 200 commits to one path |
+| Once a sync had stopped deferring index writes, a successful update of the wants erased the error of a failed tree update | Code review, then `tree_error_remains_until_the_tree_is_updated` | That update repeats a failed tree update first |
 | `bundle create` replaced any file that it could not read, since only a wrong header stopped it | Code review | A read error other than "not found" fails the call |
 
 The comparison with the naive reference found no wrong tree, history or membership: 1,500 seeds in memory and 100 through the index

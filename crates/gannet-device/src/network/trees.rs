@@ -103,6 +103,8 @@ impl TreeUpdater {
         let mut stale_trees = self.take_changes(&mut work);
         stale_trees.extend(work.prefetched.drain(..));
         stale_trees.append(&mut work.deferred);
+        // A success replaces the recorded error, so it must include the tree update that failed.
+        stale_trees.extend(self.errors.lock().keys());
         work.deferral = None;
         let blocks = self.blocks.clone();
         let update = move |repository: &Repository| {
@@ -206,5 +208,43 @@ impl TreeUpdater {
             }
         }
         values
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::{InitOptions, network::endpoint::create_node};
+
+    #[tokio::test]
+    async fn tree_error_remains_until_the_tree_is_updated() {
+        let home = tempfile::tempdir().unwrap();
+        let open_device = || Device::open(home.path()).unwrap();
+        let options = InitOptions {
+            name: "survey".into(),
+            ..InitOptions::default()
+        };
+        open_device().init_repository(&options).unwrap();
+        let device = open_device();
+        let repositories = device.list_repositories().unwrap();
+        let (id, index_path) = (repositories[0].get_id(), repositories[0].get_index_path());
+        let node = create_node(&device, true).unwrap();
+        let updater = TreeUpdater::new(&device, &node, &repositories, Vec::new());
+        // This ends the deferral of index writes, as a large catch-up also does.
+        updater.update_wants().await;
+        fs::create_dir(&index_path).unwrap();
+
+        node.get_changes().publish(id);
+        updater.update_trees().await;
+        assert!(updater.has_errors());
+        updater.update_wants().await;
+        assert!(updater.has_errors(), "update_wants cleared the tree error");
+
+        fs::remove_dir(&index_path).unwrap();
+        node.get_changes().publish(id);
+        updater.update_wants().await;
+        assert!(!updater.has_errors());
     }
 }

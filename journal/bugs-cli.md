@@ -16,3 +16,5 @@
 | The relays of `demo` inherited `GANNET_MIRRORS`, and would have mirrored an operator's real relay. | Review |
 | A relay that refused content counted as replaced by an operations-only one, so `sync` exited with status 0 although no relay held the content. | Review, then `field_use::an_operations_only_relay_does_not_replace_one_that_refuses_content` |
 | A full scan of the daemon that overlapped the start of an `rm -r` committed its first deletions, here 4 of 500, since only events were debounced. | One failure of `daemon::a_mass_deletion_waits_for_confirmation` under load |
+| `verify` printed "0 errors" after a pack was deleted or truncated, even with the only copy in it, because opening the store had already dropped its blocks. It now reports every root that waits for a repair. | Review, then `files::lost_content` |
+| The daemon's full scans did not count recent deletions, so the retry after a held deletion could commit it. | Review, then `daemon::full_scan_counts_recent_deletions_toward_a_mass_deletion` |

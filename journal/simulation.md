@@ -11,7 +11,7 @@ between parties that never lied. That alone catches three of the deliberate faul
 
 | Bug | Found by | Fix |
 |---|---|---|
-| After a rejected segment the receiver skipped later ones, so its dictionary no longer matched. A following `Ack` failed to decode, or could have named an operation that the relay did not hold. | Seed 47198. An earlier 100,000 seeds had passed with the bug present; an unrelated protocol change shifted the schedules. | `Tips` and `Ack` are ignored once the receiver has failed. |
+| After a rejected segment the receiver skipped later ones, so its dictionary no longer matched. A following `Ack` failed to decode, or could have named an operation that the relay did not hold. | Seed 47198. An earlier 100,000 seeds had passed with the bug present; an unrelated protocol change shifted the schedules. | `Tips` and `Ack` are ignored once the receiver has failed. The seed has since stopped reaching the bug: it passes with the fix removed, while `ack_that_follows_a_rejected_segment_is_ignored` fails. |
 | A commit that raced with a sync in a wide repository never named the deepest head afterwards. | The dependency model (`dependencies.md`) | Depths are compared too. |
 | The session's buffer counted wire bytes, but tiny operations take about fifty times as much memory. | Reading the code while writing the fuzz target | It counts decoded size. |
 

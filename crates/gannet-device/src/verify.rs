@@ -26,6 +26,7 @@ impl Device {
     /// Rechecks every signature, predecessor, block, tree index and working directory record on disk.
     ///
     /// A damaged block is reported and dropped, so that it is never served and a sync fetches it again.
+    /// Content that was dropped earlier, as when a pack was truncated, is an error until it is back.
     pub fn verify(&self) -> Result<VerifyReport> {
         let mut report = VerifyReport::default();
         let history = self.get_store().and_then(|store| Ok(store.verify()?));
@@ -47,6 +48,16 @@ impl Device {
             report
                 .errors
                 .extend(blocks.damaged_blocks.iter().map(describe_damaged_block));
+        }
+        if report.errors.is_empty() {
+            for id in self.list_repositories()?.iter().map(Repository::get_id) {
+                if let count @ 1.. = self.get_block_store()?.count_damaged_roots(&id)? {
+                    report.needs_sync = true;
+                    report.errors.push(format!(
+                        "repository {id} lost the content of file versions (count: {count})"
+                    ));
+                }
+            }
         }
         Ok(report)
     }

@@ -62,6 +62,15 @@ impl BlockStore {
             .read(|connection| Ok(get_counters(connection)?.1))
     }
 
+    /// Returns the number of roots that lost a block to damage and have not been completed or forgotten since.
+    pub fn count_damaged_roots(&self, repository: &RepositoryId) -> Result<u64, StoreError> {
+        self.reconcile_repository(repository)?;
+        self.read_repository(repository, |connection, number| {
+            let query = "SELECT count(*) FROM wants WHERE repository = ?1 AND is_repair";
+            Ok(connection.query_row(query, [number], |row| row.get(0))?)
+        })
+    }
+
     /// Wants each of `roots`, given with its size, that is not complete, and drops every other want
     /// except those for damaged content. It writes only if something changes.
     pub fn set_wants(

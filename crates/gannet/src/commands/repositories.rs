@@ -3,7 +3,7 @@
 use std::env;
 
 use anyhow::{Result, bail};
-use gannet_device::{InitOptions, RepositoryConfig, workdir::Workdir};
+use gannet_device::{InitOptions, RepositoryConfig, VerifyReport, workdir::Workdir};
 use gannet_net::url::RemoteUrl;
 use serde_json::json;
 
@@ -102,7 +102,7 @@ pub fn list_repositories(context: &mut Context) -> Result<()> {
 
 pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Result<()> {
     let progress = context.ui.start_progress("Verifying");
-    let report = if arguments.repair {
+    let mut report = if arguments.repair {
         context.device.repair()
     } else {
         context.device.verify()
@@ -110,6 +110,12 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
     drop(progress);
     let refetch =
         (arguments.repair && report.needs_sync).then(|| sync::refetch_repositories(context));
+    if refetch.is_some() && !report.errors.is_empty() {
+        report = VerifyReport {
+            repaired: report.repaired,
+            ..context.device.verify()?
+        };
+    }
     let json = json!({
         "operation_count": report.operation_count,
         "block_count": report.block_count,
@@ -132,6 +138,7 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
             format_count(report.errors.len(), "error")
         ))
     })?;
+    refetch.transpose()?;
     if !report.errors.is_empty() {
         let hint = match arguments.repair {
             true => "restore the device home from a backup, or clone into a new --home",
@@ -145,5 +152,5 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
             hint
         ));
     }
-    refetch.unwrap_or(Ok(()))
+    Ok(())
 }

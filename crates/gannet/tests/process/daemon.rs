@@ -154,6 +154,30 @@ fn a_mass_deletion_waits_for_confirmation() {
 }
 
 #[test]
+fn full_scan_counts_recent_deletions_toward_a_mass_deletion() {
+    let environment = Environment::new();
+    let alice = environment.create_device("alice");
+    let paths = Vec::from_iter((0..30).map(|index| format!("data/{index}.txt")));
+    paths.iter().for_each(|path| alice.write_file(path, path));
+    alice.run_ok(&["init"]);
+    alice.commit();
+    // Each group alone is below the minimum of 20 deletions.
+    paths[..15].iter().for_each(|path| alice.remove_file(path));
+    alice.commit();
+    paths[15..25]
+        .iter()
+        .for_each(|path| alice.remove_file(path));
+
+    let daemon = alice.start_daemon(&[]);
+
+    let count_files = || alice.run_json(&["ls"])["files"].as_array().unwrap().len();
+    wait_until("the first scan has ended", || {
+        daemon.read_stderr().contains("--allow-mass-deletion") || count_files() != 15
+    });
+    assert_eq!(count_files(), 15);
+}
+
+#[test]
 fn a_directory_that_disappears_and_returns_is_watched_again() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

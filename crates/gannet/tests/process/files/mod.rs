@@ -4,6 +4,7 @@ mod damaged_state;
 mod edits;
 #[cfg(target_os = "linux")]
 mod faults;
+mod lost_content;
 #[cfg(target_os = "linux")]
 mod random_operations;
 mod selection;

@@ -66,3 +66,5 @@ connection between such steps. It costs up to 3 s before a removed member loses 
 The target is missed, by an unknown share of noise. The relay got about 3 of its 8 cores, and 117 CPU seconds would take 15 s even on all 8.
 Per-packet cost has to fall for more. Memory follows the number of connections that transfer at once, about 240 kB each, so admitting
 fewer at a time is the next thing to try; `--max-connections` does that by hand, and was not measured.
+
+[The later work on CPU time and memory](relay-cpu.md) moved short steps that need no disk back to the network threads.

@@ -53,18 +53,19 @@ Release builds of `a2e735b` and `8dc8787`, which lacks the last row above and ha
 
 | | Before | After |
 |---|---|---|
-| Syncs with changes per CPU-second | 302, 313, 415,  | 392, 407, 572,  |
-| Unchanged | 1,126, 883, 1,535,  | 1,222, 1,132, 1,767,  |
+| Syncs with changes per CPU-second | 302, 313, 415, 344 | 392, 407, 572, 459 |
+| Unchanged | 1,126, 883, 1,535, 1,134 | 1,222, 1,132, 1,767, 1,614 |
 | Catch-up, median of 3, s | 1.08, 1.01 | 0.95, 0.97 |
 | Its relay CPU s | 0.149, 0.139 | 0.115, 0.120 |
 | Overload, CPU s | 19.5, 15.9, 16.0 | 18.0, 14.9, 16.0 |
 | Overload, RSS MB | 259, 262, 246 | 208, 202, 203 |
 | Overload, office p99 ms | 227, 199, 202 | 411, 197, 203 |
 | Overload, generator utilization | 71%, 57%, 59% | 67%, 55%, 59% |
+| Overload for 100 s with 6 million operations, all photos and 3 full devices per group: CPU s and RSS MB, one run | 36.3 and 315 | 36.7 and 258 |
 | Normal rate, CPU s, one run | 5.4 | 4.9 |
 | Saturated, CPU s and RSS MB, one run | 74 and 1,566 | 67 and 1,304 |
 
-The target of 500 is met on a quiet host and missed on a busy one. The saturated run still exceeds 1 GiB.
+The target of 500 was met in one run of four. CPU time per served byte has hardly changed. The saturated run still exceeds 1 GiB.
 
 ## What remains
 

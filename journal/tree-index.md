@@ -45,8 +45,8 @@ Whole catch-up from a relay, Zipf, each change switched by itself in one build:
 | and only: take hashed segments from the session instead of hashing them again | 1.35–1.37 | 1.84–1.91 | 100–107 |
 | and both | 0.81–0.89 | 1.17–1.31 | 70–74 |
 
-Uniform went from 7.7–8.2 s and 211–259 MB to 3.4–4.5 s and 136–180 MB, nearly all from the one-pass merge. It still rewrites
-the whole index for every 56,000 paths; sorted runs that merge later would avoid that, and were not built.
+Uniform went from 7.7–8.2 s and 211–259 MB to 3.4–4.5 s and 136–180 MB, nearly all from the one-pass merge. It still rewrote
+the whole index for every 56,000 paths; see [Heavy catch-ups](#heavy-catch-ups).
 
 The profile is now flat. BLAKE3 over short inputs is the largest item, at 14 to 23%.
 
@@ -63,7 +63,57 @@ not be separated from the noise: later runs took 1.04–1.54 s at a higher load.
 Real devices finished a small sync later than simulated ones. A trace showed the index write, with two fsyncs and a page per changed path, between
 the last frame and "synced". While a sync is on the network, the tree now tolerates 16 times the backlog in memory, and the index is written afterward.
 With 5 of 8 repositories receiving 150 operations on random paths (loopback, medians of 15 alternating runs), "synced" came after 31 ms instead of 64,
-and the process ended after 131 ms instead of 117, because those operations are decrypted twice.
+and the process ended after 131 ms instead of 117, because those operations were decrypted twice. [The fixed cost of a sync](sync-fixed-cost.md) continues this.
+
+## Heavy catch-ups
+
+Two shapes missed 2 s and 128 MB: Uniform, and *Returning*, with 300,000 operations of 50 repositories, each a new file of about 280 bytes,
+at 1 Gbit/s and 10 ms. Other work shared the machine and the disk, and the CPU time of one build varied by a third.
+
+**Roofline.** Returning's link floor is 0.94 s. In a profile of 2.9 CPU seconds, cryptography took 0.9 (BLAKE3 0.42, Ed25519 0.32, AES-GCM-SIV 0.14),
+the socket 0.3 and the history store 0.45. Those alone are 0.8 s on two cores, so about 1 s is the limit, and each further CPU second adds half a second.
+
+The guess was that the page layout was the cost. The profile showed something else: to update the wants, each changed path was looked up by
+itself, which read and checksummed a page per path.
+
+| Returning, with a relay history of 1.5 million operations; each row adds one change | "Synced" s | CPU s | RSS MB |
+|---|---|---|---|
+| Before | 2.90 | 5.2 | 147 |
+| Scan only the changed pages that hold block files | 1.81, 1.88 | 2.8, 3.1 | 150, 138 |
+| Write a repository's index when the next one starts to arrive, and reuse the overlay | 1.47, 1.77, 1.90 | 2.7, 3.2, 3.4 | 117, 125, 115 |
+
+Before the second change, the first repository kept the only prefetch until the end, and all others were written after each batch.
+The workload's own history of 6 million gives the device 162 MB of indexes, and is slower:
+
+| Returning, 6 million | "Synced" s | RSS MB |
+|---|---|---|
+| All of the above, and the two Uniform changes below | 2.28, 2.74 (at a higher load) | 138–142 |
+| Free SQLite's page cache after each write (25 MB of the peak heap was SQLite's) | 1.97, 1.97, 2.08 | 121–131 |
+| Close evicted indexes on other threads, alternating with the previous row | 1.86, 1.95, 1.74 | 116–120 |
+
+| Uniform on loopback, three alternating runs | Wall s | RSS MB |
+|---|---|---|
+| Before | 2.76–3.33 | 142–143 |
+| The first two Returning changes | 2.80–4.11 | 166–200 |
+| Keep collecting after a full delta is written | 2.97–3.41 | 97–106 |
+| Encode the delta into a sorted run every 28,000 paths | 2.29–2.61 | 101–107 |
+
+A full delta used to cause a whole update, which merged the operations that arrived during the write into the overlay, without a bound.
+An encoded state takes about 160 bytes and a decoded one about 370, so the runs cut six index writes to two. Zipf stayed within its noise (0.78–1.36 s).
+
+The first and the last build, alternately:
+
+| | Before | After |
+|---|---|---|
+| Returning, "synced", s | 3.02, 3.09, 3.40 | 1.86, 2.04, 2.02, 1.98 |
+| Its process exit, s | 3.08, 3.15, 3.44 | 2.08, 2.28, 2.25, 2.18 |
+| Its RSS, MB | 153–162 | 114–124 (137 once, one commit earlier) |
+| Uniform, process exit, s | 3.02, 3.59, 3.19 | 2.16, 2.27, 2.48 |
+| Its RSS, MB | 139–169 | 103–105 |
+
+Returning is at its time target with no margin, and Uniform still misses it. The tree takes about 40% of the CPU time, half of that in writing
+each page twice through SQLite's write-ahead log. The largest repository arrives last, and its final write runs on one core.
+Sorted runs on disk would remove both, and were not built.
 
 ## What did not help
 
@@ -73,3 +123,5 @@ and the process ended after 131 ms instead of 117, because those operations are 
 - **Prefix compression in pages.** It forces every entry to be decoded and encoded again on each write.
 - **Two malloc arenas** (`MALLOC_ARENA_MAX=2`). On `catch-up.toml` RSS fell from 140–159 MB to 101–127 MB, but each of three pairs
   was 0.2 to 1.1 s slower. Not adopted. Fixed mmap and trim thresholds changed nothing.
+- **Running a single repository's update on the thread pool**, so that fewer allocator arenas grow. Returning took 1.77–2.20 s and 111–128 MB
+  against 1.81–2.10 s and 110–137 MB. Not adopted.

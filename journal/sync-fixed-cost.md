@@ -44,6 +44,8 @@ the transport and the relay, as the simulated devices show:
 |---|---|---|---|---|
 | `office` | 1.32–1.39 (1.56–1.71) | 1.14–1.17 (1.33–1.36) | 1.06–1.09 (1.19–1.20) | 1.04–1.07 (1.17–1.24) |
 | `desk` | 1.74–1.92 (3.55–3.86) | 1.19–1.27 (2.84–2.96) | 0.84–0.85 (2.55–2.68) | 0.80–0.84 (2.41–2.53) |
+| `background`, one run | 1.52 (1.84) | 1.34 (1.52) | 1.12 (1.28) | 1.11 (1.23) |
+| `lab`, one run | 1.37 (2.17) | 1.28 (1.68) | 1.07 (1.24) | 1.08 (1.24) |
 
 ## What remains
 

@@ -65,7 +65,11 @@ Release builds of `a2e735b` and `8dc8787`, which lacks the last row above and ha
 | Normal rate, CPU s, one run | 5.4 | 4.9 |
 | Saturated, CPU s and RSS MB, one run | 74 and 1,566 | 67 and 1,304 |
 
-The target of 500 was met in one run of four. CPU time per served byte has hardly changed. The saturated run still exceeds 1 GiB.
+Three later pairs of `a2e735b` and `281f7cb`, on an idle machine in a slow hour of its host, gave 238, 233, 227 against 300, 343, 300 with changes, and
+676, 658, 625 against 747, 764, 741 unchanged. The client's wall time for a sync with changes rose from 49–56 to 56–62 ms; the cause was not found.
+The overload at scale 1, with valid timings, took 998 MB.
+
+In the table, the target of 500 was met in one run of four. CPU time per served byte has hardly changed. The saturated run still exceeds 1 GiB.
 
 ## What remains
 

@@ -92,3 +92,6 @@ The limit stays at 32 KiB. 256 KiB gains a little, but is 95 s of a 22 kbit/s li
 **What remains** is the neighbours' work in each download. `Done` could describe the opening snapshot plus the push, and the ratio would
 fall. A researcher would then get a shipmate's morning upload only in the next window, perhaps a day later, and the link would carry
 the same bytes then. That improves the figure and not the product, so it was not built.
+
+At the storm's full size, p99 over the floor went from 1.74 to 1.16 for the camps and from 1.55 to 1.48 for the ships, with every change up to `281f7cb`.
+The earlier run shared its machine with other work.

@@ -11,3 +11,7 @@
 | Every push caused a step on every connection of its repository, which is quadratic in an overload. | A profile of the overload storm. See [scheduling](scheduling.md). |
 | The lying relay encoded an empty list of tips as one zero byte, which is a truncated locator. `hidden_tips_are_harmless` failed in about a third of its runs, and passed only when no `Tips` was sent. Endless acknowledgements had the same defect. | Repeating the test: 3 of 8 runs failed before the fix and 0 of 60 after it. |
 | Only `sync` recorded a remote's report that the device was removed, so `status` on a removed device that ran the daemon kept saying "matches the relay". | Review. Both now record it through `network/removal.rs`, and the daemon has a process test. |
+
+**A restarted relay found its port taken, in tests only.** `either_of_two_mutual_mirrors_is_refilled_after_a_wipe` failed once with `AddrInUse`. All tests of a process
+shared one loopback address, and Linux picks a listener's port from only 7,058 of the ephemeral range, so a parallel test took the port of a stopped relay. With a range of 120 ports
+in a network namespace, the mirror tests failed 3 runs of 8. Each server now gets its own address from `allocate_loopback_address`, and they failed 0 of 40. No assertion or timeout changed.

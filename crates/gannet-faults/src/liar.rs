@@ -10,6 +10,7 @@ use gannet_net::{
     url::RemoteUrl,
 };
 use gannet_sync::session::{Channel, Message};
+use gannet_testing::allocate_loopback_address;
 use parking_lot::Mutex;
 use tokio::{runtime::Runtime, sync::mpsc::Sender};
 
@@ -54,7 +55,7 @@ impl LyingRelay {
     pub fn start(upstream: RemoteUrl) -> Result<Self, TransportError> {
         let (runtime, identity) = (crate::create_runtime(), Identity::from_seed(&[0x11; 32]));
         let mut listener =
-            runtime.block_on(Listener::bind(crate::get_private_address(), &identity))?;
+            runtime.block_on(Listener::bind(allocate_loopback_address(), &identity))?;
         let (url, lie) = (listener.get_url(), Arc::new(Mutex::new(None)));
         let current_lie = lie.clone();
         runtime.spawn(async move {

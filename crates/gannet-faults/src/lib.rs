@@ -183,16 +183,6 @@ impl FaultyPeer {
     }
 }
 
-/// Returns a loopback address with port 0. On Linux only this process uses it, so that no other
-/// test takes the port of a stopped server.
-pub fn get_private_address() -> SocketAddr {
-    let [_, high, middle, low] = std::process::id().to_be_bytes();
-    match cfg!(target_os = "linux") {
-        true => ([127, high + 1, middle, low], 0).into(),
-        false => ([127, 0, 0, 1], 0).into(),
-    }
-}
-
 fn create_runtime() -> Runtime {
     let runtime = Builder::new_multi_thread()
         .worker_threads(2)

@@ -11,6 +11,7 @@ use std::{
 };
 
 use gannet_net::url::RemoteUrl;
+use gannet_testing::allocate_loopback_address;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
@@ -43,7 +44,7 @@ impl Proxy {
     /// Listens, and forwards to the host and port of `server`.
     pub fn start(server: &RemoteUrl) -> io::Result<Self> {
         let runtime = crate::create_runtime();
-        let listener = runtime.block_on(TcpListener::bind(crate::get_private_address()))?;
+        let listener = runtime.block_on(TcpListener::bind(allocate_loopback_address()))?;
         let address: SocketAddr = listener.local_addr()?;
         let (rule, connection_count) = (
             Arc::new(Mutex::new(ProxyRule::Forward)),

@@ -2,7 +2,9 @@
 
 use std::{
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU32, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -21,6 +23,18 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
             "timed out after {TIMEOUT:?} waiting until {description}"
         );
         thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Returns a loopback address with port 0. On Linux, which routes all of 127.0.0.0/8, each call
+/// returns another IP address, so that no parallel test takes the port of a stopped server.
+pub fn allocate_loopback_address() -> SocketAddr {
+    static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+    let process_id = std::process::id();
+    let [.., middle, low] = (process_id + CALL_COUNT.fetch_add(1, Ordering::Relaxed)).to_be_bytes();
+    match cfg!(target_os = "linux") {
+        true => ([127, (process_id % 254 + 1) as u8, middle, low], 0).into(),
+        false => ([127, 0, 0, 1], 0).into(),
     }
 }
 

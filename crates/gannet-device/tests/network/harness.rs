@@ -15,10 +15,11 @@ use gannet_device::{
     },
     workdir::{CommitOptions, Workdir},
 };
-use gannet_faults::get_private_address;
 use gannet_net::url::RemoteUrl;
 use gannet_relay::{Relay, RelayConfig};
-pub use gannet_testing::{TIMEOUT, generate_bytes, list_files, wait_until};
+pub use gannet_testing::{
+    TIMEOUT, allocate_loopback_address, generate_bytes, list_files, wait_until,
+};
 use tempfile::TempDir;
 
 pub struct Environment(TempDir);
@@ -40,8 +41,8 @@ impl Environment {
 
     pub fn configure_relay(&self, name: &str) -> RelayConfig {
         RelayConfig {
-            metrics_address: Some(get_private_address()),
-            ..RelayConfig::new(self.get_path(name), get_private_address())
+            metrics_address: Some(allocate_loopback_address()),
+            ..RelayConfig::new(self.get_path(name), allocate_loopback_address())
         }
     }
 
@@ -218,7 +219,7 @@ impl Member {
 
     pub fn serve(&self) -> (LiveNetwork, RemoteUrl) {
         let options = LiveOptions {
-            listen_address: Some(get_private_address()),
+            listen_address: Some(allocate_loopback_address()),
             follow_remotes: false,
         };
         let network = LiveNetwork::start(self.get_device(), options, |_| {}).unwrap();

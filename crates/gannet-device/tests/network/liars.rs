@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use gannet_device::network::{SyncOptions, SyncProblem, sync};
-use gannet_faults::{Faults, Lie, LyingRelay, Storage, get_private_address};
+use gannet_faults::{Faults, Lie, LyingRelay, Storage};
 use gannet_net::transport::Identity;
 
 use crate::harness::*;
@@ -191,7 +191,7 @@ fn corrupt_peer_is_banned_and_an_honest_one_supplies_the_file() {
     };
     let identity = Identity::from_seed(&device.get_secret().unwrap().get_signing_seed());
     let peer = faults
-        .start_peer(identity, storage, get_private_address())
+        .start_peer(identity, storage, allocate_loopback_address())
         .unwrap();
     faults.set_corruption(1.0);
     let report = bob.sync_only(peer.get_url());

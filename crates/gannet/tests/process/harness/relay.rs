@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use gannet_testing::allocate_loopback_address;
+
 use super::{Output, Process, Signal, build_command};
 
 /// A relay on loopback. Its identity file is beside `data_directory` and survives a wipe.
@@ -30,7 +32,7 @@ impl Relay {
             variables,
             process: None,
         };
-        relay.spawn(&format!("{}:0", get_private_loopback_host()));
+        relay.spawn(&allocate_loopback_address().to_string());
         relay
     }
 
@@ -85,16 +87,5 @@ impl Relay {
             .process
             .insert(Process::spawn(command.args(&self.arguments)))
             .read_url();
-    }
-}
-
-/// Returns a loopback address that only this test process uses, so that no parallel test takes the
-/// port of a stopped relay. Only Linux routes all of 127.0.0.0/8 by default.
-fn get_private_loopback_host() -> String {
-    if cfg!(target_os = "linux") {
-        let [_, high, middle, low] = std::process::id().to_be_bytes();
-        format!("127.{}.{middle}.{low}", high + 1)
-    } else {
-        "127.0.0.1".to_owned()
     }
 }

@@ -13,3 +13,5 @@
 | A relay with a deleted or truncated pack kept acknowledging its blocks. A failed read dropped only the manifest; the holder sent that, the index still named the children, and the relay answered `Held` again. `evict --trust-relay` directly after that sync deleted the last copy. An append to a truncated pack also filled the gap with zeros. | Listing the honest ways to lose blocks and keep the stamp. Four tests in `relay_storage.rs` failed. | Pack lengths are compared with the index, and all blocks that a pack lacks are dropped together. Each check covers 1,024 packs, so that a start does not measure the 80,000 of a full relay. An index of blocks by pack would avoid the scan after a loss, but would cost every write; it was not built. |
 | After `compact`, a wiped relay was never refilled although the device had the working files and kept syncing, and `status` showed no block as not held. | The same list | A checkout rebuilds the blocks of files that have no known holder, 1 GiB at a time: one damaged block lapses a whole repository, and rebuilding all of it would double the disk use. |
 | Rebuilding blocks from a working file used only the newest epoch key and needed the writer role, and the daemon never did it. | Reading that code for the previous row | Every epoch key is tried, and the daemon's full scans rebuild too. |
+| A relay restored from a virtual machine snapshot kept its incarnation, so its old stamps were valid again once other uploads had raised its sequence number. Syncs then never offered the lost roots, `status` called them held, and a reader's `evict` needed no flag to delete what could be the last copy. | `rollback_that_keeps_the_incarnation_is_detected_at_any_sequence_number` | `Check` carries a hash chain over the completed and lost roots in place of the incarnation, in the same number of bytes. The store keeps one row per commit for it. A random value per commit was rejected: a snapshot restores the generator too. A query before each `evict` was rejected: it leaves `status` wrong and the relay unrefilled. |
+| If the write of a lapse failed, a later write on that connection stored a new stamp over the lapsed acknowledgements. | Reading the writer for the previous row; `lapse_whose_write_failed_is_not_concealed_by_a_later_stamp` | Each write repeats the lapses of failed ones. |

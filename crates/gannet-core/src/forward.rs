@@ -68,7 +68,7 @@ macro_rules! forward_block_storage {
             get_usage(repository: &$crate::RepositoryId) -> $crate::transfer::Usage;
             load_remote(remote: &$crate::PeerKey) -> $crate::transfer::RemoteRecord;
             issue_stamp() -> $crate::transfer::Stamp;
-            contains_stamp(stamp: &$crate::transfer::Stamp) -> bool;
+            contains_cursor(cursor: &$crate::transfer::RootCursor) -> bool;
             list_losses(loss_cursor: u64) -> (Vec<$crate::RepositoryId>, u64);
             reconcile_damage() -> Option<$crate::RepositoryId>;
             write_batch(batch: &$crate::transfer::TransferBatch) -> ();

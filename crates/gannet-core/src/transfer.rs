@@ -84,8 +84,8 @@ pub trait BlockStorage: Send + Sync {
     /// Returns a durable stamp that covers every root completed and every loss recorded so far.
     fn issue_stamp(&self) -> Result<Stamp, StorageError>;
 
-    /// Returns whether this storage descends from the state in which it issued `stamp`.
-    fn contains_stamp(&self, stamp: &Stamp) -> Result<bool, StorageError>;
+    /// Returns whether this storage descends from the state that `cursor` names.
+    fn contains_cursor(&self, cursor: &RootCursor) -> Result<bool, StorageError>;
 
     /// Lists the repositories that lost a root after `loss_cursor` and have not regained every
     /// lost root, and the damaged repositories. Also returns the cursor of the latest loss.
@@ -169,13 +169,33 @@ impl Quota {
     }
 }
 
-/// Names a state of a block store, so that a later state can prove that it was not rolled back.
+/// A position in a block store's series of completed and lost roots. A store that was rolled back
+/// to before it does not contain it, however far it has advanced since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RootCursor {
+    /// The number of completions and losses.
+    pub sequence: u64,
+    /// A hash chain over their roots. It is not random, because a virtual machine snapshot also
+    /// restores the state of random generators.
+    pub digest: u64,
+}
+
+impl RootCursor {
+    /// Appends the completion of `root`, or its loss if it was complete.
+    pub fn advance(&mut self, root: &BlockId) {
+        let hash = blake3::keyed_hash(&root.0, &self.digest.to_le_bytes());
+        self.digest = u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
+        self.sequence += 1;
+    }
+}
+
+/// Names the state of a block store in which it acknowledged a root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// A random number, new each time that the store is opened.
     pub incarnation: u64,
-    /// The store's count of completed roots and recorded losses.
-    pub sequence: u64,
+    /// The store's latest completion or loss.
+    pub cursor: RootCursor,
 }
 
 impl Stamp {
@@ -186,8 +206,8 @@ impl Stamp {
     pub fn merge(self, stored: Option<Stamp>, checked: Option<Stamp>) -> (Stamp, bool) {
         match stored {
             Some(stored) if stored.incarnation == self.incarnation => {
-                let sequence = stored.sequence.max(self.sequence);
-                (Stamp { sequence, ..self }, false)
+                let cursor = stored.cursor.max(self.cursor);
+                (Stamp { cursor, ..self }, false)
             }
             _ => (self, stored.is_some() && stored != checked),
         }

@@ -87,11 +87,13 @@ fn version_1_store_is_read_from_its_log_and_packs_alone() {
 }
 
 #[test]
-fn new_store_has_the_tables_of_version_1() {
+fn new_store_has_the_tables_of_an_upgraded_version_1_store() {
     let (old, new) = (tempdir().unwrap(), tempdir().unwrap());
     copy_directory(FIXTURE_PATH.as_ref(), old.path());
     Store::open(new.path()).unwrap();
-    BlockStore::open(new.path(), BlockStoreOptions::default()).unwrap();
+    for directory in [&old, &new] {
+        BlockStore::open(directory.path(), BlockStoreOptions::default()).unwrap();
+    }
     for name in ["history.sqlite", "blocks.sqlite"] {
         assert_eq!(
             read_schema(&new.path().join(name)),

@@ -6,8 +6,8 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     block::{VerifiedBlock, build_plain_tree},
     transfer::{
-        Ban, BlockStorage, MAX_PARTIAL_BLOCKS, PartialBlock, Root, RootState, Stamp, TransferBatch,
-        TransferUpdate, compute_loss_tag,
+        Ban, BlockStorage, MAX_PARTIAL_BLOCKS, PartialBlock, Root, RootCursor, RootState, Stamp,
+        TransferBatch, TransferUpdate, compute_loss_tag,
     },
 };
 use gannet_store::{BlockStore, BlockStoreOptions};
@@ -116,7 +116,10 @@ fn stamp_from_a_concurrent_connection_to_another_incarnation_lapses_everything()
     let root = add_file(&store, 1).0;
     let stamps = [1, 2, 3].map(|incarnation| Stamp {
         incarnation,
-        sequence: 5,
+        cursor: RootCursor {
+            sequence: 5,
+            digest: 0,
+        },
     });
     let store_stamp = |stamp, checked| {
         apply_updates(
@@ -148,7 +151,7 @@ fn stamp_survives_a_restart_but_not_a_rollback() {
     let later = store.issue_stamp().unwrap();
     drop(store);
     assert_eq!(
-        open_store(directory.path()).contains_stamp(&later),
+        open_store(directory.path()).contains_cursor(&later.cursor),
         Ok(true)
     );
     paths
@@ -157,11 +160,35 @@ fn stamp_survives_a_restart_but_not_a_rollback() {
         .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     let store = open_store(directory.path());
     (3..6).for_each(|seed| drop(add_file(&store, seed)));
-    assert!(store.issue_stamp().unwrap().sequence > later.sequence);
+    assert!(store.issue_stamp().unwrap().cursor.sequence > later.cursor.sequence);
     assert_eq!(
-        [earlier, later].map(|stamp| store.contains_stamp(&stamp).unwrap()),
+        [earlier, later].map(|stamp| store.contains_cursor(&stamp.cursor).unwrap()),
         [true, false]
     );
+}
+
+#[test]
+fn copies_that_diverge_reject_the_stamps_of_each_other() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let original = open_store(directories[0].path());
+    let root = add_file(&original, 1).0;
+    let common = original.issue_stamp().unwrap().cursor;
+    for name in ["blocks.sqlite", "blocks.sqlite-wal"] {
+        let [source, destination] = directories
+            .each_ref()
+            .map(|directory| directory.path().join(name));
+        fs::copy(source, destination).unwrap();
+    }
+    let copy = open_store(directories[1].path());
+    add_file(&original, 2);
+    copy.forget_roots(&REPOSITORY, &[root.id]).unwrap();
+    let [first, second] = [&original, &copy].map(|store| store.issue_stamp().unwrap().cursor);
+    assert_eq!(first.sequence, second.sequence);
+    let check_cursors = |store: &BlockStore| {
+        [common, first, second].map(|cursor| store.contains_cursor(&cursor).unwrap())
+    };
+    assert_eq!(check_cursors(&original), [true, true, false]);
+    assert_eq!(check_cursors(&copy), [true, false, true]);
 }
 
 #[test]

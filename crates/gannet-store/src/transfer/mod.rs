@@ -11,17 +11,16 @@ use bytes::Bytes;
 use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     transfer::{
-        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError,
-        TransferBatch, TransferUpdate, Usage, Want,
+        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootCursor, RootState, Stamp,
+        StorageError, TransferBatch, TransferUpdate, Usage, Want,
     },
 };
 use rusqlite::{Connection, OptionalExtension};
 
 use crate::{BlockStore, StoreError, blocks::index::get_repository_number};
 
-/// `transfer_counters.sequence` counts completed roots and losses. An incarnation's `sequence` is
-/// the latest that it has put in a stamp. Every root up to an `offer_cursors.sequence` has a row
-/// in `acknowledgements`.
+/// The tables of format version 1. `transfer_counters.sequence` counts completed roots and losses.
+/// Every root up to an `offer_cursors.sequence` has a row in `acknowledgements`.
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE transfer_counters (sequence INTEGER NOT NULL, loss_cursor INTEGER NOT NULL);
     INSERT INTO transfer_counters VALUES (0, 0);
@@ -50,6 +49,15 @@ pub(crate) const SCHEMA: &str = "
     CREATE TABLE offer_cursors (
         repository INTEGER NOT NULL, remote INTEGER NOT NULL, sequence INTEGER NOT NULL,
         has_declined INTEGER NOT NULL, PRIMARY KEY (repository, remote)) WITHOUT ROWID;
+";
+
+/// Turns format version 1 into 2. `root_cursors` has each cursor that a stamp may name. A stamp
+/// from before the upgrade matches none, so its acknowledgements lapse once.
+pub(crate) const VERSION_2_UPGRADE: &str = "
+    DROP TABLE incarnations;
+    CREATE TABLE root_cursors (sequence INTEGER PRIMARY KEY, digest INTEGER NOT NULL);
+    INSERT INTO root_cursors SELECT sequence, random() FROM transfer_counters;
+    ALTER TABLE block_remotes ADD COLUMN digest INTEGER NOT NULL DEFAULT 0;
 ";
 
 pub(crate) use roots::mark_damaged;
@@ -162,10 +170,6 @@ impl BlockStore {
         for number in changed.into_values() {
             remotes::advance_offer_cursors(connection, number)?;
         }
-        // A stamp for these roots then needs no second fsync.
-        connection
-            .prepare_cached("UPDATE incarnations SET sequence = (SELECT sequence FROM transfer_counters) WHERE id = ?1")?
-            .execute([self.get_incarnation() as i64])?;
         Ok(())
     }
 }
@@ -271,31 +275,16 @@ impl BlockStorage for BlockStore {
     }
 
     fn issue_stamp(&self) -> Result<Stamp, StorageError> {
-        let incarnation = self.get_incarnation();
-        let sequence = self
-            .get_index()
-            .read(|connection| Ok::<_, StoreError>(roots::get_counters(connection)?.0))?;
-        let stamp = Stamp {
-            incarnation,
-            sequence,
-        };
-        if !self.contains_stamp(&stamp)? {
-            self.get_index().write(|connection| {
-                let mut insert = connection.prepare_cached(
-                    "REPLACE INTO incarnations SELECT ?1, sequence FROM transfer_counters",
-                )?;
-                Ok::<_, StoreError>(insert.execute([incarnation as i64])?)
-            })?;
-        }
-        Ok(stamp)
+        Ok(Stamp {
+            incarnation: self.get_incarnation(),
+            cursor: self.get_index().read(roots::get_cursor)?,
+        })
     }
 
-    fn contains_stamp(&self, stamp: &Stamp) -> Result<bool, StorageError> {
-        Ok(self.get_index().read(|connection| {
-            let mut select = connection
-                .prepare_cached("SELECT 1 FROM incarnations WHERE id = ?1 AND sequence >= ?2")?;
-            Ok::<_, StoreError>(select.exists([stamp.incarnation as i64, stamp.sequence as i64])?)
-        })?)
+    fn contains_cursor(&self, cursor: &RootCursor) -> Result<bool, StorageError> {
+        Ok(self
+            .get_index()
+            .read(|connection| roots::contains_cursor(connection, cursor))?)
     }
 
     fn list_losses(&self, loss_cursor: u64) -> Result<(Vec<RepositoryId>, u64), StorageError> {

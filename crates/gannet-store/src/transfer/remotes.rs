@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use gannet_core::{
     BlockId, PeerKey, RepositoryId,
-    transfer::{Ban, LossTag, RemoteRecord, Root, Stamp, compute_loss_tag, finish_root_page},
+    transfer::{
+        Ban, LossTag, RemoteRecord, Root, RootCursor, Stamp, compute_loss_tag, finish_root_page,
+    },
 };
 use rusqlite::{Connection, OptionalExtension, Row};
 
@@ -90,15 +92,16 @@ pub(super) fn load_remote(
     remote: &PeerKey,
 ) -> Result<RemoteRecord, StoreError> {
     let mut select = connection.prepare_cached(
-        "SELECT strike_count, struck_at_ms, incarnation, sequence, loss_cursor FROM block_remotes WHERE key = ?1",
+        "SELECT strike_count, struck_at_ms, incarnation, sequence, loss_cursor, digest FROM block_remotes WHERE key = ?1",
     )?;
     let record = select.query_row([&remote.0], |row| {
         let stamp = row.get::<_, Option<i64>>(2)?.zip(row.get(3)?);
+        let digest = row.get::<_, i64>(5)? as u64;
         Ok(RemoteRecord {
             ban: read_ban(row)?,
             stamp: stamp.map(|(incarnation, sequence)| Stamp {
                 incarnation: incarnation as u64,
-                sequence,
+                cursor: RootCursor { sequence, digest },
             }),
             loss_cursor: row.get(4)?,
         })
@@ -228,12 +231,12 @@ pub(super) fn store_stamp(
     }
     connection
         .prepare_cached(
-            "UPDATE block_remotes SET incarnation = ?2, sequence = ?3 WHERE number = ?1",
+            "UPDATE block_remotes SET incarnation = ?2, sequence = ?3, digest = ?4 WHERE number = ?1",
         )?
         .execute((
             insert_remote(connection, remote)?,
             stamp.incarnation as i64,
-            stamp.sequence,
+            stamp.cursor.sequence, stamp.cursor.digest as i64,
         ))?;
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gannet_core::{
     BlockId, RepositoryId,
     block::{MAX_TREE_BYTES, VerifiedBlock},
-    transfer::{Root, RootState, measure_tree},
+    transfer::{Root, RootCursor, RootState, measure_tree},
 };
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
@@ -242,7 +242,7 @@ pub(super) fn insert_roots(
     if roots.is_empty() {
         return Ok(());
     }
-    let (mut sequence, _) = get_counters(connection)?;
+    let mut cursor = get_cursor(connection)?;
     let mut insert =
         connection.prepare_cached("INSERT OR IGNORE INTO roots VALUES (?1, ?2, ?3, ?4, ?5)")?;
     let mut regain =
@@ -251,17 +251,46 @@ pub(super) fn insert_roots(
         let row = params![
             repository,
             root.id.0,
-            sequence + 1,
+            cursor.sequence + 1,
             root.tree_bytes.min(MAX_TREE_BYTES),
             root.block_count
         ];
-        sequence += insert.execute(row)? as u64;
+        if insert.execute(row)? > 0 {
+            cursor.advance(&root.id);
+        }
         regain.execute((repository, &root.id.0))?;
         delete_want(connection, *repository, &root.id)?;
     }
+    store_cursor(connection, &cursor)
+}
+
+/// Returns the cursor of the latest completion or loss.
+pub(super) fn get_cursor(connection: &Connection) -> Result<RootCursor, StoreError> {
+    let mut select = connection
+        .prepare_cached("SELECT sequence, digest FROM root_cursors ORDER BY sequence DESC")?;
+    let (sequence, digest): (_, i64) = select.query_row([], |row| row.try_into())?;
+    Ok(RootCursor {
+        sequence,
+        digest: digest as u64,
+    })
+}
+
+pub(super) fn contains_cursor(
+    connection: &Connection,
+    cursor: &RootCursor,
+) -> Result<bool, StoreError> {
+    Ok(connection
+        .prepare_cached("SELECT 1 FROM root_cursors WHERE sequence = ?1 AND digest = ?2")?
+        .exists([cursor.sequence as i64, cursor.digest as i64])?)
+}
+
+fn store_cursor(connection: &Connection, cursor: &RootCursor) -> Result<(), StoreError> {
+    connection
+        .prepare_cached("INSERT OR IGNORE INTO root_cursors VALUES (?1, ?2)")?
+        .execute((cursor.sequence, cursor.digest as i64))?;
     connection
         .prepare_cached("UPDATE transfer_counters SET sequence = ?1")?
-        .execute([sequence])?;
+        .execute([cursor.sequence])?;
     Ok(())
 }
 
@@ -413,10 +442,11 @@ fn lose_root(connection: &Connection, repository: i64, id: &BlockId) -> Result<(
         connection
             .prepare_cached("INSERT OR IGNORE INTO lost_roots VALUES (?1, ?2)")?
             .execute(row)?;
+        let mut cursor = get_cursor(connection)?;
+        cursor.advance(id);
+        store_cursor(connection, &cursor)?;
         connection
-            .prepare_cached(
-                "UPDATE transfer_counters SET sequence = sequence + 1, loss_cursor = sequence + 1",
-            )?
+            .prepare_cached("UPDATE transfer_counters SET loss_cursor = sequence")?
             .execute([])?;
         connection
             .prepare_cached("REPLACE INTO losses SELECT ?1, sequence FROM transfer_counters")?

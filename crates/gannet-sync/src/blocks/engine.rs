@@ -398,7 +398,7 @@ impl Engine {
     }
 
     fn handle_written(&mut self, result: WriteResult) {
-        self.shared.scheduler.finish_write();
+        self.shared.scheduler.finish_write(result.error.is_none());
         let mut changed: BTreeMap<_, _> = result
             .repositories
             .keys()

@@ -7,8 +7,8 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     block::BlockLink,
     transfer::{
-        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError,
-        Usage, Want, compute_loss_tag, read_verified,
+        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootCursor, RootState, Stamp,
+        StorageError, Usage, Want, compute_loss_tag, read_verified,
     },
 };
 
@@ -95,12 +95,12 @@ pub(super) struct OfferPage {
 }
 
 /// Answers `Check`.
-pub(super) fn check_stamp(
+pub(super) fn answer_check(
     storage: &dyn BlockStorage,
-    stamp: Stamp,
+    cursor: RootCursor,
     loss_cursor: u64,
 ) -> Result<Message, StorageError> {
-    let is_valid = storage.contains_stamp(&stamp)?;
+    let is_valid = storage.contains_cursor(&cursor)?;
     let (repositories, latest_cursor) = storage.list_losses(loss_cursor)?;
     let tags = (is_valid && repositories.len() <= MAX_MESSAGE_ENTRIES)
         .then(|| repositories.iter().map(compute_loss_tag).collect());

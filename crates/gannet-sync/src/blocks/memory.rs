@@ -10,9 +10,9 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     block::VerifiedBlock,
     transfer::{
-        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootState, Stamp, StorageError,
-        TransferBatch, TransferUpdate, Usage, Want, compute_loss_tag, finish_root_page,
-        measure_stored_tree,
+        BlockStorage, PartialBlock, Quota, RemoteRecord, Root, RootCursor, RootState, Stamp,
+        StorageError, TransferBatch, TransferUpdate, Usage, Want, compute_loss_tag,
+        finish_root_page, measure_stored_tree,
     },
 };
 
@@ -25,8 +25,8 @@ pub struct MemoryStorage(Mutex<State>);
 #[derive(Clone, Default)]
 struct State {
     incarnation: u64,
-    sequence: u64,
-    incarnations: HashMap<u64, u64>,
+    cursor: RootCursor,
+    stamped_cursors: BTreeSet<RootCursor>,
     blocks: HashMap<BlockKey, Bytes>,
     usage: HashMap<RepositoryId, u64>,
     partials: HashMap<BlockKey, PartialBlock>,
@@ -40,6 +40,7 @@ struct State {
     remotes: BTreeMap<PeerKey, RemoteRecord>,
     acknowledgements: HashMap<(PeerKey, BlockKey), bool>,
     is_full: bool,
+    fails_next_write: bool,
     quota: Quota,
 }
 
@@ -89,6 +90,11 @@ impl MemoryStorage {
         self.lock().is_full = is_full;
     }
 
+    /// Makes the next write fail, whatever it holds.
+    pub fn fail_next_write(&self) {
+        self.lock().fails_next_write = true;
+    }
+
     /// Bounds the blocks that transfers may add.
     pub fn set_quota(&self, quota: Quota) {
         self.lock().quota = quota;
@@ -127,10 +133,10 @@ impl State {
     fn add_root(&mut self, repository: RepositoryId, root: Root) {
         let key = (repository, root.id);
         if !self.roots.contains_key(&key) {
-            self.sequence += 1;
-            self.roots.insert(key, self.sequence);
+            self.cursor.advance(&root.id);
+            self.roots.insert(key, self.cursor.sequence);
             self.roots_by_sequence
-                .insert((repository, self.sequence), root);
+                .insert((repository, self.cursor.sequence), root);
         }
         self.lost_roots.remove(&key);
         if let Some(bytes) = self.wants.remove(&key) {
@@ -189,14 +195,16 @@ impl State {
                 stamp,
                 checked,
             } => {
-                let stored = &mut self.remotes.entry(remote).or_default().stamp;
-                let (stamp, has_lapsed) = stamp.merge(*stored, checked);
-                *stored = Some(stamp);
+                let stored = self.remotes.entry(remote).or_default().stamp;
+                let (stamp, has_lapsed) = stamp.merge(stored, checked);
                 if has_lapsed {
-                    self.remotes.entry(remote).or_default().loss_cursor = 0;
-                    self.acknowledgements
-                        .retain(|(other, _), _| *other != remote);
+                    self.apply_update(TransferUpdate::Lapse {
+                        remote,
+                        tags: None,
+                        loss_cursor: Some(0),
+                    });
                 }
+                self.remotes.entry(remote).or_default().stamp = Some(stamp);
             }
             TransferUpdate::Lapse {
                 remote,
@@ -317,7 +325,7 @@ impl BlockStorage for MemoryStorage {
         .take(limit)
         .map(|((_, sequence), root)| (*sequence, *root))
         .collect();
-        Ok(finish_root_page(rows, limit, state.sequence))
+        Ok(finish_root_page(rows, limit, state.cursor.sequence))
     }
 
     fn get_usage(&self, repository: &RepositoryId) -> Result<Usage, StorageError> {
@@ -338,16 +346,16 @@ impl BlockStorage for MemoryStorage {
 
     fn issue_stamp(&self) -> Result<Stamp, StorageError> {
         let mut state = self.lock();
-        let (incarnation, sequence) = (state.incarnation, state.sequence);
-        state.incarnations.insert(incarnation, sequence);
+        let (incarnation, cursor) = (state.incarnation, state.cursor);
+        state.stamped_cursors.insert(cursor);
         Ok(Stamp {
             incarnation,
-            sequence,
+            cursor,
         })
     }
 
-    fn contains_stamp(&self, stamp: &Stamp) -> Result<bool, StorageError> {
-        Ok(self.lock().incarnations.get(&stamp.incarnation) >= Some(&stamp.sequence))
+    fn contains_cursor(&self, cursor: &RootCursor) -> Result<bool, StorageError> {
+        Ok(self.lock().stamped_cursors.contains(cursor))
     }
 
     fn list_losses(&self, loss_cursor: u64) -> Result<(Vec<RepositoryId>, u64), StorageError> {
@@ -373,8 +381,8 @@ impl BlockStorage for MemoryStorage {
         {
             if measure_stored_tree(self, &repository, root.id)?.is_none() {
                 let (mut state, key) = (self.lock(), (repository, root.id));
-                state.sequence += 1;
-                state.loss_cursor = state.sequence;
+                state.cursor.advance(&root.id);
+                state.loss_cursor = state.cursor.sequence;
                 let loss_cursor = state.loss_cursor;
                 let sequence = state.roots.remove(&key).unwrap_or_default();
                 state.roots_by_sequence.remove(&(repository, sequence));
@@ -387,7 +395,9 @@ impl BlockStorage for MemoryStorage {
 
     fn write_batch(&self, batch: &TransferBatch) -> Result<(), StorageError> {
         let mut state = self.lock();
-        if state.is_full && !batch.blocks.is_empty() {
+        if std::mem::take(&mut state.fails_next_write)
+            || (state.is_full && !batch.blocks.is_empty())
+        {
             return Err(StorageError("no space left on device".into()));
         }
         batch

@@ -5,7 +5,7 @@ use gannet_core::{
     BlockId, RepositoryId,
     block::{MAX_BLOCK_BYTES, MAX_TREE_BYTES},
     codec::{DecodeError, Reader, Writer},
-    transfer::{LossTag, Stamp},
+    transfer::{LossTag, RootCursor, Stamp},
 };
 
 use super::limits::{MAX_MESSAGE_ENTRIES, MAX_PIECE_BYTES};
@@ -14,7 +14,10 @@ use super::limits::{MAX_MESSAGE_ENTRIES, MAX_PIECE_BYTES};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
     /// Asks whether the acknowledgements that the sender has stored still stand.
-    Check { stamp: Stamp, loss_cursor: u64 },
+    Check {
+        cursor: RootCursor,
+        loss_cursor: u64,
+    },
     /// Answers `Check` with the repositories whose acknowledgements lapse (`None`: all) and, if the
     /// stored values must change, their replacements.
     Checked {
@@ -125,9 +128,12 @@ impl Message {
         let mut output = Vec::new();
         let write_id = |output: &mut Vec<u8>, id: &BlockId| output.write_raw(&id.0);
         match self {
-            Self::Check { stamp, loss_cursor } => {
+            Self::Check {
+                cursor,
+                loss_cursor,
+            } => {
                 output.write_u8(0);
-                write_stamp(&mut output, stamp);
+                write_cursor(&mut output, cursor);
                 output.write_varint(*loss_cursor);
             }
             Self::Checked { tags, update } => {
@@ -210,7 +216,7 @@ impl Message {
         let reader = &mut input;
         let message = match reader.read_u8()? {
             0 => Self::Check {
-                stamp: read_stamp(reader)?,
+                cursor: read_cursor(reader)?,
                 loss_cursor: reader.read_sequence()?,
             },
             1 => Self::Checked {
@@ -291,13 +297,25 @@ fn write_head(output: &mut Vec<u8>, tag: u8, repository: &RepositoryId) {
 
 fn write_stamp(output: &mut Vec<u8>, stamp: &Stamp) {
     output.write_raw(&stamp.incarnation.to_le_bytes());
-    output.write_varint(stamp.sequence);
+    write_cursor(output, &stamp.cursor);
 }
 
 fn read_stamp(reader: &mut Reader) -> Result<Stamp, DecodeError> {
     Ok(Stamp {
         incarnation: u64::from_le_bytes(reader.read_array()?),
+        cursor: read_cursor(reader)?,
+    })
+}
+
+fn write_cursor(output: &mut Vec<u8>, cursor: &RootCursor) {
+    output.write_varint(cursor.sequence);
+    output.write_raw(&cursor.digest.to_le_bytes());
+}
+
+fn read_cursor(reader: &mut Reader) -> Result<RootCursor, DecodeError> {
+    Ok(RootCursor {
         sequence: reader.read_sequence()?,
+        digest: u64::from_le_bytes(reader.read_array()?),
     })
 }
 
@@ -346,11 +364,14 @@ mod tests {
         let id = BlockId([2; 32]);
         let stamp = Stamp {
             incarnation: u64::MAX,
-            sequence: 300,
+            cursor: RootCursor {
+                sequence: 300,
+                digest: 5,
+            },
         };
         vec![
             Message::Check {
-                stamp,
+                cursor: stamp.cursor,
                 loss_cursor: 7,
             },
             Message::Checked {

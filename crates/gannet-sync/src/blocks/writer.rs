@@ -51,6 +51,9 @@ pub(super) struct Writer {
     /// The blocks of the next write and of the running one, which storage does not show yet.
     next_blocks: BlockMap,
     running_blocks: BlockMap,
+    /// The lapses of the running write and of failed ones. Every write repeats them until one
+    /// succeeds, since a later stamp would otherwise cover the lapsed acknowledgements.
+    unwritten_lapses: Vec<TransferUpdate>,
 }
 
 impl Writer {
@@ -105,7 +108,21 @@ impl Writer {
         }
         (self.is_writing, self.checks_damage, self.batch_bytes) = (true, false, 0);
         self.running_blocks = std::mem::take(&mut self.next_blocks);
-        let batch = std::mem::take(&mut self.batch);
+        let mut batch = std::mem::take(&mut self.batch);
+        batch.updates.splice(..0, self.unwritten_lapses.drain(..));
+        for update in &batch.updates {
+            if let TransferUpdate::Lapse { remote, tags, .. } = update {
+                // A failed write also loses the stamp that covers the loss cursor.
+                let lapse = TransferUpdate::Lapse {
+                    remote: *remote,
+                    tags: tags.clone(),
+                    loss_cursor: Some(0),
+                };
+                if !self.unwritten_lapses.contains(&lapse) {
+                    self.unwritten_lapses.push(lapse);
+                }
+            }
+        }
         let roots = std::mem::take(&mut self.roots);
         Some(Job::new(move |context| {
             Completion::Written(run_write(context, batch, roots))
@@ -115,7 +132,11 @@ impl Writer {
     /// Ends the running write and returns its blocks.
     pub fn finish_write(
         &mut self,
+        has_succeeded: bool,
     ) -> impl Iterator<Item = ((RepositoryId, BlockId), VerifiedBlock)> + use<> {
+        if has_succeeded {
+            self.unwritten_lapses.clear();
+        }
         self.is_writing = false;
         self.finished_count += 1;
         std::mem::take(&mut self.running_blocks).into_iter()

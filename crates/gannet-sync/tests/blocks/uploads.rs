@@ -75,6 +75,45 @@ fn rollback_is_detected_after_the_relay_has_grown_past_its_old_state() {
     assert!(world.is_complete(relay, &file));
 }
 
+/// Returns a device, a relay, and a file that the relay acknowledged after the snapshot that it now runs on.
+fn lose_file_by_snapshot(world: &mut World, later_file_count: usize) -> (usize, usize, File) {
+    let ([first, second], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+    world.add_file(1, 5000, &[first]);
+    world.sync(first, relay, SHAPE);
+    let snapshot = world.nodes[relay].storage.fork(0);
+    let file = world.add_file(1, 5000, &[first]);
+    world.sync(first, relay, SHAPE);
+    world.restore_snapshot(relay, &snapshot);
+    for _ in 0..later_file_count {
+        world.add_file(1, 5000, &[second]);
+        world.sync(second, relay, SHAPE);
+    }
+    (first, relay, file)
+}
+
+#[test]
+fn rollback_that_keeps_the_incarnation_is_detected_at_any_sequence_number() {
+    for later_file_count in [0, 1, 5] {
+        let mut world = World::new(13);
+        let (device, relay, file) = lose_file_by_snapshot(&mut world, later_file_count);
+        assert_eq!(world.sync(device, relay, SHAPE).sent_bytes, file.bytes);
+        assert!(world.is_complete(relay, &file));
+    }
+}
+
+#[test]
+fn lapse_whose_write_failed_is_not_concealed_by_a_later_stamp() {
+    let mut world = World::new(14);
+    let (device, relay, file) = lose_file_by_snapshot(&mut world, 0);
+    for _ in 0..3 {
+        world.add_file(1, 5000, &[device]);
+    }
+    world.nodes[device].storage.fail_next_write();
+    assert!(world.sync(device, relay, SHAPE).storage_error.is_some());
+    world.sync(device, relay, SHAPE);
+    assert!(world.is_complete(relay, &file));
+}
+
 #[test]
 fn receipt_from_before_a_rollback_that_arrives_after_it_does_not_stick() {
     let mut world = World::new(12);

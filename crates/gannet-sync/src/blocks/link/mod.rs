@@ -263,7 +263,7 @@ impl Link {
             Some(stamp) => {
                 self.phase = Phase::Checking;
                 self.outbox.push_back(Message::Check {
-                    stamp,
+                    cursor: stamp.cursor,
                     loss_cursor: record.loss_cursor,
                 });
             }

@@ -20,10 +20,13 @@ impl Link {
         shared: &mut Shared,
     ) -> Result<(), LinkError> {
         match message {
-            Message::Check { stamp, loss_cursor } if !self.has_checked => {
+            Message::Check {
+                cursor,
+                loss_cursor,
+            } if !self.has_checked => {
                 self.has_checked = true;
                 self.start_job(shared, move |context| {
-                    job::check_stamp(context.storage, stamp, loss_cursor)
+                    job::answer_check(context.storage, cursor, loss_cursor)
                         .map(LinkCompletion::Answer)
                 });
             }

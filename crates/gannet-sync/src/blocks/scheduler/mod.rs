@@ -292,8 +292,8 @@ impl Scheduler {
     }
 
     /// Ends the running write.
-    pub fn finish_write(&mut self) {
-        let blocks = self.writer.finish_write();
+    pub fn finish_write(&mut self, has_succeeded: bool) {
+        let blocks = self.writer.finish_write(has_succeeded);
         if self.inspection.is_some() {
             self.recently_written.extend(blocks);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gannet_core::transfer::Stamp;
+use gannet_core::transfer::{RootCursor, Stamp};
 use gannet_sync::blocks::{Engine, JobContext, LinkId, Verdict, message::Message};
 use rand::RngExt;
 
@@ -167,7 +167,10 @@ impl World {
                         verdict: Verdict::Held,
                         stamp: Some(Stamp {
                             incarnation: 0,
-                            sequence: 1,
+                            cursor: RootCursor {
+                                sequence: 1,
+                                digest: 0,
+                            },
                         }),
                         roots: roots.iter().map(|(id, _)| *id).collect(),
                     };

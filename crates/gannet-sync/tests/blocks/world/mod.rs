@@ -285,6 +285,13 @@ impl World {
         self.update(index, Engine::check_damage);
     }
 
+    /// Rolls a node back to `snapshot` together with its memory, so that it keeps its incarnation.
+    pub fn restore_snapshot(&mut self, index: usize, snapshot: &MemoryStorage) {
+        let stamp = self.nodes[index].storage.issue_stamp().unwrap();
+        self.restart(index, None);
+        self.nodes[index].storage = snapshot.fork(stamp.incarnation);
+    }
+
     /// Connects, waits until the initiator has settled, and closes.
     pub fn sync(&mut self, initiator: usize, responder: usize, shape: Shape) -> LinkReport {
         let connection = self.connect(initiator, responder, shape);

@@ -15,3 +15,4 @@
 | Rebuilding blocks from a working file used only the newest epoch key and needed the writer role, and the daemon never did it. | Reading that code for the previous row | Every epoch key is tried, and the daemon's full scans rebuild too. |
 | A relay restored from a virtual machine snapshot kept its incarnation, so its old stamps were valid again once other uploads had raised its sequence number. Syncs then never offered the lost roots, `status` called them held, and a reader's `evict` needed no flag to delete what could be the last copy. | `rollback_that_keeps_the_incarnation_is_detected_at_any_sequence_number` | `Check` carries a hash chain over the completed and lost roots in place of the incarnation, in the same number of bytes. The store keeps one row per commit for it. A random value per commit was rejected: a snapshot restores the generator too. A query before each `evict` was rejected: it leaves `status` wrong and the relay unrefilled. |
 | If the write of a lapse failed, a later write on that connection stored a new stamp over the lapsed acknowledgements. | Reading the writer for the previous row; `lapse_whose_write_failed_is_not_concealed_by_a_later_stamp` | Each write repeats the lapses of failed ones. |
+| After damage destroyed a version before its upload, `status` said that everything was held by a relay. `verify` named no path, and advised replacing the home, which cannot help. | Following the hints | Both list the lost versions. The hint names a sync with another holder, and `--accept-loss`. |

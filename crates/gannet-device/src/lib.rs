@@ -65,4 +65,4 @@ pub use payload::{
 pub use registry::{MAX_REMOTE_COUNT, RemoteConfig, RepositoryConfig};
 pub use repository::*;
 pub use tree::{CONFLICT_MARKER, Conflict, FileDifference, FileEntry, Tree, TreeCursor};
-pub use verify::VerifyReport;
+pub use verify::{LostVersion, VerifyReport};

@@ -1,8 +1,14 @@
 //! Checking and repairing everything in a home.
 
+use std::collections::HashSet;
+
+use gannet_core::{BlockId, OperationId, RepositoryId};
 use gannet_store::{BlockStore, BlockStoreOptions, Store};
 
-use crate::{Device, Error, Repository, Result, Tree, tree::reset_index};
+use crate::{
+    Content, Device, Error, LogEvent, LogOptions, Repository, Result, Tree, TreePath,
+    tree::reset_index,
+};
 
 /// The roots that a repair checks per transaction.
 const ROOT_PAGE_COUNT: usize = 4096;
@@ -20,13 +26,62 @@ pub struct VerifyReport {
     pub repaired: Vec<String>,
     /// Whether operations or blocks were dropped, which a sync with any holder brings back.
     pub needs_sync: bool,
+    /// Whether the only errors are lost content, so that [`Device::accept_lost_content`] clears them.
+    pub has_only_lost_content: bool,
+    /// The file versions that those errors count.
+    pub lost_versions: Vec<LostVersion>,
+}
+
+/// A file version whose content this device held, lost to damage, and has not regained.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LostVersion {
+    /// Its repository.
+    pub repository: RepositoryId,
+    /// The path at which `operation` wrote it.
+    pub path: TreePath,
+    /// The newest operation that wrote this content.
+    pub operation: OperationId,
+}
+
+impl Repository {
+    /// Returns one version for each lost content, in path order. It reads the history only if there is any.
+    pub fn list_lost_versions(&self) -> Result<Vec<LostVersion>> {
+        let repository = self.get_id();
+        let store = self.get_device().get_block_store()?;
+        let mut roots = HashSet::<_>::from_iter(store.list_damaged_roots(&repository)?);
+        let mut versions = Vec::new();
+        if roots.is_empty() {
+            return Ok(versions);
+        }
+        self.for_each_log_entry(&LogOptions::default(), |entry| {
+            let LogEvent::Changed(payload) = entry.event else {
+                return Ok(());
+            };
+            for change in payload.changes {
+                if let Some(file) = change.file
+                    && let Content::Blocks(content) = file.content
+                    && roots.remove(&content.root)
+                {
+                    versions.push(LostVersion {
+                        repository,
+                        path: change.path,
+                        operation: entry.locator.id,
+                    });
+                }
+            }
+            Ok(())
+        })?;
+        versions.sort();
+        Ok(versions)
+    }
 }
 
 impl Device {
     /// Rechecks every signature, predecessor, block, tree index and working directory record on disk.
     ///
     /// A damaged block is reported and dropped, so that it is never served and a sync fetches it again.
-    /// Content that was dropped earlier, as when a pack was truncated, is an error until it is back.
+    /// Content that was dropped earlier, as when a pack was truncated, is an error until it is back
+    /// or its loss is accepted.
     pub fn verify(&self) -> Result<VerifyReport> {
         let mut report = VerifyReport::default();
         let history = self.get_store().and_then(|store| Ok(store.verify()?));
@@ -50,16 +105,34 @@ impl Device {
                 .extend(blocks.damaged_blocks.iter().map(describe_damaged_block));
         }
         if report.errors.is_empty() {
-            for id in self.list_repositories()?.iter().map(Repository::get_id) {
-                if let count @ 1.. = self.get_block_store()?.count_damaged_roots(&id)? {
-                    report.needs_sync = true;
+            for repository in self.list_repositories()? {
+                let id = repository.get_id();
+                if let count @ 1.. = self.get_block_store()?.list_damaged_roots(&id)?.len() {
+                    (report.needs_sync, report.has_only_lost_content) = (true, true);
                     report.errors.push(format!(
                         "repository {id} lost the content of file versions (count: {count})"
                     ));
+                    report
+                        .lost_versions
+                        .extend(repository.list_lost_versions()?);
                 }
             }
         }
         Ok(report)
+    }
+
+    /// Stops reporting and refetching the content that is known to be lost, and returns its versions.
+    /// It deletes nothing, and a version that is current or requested later is still fetched.
+    pub fn accept_lost_content(&self) -> Result<Vec<LostVersion>> {
+        let (store, mut versions) = (self.get_block_store()?, Vec::new());
+        for repository in self.list_repositories()? {
+            let roots = store.list_damaged_roots(&repository.get_id())?;
+            if !roots.is_empty() {
+                versions.extend(repository.list_lost_versions()?);
+                store.forget_roots(&repository.get_id(), &roots)?;
+            }
+        }
+        Ok(versions)
     }
 
     /// Drops whatever is damaged, keeps everything that is intact, rebuilds the indexes, and verifies.
@@ -153,8 +226,6 @@ fn verify_tree(repository: &Repository) -> Result<()> {
     Ok(())
 }
 
-fn describe_damaged_block(
-    (repository, block): &(gannet_core::RepositoryId, gannet_core::BlockId),
-) -> String {
+fn describe_damaged_block((repository, block): &(RepositoryId, BlockId)) -> String {
     format!("block {block} of repository {repository} was damaged and is dropped")
 }

@@ -62,12 +62,17 @@ impl BlockStore {
             .read(|connection| Ok(get_counters(connection)?.1))
     }
 
-    /// Returns the number of roots that lost a block to damage and have not been completed or forgotten since.
-    pub fn count_damaged_roots(&self, repository: &RepositoryId) -> Result<u64, StoreError> {
+    /// Returns the roots that lost a block to damage and have not been completed or forgotten since.
+    pub fn list_damaged_roots(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<Vec<BlockId>, StoreError> {
         self.reconcile_repository(repository)?;
         self.read_repository(repository, |connection, number| {
-            let query = "SELECT count(*) FROM wants WHERE repository = ?1 AND is_repair";
-            Ok(connection.query_row(query, [number], |row| row.get(0))?)
+            Ok(connection
+                .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND is_repair")?
+                .query_map([number], |row| row.get(0).map(BlockId))?
+                .collect::<Result<_, _>>()?)
         })
     }
 

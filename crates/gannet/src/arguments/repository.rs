@@ -87,4 +87,7 @@ pub struct VerifyArguments {
     /// Drop what is damaged and fetch it again from the remotes
     #[arg(long)]
     pub repair: bool,
+    /// Stop reporting lost content that the repair finds on no remote and in no working file
+    #[arg(long, requires = "repair")]
+    pub accept_loss: bool,
 }

@@ -7,7 +7,10 @@ use gannet_device::{InitOptions, RepositoryConfig, VerifyReport, workdir::Workdi
 use gannet_net::url::RemoteUrl;
 use serde_json::json;
 
-use super::sync;
+use super::{
+    status::{build_lost_json, format_lost_version},
+    sync,
+};
 use crate::{
     arguments::{InitArguments, VerifyArguments},
     context::Context,
@@ -110,6 +113,14 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
     drop(progress);
     let refetch =
         (arguments.repair && report.needs_sync).then(|| sync::refetch_repositories(context));
+    if arguments.accept_loss && report.has_only_lost_content {
+        let versions = context.device.accept_lost_content()?;
+        report.repaired.extend(
+            versions
+                .iter()
+                .map(|version| format!("accepted the loss of {}", format_lost_version(version))),
+        );
+    }
     if refetch.is_some() && !report.errors.is_empty() {
         report = VerifyReport {
             repaired: report.repaired,
@@ -121,6 +132,7 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
         "block_count": report.block_count,
         "errors": report.errors,
         "repaired": report.repaired,
+        "lost_versions": build_lost_json(&report.lost_versions),
     });
     context.ui.print_result(json, |ui| {
         report
@@ -131,6 +143,9 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
             .errors
             .iter()
             .try_for_each(|error| ui.print_styled(FAILURE, error))?;
+        for version in &report.lost_versions {
+            ui.print_line(format_args!("  {}", format_lost_version(version)))?;
+        }
         ui.print_line(format_args!(
             "Checked {} and {}: {}",
             format_count(report.operation_count, "operation"),
@@ -141,6 +156,9 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
     refetch.transpose()?;
     if !report.errors.is_empty() {
         let hint = match arguments.repair {
+            true if report.has_only_lost_content => {
+                "no remote has that content; run `gannet sync URL` with a device that has it, or `gannet verify --repair --accept-loss` to stop reporting it"
+            }
             true => "restore the device home from a backup, or clone into a new --home",
             false => "run `gannet verify --repair`",
         };

@@ -5,7 +5,7 @@ use std::{fmt::Display, io};
 use anyhow::Result;
 use gannet_core::{RepositoryId, Standing};
 use gannet_device::{
-    RemoteStatus, Status,
+    LostVersion, RemoteStatus, Status,
     workdir::{ChangeKind, PendingFiles, Scope, SkippedPath, UncommittedChanges},
 };
 use serde_json::{Value, json};
@@ -25,6 +25,7 @@ struct Report {
     status: Status,
     uncommitted: UncommittedChanges,
     pending: PendingFiles,
+    lost_versions: Vec<LostVersion>,
     bans: Vec<BannedPeer>,
     max_listed_paths: usize,
 }
@@ -41,6 +42,7 @@ pub fn print_status(context: &mut Context) -> Result<()> {
             .map(|workdir| workdir.list_changes(&Scope::all()))
             .transpose()?
             .unwrap_or_default(),
+        lost_versions: repository.list_lost_versions()?,
         status: repository.get_status()?,
         pending: repository.find_pending_files(&repository.get_tree()?, workdir.as_ref())?,
         bans: load_bans(&context.device)?,
@@ -63,6 +65,21 @@ pub fn build_skipped_json(skipped: &[SkippedPath]) -> Vec<Value> {
         .iter()
         .map(|skipped| json!({"path": skipped.path, "reason": skipped.reason.to_string()}))
         .collect()
+}
+
+pub fn build_lost_json(versions: &[LostVersion]) -> Vec<Value> {
+    let build_json = |version: &LostVersion| {
+        json!({
+            "repository_id": version.repository.to_string(),
+            "path": version.path.as_str(),
+            "operation_id": version.operation.to_string(),
+        })
+    };
+    versions.iter().map(build_json).collect()
+}
+
+pub fn format_lost_version(version: &LostVersion) -> String {
+    format!("{} at {:.12}", version.path, version.operation)
 }
 
 impl Report {
@@ -108,6 +125,7 @@ impl Report {
             "files_outdated": pending.outdated_count,
             "pending_paths": Vec::from_iter(pending.waiting.iter().map(|path| path.as_str())),
             "conflicts": Vec::from_iter(status.conflicts.iter().map(|conflict| conflict.path.as_str())),
+            "lost_versions": build_lost_json(&self.lost_versions),
             "uncommitted": Vec::from_iter(changes),
             "skipped": build_skipped_json(&uncommitted.skipped),
             "blocked": Vec::from_iter(blocked),
@@ -158,6 +176,9 @@ impl Report {
                 format_args!("Saved on this device, not held by a relay: {amount}"),
             ),
             None if self.status.operation_count == 0 => Ok(()),
+            None if !self.lost_versions.is_empty() => {
+                ui.print_line("Every operation is held by a relay, but some content is lost here.")
+            }
             None => ui.print_styled(SUCCESS, "Everything committed here is held by a relay."),
         }?;
         if self.status.remotes.is_empty() {
@@ -176,6 +197,12 @@ impl Report {
         let Self {
             status, pending, ..
         } = self;
+        self.print_section(
+            ui,
+            "Lost to disk damage",
+            "`gannet verify --repair` looks for another copy",
+            self.lost_versions.iter().map(format_lost_version),
+        )?;
         let conflicts = status.conflicts.iter().map(|conflict| &conflict.path);
         self.print_section(
             ui,

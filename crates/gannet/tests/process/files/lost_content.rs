@@ -63,6 +63,35 @@ fn verify_reports_a_loss_on_a_bare_clone_until_it_is_fetched_again() {
 }
 
 #[test]
+fn content_that_no_remote_holds_is_shown_until_its_loss_is_accepted() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    alice.write_file("scan.bin", generate_bytes(1, 500_000));
+    let operation_id = alice.commit();
+    alice.remove_file("scan.bin");
+    alice.commit();
+    assert_loss_is_reported(&alice, PACK_FAULTS[0]);
+    alice
+        .run(&["verify", "--repair"])
+        .assert_status(1)
+        .assert_stdout_contains(&format!("scan.bin at {operation_id:.12}"))
+        .assert_stderr_contains("--accept-loss");
+    let text = alice.run_ok(&["status"]).get_text();
+    assert!(text.contains("Lost to disk damage: 1 file"), "{text}");
+    assert!(!text.contains("Everything committed here"), "{text}");
+    let version = &alice.get_status()["lost_versions"][0];
+    assert_eq!(version["path"], "scan.bin");
+    assert_eq!(version["operation_id"], operation_id);
+
+    alice
+        .run_ok(&["verify", "--repair", "--accept-loss"])
+        .assert_stdout_contains("accepted the loss of scan.bin");
+    alice.run_ok(&["verify"]);
+    assert!(alice.get_status()["lost_versions"][0].is_null());
+}
+
+#[test]
 fn evicted_and_compacted_content_is_no_loss() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

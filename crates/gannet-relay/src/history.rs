@@ -215,7 +215,7 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn other_tasks_of_the_reactor_run_during_a_disk_read() {
         let directory = tempfile::tempdir().unwrap();
-        let store = ExclusiveStore::new(Store::open_with_row_cache(directory.path()).unwrap());
+        let store = ExclusiveStore::new(Store::open_exclusive(directory.path()).unwrap());
         store.lookups_since_miss.store(WARM_LOOKUP_COUNT, Relaxed);
         assert!(store.is_in_memory());
         let connection = tokio::spawn(async move {

@@ -94,7 +94,7 @@ impl Relay {
                 "repaired the history and the blocks"
             );
         }
-        let store = Store::open_with_row_cache(directory)?;
+        let store = Store::open_exclusive(directory)?;
         let block_store = BlockStore::open(directory, block_options)?;
         let storage = decorate(Storage {
             history: Arc::new(ExclusiveStore::new(store.clone())),

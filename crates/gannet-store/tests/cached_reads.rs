@@ -41,7 +41,7 @@ impl SegmentSource for PartialCache<'_> {
 
 fn create_store(segment_count: usize) -> (TempDir, Store, RepositoryId) {
     let directory = tempdir().unwrap();
-    let store = Store::open_with_row_cache(directory.path()).unwrap();
+    let store = Store::open_exclusive(directory.path()).unwrap();
     let mut generator = Generator::new(1, 3);
     let segments = [
         generator.setup.clone(),
@@ -65,7 +65,7 @@ fn list_operation_ids(history: &impl History, repository: &RepositoryId) -> Vec<
 #[test]
 fn rows_are_cached_once_written_or_listed_and_equal_those_of_the_index() {
     let (directory, writer, repository) = create_store(50);
-    let reader = Store::open_with_row_cache(directory.path()).unwrap();
+    let reader = Store::open_exclusive(directory.path()).unwrap();
     assert_eq!(reader.try_list_entries(&repository, 0, 51), None);
     let expected = reader.list_entries(&repository, 0, 51).unwrap();
     for store in [writer, reader] {

@@ -260,28 +260,6 @@ pub fn list_rows(
         .collect()
 }
 
-/// Returns the log range of each entry, and fails if the index has another segment at its position.
-pub fn locate_entries(
-    connection: &Connection,
-    repository: &RepositoryId,
-    entries: &[SegmentEntry],
-) -> Result<Vec<Range<u64>>, StoreError> {
-    let mut ranges = Vec::with_capacity(entries.len());
-    for run in entries.chunk_by(|left, right| left.position + 1 == right.position) {
-        let rows = list_rows(
-            connection,
-            repository,
-            run[0].position.saturating_sub(1),
-            run.len(),
-        )?;
-        if !rows.iter().map(|row| &row.entry).eq(run) {
-            return Err(report_damage(repository));
-        }
-        ranges.extend(rows.into_iter().map(|row| row.range));
-    }
-    Ok(ranges)
-}
-
 pub fn insert_root(
     connection: &Connection,
     number: u64,

@@ -1,7 +1,9 @@
 //! The history store: one append-only log of segments, and a SQLite index that is derived from it.
 //!
 //! A commit appends to the log, fsyncs it, and only then updates the index, which readers go through.
+//! An exclusive store first collects the index updates of several commits in a backlog, which its readers also see.
 
+mod backlog;
 mod cache;
 pub(crate) mod index;
 pub(crate) mod log;
@@ -12,6 +14,7 @@ mod replay;
 mod row_cache;
 mod sequences;
 mod transaction;
+mod view;
 
 use std::{
     fs::File,
@@ -25,11 +28,14 @@ use gannet_core::{
     RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, VerifiedSegment, Write,
     WriteOutcome,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 pub use repair::{RepairReport, VerifyReport};
 use rusqlite::Connection;
 
-use self::{cache::StateCache, queue::WriteQueue, replay::ReplayMode, row_cache::RowCache};
+use self::{
+    backlog::Backlog, cache::StateCache, queue::WriteQueue, replay::ReplayMode,
+    row_cache::RowCache, view::RepositoryView,
+};
 use crate::{
     StoreError,
     error::IoContext,
@@ -52,7 +58,7 @@ const LOAD_GROUP_BYTES: u64 = 64 << 20;
 /// The index pages that [`Store::load`] keeps in memory.
 const LOAD_CACHE_KIB: i64 = 1 << 20;
 
-/// The following segments that a read brings into the page cache, in a store with a row cache.
+/// The following segments that a read brings into the page cache, in an exclusive store.
 const PREFETCH_BYTES: u64 = 256 << 10;
 
 /// The result of a batch: one outcome per write, all of them durable.
@@ -81,7 +87,9 @@ struct Shared {
     log: File,
     index: Database,
     cache: StateCache,
+    /// Present if the store is exclusive.
     rows: Option<RowCache>,
+    backlog: RwLock<Backlog>,
     listeners: Mutex<Vec<Weak<Listener>>>,
 }
 
@@ -93,10 +101,11 @@ impl Store {
         Self::open_without_recovery(directory, None)?.recover()
     }
 
-    /// As [`Self::open`], and keeps the index rows that were written or listed lately in memory, for the `try_` reads.
+    /// As [`Self::open`], for a caller that excludes other writers and [`Self::repair`] while the store is open.
     ///
-    /// A repair renumbers rows, so the caller excludes [`Self::repair`] while the store is open.
-    pub fn open_with_row_cache(directory: &Path) -> Result<Self, StoreError> {
+    /// It keeps the index rows that were written or listed lately in memory, for the `try_` reads, and
+    /// indexes small commits in batches. Another handle sees those once it is opened again or the batch is indexed.
+    pub fn open_exclusive(directory: &Path) -> Result<Self, StoreError> {
         Self::open_without_recovery(directory, Some(RowCache::default()))?.recover()
     }
 
@@ -140,6 +149,7 @@ impl Store {
         let result = self
             .shared
             .run_transaction(ReplayMode::Strict, |transaction| {
+                transaction.require_indexing();
                 transaction
                     .connection
                     .pragma_update(None, "cache_size", -LOAD_CACHE_KIB)?;
@@ -173,9 +183,15 @@ impl Store {
         }
     }
 
-    /// Returns a number that changes whenever any process stores a segment. It is the indexed length of the log.
+    /// Returns a number that changes whenever any process stores a segment. It is the committed length of the log.
     pub fn get_change_counter(&self) -> Result<u64, StoreError> {
-        self.read(index::get_log_length)
+        let backlog_range = self.shared.backlog.read().log_range.clone();
+        let indexed_length = self.read(index::get_log_length)?;
+        Ok(if backlog_range.contains(&indexed_length) {
+            backlog_range.end
+        } else {
+            indexed_length
+        })
     }
 
     /// Returns the bytes of the batches that wait for the writer.
@@ -217,12 +233,12 @@ impl Store {
         after_position: u64,
         limit: usize,
     ) -> Result<Vec<(u64, BlockId)>, StoreError> {
-        self.read(|connection| index::list_roots(connection, repository, after_position, limit))
+        self.read_repository(repository, |view| view.list_roots(after_position, limit))
     }
 
     /// Returns whether a stored operation of `repository` names `root`.
     pub fn has_root(&self, repository: &RepositoryId, root: &BlockId) -> Result<bool, StoreError> {
-        self.read(|connection| index::has_root(connection, repository, root))
+        self.read_repository(repository, |view| view.has_root(root))
     }
 
     /// Indexes the commits that a crash left out of the index.
@@ -252,6 +268,7 @@ impl Store {
             index,
             cache: StateCache::default(),
             rows,
+            backlog: RwLock::default(),
             listeners: Mutex::default(),
         });
         Ok(Self {
@@ -266,6 +283,31 @@ impl Store {
     ) -> Result<T, StoreError> {
         self.shared.index.read(query)
     }
+
+    /// The backlog is read first, because segments leave it only after the index has them.
+    fn read_repository<T>(
+        &self,
+        repository: &RepositoryId,
+        query: impl FnOnce(RepositoryView) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let entry = self
+            .shared
+            .backlog
+            .read()
+            .repositories
+            .get(repository)
+            .cloned();
+        let unindexed = entry
+            .as_ref()
+            .map_or(&[][..], |entry| &entry.change.rows.segments);
+        self.read(|connection| {
+            query(RepositoryView {
+                connection,
+                repository,
+                unindexed,
+            })
+        })
+    }
 }
 
 impl SegmentSource for Store {
@@ -275,8 +317,7 @@ impl SegmentSource for Store {
         branch: BranchIndex,
         sequence: u64,
     ) -> Result<Option<SegmentEntry>, StorageError> {
-        Ok(self
-            .read(|connection| sequences::find_entry(connection, repository, branch, sequence))?)
+        Ok(self.read_repository(repository, |view| view.find_entry(branch, sequence))?)
     }
 
     fn read_segments(
@@ -286,9 +327,7 @@ impl SegmentSource for Store {
     ) -> Result<Vec<Segment>, StorageError> {
         let ranges = match self.shared.locate_cached_entries(repository, entries) {
             Some(ranges) => ranges,
-            None => {
-                self.read(|connection| index::locate_entries(connection, repository, entries))?
-            }
+            None => self.read_repository(repository, |view| view.locate_entries(entries))?,
         };
         let records =
             log::read_records(&self.shared.log, &self.shared.log_path, repository, &ranges)?;
@@ -306,6 +345,9 @@ impl History for Store {
         &self,
         repository: &RepositoryId,
     ) -> Result<Option<Arc<RepositoryState>>, StorageError> {
+        if let Some(entry) = self.shared.backlog.read().repositories.get(repository) {
+            return Ok(Some(entry.change.state.clone()));
+        }
         Ok(self.read(|connection| {
             let summary = index::get_summary(connection, repository)?;
             summary
@@ -333,8 +375,7 @@ impl History for Store {
         after: u64,
         limit: usize,
     ) -> Result<Vec<SegmentEntry>, StorageError> {
-        let rows =
-            self.read(|connection| index::list_rows(connection, repository, after, limit))?;
+        let rows = self.read_repository(repository, |view| view.list_rows(after, limit))?;
         if let Some(cache) = &self.shared.rows {
             cache.insert_rows(rows.iter().map(|row| (*repository, row.clone())));
         }

@@ -4,7 +4,7 @@ use gannet_core::{BranchIndex, RepositoryId, Segment, SegmentEntry};
 
 use super::{Store, log};
 
-/// Each method returns `None` unless the store was opened by [`Store::open_with_row_cache`].
+/// Each method returns `None` unless the store was opened by [`Store::open_exclusive`].
 impl Store {
     /// Returns the result of `list_entries` if `limit` entries follow `after` and all are cached.
     pub fn try_list_entries(

@@ -90,6 +90,9 @@ impl WriteQueue {
                         // A panic drops the group's completions, which its submitters see, and rolls back.
                         let _ = catch_unwind(AssertUnwindSafe(|| commit_group(&shared, group)));
                     }
+                    if let Err(error) = shared.index_backlog() {
+                        tracing::warn!(%error, "the next open will index the latest commits");
+                    }
                 });
             state.thread = Some(thread.with_path("start the writer of", &self.shared.log_path)?);
         }

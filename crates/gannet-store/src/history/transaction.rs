@@ -1,7 +1,7 @@
 //! A write transaction: admission into the log and the index.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     ops::Range,
     sync::Arc,
 };
@@ -15,11 +15,15 @@ use rusqlite::Connection;
 
 use super::{
     Shared,
+    backlog::{
+        Backlog, BacklogEntry, MAX_BACKLOG_BYTES, MAX_BACKLOG_SEGMENTS, RepositoryChange,
+        RepositoryRows, UnindexedSegment,
+    },
     cache::StateCache,
     index::{self, SegmentRow, Summary},
     log::{LogWriter, SegmentRecord},
     replay::ReplayMode,
-    sequences,
+    view::RepositoryView,
 };
 use crate::{StoreError, error::IoContext, filesystem::LockedFile};
 
@@ -27,24 +31,17 @@ pub(super) struct Transaction<'a> {
     pub connection: &'a Connection,
     pub log: LogWriter<'a>,
     cache: &'a StateCache,
-    repositories: HashMap<RepositoryId, OpenRepository>,
+    backlog: &'a Backlog,
+    indexed_length: u64,
+    /// The segments of `backlog` and of this transaction.
+    segment_count: usize,
+    /// The change count of `connection` at the start, if the commit may go to the backlog.
+    deferrable_change_count: Option<u64>,
+    repositories: HashMap<RepositoryId, RepositoryChange>,
     /// By log offset, the orphans whose missing operation has arrived: repository and end offset.
     ready_orphans: BTreeMap<u64, (RepositoryId, u64)>,
     /// Collects the inserted rows if the store has a row cache.
     new_rows: Option<&'a mut Vec<(RepositoryId, SegmentRow)>>,
-}
-
-/// A repository that the transaction has written to.
-struct OpenRepository {
-    state: Arc<RepositoryState>,
-    rows: RepositoryRows,
-}
-
-/// What the index has of a repository, and what it lacks until the commit.
-struct RepositoryRows {
-    stored: Summary,
-    changed_branches: BTreeSet<BranchIndex>,
-    has_orphans: bool,
 }
 
 /// Stores one segment if it is admitted.
@@ -76,33 +73,66 @@ impl Shared {
         update: impl FnOnce(&mut Transaction) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         let mut new_rows = Vec::new();
-        let (value, states) = self.index.write(|connection| {
+        let (value, backlog_update) = self.index.write(|connection| {
             let indexed_length = index::get_log_length(connection)?;
+            if self.backlog.read().log_range.start != indexed_length {
+                // Another handle has replayed the log.
+                self.backlog.write().merge_update(Backlog {
+                    log_range: indexed_length..indexed_length,
+                    ..Backlog::default()
+                });
+            }
+            // Only the holder of `lock` changes the backlog, so this guard blocks nobody.
+            let backlog = self.backlog.read();
             let file_length = self.get_log_length()?;
             let mut transaction = Transaction {
                 connection,
                 log: LogWriter::new(&lock.0, &self.log_path, file_length),
                 cache: &self.cache,
+                backlog: &backlog,
+                indexed_length,
+                segment_count: backlog.segment_count,
+                deferrable_change_count: self.rows.as_ref().map(|_| connection.total_changes()),
                 repositories: HashMap::new(),
                 ready_orphans: BTreeMap::new(),
                 new_rows: self.rows.is_some().then_some(&mut new_rows),
             };
-            if file_length != indexed_length {
-                transaction.replay(indexed_length..file_length, mode)?;
+            if file_length != backlog.log_range.end {
+                transaction.require_indexing();
+                transaction.replay(backlog.log_range.end..file_length, mode)?;
                 transaction.admit_orphans()?;
             }
             let value = update(&mut transaction)?;
-            Ok::<_, StoreError>((value, transaction.commit(indexed_length)?))
+            Ok::<_, StoreError>((value, transaction.commit()?))
         })?;
+        let entries = backlog_update.repositories.values();
+        let states = entries.map(|entry| entry.change.state.clone()).collect();
+        self.backlog.write().merge_update(backlog_update);
         if let Some(cache) = &self.rows {
             cache.insert_rows(new_rows);
         }
         self.publish(states);
         Ok(value)
     }
+
+    /// Indexes the backlog, so that the next open has nothing to replay.
+    pub(super) fn index_backlog(&self) -> Result<(), StoreError> {
+        if self.backlog.read().log_range.is_empty() {
+            return Ok(());
+        }
+        self.run_transaction(ReplayMode::Strict, |transaction| {
+            transaction.require_indexing();
+            Ok(())
+        })
+    }
 }
 
 impl Transaction<'_> {
+    /// Makes the commit index this transaction and the backlog.
+    pub fn require_indexing(&mut self) {
+        self.deferrable_change_count = None;
+    }
+
     pub fn apply(&mut self, write: Write) -> Result<WriteOutcome, StoreError> {
         match write {
             Write::Append {
@@ -199,7 +229,23 @@ impl Transaction<'_> {
         Ok(outcome)
     }
 
-    fn open_repository(&self, repository: &RepositoryId) -> Result<OpenRepository, StoreError> {
+    /// The index is never left with a part of a transaction, so any change to it ends the deferral.
+    fn can_defer_indexing(&self) -> bool {
+        self.deferrable_change_count == Some(self.connection.total_changes())
+            && self.segment_count <= MAX_BACKLOG_SEGMENTS
+            && self.log.get_length() - self.indexed_length <= MAX_BACKLOG_BYTES
+    }
+
+    fn open_repository(
+        &mut self,
+        repository: &RepositoryId,
+    ) -> Result<RepositoryChange, StoreError> {
+        if let Some(entry) = self.backlog.repositories.get(repository) {
+            if entry.is_refused() {
+                self.require_indexing();
+            }
+            return Ok(entry.change.clone());
+        }
         let (state, stored) = match index::get_summary(self.connection, repository)? {
             Some(summary) => (
                 self.cache
@@ -212,12 +258,12 @@ impl Transaction<'_> {
             ),
         };
         let has_orphans = index::has_orphans(self.connection, repository)?;
-        Ok(OpenRepository {
+        Ok(RepositoryChange {
             state,
             rows: RepositoryRows {
                 stored,
-                changed_branches: BTreeSet::new(),
                 has_orphans,
+                ..RepositoryRows::default()
             },
         })
     }
@@ -238,52 +284,51 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Writes the remaining rows, makes the log durable, and returns the changed states.
-    fn commit(mut self, indexed_length: u64) -> Result<Vec<Arc<RepositoryState>>, StoreError> {
-        let mut states = Vec::new();
-        for (repository, OpenRepository { state, rows }) in self.repositories {
-            if rows.changed_branches.is_empty() {
+    /// Writes the remaining rows unless they can wait, makes the log durable, and returns the
+    /// argument of [`Backlog::merge_update`].
+    fn commit(mut self) -> Result<Backlog, StoreError> {
+        let is_deferred = self.can_defer_indexing();
+        if !is_deferred {
+            self.backlog
+                .write_entries(self.connection, &self.repositories)?;
+        }
+        let mut repositories = HashMap::with_capacity(self.repositories.len());
+        for (repository, mut change) in self.repositories {
+            if change.rows.changed_branches.is_empty() {
                 continue;
             }
-            let number = rows.stored.number;
-            for branch in rows.changed_branches {
-                index::put_branch(
-                    self.connection,
-                    &repository,
-                    number,
-                    branch,
-                    state.get_branch(branch),
-                )?;
+            if !is_deferred {
+                change.write_rows(self.connection)?;
             }
-            let records = state.get_membership_records();
-            for ordinal in rows.stored.record_count..records.len() as u64 {
-                index::insert_record(
-                    self.connection,
-                    &repository,
-                    number,
-                    ordinal,
-                    &records[ordinal as usize],
-                )?;
-            }
-            let summary = Summary {
-                number,
-                totals: *state.get_totals(),
-                branch_count: state.get_branches().len() as u64,
-                record_count: records.len() as u64,
-            };
-            index::put_summary(self.connection, &repository, &summary)?;
-            self.cache.insert(state.clone());
-            states.push(state);
+            self.cache.insert(change.state.clone());
+            repositories.insert(repository, BacklogEntry::new(change));
         }
         self.log.commit_group()?;
-        if self.log.get_length() != indexed_length {
-            index::set_log_length(self.connection, self.log.get_length())?;
+        let length = self.log.get_length();
+        let (indexed_length, segment_count) = match is_deferred {
+            true => (self.indexed_length, self.segment_count),
+            false => (length, 0),
+        };
+        if indexed_length != self.indexed_length {
+            index::set_log_length(self.connection, indexed_length)?;
         }
-        Ok(states)
+        Ok(Backlog {
+            log_range: indexed_length..length,
+            segment_count,
+            repositories,
+        })
     }
 }
 
 impl Sink<'_, '_> {
+    fn create_view<'a>(&'a self, repository: &'a RepositoryId) -> RepositoryView<'a> {
+        RepositoryView {
+            connection: self.transaction.connection,
+            repository,
+            unindexed: &self.rows.segments,
+        }
+    }
+
     fn store(&mut self, repository: &RepositoryId, admission: Admission) -> Result<(), StoreError> {
         let Admission {
             entry,
@@ -303,15 +348,15 @@ impl Sink<'_, '_> {
                 segment.get_segment(),
             )?,
         };
-        let number = self.rows.stored.number;
         let row = SegmentRow { entry, range };
-        index::insert_segment(connection, repository, number, &row)?;
         if let Some(new_rows) = &mut self.transaction.new_rows {
-            new_rows.push((*repository, row));
+            new_rows.push((*repository, row.clone()));
         }
-        sequences::insert_entry(connection, repository, number, &entry)?;
-        for root in iter_roots(segment.get_segment()) {
-            index::insert_root(connection, number, root, entry.position)?;
+        let roots = iter_roots(segment.get_segment()).copied().collect();
+        self.rows.segments.push(UnindexedSegment { row, roots });
+        self.transaction.segment_count += 1;
+        if !self.transaction.can_defer_indexing() {
+            self.rows.write_segments(connection, repository)?;
         }
         self.rows
             .changed_branches
@@ -337,12 +382,7 @@ impl SegmentSource for Sink<'_, '_> {
         branch: BranchIndex,
         sequence: u64,
     ) -> Result<Option<SegmentEntry>, StorageError> {
-        Ok(sequences::find_entry(
-            self.transaction.connection,
-            repository,
-            branch,
-            sequence,
-        )?)
+        Ok(self.create_view(repository).find_entry(branch, sequence)?)
     }
 
     fn read_segments(
@@ -350,7 +390,7 @@ impl SegmentSource for Sink<'_, '_> {
         repository: &RepositoryId,
         entries: &[SegmentEntry],
     ) -> Result<Vec<Segment>, StorageError> {
-        let ranges = index::locate_entries(self.transaction.connection, repository, entries)?;
+        let ranges = self.create_view(repository).locate_entries(entries)?;
         ranges
             .iter()
             .map(|range| Ok(self.transaction.log.read_record(repository, range)?.segment))

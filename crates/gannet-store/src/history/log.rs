@@ -24,6 +24,10 @@ const SEGMENT_TAG: u8 = 1;
 const COMMIT_TAG: u8 = 2;
 /// Appended frames are written to the file, and their writeback starts, once they reach this length.
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// The zeros that a preallocating writer appends. The fsync of a group that overwrites them writes no metadata.
+const PREALLOCATION_BYTES: u64 = 256 << 10;
+/// After a larger group, too few fsyncs would gain from the zeros.
+const MAX_PREALLOCATING_GROUP_BYTES: u64 = PREALLOCATION_BYTES / 4;
 /// The longest single read.
 const MAX_READ_BYTES: u64 = 1 << 20;
 
@@ -61,6 +65,8 @@ pub struct LogWriter<'a> {
     written_length: u64,
     buffer: Vec<u8>,
     has_unsynced_write: bool,
+    /// If present, the writer preallocates, and the file has zeros from the last frame up to this offset.
+    pub preallocated_length: Option<u64>,
 }
 
 impl Frame {
@@ -97,6 +103,7 @@ impl<'a> LogWriter<'a> {
             written_length: length,
             buffer: Vec::new(),
             has_unsynced_write: false,
+            preallocated_length: None,
         }
     }
 
@@ -177,9 +184,29 @@ impl<'a> LogWriter<'a> {
     fn write_commit(&mut self) -> Result<(), StoreError> {
         self.append_frame(COMMIT_TAG, |_| {});
         self.write_buffer()?;
+        self.preallocate_space()?;
         self.file.sync_data().with_path("sync", self.path)?;
         self.group_offset = self.written_length;
         self.has_unsynced_write = false;
+        Ok(())
+    }
+
+    fn preallocate_space(&mut self) -> Result<(), StoreError> {
+        let end = self.written_length;
+        if self.preallocated_length.is_none_or(|length| length >= end)
+            || self.get_group_bytes() > MAX_PREALLOCATING_GROUP_BYTES
+        {
+            return Ok(());
+        }
+        if self
+            .file
+            .write_all_at(&vec![0; PREALLOCATION_BYTES as usize], end)
+            .is_err()
+        {
+            // The group may fit on a disk that has no space for the zeros.
+            return self.file.set_len(end).with_path("truncate", self.path);
+        }
+        self.preallocated_length = Some(end + PREALLOCATION_BYTES);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ use std::{
     fs::File,
     ops::Range,
     path::{Path, PathBuf},
-    sync::{Arc, Weak, mpsc},
+    sync::{Arc, Weak, atomic::AtomicU64, mpsc},
 };
 
 use gannet_core::{
@@ -90,6 +90,8 @@ struct Shared {
     /// Present if the store is exclusive.
     rows: Option<RowCache>,
     backlog: RwLock<Backlog>,
+    /// The end of the zeros that follow the last commit of this handle, or 0 after a failed one.
+    preallocated_length: AtomicU64,
     listeners: Mutex<Vec<Weak<Listener>>>,
 }
 
@@ -269,6 +271,7 @@ impl Store {
             cache: StateCache::default(),
             rows,
             backlog: RwLock::default(),
+            preallocated_length: AtomicU64::new(0),
             listeners: Mutex::default(),
         });
         Ok(Self {

@@ -90,7 +90,7 @@ impl WriteQueue {
                         // A panic drops the group's completions, which its submitters see, and rolls back.
                         let _ = catch_unwind(AssertUnwindSafe(|| commit_group(&shared, group)));
                     }
-                    if let Err(error) = shared.index_backlog() {
+                    if let Err(error) = shared.finish_writing() {
                         tracing::warn!(%error, "the next open will index the latest commits");
                     }
                 });

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use gannet_core::{
@@ -73,10 +73,12 @@ impl Shared {
         update: impl FnOnce(&mut Transaction) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         let mut new_rows = Vec::new();
+        let mut preallocated_length = self.preallocated_length.swap(0, SeqCst);
         let (value, backlog_update) = self.index.write(|connection| {
             let indexed_length = index::get_log_length(connection)?;
             if self.backlog.read().log_range.start != indexed_length {
                 // Another handle has replayed the log.
+                preallocated_length = 0;
                 self.backlog.write().merge_update(Backlog {
                     log_range: indexed_length..indexed_length,
                     ..Backlog::default()
@@ -84,10 +86,15 @@ impl Shared {
             }
             // Only the holder of `lock` changes the backlog, so this guard blocks nobody.
             let backlog = self.backlog.read();
-            let file_length = self.get_log_length()?;
+            let mut log_length = self.get_log_length()?;
+            if log_length == preallocated_length {
+                log_length = log_length.min(backlog.log_range.end);
+            } else {
+                preallocated_length = 0;
+            }
             let mut transaction = Transaction {
                 connection,
-                log: LogWriter::new(&lock.0, &self.log_path, file_length),
+                log: LogWriter::new(&lock.0, &self.log_path, log_length),
                 cache: &self.cache,
                 backlog: &backlog,
                 indexed_length,
@@ -97,14 +104,18 @@ impl Shared {
                 ready_orphans: BTreeMap::new(),
                 new_rows: self.rows.is_some().then_some(&mut new_rows),
             };
-            if file_length != backlog.log_range.end {
+            if log_length != backlog.log_range.end {
                 transaction.require_indexing();
-                transaction.replay(backlog.log_range.end..file_length, mode)?;
+                transaction.replay(backlog.log_range.end..log_length, mode)?;
                 transaction.admit_orphans()?;
             }
+            transaction.log.preallocated_length = self.rows.as_ref().map(|_| preallocated_length);
             let value = update(&mut transaction)?;
-            Ok::<_, StoreError>((value, transaction.commit()?))
+            let backlog_update = transaction.commit()?;
+            preallocated_length = transaction.log.preallocated_length.unwrap_or(0);
+            Ok::<_, StoreError>((value, backlog_update))
         })?;
+        self.preallocated_length.store(preallocated_length, SeqCst);
         let entries = backlog_update.repositories.values();
         let states = entries.map(|entry| entry.change.state.clone()).collect();
         self.backlog.write().merge_update(backlog_update);
@@ -115,9 +126,11 @@ impl Shared {
         Ok(value)
     }
 
-    /// Indexes the backlog, so that the next open has nothing to replay.
-    pub(super) fn index_backlog(&self) -> Result<(), StoreError> {
-        if self.backlog.read().log_range.is_empty() {
+    /// Indexes the backlog and truncates the preallocated zeros, so that the next open has nothing to replay.
+    pub(super) fn finish_writing(&self) -> Result<(), StoreError> {
+        // Zeros that are not recorded count as a torn write, which the replay truncates.
+        let has_zeros = self.preallocated_length.swap(0, SeqCst) > 0;
+        if !has_zeros && self.backlog.read().log_range.is_empty() {
             return Ok(());
         }
         self.run_transaction(ReplayMode::Strict, |transaction| {
@@ -286,14 +299,14 @@ impl Transaction<'_> {
 
     /// Writes the remaining rows unless they can wait, makes the log durable, and returns the
     /// argument of [`Backlog::merge_update`].
-    fn commit(mut self) -> Result<Backlog, StoreError> {
+    fn commit(&mut self) -> Result<Backlog, StoreError> {
         let is_deferred = self.can_defer_indexing();
         if !is_deferred {
             self.backlog
                 .write_entries(self.connection, &self.repositories)?;
         }
         let mut repositories = HashMap::with_capacity(self.repositories.len());
-        for (repository, mut change) in self.repositories {
+        for (repository, mut change) in self.repositories.drain() {
             if change.rows.changed_branches.is_empty() {
                 continue;
             }

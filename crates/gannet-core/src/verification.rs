@@ -54,18 +54,49 @@ impl HashedSegment {
     }
 }
 
-/// Verifies segments against their authors in one batch, which is up to five times as fast as singly.
-/// Returns the valid prefix, and the error of the segment that follows it.
-pub fn verify_batch(
+/// The valid prefix of a list of segments, and the error of the segment that follows it.
+pub type VerifiedPrefix = (Vec<VerifiedSegment>, Option<AdmissionError>);
+
+/// The segments of one stream whose authors are known, and the error of the segment that follows them.
+#[derive(Debug)]
+pub struct AttributedSegments {
     segments: Vec<(HashedSegment, PeerKey)>,
-) -> (Vec<VerifiedSegment>, Option<AdmissionError>) {
-    let is_batch_valid = segments.len() > 1 && {
-        let mut verifier = batch::Verifier::new();
-        for (segment, author) in &segments {
-            verifier.queue(create_batch_item(segment, *author));
-        }
-        verifier.verify(rand::rng()).is_ok()
+    author_error: Option<AdmissionError>,
+}
+
+/// Verifies segments against their authors in one batch, which is up to five times as fast as singly.
+pub fn verify_batch(segments: Vec<(HashedSegment, PeerKey)>) -> VerifiedPrefix {
+    let is_batch_valid = segments.len() > 1 && is_batch_valid(&segments);
+    collect_valid_prefix(segments, is_batch_valid)
+}
+
+/// Verifies all `streams` in one batch. An invalid segment ends only its own stream.
+pub fn verify_streams(streams: Vec<AttributedSegments>) -> Vec<VerifiedPrefix> {
+    let is_batch_valid =
+        streams.len() > 1 && is_batch_valid(streams.iter().flat_map(|stream| &stream.segments));
+    let verify_stream = |stream: AttributedSegments| {
+        let (verified, signature_error) = match is_batch_valid {
+            true => collect_valid_prefix(stream.segments, true),
+            false => verify_batch(stream.segments),
+        };
+        (verified, signature_error.or(stream.author_error))
     };
+    streams.into_iter().map(verify_stream).collect()
+}
+
+fn is_batch_valid<'a>(segments: impl IntoIterator<Item = &'a (HashedSegment, PeerKey)>) -> bool {
+    let mut verifier = batch::Verifier::new();
+    for (segment, author) in segments {
+        verifier.queue(create_batch_item(segment, *author));
+    }
+    verifier.verify(rand::rng()).is_ok()
+}
+
+/// Verifies `segments` singly, unless they were part of a valid batch.
+fn collect_valid_prefix(
+    segments: Vec<(HashedSegment, PeerKey)>,
+    is_batch_valid: bool,
+) -> VerifiedPrefix {
     let mut verified = Vec::with_capacity(segments.len());
     for (hashed, author) in segments {
         let result = if is_batch_valid {
@@ -96,7 +127,16 @@ impl StreamVerifier {
         &mut self,
         state: &RepositoryState,
         segments: Vec<HashedSegment>,
-    ) -> (Vec<VerifiedSegment>, Option<AdmissionError>) {
+    ) -> VerifiedPrefix {
+        verify_streams(vec![self.find_authors(state, segments)]).remove(0)
+    }
+
+    /// Finds each segment's author, for [`verify_streams`]. After an error of that function, discard `self`.
+    pub fn find_authors(
+        &mut self,
+        state: &RepositoryState,
+        segments: Vec<HashedSegment>,
+    ) -> AttributedSegments {
         let mut batch = Vec::with_capacity(segments.len());
         let mut author_error = None;
         for segment in segments {
@@ -108,8 +148,10 @@ impl StreamVerifier {
                 }
             }
         }
-        let (verified, signature_error) = verify_batch(batch);
-        (verified, signature_error.or(author_error))
+        AttributedSegments {
+            segments: batch,
+            author_error,
+        }
     }
 
     fn find_author(

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use gannet_core::{
-    Body, HashedSegment, History, OperationId, PeerKey, RepositoryId, SegmentDecoder,
-    StreamVerifier, Write, WriteOutcome, codec::Reader,
+    AttributedSegments, Body, HashedSegment, History, OperationId, PeerKey, RepositoryId,
+    SegmentDecoder, StreamVerifier, VerifiedPrefix, Write, WriteOutcome, codec::Reader,
+    verify_streams,
 };
 
 use super::{Channel, ExchangeError};
@@ -65,7 +66,7 @@ impl Receiver {
         })
     }
 
-    /// Queues `incoming` for the next [`Receiver::flush`], unless an earlier segment is invalid.
+    /// Queues `incoming` for the next [`Batch::from_receivers`], unless an earlier segment is invalid.
     pub(super) fn enqueue(&mut self, incoming: Incoming) {
         if self.has_failed() {
             return;
@@ -78,19 +79,24 @@ impl Receiver {
         self.queued.push(segment);
     }
 
-    /// Verifies the queued segments, and adds the valid ones to `batch`.
-    pub(super) fn flush(&mut self, history: &dyn History, channel: Channel, batch: &mut Batch) {
+    /// Takes the queued segments for verification, if there are any.
+    fn take_queued(&mut self, history: &dyn History) -> Option<(AttributedSegments, usize)> {
         if self.queued.is_empty() {
-            return;
+            return None;
         }
         let (queued, byte_count) = (
             std::mem::take(&mut self.queued),
             std::mem::take(&mut self.queued_bytes),
         );
-        let (mut segments, error) = match history.get_state_or_empty(&self.repository) {
-            Ok(state) => self.verifier.verify(&state, queued),
-            Err(error) => return self.error = Some(error.into()),
-        };
+        let state = history
+            .get_state_or_empty(&self.repository)
+            .map_err(|error| self.error = Some(error.into()))
+            .ok()?;
+        Some((self.verifier.find_authors(&state, queued), byte_count))
+    }
+
+    /// Returns the append of the verified segments, and records it as in flight.
+    fn start_append(&mut self, (mut segments, error): VerifiedPrefix) -> Write {
         if let Some(error) = error {
             self.error = Some(error.into());
         }
@@ -104,14 +110,10 @@ impl Receiver {
                 .map(|segment| segment.get_ids().len() as u64)
                 .sum(),
         );
-        batch.push(
-            channel,
-            Write::Append {
-                repository: self.repository,
-                segments,
-            },
-            byte_count,
-        );
+        Write::Append {
+            repository: self.repository,
+            segments,
+        }
     }
 
     /// Takes the outcome of the oldest append in flight.
@@ -178,6 +180,26 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    /// Verifies the queued segments of all `receivers` together, and returns the appends of the valid ones.
+    pub(super) fn from_receivers<'a>(
+        history: &dyn History,
+        receivers: impl Iterator<Item = (Channel, &'a mut Receiver)>,
+    ) -> Self {
+        let (sources, streams): (Vec<_>, _) = receivers
+            .filter_map(|(channel, receiver)| {
+                let (stream, byte_count) = receiver.take_queued(history)?;
+                Some(((channel, receiver, byte_count), stream))
+            })
+            .unzip();
+        let mut batch = Self::default();
+        for ((channel, receiver, byte_count), prefix) in
+            sources.into_iter().zip(verify_streams(streams))
+        {
+            batch.push(channel, receiver.start_append(prefix), byte_count);
+        }
+        batch
+    }
+
     /// Adds a write whose outcome goes to `channel`.
     pub(super) fn push(&mut self, channel: Channel, write: Write, byte_count: usize) {
         self.writes.push(write);

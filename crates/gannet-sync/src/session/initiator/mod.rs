@@ -294,15 +294,16 @@ impl Session for Initiator {
     }
 
     fn poll_writes(&mut self, history: &dyn History) -> Vec<Write> {
-        let mut batch = Batch::default();
         let mut flushed = Vec::new();
         for (&channel, exchange) in &mut self.exchanges {
             if exchange.receiver.get_queued_bytes() > 0 {
-                exchange.receiver.flush(history, channel, &mut batch);
                 flushed.push(channel);
             }
             self.unsaved.extend(exchange.job.take_changed_checkpoint());
         }
+        let exchanges = self.exchanges.iter_mut();
+        let receivers = exchanges.map(|(channel, exchange)| (*channel, &mut exchange.receiver));
+        let mut batch = Batch::from_receivers(history, receivers);
         self.settle_exchanges(history, flushed);
         for (repository, checkpoint) in std::mem::take(&mut self.unsaved) {
             batch.push(

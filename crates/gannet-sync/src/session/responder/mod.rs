@@ -364,11 +364,10 @@ impl Session for Responder {
     }
 
     fn poll_writes(&mut self, history: &dyn History) -> Vec<Write> {
-        let mut batch = Batch::default();
-        for (&channel, exchange) in &mut self.exchanges {
-            exchange.receiver.flush(history, channel, &mut batch);
-        }
-        self.batches.submit(batch)
+        let exchanges = self.exchanges.iter_mut();
+        let receivers = exchanges.map(|(channel, exchange)| (*channel, &mut exchange.receiver));
+        self.batches
+            .submit(Batch::from_receivers(history, receivers))
     }
 
     fn handle_written(&mut self, history: &dyn History, outcomes: Vec<WriteOutcome>) {

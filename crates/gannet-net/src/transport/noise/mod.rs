@@ -13,6 +13,7 @@ use gannet_core::PeerKey;
 use parking_lot::Mutex;
 use snow::{Builder, HandshakeState};
 
+use self::resolver::Resolver;
 use super::{Identity, TransportError};
 pub(super) use traffic_key::{TAG_BYTES, TrafficKey};
 
@@ -37,6 +38,7 @@ pub(super) struct Initiator(Box<HandshakeState>);
 /// A server's identity and the requests that it has answered.
 pub(super) struct Responder {
     identity: Identity,
+    resolver: Resolver,
     /// Ephemeral key prefixes in the current and the previous generation.
     answered_requests: Mutex<[HashSet<[u8; 16]>; 2]>,
 }
@@ -82,7 +84,8 @@ impl Initiator {
         let sign_bit = identity.get_peer_key().0[31] >> 7;
         let payload = [early_secret.as_slice(), &[sign_bit]].concat();
         let mut request = [0; REQUEST_BYTES];
-        let state = create_builder(identity, prologue)
+        let resolver = Resolver::new(identity.get_agreement_secret());
+        let state = create_builder(identity, resolver, prologue)
             .and_then(|builder| builder.remote_public_key(server_key.as_bytes()))
             .and_then(Builder::build_initiator)
             .and_then(|mut state| state.write_message(&payload, &mut request).map(|_| state))
@@ -101,6 +104,7 @@ impl Initiator {
 impl Responder {
     pub fn new(identity: Identity) -> Self {
         Self {
+            resolver: Resolver::new(identity.get_agreement_secret()),
             identity,
             answered_requests: Mutex::default(),
         }
@@ -125,7 +129,7 @@ impl Responder {
     }
 
     fn answer(&self, request: &Request, prologue: &[u8]) -> Option<Accepted> {
-        let builder = create_builder(&self.identity, prologue).ok()?;
+        let builder = create_builder(&self.identity, self.resolver.clone(), prologue).ok()?;
         let mut state = builder.build_responder().ok()?;
         let mut payload = [0; PAYLOAD_BYTES];
         state.read_message(request, &mut payload).ok()?;
@@ -146,9 +150,10 @@ impl Responder {
 
 fn create_builder<'a>(
     identity: &'a Identity,
+    resolver: Resolver,
     prologue: &'a [u8],
 ) -> Result<Builder<'a>, snow::Error> {
-    Builder::with_resolver(PROTOCOL_NAME.parse()?, resolver::create_resolver())
+    Builder::with_resolver(PROTOCOL_NAME.parse()?, Box::new(resolver))
         .local_private_key(identity.get_agreement_secret())?
         .prologue(prologue)
 }

@@ -1,25 +1,42 @@
 //! Gives snow AWS-LC's X25519, which is written in assembly and rejects small-order keys.
 
-use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use std::sync::Arc;
+
+use aws_lc_rs::{
+    agreement::{self, PrivateKey, UnparsedPublicKey, X25519},
+    constant_time::verify_slices_are_equal,
+};
 use snow::{
     params::{CipherChoice, DHChoice, HashChoice},
-    resolvers::{BoxedCryptoResolver, CryptoResolver, DefaultResolver},
+    resolvers::{CryptoResolver, DefaultResolver},
     types::{Cipher, Dh, Hash, Random},
 };
 
 const KEY_BYTES: usize = 32;
 
-pub(super) fn create_resolver() -> BoxedCryptoResolver {
-    Box::new(Resolver)
+/// Holds a static key pair, so that no handshake computes its public key again.
+#[derive(Clone)]
+pub(super) struct Resolver {
+    static_key: Arc<KeyPair>,
 }
-
-struct Resolver;
 
 #[derive(Default)]
 struct KeyPair {
     secret: [u8; KEY_BYTES],
     public: [u8; KEY_BYTES],
-    key: Option<PrivateKey>,
+    key: Option<Arc<PrivateKey>>,
+    /// What `set` copies if it is given the same secret.
+    precomputed: Option<Arc<KeyPair>>,
+}
+
+impl Resolver {
+    pub fn new(static_secret: &[u8; KEY_BYTES]) -> Self {
+        let mut static_key = KeyPair::default();
+        static_key.set(static_secret);
+        Self {
+            static_key: Arc::new(static_key),
+        }
+    }
 }
 
 impl CryptoResolver for Resolver {
@@ -28,7 +45,11 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
-        (*choice == DHChoice::Curve25519).then(|| Box::<KeyPair>::default() as _)
+        let key_pair = KeyPair {
+            precomputed: Some(self.static_key.clone()),
+            ..KeyPair::default()
+        };
+        (*choice == DHChoice::Curve25519).then(|| Box::new(key_pair) as _)
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -55,13 +76,19 @@ impl Dh for KeyPair {
 
     fn set(&mut self, secret: &[u8]) {
         self.secret.copy_from_slice(secret);
+        if let Some(precomputed) = &self.precomputed
+            && verify_slices_are_equal(&precomputed.secret, secret).is_ok()
+        {
+            (self.public, self.key) = (precomputed.public, precomputed.key.clone());
+            return;
+        }
         let key = PrivateKey::from_private_key(&X25519, secret)
             .expect("every 32-byte string is an X25519 private key");
         let public = key
             .compute_public_key()
             .expect("every X25519 private key has a public key");
         self.public.copy_from_slice(public.as_ref());
-        self.key = Some(key);
+        self.key = Some(Arc::new(key));
     }
 
     fn generate(&mut self, random: &mut dyn Random) -> Result<(), snow::Error> {

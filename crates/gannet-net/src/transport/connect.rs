@@ -230,7 +230,7 @@ impl Dialer {
     async fn run_tcp_attempt(&self, stream: TcpStream) -> Result<Established, TransportError> {
         self.is_tcp_accepted.store(true, Ordering::Relaxed);
         let attempt = noise_tcp::start_attempt(stream, &self.identity, self.pin, &self.counters)?;
-        self.early_data.clone().run_attempt(attempt).await
+        self.early_data.clone().run_tcp_attempt(attempt).await
     }
 
     async fn run_fallback_attempt(&self, stream: TcpStream) -> Result<Established, TransportError> {

@@ -8,17 +8,23 @@ use std::{
     io,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     sync::{oneshot, watch},
+    time::timeout,
 };
 
 use super::{ConnectionReader, ConnectionWriter, TransportError};
 
 /// The bytes that a client can write before the handshake completes.
 pub const MAX_EARLY_BYTES: usize = 256 * 1024;
+/// How long a TCP handshake request waits for the first write.
+const MAX_REQUEST_DELAY: Duration = Duration::from_millis(20);
+/// How long the confirmation of a TCP handshake waits for the next write or the shutdown.
+const MAX_CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
 
 /// A handshake in progress. `writer` already takes bytes; `handshake` yields the reader.
 pub(super) struct Attempt {
@@ -32,6 +38,8 @@ pub(super) struct Established {
     writer: ConnectionWriter,
     /// The early bytes that `writer` has accepted.
     written_byte_count: usize,
+    /// Whether a flush of `writer` would only confirm the handshake.
+    can_delay_flush: bool,
 }
 
 /// The bytes written so far. Each attempt has a clone.
@@ -43,6 +51,8 @@ struct EarlyBuffer {
     bytes: Vec<u8>,
     /// Set once an attempt has won. Further writes wait for its writer.
     is_closed: bool,
+    /// Set once a write or the shutdown waits for that writer.
+    is_writer_needed: bool,
 }
 
 /// A half of a connection that a background task may not have delivered yet.
@@ -91,6 +101,13 @@ where
         let _ = reader_sender.send(Ok(established.reader));
         let remainder = early_buffer.borrow().bytes[established.written_byte_count..].to_vec();
         let write_remainder = async move {
+            if established.can_delay_flush && remainder.is_empty() {
+                let mut buffer = early_buffer.subscribe();
+                let request = buffer.wait_for(|buffer| buffer.is_writer_needed);
+                if timeout(MAX_CONFIRMATION_DELAY, request).await.is_ok() {
+                    return Ok(established.writer);
+                }
+            }
             established.writer.write_all(&remainder).await?;
             established.writer.flush().await?;
             Ok(established.writer)
@@ -106,12 +123,35 @@ where
 
 impl EarlyData {
     /// Sends the early bytes on `attempt`, as they are written, until its handshake ends.
-    pub async fn run_attempt(mut self, attempt: Attempt) -> Result<Established, TransportError> {
+    pub async fn run_attempt(self, attempt: Attempt) -> Result<Established, TransportError> {
+        Ok(self.run_handshake(attempt).await?.0)
+    }
+
+    /// As [`Self::run_attempt`], but the request and the confirmation each wait for data to share a
+    /// segment with, since every segment wakes the server. See `journal/relay-cpu.md`.
+    pub async fn run_tcp_attempt(
+        mut self,
+        attempt: Attempt,
+    ) -> Result<Established, TransportError> {
+        let first_write = self.0.wait_for(|buffer| !buffer.bytes.is_empty());
+        drop(timeout(MAX_REQUEST_DELAY, first_write).await);
+        let (mut established, is_flushed) = self.run_handshake(attempt).await?;
+        established.can_delay_flush = is_flushed;
+        Ok(established)
+    }
+
+    /// Also returns whether the bytes that the writer has accepted are flushed.
+    async fn run_handshake(
+        mut self,
+        attempt: Attempt,
+    ) -> Result<(Established, bool), TransportError> {
         let mut writer = attempt.writer;
-        let mut written_byte_count = 0;
+        let (mut written_byte_count, mut is_flushed) = (0, false);
         let forward = async {
             // After a failed write, the reply to the handshake tells the cause best.
-            let _ = self.forward(&mut writer, &mut written_byte_count).await;
+            let _ = self
+                .forward(&mut writer, &mut written_byte_count, &mut is_flushed)
+                .await;
             pending().await
         };
         let reader = tokio::select! {
@@ -119,17 +159,20 @@ impl EarlyData {
             outcome = forward => outcome,
             outcome = attempt.handshake => outcome,
         }?;
-        Ok(Established {
+        let established = Established {
             reader,
             writer,
             written_byte_count,
-        })
+            can_delay_flush: false,
+        };
+        Ok((established, is_flushed))
     }
 
     async fn forward(
         &mut self,
         writer: &mut ConnectionWriter,
         written_byte_count: &mut usize,
+        is_flushed: &mut bool,
     ) -> io::Result<()> {
         loop {
             let unwritten = self.0.borrow_and_update().bytes[*written_byte_count..].to_vec();
@@ -140,7 +183,9 @@ impl EarlyData {
                 unwritten = &unwritten[byte_count..];
             }
             writer.flush().await?;
+            *is_flushed = true;
             self.0.changed().await.map_err(io::Error::other)?;
+            *is_flushed = false;
         }
     }
 }
@@ -172,6 +217,15 @@ impl AsyncRead for Deferred<ConnectionReader> {
     }
 }
 
+impl DeferredWriter {
+    fn request_writer(&self) {
+        if let Some(early_buffer) = &self.early_buffer {
+            early_buffer
+                .send_if_modified(|buffer| !std::mem::replace(&mut buffer.is_writer_needed, true));
+        }
+    }
+}
+
 impl AsyncWrite for DeferredWriter {
     fn poll_write(
         self: Pin<&mut Self>,
@@ -194,6 +248,7 @@ impl AsyncWrite for DeferredWriter {
             });
         }
         if byte_count == 0 && !bytes.is_empty() {
+            this.request_writer();
             return Poll::Pending;
         }
         Poll::Ready(Ok(byte_count))
@@ -208,6 +263,7 @@ impl AsyncWrite for DeferredWriter {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.request_writer();
         ready!(self.writer.poll_half(context))?.poll_shutdown(context)
     }
 }

@@ -120,6 +120,8 @@ async fn bind_sockets(
             let _context = runtime.enter();
             let sharing = PortSharing::for_socket(index, runtimes.len());
             let tcp_socket = tcp::bind_listener(local_address, sharing)?;
+            #[cfg(target_os = "linux")]
+            tcp::defer_accepts(&tcp_socket);
             local_address = tcp_socket.local_addr()?;
             sockets.push((tcp_socket, udp::Socket::bind(local_address, sharing)?));
         }
@@ -148,6 +150,11 @@ async fn accept_tcp(
     loop {
         let accepted = socket.accept().await;
         while handshakes.try_join_next().is_some() {}
+        // A handle keeps the memory of its task allocated.
+        while oldest_first
+            .pop_front_if(|handshake| handshake.is_finished())
+            .is_some()
+        {}
         if accepted.is_err() || oldest_first.len() >= max_pending_count {
             oldest_first.retain(|handshake| !handshake.is_finished());
         }

@@ -36,6 +36,23 @@ pub(super) fn bind_listener(address: SocketAddr, sharing: PortSharing) -> io::Re
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// Makes `listener` report a connection when its first bytes arrive, or after a second of silence.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(super) fn defer_accepts(listener: &TcpListener) {
+    let timeout_s: libc::c_int = 1;
+    // SAFETY: the option is one `int`, and `listener` keeps the descriptor open. A failure affects only speed.
+    unsafe {
+        libc::setsockopt(
+            std::os::fd::AsRawFd::as_raw_fd(listener),
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            (&raw const timeout_s).cast(),
+            size_of_val(&timeout_s) as libc::socklen_t,
+        )
+    };
+}
+
 /// Returns the first connection that any of `addresses` accepts, or the last error.
 pub(super) async fn dial_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut remaining = addresses.into_iter();

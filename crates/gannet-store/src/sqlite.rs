@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rusqlite::{Connection, TransactionBehavior, config::DbConfig, wal::CheckpointMode};
+use rusqlite::{Connection, config::DbConfig, wal::CheckpointMode};
 
 use crate::{
     StoreError,
@@ -107,7 +107,7 @@ impl Database {
         query: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         let connection = self.take_reader()?;
-        execute_cached(&connection, "BEGIN")?;
+        execute_cached(&connection, "BEGIN").map_err(StoreError::from)?;
         let result = query(&connection);
         if execute_cached(&connection, "ROLLBACK").is_ok() {
             let mut readers = self.readers.lock();
@@ -129,22 +129,38 @@ impl Database {
         &self,
         update: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
+        self.run_transaction("BEGIN IMMEDIATE", update)
+    }
+
+    /// As [`Self::write`], but takes each of SQLite's locks only when `update` needs it.
+    /// It fails instead of waiting for another process's write, so the caller excludes those.
+    pub(crate) fn write_deferred<T, E: From<StoreError>>(
+        &self,
+        update: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.run_transaction("BEGIN DEFERRED", update)
+    }
+
+    fn run_transaction<T, E: From<StoreError>>(
+        &self,
+        begin_statement: &str,
+        update: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
         let mut slot = self.writer.lock();
-        let mut connection = slot
+        let connection = slot
             .take()
             .map_or_else(|| self.connect(WRITER_CACHE_KIB), Ok)?;
         let result = (|| {
-            let transaction = connection
-                .transaction_with_behavior(TransactionBehavior::Immediate)
+            execute_cached(&connection, begin_statement)
                 .map_err(|error| self.convert_error(error))?;
-            let value = update(&transaction)?;
-            transaction.commit().map_err(|error| {
+            let value = update(&connection)?;
+            execute_cached(&connection, "COMMIT").map_err(|error| {
                 self.record_failed_commit();
                 self.convert_error(error)
             })?;
             Ok(value)
         })();
-        if connection.is_autocommit() {
+        if connection.is_autocommit() || execute_cached(&connection, "ROLLBACK").is_ok() {
             self.start_checkpoint_if_due(&connection);
             *slot = Some(connection);
         }
@@ -373,7 +389,7 @@ fn disable_memory_statistics() {
     });
 }
 
-fn execute_cached(connection: &Connection, statement: &str) -> Result<(), StoreError> {
+fn execute_cached(connection: &Connection, statement: &str) -> rusqlite::Result<()> {
     connection.prepare_cached(statement)?.execute([])?;
     Ok(())
 }

@@ -73,12 +73,18 @@ impl Shared {
         update: impl FnOnce(&mut Transaction) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         let mut new_rows = Vec::new();
-        let mut preallocated_length = self.preallocated_length.swap(0, SeqCst);
-        let (value, backlog_update) = self.index.write(|connection| {
-            let indexed_length = index::get_log_length(connection)?;
-            if self.backlog.read().log_range.start != indexed_length {
+        let backlog_range = self.backlog.read().log_range.clone();
+        let file_length = self.get_log_length()?;
+        // Another handle truncates the zeros before it changes the log or the index.
+        let has_own_zeros = self.preallocated_length.swap(0, SeqCst) == file_length
+            && file_length > backlog_range.end;
+        let run_update = |connection: &Connection| {
+            let (indexed_length, log_length, preallocated_length) = match has_own_zeros {
+                true => (backlog_range.start, backlog_range.end, file_length),
+                false => (index::get_log_length(connection)?, file_length, 0),
+            };
+            if indexed_length != backlog_range.start {
                 // Another handle has replayed the log.
-                preallocated_length = 0;
                 self.backlog.write().merge_update(Backlog {
                     log_range: indexed_length..indexed_length,
                     ..Backlog::default()
@@ -86,12 +92,6 @@ impl Shared {
             }
             // Only the holder of `lock` changes the backlog, so this guard blocks nobody.
             let backlog = self.backlog.read();
-            let mut log_length = self.get_log_length()?;
-            if log_length == preallocated_length {
-                log_length = log_length.min(backlog.log_range.end);
-            } else {
-                preallocated_length = 0;
-            }
             let mut transaction = Transaction {
                 connection,
                 log: LogWriter::new(&lock.0, &self.log_path, log_length),
@@ -112,10 +112,14 @@ impl Shared {
             transaction.log.preallocated_length = self.rows.as_ref().map(|_| preallocated_length);
             let value = update(&mut transaction)?;
             let backlog_update = transaction.commit()?;
-            preallocated_length = transaction.log.preallocated_length.unwrap_or(0);
-            Ok::<_, StoreError>((value, backlog_update))
-        })?;
-        self.preallocated_length.store(preallocated_length, SeqCst);
+            Ok::<_, StoreError>((value, backlog_update, transaction.log.preallocated_length))
+        };
+        let (value, backlog_update, preallocated_length) = match has_own_zeros {
+            true => self.index.write_deferred(run_update)?,
+            false => self.index.write(run_update)?,
+        };
+        self.preallocated_length
+            .store(preallocated_length.unwrap_or(0), SeqCst);
         let entries = backlog_update.repositories.values();
         let states = entries.map(|entry| entry.change.state.clone()).collect();
         self.backlog.write().merge_update(backlog_update);

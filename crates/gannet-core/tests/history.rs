@@ -298,6 +298,27 @@ fn a_batch_with_one_bad_signature_yields_the_segments_before_it() {
 }
 
 #[test]
+fn a_bad_signature_ends_only_its_own_stream() {
+    let fixture = Fixture::new();
+    let create_stream = |signers: &[u8]| {
+        let create_segment = |signer: &u8| {
+            let (origin, bodies) = (Origin::NewLog(fixture.creator), vec![create_changes("")]);
+            sign_segment(fixture.repository, *signer, origin, Vec::new(), bodies).into_hashed()
+        };
+        let segments = signers.iter().map(create_segment).collect();
+        StreamVerifier::default().find_authors(&fixture.get_state(), segments)
+    };
+    for (signer, expected) in [(CREATOR, (3, false)), (9, (1, true))] {
+        let streams = [&[CREATOR][..], &[CREATOR, signer, CREATOR], &[CREATOR; 2]];
+        let actual: Vec<_> = verify_streams(streams.map(create_stream).into())
+            .iter()
+            .map(|(verified, error)| (verified.len(), error.is_some()))
+            .collect();
+        assert_eq!(actual, [(1, false), expected, (2, false)]);
+    }
+}
+
+#[test]
 fn format_rules_reject_oversized_and_misplaced_bodies() {
     let fixture = Fixture::new();
     let hash = |origin, bodies| {

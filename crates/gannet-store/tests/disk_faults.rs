@@ -46,22 +46,31 @@ struct HistoryWorkload {
     segments: Vec<VerifiedSegment>,
 }
 
+/// The same steps in an exclusive store. Only every fourth has the checkpoint, which ends a backlog.
+struct ExclusiveWorkload(HistoryWorkload);
+
 /// Each step is one commit of three blocks, and the deletion of a fourth.
 struct BlockWorkload(BlockStore);
 
-impl Workload for HistoryWorkload {
-    fn open(directory: &Path) -> Result<Self, StoreError> {
+impl HistoryWorkload {
+    fn new(store: Store) -> Self {
         let mut generator = Generator::new(1, 2);
         let segments = [
             generator.setup.clone(),
             generator.create_segments(2 * STEP_COUNT - 1),
         ]
         .concat();
-        Ok(Self {
-            store: Store::open(directory)?,
+        Self {
+            store,
             repository: generator.repository,
             segments,
-        })
+        }
+    }
+}
+
+impl Workload for HistoryWorkload {
+    fn open(directory: &Path) -> Result<Self, StoreError> {
+        Store::open(directory).map(Self::new)
     }
 
     fn apply_step(&self, step: usize) -> Result<(), StoreError> {
@@ -105,6 +114,30 @@ impl Workload for HistoryWorkload {
             "a checkpoint is ahead of its data"
         );
         (0..history.len() / 2).collect()
+    }
+}
+
+impl Workload for ExclusiveWorkload {
+    fn open(directory: &Path) -> Result<Self, StoreError> {
+        Store::open_exclusive(directory)
+            .map(HistoryWorkload::new)
+            .map(Self)
+    }
+
+    fn apply_step(&self, step: usize) -> Result<(), StoreError> {
+        if step % 4 == 3 {
+            return self.0.apply_step(step);
+        }
+        let segments = self.0.segments[2 * step..][..2].to_vec();
+        assert_eq!(
+            self.0.store.append(self.0.repository, segments)?.rejection,
+            None
+        );
+        Ok(())
+    }
+
+    fn list_steps(&self) -> Vec<usize> {
+        self.0.list_steps()
     }
 }
 
@@ -171,10 +204,10 @@ fn run_workload() {
     let [kind, step_count, directory] = argument.splitn(3, ' ').collect::<Vec<_>>()[..] else {
         panic!("invalid argument {argument}")
     };
-    let run = if kind == "history" {
-        run_steps::<HistoryWorkload>
-    } else {
-        run_steps::<BlockWorkload>
+    let run = match kind {
+        "history" => run_steps::<HistoryWorkload>,
+        "exclusive" => run_steps::<ExclusiveWorkload>,
+        _ => run_steps::<BlockWorkload>,
     };
     if let Err(error) = run(directory.as_ref(), step_count.parse().unwrap()) {
         assert!(!error.is_damage(), "{error}");
@@ -314,6 +347,31 @@ fn history_survives_a_kill_at_each_call() {
 #[test]
 fn history_survives_power_loss_at_each_call() {
     check_each_call("history", Fault::Kill, true);
+}
+
+#[test]
+fn exclusive_history_survives_an_error_at_each_call() {
+    check_each_call("exclusive", Fault::Error, false);
+}
+
+#[test]
+fn exclusive_history_survives_persistent_errors_from_each_call() {
+    check_each_call("exclusive", Fault::PersistentError, false);
+}
+
+#[test]
+fn exclusive_history_survives_a_full_disk_at_each_call() {
+    check_each_call("exclusive", Fault::Full, false);
+}
+
+#[test]
+fn exclusive_history_survives_a_kill_at_each_call() {
+    check_each_call("exclusive", Fault::Kill, false);
+}
+
+#[test]
+fn exclusive_history_survives_power_loss_at_each_call() {
+    check_each_call("exclusive", Fault::Kill, true);
 }
 
 #[test]

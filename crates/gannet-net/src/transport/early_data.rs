@@ -267,3 +267,82 @@ impl AsyncWrite for DeferredWriter {
         ready!(self.writer.poll_half(context))?.poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt, DuplexStream, duplex, empty},
+        time::{Instant, sleep},
+    };
+
+    use super::*;
+    use crate::transport::{noise::TrafficKey, record::RecordWriter};
+
+    const REQUEST_BYTES: usize = 100;
+    const RECORD_OVERHEAD_BYTES: usize = 18;
+    const HANDSHAKE_TIME: Duration = Duration::from_millis(600);
+
+    /// Returns a client's writer and the server's end of its socket.
+    fn connect_client() -> (ConnectionWriter, DuplexStream) {
+        let (client, server) = duplex(1000);
+        let (key_sender, key_receiver) = oneshot::channel();
+        let (request, early_key) = (vec![0; REQUEST_BYTES], TrafficKey::new([1; 32]));
+        let attempt = Attempt {
+            writer: Box::new(RecordWriter::new(
+                client,
+                request,
+                early_key,
+                Some(key_receiver),
+            )),
+            handshake: Box::pin(async {
+                sleep(HANDSHAKE_TIME).await;
+                assert!(key_sender.send(TrafficKey::new([2; 32])).is_ok());
+                Ok(Box::new(empty()) as ConnectionReader)
+            }),
+        };
+        let (_, writer) = spawn_connection(|early_data| early_data.run_tcp_attempt(attempt));
+        (writer, server)
+    }
+
+    /// Returns the length of the next read, and how long it waited.
+    async fn measure_read(server: &mut DuplexStream) -> (usize, Duration) {
+        let start_time = Instant::now();
+        let byte_count = server.read(&mut [0; 1000]).await.unwrap();
+        (byte_count, start_time.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_without_data_sends_its_request_and_confirmation_after_their_delays() {
+        let (_writer, mut server) = connect_client();
+        assert_eq!(
+            measure_read(&mut server).await,
+            (REQUEST_BYTES, MAX_REQUEST_DELAY)
+        );
+        let expected = (
+            RECORD_OVERHEAD_BYTES,
+            HANDSHAKE_TIME + MAX_CONFIRMATION_DELAY,
+        );
+        assert_eq!(measure_read(&mut server).await, expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_a_write_nor_the_shutdown_is_delayed() {
+        for is_shutdown in [false, true] {
+            let (mut writer, mut server) = connect_client();
+            sleep(MAX_REQUEST_DELAY / 2).await;
+            writer.write_u8(1).await.unwrap();
+            let expected = (REQUEST_BYTES + RECORD_OVERHEAD_BYTES + 1, Duration::ZERO);
+            assert_eq!(measure_read(&mut server).await, expected);
+
+            sleep(HANDSHAKE_TIME + MAX_CONFIRMATION_DELAY / 2).await;
+            let send = async {
+                match is_shutdown {
+                    true => writer.shutdown().await.map(|()| 0),
+                    false => writer.write_u8(2).await.map(|()| RECORD_OVERHEAD_BYTES + 1),
+                }
+            };
+            let (actual, expected_bytes) = tokio::join!(measure_read(&mut server), send);
+            assert_eq!(actual, (expected_bytes.unwrap(), Duration::ZERO));
+        }
+    }
+}

@@ -144,6 +144,9 @@ fn one_key_gets_a_bounded_number_of_connections() {
         for _ in 0..MAX_CONNECTIONS_PER_KEY {
             let mut connection = fixture.send(0, &hello).await;
             connection.read_u8().await.unwrap();
+            // A write after the handshake confirms the connection at once.
+            let keepalive = encode_message(Lane::Control, ControlMessage::Keepalive.encode());
+            connection.write_all(&keepalive).await.unwrap();
             connections.push(connection);
         }
         let reason = read_close_reason(fixture.send(0, &hello).await).await;

@@ -12,4 +12,4 @@ mod transfer;
 
 pub use blocks::{BlockStore, BlockStoreOptions, BlockWriter};
 pub use error::StoreError;
-pub use history::{BatchResult, Store, Subscription};
+pub use history::{BatchResult, Follower, Store, Subscription};

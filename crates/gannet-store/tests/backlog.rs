@@ -2,11 +2,11 @@
 
 mod common;
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, thread};
 
 use common::{generator::Generator, read_history};
 use gannet_core::{History, RepositoryId, SegmentSource, VerifiedSegment};
-use gannet_store::Store;
+use gannet_store::{Follower, Store};
 use gannet_testing::copy_directory;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rusqlite::Connection;
@@ -76,6 +76,7 @@ fn exclusive_store_matches_a_shared_one_after_every_commit_and_on_disk() {
     let directories = [(); 2].map(|()| tempdir().unwrap());
     let exclusive = Store::open_exclusive(directories[0].path()).unwrap();
     let shared = Store::open(directories[1].path()).unwrap();
+    let follower = Follower::open(directories[0].path()).unwrap();
     let streams = [1, 2].map(create_forked_streams).concat();
     let mut rng = SmallRng::seed_from_u64(1);
     for round in 0..270 {
@@ -84,6 +85,13 @@ fn exclusive_store_matches_a_shared_one_after_every_commit_and_on_disk() {
         let append = |store: &Store| store.append(*repository, segments[start..][..3].to_vec());
         assert_eq!(append(&exclusive).unwrap(), append(&shared).unwrap());
         assert_equal_reads([&exclusive, &shared], repository);
+        if round % 3 == 0 {
+            let expected = shared.get_state_or_empty(repository).unwrap();
+            assert_eq!(
+                follower.get_state(repository).unwrap().get_totals(),
+                expected.get_totals()
+            );
+        }
         if round % 100 == 30 {
             let second_handle = Store::open(directories[0].path()).unwrap();
             assert_equal_reads([&second_handle, &shared], repository);
@@ -111,6 +119,28 @@ fn index_lags_by_at_most_64_segments_and_is_complete_after_a_close() {
     assert_eq!((0..140).map(measure_lag).max(), Some(64));
     drop(store);
     assert_eq!(count_indexed_segments(&index), 142);
+}
+
+#[test]
+fn follower_sees_each_acknowledged_commit_of_concurrent_writers() {
+    let directory = tempdir().unwrap();
+    let store = &Store::open_exclusive(directory.path()).unwrap();
+    let follower = &Follower::open(directory.path()).unwrap();
+    let write_repository = |seed| {
+        let mut generator = create_repository(store, seed);
+        for expected in 3..80 {
+            store
+                .append(generator.repository, generator.create_segments(1))
+                .unwrap();
+            let state = follower.get_state(&generator.repository).unwrap();
+            assert_eq!(state.get_position(), expected);
+        }
+    };
+    thread::scope(|scope| {
+        for seed in 0..4 {
+            scope.spawn(move || write_repository(seed));
+        }
+    });
 }
 
 #[test]

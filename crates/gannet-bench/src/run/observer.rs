@@ -4,18 +4,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use gannet_core::{Cursor, History};
-use gannet_store::Store;
+use gannet_core::Cursor;
+use gannet_store::Follower;
 use parking_lot::{Mutex, RwLock};
 
 use super::Run;
 use crate::history::{Holdings, OperationSet};
-use crate::setup::open_relay_history;
 
 /// The generator's view of the relay's history.
 pub struct RelayObserver {
     /// The relay's store. Absent while the relay is down, and for a relay on another host.
-    store: RwLock<Option<Store>>,
+    store: RwLock<Option<Follower>>,
     is_remote: bool,
     repositories: Vec<Mutex<RepositoryRecord>>,
     disturbances: Mutex<Disturbances>,
@@ -67,7 +66,7 @@ impl RelayObserver {
 
     /// Opens the store in `data_directory`.
     pub fn attach_store(&self, data_directory: &Path) -> Result<()> {
-        *self.store.write() = Some(open_relay_history(data_directory)?);
+        *self.store.write() = Some(Follower::open(data_directory)?);
         Ok(())
     }
 
@@ -86,7 +85,7 @@ impl RelayObserver {
 
     /// Takes the data in `data_directory`, which replaced the relay's, as all that it has acknowledged.
     pub fn reset_holdings(&self, run: &Run, data_directory: Option<&Path>) -> Result<()> {
-        let store = data_directory.map(open_relay_history).transpose()?;
+        let store = data_directory.map(Follower::open).transpose()?;
         for (repository_index, record) in self.repositories.iter().enumerate() {
             let mut record = record.lock();
             *record = RepositoryRecord {
@@ -187,12 +186,12 @@ impl RelayObserver {
 
 fn read_holdings(
     run: &Run,
-    store: &Store,
+    store: &Follower,
     repository_index: usize,
     record: &mut RepositoryRecord,
 ) -> Result<()> {
     let ledger = run.get_ledger(repository_index);
-    let state = store.get_state_or_empty(&ledger.get_archive().get_repository())?;
+    let state = store.get_state(&ledger.get_archive().get_repository())?;
     if record.cursor != Some(state.get_totals().cursor) {
         record.cursor = Some(state.get_totals().cursor);
         match ledger.observe_state(&state) {

@@ -158,8 +158,8 @@ const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "acknowledge segments without an fsync",
         path: "gannet-store/src/history/log.rs",
-        original: "self.write_buffer()?;\n        self.file.sync_data().with_path(\"sync\", self.path)?;",
-        replacement: "self.write_buffer()?;",
+        original: "self.preallocate_space()?;\n        self.file.sync_data().with_path(\"sync\", self.path)?;",
+        replacement: "self.preallocate_space()?;",
         checker: DISK_FAULTS,
     },
     Mutation {

@@ -5,6 +5,7 @@
 
 mod backlog;
 mod cache;
+mod follower;
 pub(crate) mod index;
 pub(crate) mod log;
 mod nonblocking;
@@ -23,6 +24,7 @@ use std::{
     sync::{Arc, Weak, atomic::AtomicU64, mpsc},
 };
 
+pub use follower::Follower;
 use gannet_core::{
     BlockId, BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix,
     RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, VerifiedSegment, Write,
@@ -33,8 +35,8 @@ pub use repair::{RepairReport, VerifyReport};
 use rusqlite::Connection;
 
 use self::{
-    backlog::Backlog, cache::StateCache, queue::WriteQueue, replay::ReplayMode,
-    row_cache::RowCache, view::RepositoryView,
+    backlog::Backlog, cache::StateCache, follower::LengthAnnouncer, queue::WriteQueue,
+    replay::ReplayMode, row_cache::RowCache, view::RepositoryView,
 };
 use crate::{
     StoreError,
@@ -92,6 +94,7 @@ struct Shared {
     backlog: RwLock<Backlog>,
     /// The end of the zeros that follow the last commit of this handle, or 0 after a failed one.
     preallocated_length: AtomicU64,
+    announcer: LengthAnnouncer,
     listeners: Mutex<Vec<Weak<Listener>>>,
 }
 
@@ -106,7 +109,7 @@ impl Store {
     /// As [`Self::open`], for a caller that excludes other writers and [`Self::repair`] while the store is open.
     ///
     /// It keeps the index rows that were written or listed lately in memory, for the `try_` reads, and
-    /// indexes small commits in batches. Another handle sees those once it is opened again or the batch is indexed.
+    /// indexes small commits in batches. A handle that is already open lacks those until then, unlike a [`Follower`].
     pub fn open_exclusive(directory: &Path) -> Result<Self, StoreError> {
         Self::open_without_recovery(directory, Some(RowCache::default()))?.recover()
     }
@@ -269,6 +272,9 @@ impl Store {
             log,
             index,
             cache: StateCache::default(),
+            announcer: (rows.as_ref()).map_or_else(LengthAnnouncer::default, |_| {
+                LengthAnnouncer::create(directory)
+            }),
             rows,
             backlog: RwLock::default(),
             preallocated_length: AtomicU64::new(0),

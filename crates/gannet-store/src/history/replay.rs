@@ -70,11 +70,15 @@ impl Transaction<'_> {
         }
         file.sync_data().with_path("sync", path)?;
         self.log = LogWriter::new(file, path, end);
+        self.readmit_range(range.start..end, mode)
+    }
 
+    /// Verifies and admits the intact segments in `range`.
+    pub fn readmit_range(&mut self, range: Range<u64>, mode: ReplayMode) -> Result<(), StoreError> {
         let mut segments = Vec::new();
         let mut scanner = FrameScanner::new(
-            file,
-            range.start..end,
+            self.log.file,
+            range,
             MAX_BODY_BYTES,
             mode == ReplayMode::Salvage,
         );

@@ -11,6 +11,7 @@ use gannet_core::{
     RepositoryId, RepositoryState, Segment, SegmentEntry, SegmentSink, SegmentSource, StorageError,
     VerifiedSegment, Write, WriteOutcome,
 };
+use parking_lot::RwLockReadGuard;
 use rusqlite::Connection;
 
 use super::{
@@ -32,7 +33,6 @@ pub(super) struct Transaction<'a> {
     pub log: LogWriter<'a>,
     cache: &'a StateCache,
     backlog: &'a Backlog,
-    indexed_length: u64,
     /// The segments of `backlog` and of this transaction.
     segment_count: usize,
     /// The change count of `connection` at the start, if the commit may go to the backlog.
@@ -83,27 +83,14 @@ impl Shared {
                 true => (backlog_range.start, backlog_range.end, file_length),
                 false => (index::get_log_length(connection)?, file_length, 0),
             };
-            if indexed_length != backlog_range.start {
-                // Another handle has replayed the log.
-                self.backlog.write().merge_update(Backlog {
-                    log_range: indexed_length..indexed_length,
-                    ..Backlog::default()
-                });
-            }
             // Only the holder of `lock` changes the backlog, so this guard blocks nobody.
-            let backlog = self.backlog.read();
-            let mut transaction = Transaction {
-                connection,
-                log: LogWriter::new(&lock.0, &self.log_path, log_length),
-                cache: &self.cache,
-                backlog: &backlog,
-                indexed_length,
-                segment_count: backlog.segment_count,
-                deferrable_change_count: self.rows.as_ref().map(|_| connection.total_changes()),
-                repositories: HashMap::new(),
-                ready_orphans: BTreeMap::new(),
-                new_rows: self.rows.is_some().then_some(&mut new_rows),
-            };
+            let backlog = self.get_backlog_from(indexed_length);
+            let log = LogWriter::new(&lock.0, &self.log_path, log_length);
+            let mut transaction = Transaction::new(connection, log, &self.cache, &backlog);
+            match self.rows {
+                Some(_) => transaction.new_rows = Some(&mut new_rows),
+                None => transaction.require_indexing(),
+            }
             if log_length != backlog.log_range.end {
                 transaction.require_indexing();
                 transaction.replay(backlog.log_range.end..log_length, mode)?;
@@ -120,6 +107,7 @@ impl Shared {
         };
         self.preallocated_length
             .store(preallocated_length.unwrap_or(0), SeqCst);
+        self.announcer.announce_length(backlog_update.log_range.end);
         let entries = backlog_update.repositories.values();
         let states = entries.map(|entry| entry.change.state.clone()).collect();
         self.backlog.write().merge_update(backlog_update);
@@ -128,6 +116,17 @@ impl Shared {
         }
         self.publish(states);
         Ok(value)
+    }
+
+    /// Returns the backlog, which is emptied if another handle has indexed it.
+    pub(super) fn get_backlog_from(&self, indexed_length: u64) -> RwLockReadGuard<'_, Backlog> {
+        if self.backlog.read().log_range.start != indexed_length {
+            self.backlog.write().merge_update(Backlog {
+                log_range: indexed_length..indexed_length,
+                ..Backlog::default()
+            });
+        }
+        self.backlog.read()
     }
 
     /// Indexes the backlog and truncates the preallocated zeros, so that the next open has nothing to replay.
@@ -144,7 +143,26 @@ impl Shared {
     }
 }
 
-impl Transaction<'_> {
+impl<'a> Transaction<'a> {
+    pub fn new(
+        connection: &'a Connection,
+        log: LogWriter<'a>,
+        cache: &'a StateCache,
+        backlog: &'a Backlog,
+    ) -> Self {
+        Self {
+            connection,
+            log,
+            cache,
+            backlog,
+            segment_count: backlog.segment_count,
+            deferrable_change_count: Some(connection.total_changes()),
+            repositories: HashMap::new(),
+            ready_orphans: BTreeMap::new(),
+            new_rows: None,
+        }
+    }
+
     /// Makes the commit index this transaction and the backlog.
     pub fn require_indexing(&mut self) {
         self.deferrable_change_count = None;
@@ -250,7 +268,7 @@ impl Transaction<'_> {
     fn can_defer_indexing(&self) -> bool {
         self.deferrable_change_count == Some(self.connection.total_changes())
             && self.segment_count <= MAX_BACKLOG_SEGMENTS
-            && self.log.get_length() - self.indexed_length <= MAX_BACKLOG_BYTES
+            && self.log.get_length() - self.backlog.log_range.start <= MAX_BACKLOG_BYTES
     }
 
     fn open_repository(
@@ -303,7 +321,7 @@ impl Transaction<'_> {
 
     /// Writes the remaining rows unless they can wait, makes the log durable, and returns the
     /// argument of [`Backlog::merge_update`].
-    fn commit(&mut self) -> Result<Backlog, StoreError> {
+    pub fn commit(&mut self) -> Result<Backlog, StoreError> {
         let is_deferred = self.can_defer_indexing();
         if !is_deferred {
             self.backlog
@@ -323,10 +341,10 @@ impl Transaction<'_> {
         self.log.commit_group()?;
         let length = self.log.get_length();
         let (indexed_length, segment_count) = match is_deferred {
-            true => (self.indexed_length, self.segment_count),
+            true => (self.backlog.log_range.start, self.segment_count),
             false => (length, 0),
         };
-        if indexed_length != self.indexed_length {
+        if indexed_length != self.backlog.log_range.start {
             index::set_log_length(self.connection, indexed_length)?;
         }
         Ok(Backlog {

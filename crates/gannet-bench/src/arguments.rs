@@ -100,7 +100,7 @@ pub struct ShapesArguments {
     /// How often each timed command runs
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..))]
     pub repeats: u16,
-    /// The operations of the catch-up
+    /// The operations of the catch-up, and of the larger history of `history-scaling`
     #[arg(long, default_value_t = 300_000)]
     pub operation_count: u64,
     /// The size of the large file; four times as much disk is needed

@@ -39,6 +39,8 @@ pub enum Shape {
     Reconnect,
     /// Those syncs per CPU second of the relay
     Capacity,
+    /// Status, commit and those syncs on loopback, at two history sizes a factor of ten apart
+    HistoryScaling,
     /// One large file from device to device on loopback
     Bulk,
     /// Many files of 1 to 64 KiB from device to device on loopback
@@ -123,6 +125,7 @@ fn measure_on_testbed(options: &ShapeOptions) -> Result<Figures> {
             Shape::Cut => catch_up::measure_cuts(&testbed, &mut figures)?,
             Shape::Reconnect => reconnect::measure_reconnects(&testbed, &mut figures)?,
             Shape::Capacity => reconnect::measure_capacity(&testbed, &mut figures)?,
+            Shape::HistoryScaling => reconnect::measure_history_scaling(&testbed, &mut figures)?,
             Shape::Bulk => bulk::measure_bulk(&testbed, &mut figures)?,
             Shape::SmallFiles => bulk::measure_small_files(&testbed, &mut figures)?,
             Shape::SmallFilesLink => bulk::measure_small_files_on_link(&testbed, &mut figures)?,

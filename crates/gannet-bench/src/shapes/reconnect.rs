@@ -23,6 +23,8 @@ const FETCHES: (usize, u64) = (5, 100);
 const SIZES: [(usize, u64); 2] = [(8, 120_000), (500, 50_000)];
 /// The unchanged syncs, and the syncs with changes, over which the relay's CPU time is summed.
 const CAPACITY_SYNC_COUNTS: [usize; 2] = [500, 100];
+/// How often each command runs on one history, per repeat.
+const SCALING_RUN_COUNT: usize = 15;
 
 struct Reconnect {
     relay: Server,
@@ -98,6 +100,31 @@ pub(super) fn measure_capacity(testbed: &Testbed, figures: &mut Figures) -> Resu
     Ok(())
 }
 
+/// Times whole commands on one repository, alternately with a tenth of `operation_count` and with all of it.
+pub(super) fn measure_history_scaling(testbed: &Testbed, figures: &mut Figures) -> Result<()> {
+    let full_count = testbed.options.operation_count;
+    for operation_count in [full_count / 10, full_count].repeat(testbed.options.repeat_count) {
+        let mut shape = Reconnect::start(testbed, 1, operation_count)?;
+        let (client, repository) = (shape.client.clone(), shape.repositories[0].to_string());
+        let mut add_time = |name: &str, wall_time: Duration| {
+            let name = format!("{name}_{operation_count}_us");
+            figures.add(&name, wall_time.as_micros() as f64);
+        };
+        for _ in 0..SCALING_RUN_COUNT {
+            let (_, status) =
+                client.run_json(&["status", "--repository", &repository], &[], &[0])?;
+            add_time("status", status.wall_time);
+            add_time("apply", shape.apply_operations(&client, 0, 1)?);
+            client.run_json(&["sync", "--all"], &[], &[0])?;
+            for (name, has_changes) in [("unchanged_sync", false), ("small_sync", true)] {
+                shape.prepare_sync(has_changes)?;
+                add_time(name, shape.run_sync(has_changes)?.0);
+            }
+        }
+    }
+    Ok(())
+}
+
 impl Reconnect {
     fn start(testbed: &Testbed, repository_count: usize, operation_count: u64) -> Result<Self> {
         let all = format!("repositories_per_device = [{repository_count}, {repository_count}]");
@@ -144,35 +171,40 @@ impl Reconnect {
         }
         for index in 0..PUSHES.0 + FETCHES.0 {
             let (gannet, operation_count) = if index < PUSHES.0 {
-                (&self.client, PUSHES.1)
+                (self.client.clone(), PUSHES.1)
             } else {
-                (&self.writer, FETCHES.1)
+                (self.writer.clone(), FETCHES.1)
             };
-            let mut input = String::new();
-            for _ in 0..operation_count {
-                let path =
-                    crate::history::format_updated_path(self.sampler.draw_index(&mut self.stream));
-                // 40 characters, the size of a hash and a length.
-                let text = format!(
-                    "{:032x}{:08x}",
-                    self.stream.random::<u128>(),
-                    self.stream.random::<u32>()
-                );
-                input += &format!("{}\n", serde_json::json!({ "path": path, "text": text }));
-            }
-            gannet.run_json(
-                &[
-                    "apply",
-                    "--repository",
-                    &self.repositories[index].to_string(),
-                ],
-                input.as_bytes(),
-                &[0],
-            )?;
+            self.apply_operations(&gannet, index % self.repositories.len(), operation_count)?;
         }
         self.writer
             .run_json(&["sync", "--all"], &[], &[0])
             .map(drop)
+    }
+
+    /// Commits `operation_count` path updates with `gannet apply`, and returns its wall time.
+    fn apply_operations(
+        &mut self,
+        gannet: &Gannet,
+        repository_index: usize,
+        operation_count: u64,
+    ) -> Result<Duration> {
+        let mut input = String::new();
+        for _ in 0..operation_count {
+            let path =
+                crate::history::format_updated_path(self.sampler.draw_index(&mut self.stream));
+            // 40 characters, the size of a hash and a length.
+            let text = format!(
+                "{:032x}{:08x}",
+                self.stream.random::<u128>(),
+                self.stream.random::<u32>()
+            );
+            input += &format!("{}\n", serde_json::json!({ "path": path, "text": text }));
+        }
+        let repository = self.repositories[repository_index].to_string();
+        let arguments = ["apply", "--repository", &repository];
+        let (_, result) = gannet.run_json(&arguments, input.as_bytes(), &[0])?;
+        Ok(result.wall_time)
     }
 
     /// Returns the wall time of the client's sync, process start included, and its bytes in both directions.

@@ -200,7 +200,8 @@ impl Context<'_> {
         previous_path: &str,
     ) -> Result<Change, PayloadError> {
         let path = TreePath::from_bytes(read_path(reader, previous_path)?)?;
-        if path.as_str() <= previous_path {
+        // glibc's `memcmp` takes over 100 ns for the dangling pointer of an empty string.
+        if !previous_path.is_empty() && path.as_str() <= previous_path {
             return Err(PayloadError::UnsortedPath { path });
         }
         let supersedes = reader.read_list(

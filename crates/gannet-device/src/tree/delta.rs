@@ -1,46 +1,44 @@
 //! Changes that are reduced by path in memory, and their merge into earlier states.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
+use bytes::Bytes;
 use indexmap::IndexMap;
 use rusqlite::Connection;
 
 use super::{
-    page::{Entries, Entry},
+    page::{Entry, decode_entry_state},
     pages::list_archived_tombstones,
+    runs::{RunReader, Runs},
     state::{PathState, RevokedChange, Version},
 };
 use crate::{Payload, Result, TreePath, VersionRef, history::OperationView};
 
-/// The most paths that a replay keeps decoded. An encoded state takes less than half the memory.
-const MAX_DECODED_PATHS: usize = 28_000;
-/// The most bytes of encoded states that a replay collects before it merges them.
-const MAX_RUN_BYTES: usize = 20 << 20;
+/// The most paths that a replay keeps decoded. Sorting and encoding more of them misses the CPU's cache.
+const MAX_DECODED_PATHS: usize = 8192;
 
 /// The changes of some operations, reduced by path.
 #[derive(Default)]
 pub(super) struct Delta {
-    /// Earlier changes, oldest first. Each run is sorted by path, and a path may be in several.
-    runs: Vec<Entries>,
-    run_byte_count: usize,
+    /// Earlier changes.
+    runs: Runs,
     /// The latest changes. Insertion order keeps consecutive paths sorted.
     decoded: IndexMap<TreePath, PathState, foldhash::fast::RandomState>,
 }
 
-/// Iterates over the changes of a [`Delta`], one per path, in descending order of path.
-struct DescendingChanges {
-    /// Each run with the number of its entries that remain.
-    runs: Vec<(Entries, usize)>,
-    /// Ascending, and consumed from the end.
-    decoded: Vec<(TreePath, PathState)>,
+/// All changes of one path in a [`Delta`].
+enum PathChange {
+    /// The one entry that the runs have for the path.
+    Encoded(Bytes),
+    Decoded(PathState),
 }
 
 /// Merges a [`Delta`] into earlier states, in descending order of path.
 ///
 /// That order puts a directory after its contents, so one pass also updates its descendant count.
 pub(super) struct Merge<'a> {
-    next_change: Option<(TreePath, PathState)>,
-    later_changes: DescendingChanges,
+    next_change: Option<(TreePath, PathChange)>,
+    later_changes: RunReader,
     count_changes: BTreeMap<TreePath, i64>,
     /// The index that holds the earlier states' archived tombstones.
     connection: Option<&'a Connection>,
@@ -49,12 +47,17 @@ pub(super) struct Merge<'a> {
 }
 
 impl Delta {
-    /// Encodes the decoded states if there are too many, and returns whether more changes fit in memory.
+    /// Encodes the decoded states if there are too many, and returns whether more changes fit.
     pub fn make_room(&mut self) -> bool {
-        if self.decoded.len() >= MAX_DECODED_PATHS && self.run_byte_count < MAX_RUN_BYTES {
+        if self.decoded.len() >= MAX_DECODED_PATHS {
             self.encode_run();
         }
-        self.decoded.len() < MAX_DECODED_PATHS
+        !self.runs.is_full()
+    }
+
+    /// Lets the changes that exceed memory go to a temporary file beside the index at `index_path`.
+    pub fn allow_spilling(&mut self, index_path: &Path) {
+        self.runs.spill_directory = index_path.parent().map(Into::into);
     }
 
     /// Adds `path` with no change.
@@ -102,91 +105,79 @@ impl Delta {
     }
 
     fn encode_run(&mut self) {
-        let mut states = Vec::from_iter(
-            self.decoded
-                .iter()
-                .map(|(path, state)| (path.as_str(), state)),
-        );
-        states.sort_by_key(|(path, _)| *path);
-        let mut data = Vec::new();
-        for (path, state) in states {
-            Entry::encode(path, state, &mut data);
-        }
-        data.shrink_to_fit();
+        let states = self.decoded.iter();
+        (self.runs).push_run(states.map(|(path, state)| (path.as_str(), state)).collect());
         self.decoded.clear();
-        self.run_byte_count += data.len();
-        self.runs
-            .push(Entries::decode(data.into()).expect("the run was just encoded"));
     }
 }
 
-impl DescendingChanges {
-    fn new(delta: Delta) -> Self {
-        let mut decoded = Vec::from_iter(delta.decoded);
-        decoded.sort_by(|(left, _), (right, _)| left.cmp(right));
-        let runs = delta.runs.into_iter().map(|run| {
-            let count = run.len();
-            (run, count)
-        });
-        Self {
-            runs: runs.collect(),
-            decoded,
-        }
-    }
-}
-
-impl Iterator for DescendingChanges {
-    type Item = (TreePath, PathState);
-
-    fn next(&mut self) -> Option<Self::Item> {
-        const INVARIANT: &str = "a run holds only what `encode_run` wrote";
-        self.runs.retain(|(_, count)| *count > 0);
-        let last_entries = self.runs.iter().map(|(run, count)| run.get(count - 1));
-        let last_decoded = self.decoded.last().map(|(path, _)| path.as_bytes());
-        let path = match last_entries.max_by_key(Entry::get_path) {
-            Some(entry) if Some(entry.get_path()) >= last_decoded => {
-                entry.decode_path().expect(INVARIANT)
-            }
-            _ => return self.decoded.pop(),
+impl PathChange {
+    /// Reads the changes of the greatest remaining path.
+    fn read(reader: &mut RunReader) -> Result<Option<(TreePath, Self)>> {
+        let Some(entry) = reader.read_entry()? else {
+            return Ok(None);
         };
-        let mut change = PathState::default();
-        for (run, count) in &mut self.runs {
-            if run.get(*count - 1).get_path() == path.as_bytes() {
-                *count -= 1;
-                change.merge(run.decode_state(*count).expect(INVARIANT));
-            }
+        let path = Entry(&entry).decode_path()?;
+        let mut change = Self::Encoded(entry);
+        while reader.peek_path() == Some(path.as_bytes())
+            && let Some(later_entry) = reader.read_entry()?
+        {
+            let mut state = change.into_state()?;
+            state.merge(decode_entry_state(later_entry)?);
+            change = Self::Decoded(state);
         }
-        if let Some((_, latest)) = self.decoded.pop_if(|(other, _)| *other == path) {
-            change.merge(latest);
+        Ok(Some((path, change)))
+    }
+
+    fn into_state(self) -> Result<PathState> {
+        match self {
+            Self::Encoded(entry) => decode_entry_state(entry),
+            Self::Decoded(state) => Ok(state),
         }
-        Some((path, change))
     }
 }
 
 impl<'a> Merge<'a> {
-    pub fn new(delta: Delta, connection: Option<&'a Connection>) -> Self {
-        let mut changes = DescendingChanges::new(delta);
-        Self {
-            next_change: changes.next(),
+    pub fn new(mut delta: Delta, connection: Option<&'a Connection>) -> Result<Self> {
+        delta.encode_run();
+        let mut changes = delta.runs.into_reader()?;
+        Ok(Self {
+            next_change: PathChange::read(&mut changes)?,
             later_changes: changes,
             count_changes: BTreeMap::new(),
             connection,
             is_replacing: false,
-        }
+        })
     }
 
     /// Returns a merge after which each path of `delta` reflects only the changes in `delta`.
-    pub fn new_replacing(delta: Delta) -> Self {
-        Self {
+    pub fn new_replacing(delta: Delta) -> Result<Self> {
+        Ok(Self {
             is_replacing: true,
-            ..Self::new(delta, None)
-        }
+            ..Self::new(delta, None)?
+        })
     }
 
     /// Returns the greatest path that is still to be merged.
     pub fn peek_path(&self) -> Option<&TreePath> {
         let changed = self.next_change.as_ref().map(|(path, _)| path);
         changed.max(self.count_changes.keys().next_back())
+    }
+
+    /// Does [`Merge::merge_next`] for a path with no earlier state, and returns the resulting entry, if that
+    /// needs no decoding. Otherwise it does nothing.
+    pub fn take_new_entry(&mut self) -> Result<Option<Bytes>> {
+        let counted = self.count_changes.keys().next_back();
+        let is_final = |(path, change): &mut (TreePath, PathChange)| {
+            Some(&*path) > counted
+                && matches!(change, PathChange::Encoded(entry) if Entry(entry).is_short_live_state())
+        };
+        let Some((path, PathChange::Encoded(entry))) = self.next_change.take_if(is_final) else {
+            return Ok(None);
+        };
+        self.next_change = PathChange::read(&mut self.later_changes)?;
+        self.change_parent_count(&path, 1);
+        Ok(Some(entry))
     }
 
     /// Returns the path of [`Merge::peek_path`], which must exist, and the successor of its earlier `state`.
@@ -198,9 +189,9 @@ impl<'a> Merge<'a> {
         let is_replaced = self.is_replacing && change.is_some();
         let (path, change, mut count_change) = match change {
             Some((path, change)) => {
-                self.next_change = self.later_changes.next();
+                self.next_change = PathChange::read(&mut self.later_changes)?;
                 let count_change = self.count_changes.remove(&path).unwrap_or(0);
-                (path, change, count_change)
+                (path, change.into_state()?, count_change)
             }
             None => {
                 let (path, count_change) =
@@ -219,6 +210,11 @@ impl<'a> Merge<'a> {
         self.restore_tombstones(&path, &mut state, &change)?;
         state.merge(change);
         count_change += i64::from(!state.live.is_empty());
+        self.change_parent_count(&path, count_change);
+        Ok((path, state))
+    }
+
+    fn change_parent_count(&mut self, path: &str, count_change: i64) {
         if count_change != 0
             && let Some((parent, _)) = path.rsplit_once('/')
         {
@@ -231,7 +227,6 @@ impl<'a> Merge<'a> {
                 }
             }
         }
-        Ok((path, state))
     }
 
     /// Gives `state` back the archived tombstones that cancel a version in `change`.

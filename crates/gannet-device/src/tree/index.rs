@@ -60,7 +60,7 @@ impl Tree {
     /// will write the index, and returns whether it will. The tree is not readable until then.
     ///
     /// Writing the index after each batch of a catch-up would rewrite most of its pages each time, so
-    /// this writes only when no more changes fit in memory.
+    /// this writes only when the delta is full.
     pub(crate) fn prefetch(
         &mut self,
         path: &Path,
@@ -77,7 +77,7 @@ impl Tree {
         let mut work = self
             .take_prefetch()
             .resume(self.base.clone(), history, &state)?;
-        while !work.advance(history, &state, keyring)? {
+        while !work.advance(path, history, &state, keyring)? {
             work = self
                 .open_index(path)?
                 .write(work, history, repository, |_, _, _| Ok(()))?;
@@ -210,7 +210,7 @@ impl Tree {
         let work = self.take_prefetch();
         let read_remainder =
             |connection: &Connection, state: &RepositoryState, work: &mut Prefetch| {
-                while !work.advance(history, state, keyring)? {
+                while !work.advance(path, history, state, keyring)? {
                     work.flush(connection)?;
                 }
                 Ok(())
@@ -255,10 +255,12 @@ impl Prefetch {
     /// Reads operations until the delta is full, and returns whether that was all of `state`.
     fn advance(
         &mut self,
+        index_path: &Path,
         history: &dyn History,
         state: &RepositoryState,
         keyring: &mut Keyring,
     ) -> Result<bool> {
+        self.delta.allow_spilling(index_path);
         (self.progress).advance(history, state, keyring, &mut self.delta)
     }
 

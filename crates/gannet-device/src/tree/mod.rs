@@ -9,6 +9,7 @@ mod page;
 mod pages;
 mod past;
 mod replay;
+mod runs;
 mod state;
 
 use std::{
@@ -209,7 +210,7 @@ impl Tree {
         while !is_complete {
             let mut delta = Delta::default();
             is_complete = progress.advance(history, state, keyring, &mut delta)?;
-            merge_into(&mut overlay, Merge::new(delta, connection), connection)?;
+            merge_into(&mut overlay, Merge::new(delta, connection)?, connection)?;
         }
         (self.overlay, self.progress, self.base) = (overlay, progress, base);
         Ok(())

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use gannet_core::codec::Reader;
 use gannet_store::StoreError;
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +20,8 @@ pub(super) const FLAG_BLOCKS: u8 = 2;
 /// The path's length (2 bytes), the state's length (4), the changed position (7) and the flags (1).
 const HEADER_BYTES: usize = 14;
 const CHECKSUM_BYTES: usize = 8;
+/// A state of this length has room for one version, and for nothing that is worth moving out of its page.
+const MAX_SHORT_STATE_BYTES: usize = 192;
 
 /// Consecutive entries in one buffer.
 #[derive(Default)]
@@ -65,12 +67,7 @@ impl Entries {
     }
 
     pub fn decode_state(&self, index: usize) -> Result<PathState> {
-        let (entry, range) = (self.get(index), &self.ranges[index]);
-        let state = self
-            .data
-            .slice(range.start + HEADER_BYTES + entry.get_path().len()..range.end);
-        let state = PathState::decode(Reader::new(state), entry.get_changed_position());
-        Ok(state.map_err(report_damage)?)
+        decode_entry_state(self.data.slice(self.ranges[index].clone()))
     }
 }
 
@@ -106,7 +103,13 @@ impl<'a> Entry<'a> {
         self.0[13]
     }
 
-    fn get_length(&self) -> usize {
+    /// Returns whether the state has a live version and at most [`MAX_SHORT_STATE_BYTES`].
+    pub fn is_short_live_state(&self) -> bool {
+        let state = &self.0[HEADER_BYTES + self.get_path().len()..];
+        state.len() <= MAX_SHORT_STATE_BYTES && PathState::has_encoded_live_version(state)
+    }
+
+    pub fn get_length(&self) -> usize {
         HEADER_BYTES + self.read_field(0..2) as usize + self.read_field(2..6) as usize
     }
 
@@ -116,6 +119,13 @@ impl<'a> Entry<'a> {
         bytes[..range.len()].copy_from_slice(&self.0[range]);
         u64::from_le_bytes(bytes)
     }
+}
+
+/// Returns the state in `data`, which is one whole entry.
+pub(super) fn decode_entry_state(mut data: Bytes) -> Result<PathState> {
+    let changed_position = Entry(&data).get_changed_position();
+    data.advance(HEADER_BYTES + Entry(&data).get_path().len());
+    Ok(PathState::decode(Reader::new(data), changed_position).map_err(report_damage)?)
 }
 
 pub(super) fn compute_flags(path: &str, state: &PathState) -> u8 {

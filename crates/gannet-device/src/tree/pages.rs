@@ -188,7 +188,7 @@ pub(super) fn write_delta(
     mut delta: Delta,
 ) -> Result<()> {
     overlay.keys().for_each(|path| delta.add_path(path.clone()));
-    let mut merge = Merge::new(delta, Some(connection));
+    let mut merge = Merge::new(delta, Some(connection))?;
     while let Some(path) = merge.peek_path() {
         let page = Page::load(connection, path)?;
         let mut writer = PageWriter::new(connection);
@@ -201,6 +201,10 @@ pub(super) fn write_delta(
             unwritten_count = index;
             let state = match (overlay.remove(path), found) {
                 (None, Ok(index)) => page.entries.decode_state(index)?,
+                (None, Err(_)) if let Some(entry) = merge.take_new_entry()? => {
+                    writer.push(|output| output.extend_from_slice(&entry))?;
+                    continue;
+                }
                 (state, _) => state.unwrap_or_default(),
             };
             let (path, mut state) = merge.merge_next(state)?;

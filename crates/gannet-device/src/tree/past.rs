@@ -75,7 +75,7 @@ impl Tree {
         let mut overlay = std::mem::take(&mut self.overlay);
         merge_into(
             &mut overlay,
-            Merge::new_replacing(delta),
+            Merge::new_replacing(delta)?,
             self.get_connection(),
         )?;
         self.overlay = overlay;

@@ -218,6 +218,11 @@ impl PathState {
         output.write_u8(self.has_archived_positions.into());
     }
 
+    /// Returns whether the output of [`PathState::encode`], which starts with their count, has live versions.
+    pub fn has_encoded_live_version(encoded: &[u8]) -> bool {
+        matches!(encoded, [1..=u8::MAX, ..])
+    }
+
     pub fn decode(mut reader: Reader, changed_position: u64) -> Result<Self, DecodeError> {
         let state = Self {
             live: reader.read_list("version count", reader.len(), Version::decode)?,

@@ -1,4 +1,4 @@
-//! A backlog with more paths than the tree keeps decoded, and more than it keeps in memory.
+//! A backlog with more paths than the tree keeps decoded, and more than it collects for one write.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +21,8 @@ fn large_backlog_is_written_in_parts_and_keeps_only_the_latest_versions() {
     let repository = device
         .join_repository(id, RepositoryConfig::default())
         .unwrap();
-    // Long paths reach the memory limit with few files.
-    let prefix = format!("{}/", "d".repeat(250)).repeat(3);
+    // Long paths reach the limit of the sorted runs with few files.
+    let prefix = format!("{}/", "d".repeat(250)).repeat(7);
     let mut expected = BTreeMap::<TreePath, VersionRef>::new();
     for round in 0..3 {
         node.run_transaction(|transaction| {
@@ -49,7 +49,7 @@ fn large_backlog_is_written_in_parts_and_keeps_only_the_latest_versions() {
         append_segments(&repository, segments);
         assert!(repository.prefetch_tree().unwrap());
         let has_index = home.path().join(format!("repositories/{id}.tree")).exists();
-        // One round fills the encoded runs, and the next the decoded states.
+        // A round adds 56 MB of runs, and the third fills the spill file.
         assert_eq!(has_index, round == 2, "round {round}");
     }
     let files = repository.get_tree().unwrap().list_files(None).unwrap();

@@ -1,6 +1,6 @@
 //! The tree index's tables: path states in sorted pages, one SQLite row each.
 //!
-//! A row per page instead of per path makes a bulk update cost one write per fifty paths.
+//! A row per page instead of per path makes a bulk update cost one write per thirty paths.
 
 use std::mem;
 
@@ -41,8 +41,9 @@ pub(super) const SCHEMA: Schema = Schema {
     "],
 };
 
-/// A page is split into pages of about this size when it reaches twice as much.
-const TARGET_PAGE_BYTES: usize = 7 * 1024;
+/// A page of between half and all of this size has one 4 KiB SQLite leaf to itself, so changing it writes
+/// no overflow page and rebalances no sibling. Only a page of one entry is larger.
+const MAX_PAGE_BYTES: usize = 3950;
 /// A path with more tombstones, or more earlier positions, has them moved out of its page, so that its state stays small.
 const MAX_INLINE_ITEMS: usize = 32;
 
@@ -213,7 +214,7 @@ pub(super) fn write_delta(
             writer.push(|output| Entry::encode(&path, &state, output))?;
         }
         writer.copy_entries(&page.entries, 0..unwritten_count)?;
-        writer.write_page(writer.ends.len(), Some(&page.first_path))?;
+        writer.finish(&page.first_path)?;
     }
     Ok(())
 }
@@ -315,7 +316,7 @@ impl<'a> PageWriter<'a> {
     fn new(connection: &'a Connection) -> Self {
         Self {
             connection,
-            data: Vec::with_capacity(3 * TARGET_PAGE_BYTES),
+            data: Vec::with_capacity(3 * MAX_PAGE_BYTES),
             ends: Vec::with_capacity(256),
         }
     }
@@ -329,8 +330,20 @@ impl<'a> PageWriter<'a> {
     fn push(&mut self, write_entry: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         write_entry(&mut self.data);
         self.ends.push(self.data.len());
-        while self.data.len() > 2 * TARGET_PAGE_BYTES && self.ends.len() > 1 {
-            let count = self.ends.partition_point(|end| *end <= TARGET_PAGE_BYTES);
+        self.write_pages_until(2 * MAX_PAGE_BYTES)
+    }
+
+    /// Writes the remaining entries. The page with the least of them starts at `first_path`.
+    fn finish(mut self, first_path: &str) -> Result<()> {
+        self.write_pages_until(MAX_PAGE_BYTES)?;
+        self.write_page(self.ends.len(), Some(first_path))
+    }
+
+    /// Writes pages until at most `remaining_bytes`, or one entry, remain. The last two share their bytes evenly.
+    fn write_pages_until(&mut self, remaining_bytes: usize) -> Result<()> {
+        while self.data.len() > remaining_bytes && self.ends.len() > 1 {
+            let page_bytes = MAX_PAGE_BYTES.min(self.data.len() / 2);
+            let count = self.ends.partition_point(|end| *end <= page_bytes);
             self.write_page(count.max(1), None)?;
         }
         Ok(())

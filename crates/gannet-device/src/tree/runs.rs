@@ -24,7 +24,7 @@ use crate::Result;
 /// The bytes of a run that are read at once.
 const CHUNK_BYTES: usize = 32 << 10;
 /// Chunks beyond this many bytes go to the spill file.
-const SPILL_THRESHOLD_BYTES: usize = 8 << 20;
+const SPILL_THRESHOLD_BYTES: usize = 16 << 20;
 /// The bytes in memory at which the runs are full, if the spill file is absent or cannot be written.
 const MAX_MEMORY_BYTES: usize = 24 << 20;
 /// The length of the spill file at which the runs are full: about a million paths. A merge holds one chunk of each run.

@@ -49,6 +49,7 @@ pub struct Schema {
 pub struct Database {
     path: PathBuf,
     schema: Schema,
+    writer_cache_kib: i64,
     readers: Mutex<Vec<Connection>>,
     writer: Arc<Mutex<Option<Connection>>>,
     checkpoint: Mutex<Checkpoint>,
@@ -71,6 +72,7 @@ impl Database {
         let database = Self {
             path: path.into(),
             schema,
+            writer_cache_kib: WRITER_CACHE_KIB,
             readers: Mutex::default(),
             writer: Arc::default(),
             checkpoint: Mutex::default(),
@@ -149,7 +151,7 @@ impl Database {
         let mut slot = self.writer.lock();
         let connection = slot
             .take()
-            .map_or_else(|| self.connect(WRITER_CACHE_KIB), Ok)?;
+            .map_or_else(|| self.connect(self.writer_cache_kib), Ok)?;
         let result = (|| {
             execute_cached(&connection, begin_statement)
                 .map_err(|error| self.convert_error(error))?;
@@ -165,6 +167,12 @@ impl Database {
             *slot = Some(connection);
         }
         result
+    }
+
+    /// Limits the page cache of the write connection to `cache_kib`.
+    pub fn set_writer_cache(&mut self, cache_kib: i64) {
+        self.writer_cache_kib = cache_kib;
+        self.release_memory();
     }
 
     /// Frees the page cache of the write connection.

@@ -59,6 +59,8 @@ const SCHEMA: Schema = Schema {
 const LOAD_GROUP_BYTES: u64 = 64 << 20;
 /// The index pages that [`Store::load`] keeps in memory.
 const LOAD_CACHE_KIB: i64 = 1 << 20;
+/// Those that the writer of a store without a row cache keeps. A device appends to few repositories at a time.
+const DEVICE_CACHE_KIB: i64 = 4 << 10;
 
 /// The following segments that a read brings into the page cache, in an exclusive store.
 const PREFETCH_BYTES: u64 = 256 << 10;
@@ -261,7 +263,10 @@ impl Store {
     }
 
     fn open_without_recovery(directory: &Path, rows: Option<RowCache>) -> Result<Self, StoreError> {
-        let index = Database::open(&directory.join(INDEX_FILE_NAME), SCHEMA)?;
+        let mut index = Database::open(&directory.join(INDEX_FILE_NAME), SCHEMA)?;
+        if rows.is_none() {
+            index.set_writer_cache(DEVICE_CACHE_KIB);
+        }
         let log_path =
             std::path::absolute(directory.join(LOG_FILE_NAME)).with_path("resolve", directory)?;
         let log = filesystem::open_or_create(&log_path).with_path("open", &log_path)?;

@@ -265,6 +265,16 @@ impl Device {
     }
 }
 
+impl Drop for DeviceParts {
+    /// Closes the trees in parallel, since each may checkpoint its index. The last closes on this thread.
+    fn drop(&mut self) {
+        let trees = self.idle_trees.get_mut();
+        while trees.len() > 1 {
+            self.closer.drop_in_background(trees.pop_back());
+        }
+    }
+}
+
 impl fmt::Debug for Device {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter

@@ -275,6 +275,8 @@ pub fn register_repository(device: &Device, id: RepositoryId) -> Result<Reposito
 pub fn write_image(home: &Path, image: &DeviceImage, writes: Vec<Write>) -> Result<()> {
     let device = Device::open(home)?;
     device.get_store()?.load(writes)?;
+    // The sync that brought this history would have created it.
+    device.get_block_store()?;
     image
         .authors
         .iter()

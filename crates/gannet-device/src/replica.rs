@@ -12,7 +12,7 @@ use gannet_core::{
     Checkpoint, HashedSegment, History, OperationId, PeerKey, RepositoryId, SegmentEntry,
     SegmentSource, StorageError, VerifiedSegment, Write, forward_reads,
 };
-use gannet_net::driver::{Replica, WriteCallback};
+use gannet_net::driver::{ChangeFeed, Replica, WriteCallback};
 use gannet_store::Store;
 use parking_lot::Mutex;
 
@@ -25,6 +25,8 @@ const MAX_UNREAD_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct DeviceReplica {
     pub store: Store,
+    /// Announces the repositories of segments that are submitted, and not yet admitted or durable.
+    pub arrivals: ChangeFeed,
     recent: Mutex<RecentSegments>,
 }
 
@@ -44,6 +46,7 @@ impl DeviceReplica {
         };
         Self {
             store,
+            arrivals: ChangeFeed::default(),
             recent: recent.into(),
         }
     }
@@ -78,7 +81,12 @@ impl RecentSegments {
 impl Replica for DeviceReplica {
     fn submit_writes(&self, writes: Vec<Write>, on_complete: WriteCallback) {
         for write in &writes {
-            if let Write::Append { segments, .. } = write {
+            if let Write::Append {
+                repository,
+                segments,
+            } = write
+            {
+                self.arrivals.publish(*repository);
                 let mut recent = self.recent.lock();
                 segments.iter().for_each(|segment| recent.insert(segment));
             }

@@ -61,6 +61,8 @@ pub struct SyncProgress {
 /// The result of a sync.
 #[derive(Debug, Default)]
 pub struct SyncReport {
+    /// The repositories that received operations.
+    pub changed_repositories: BTreeSet<RepositoryId>,
     /// Operations sent, counted once per remote.
     pub operations_sent: u64,
     /// New operations stored.

@@ -121,7 +121,7 @@ pub fn sync(
     let with_content = remotes.iter().filter(|(_, remote)| !remote.operations_only);
     let content_repositories: BTreeSet<_> = with_content.map(|(id, _)| *id).collect();
     let plans = group_remotes(remotes, options.idle_timeout);
-    let (mut has_current_wants, mut changed) = (false, BTreeSet::new());
+    let mut has_current_wants = false;
     if !plans.is_empty() {
         let runtime = Builder::new_current_thread()
             .enable_all()
@@ -138,7 +138,7 @@ pub fn sync(
             let outcomes = transfer.run(plans, options).await?;
             Ok::<_, Error>((outcomes, transfer.trees.into_results()))
         })?;
-        changed = received;
+        report.changed_repositories = received;
         runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
         // Every remote settled, which happens only after the wants are updated.
         has_current_wants = !content_repositories.is_empty()
@@ -159,7 +159,7 @@ pub fn sync(
             .get(&id)
             .is_some_and(|config| config.name.is_empty());
         if is_unnamed
-            && changed.contains(&id)
+            && report.changed_repositories.contains(&id)
             && let Err(error) = repository.adopt_shared_name()
         {
             report.add_local_problem(id, error);
@@ -207,7 +207,7 @@ impl<'a> Transfer<'a> {
         let node = create_node(device, !content_repositories.is_empty())?;
         let counters = plans.iter().map(|plan| plan.options.counters.clone());
         Ok(Self {
-            trees: TreeUpdater::new(device, &node, repositories, counters.collect()),
+            trees: TreeUpdater::new(device, &node, repositories, counters.collect())?,
             device,
             node,
             content_repositories: Arc::new(content_repositories.clone()),
@@ -242,16 +242,24 @@ impl<'a> Transfer<'a> {
                 (self.on_event)(SyncEvent::Progress(progress));
             }
         };
-        let device = self.device.clone();
-        let open_block_store = run_blocking(move || device.get_block_store().map(drop));
         tokio::select! {
             biased;
             outcomes = sync_remotes(&self.node, plans, settings, self) => Ok(outcomes),
-            Err(error) = open_block_store, if self.node.get_blocks().is_some() => Err(error),
+            Err(error) = self.open_stores() => Err(error),
             never = report_progress => never,
             never = self.trees.follow_changes(self.is_synced.subscribe()) => never,
             () = self.check_out_completed() => unreachable!("it never returns"),
         }
+    }
+
+    /// Uses the first round trip to open what the answer will need, in the order in which it does.
+    async fn open_stores(&self) -> Result<()> {
+        self.trees.preload().await;
+        if self.node.get_blocks().is_none() {
+            return Ok(());
+        }
+        let device = self.device.clone();
+        run_blocking(move || device.get_block_store().map(drop)).await
     }
 
     /// Shows the files that have arrived while others are still moving. The final checkout reports any error.

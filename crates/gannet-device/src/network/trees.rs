@@ -9,7 +9,7 @@ use std::{
 use gannet_core::RepositoryId;
 use gannet_net::{
     blocks::BlockService,
-    driver::{Node, Subscription, TrafficCounters},
+    driver::{Node, Subscription, TrafficCounters, run_blocking},
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -28,6 +28,8 @@ pub(super) struct TreeUpdater {
     /// The traffic of each remote.
     counters: Vec<Arc<TrafficCounters>>,
     changes: Subscription,
+    /// The repositories whose operations are being made durable.
+    arrivals: Subscription,
     /// Locked during an update.
     work: tokio::sync::Mutex<Work>,
     /// The result of each repository's latest update, if it failed.
@@ -42,6 +44,8 @@ struct Work {
     stale_wants: BTreeSet<RepositoryId>,
     /// The repositories that have received operations.
     changed: BTreeSet<RepositoryId>,
+    /// The repositories whose trees were opened ahead of their operations.
+    opened: BTreeSet<RepositoryId>,
     deferral: Option<IndexWriteDeferral>,
 }
 
@@ -51,30 +55,50 @@ impl TreeUpdater {
         node: &Node,
         repositories: &[Repository],
         counters: Vec<Arc<TrafficCounters>>,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut changes = node.get_changes().subscribe();
         changes.add_topic(None);
+        let mut arrivals = device.get_replica()?.arrivals.subscribe();
+        arrivals.add_topic(None);
         let ids = repositories.iter().map(Repository::get_id);
         let work = Work {
             prefetched: Vec::new(),
             deferred: BTreeSet::new(),
             stale_wants: ids.clone().collect(),
             changed: BTreeSet::new(),
+            opened: BTreeSet::new(),
             deferral: Some(device.defer_index_writes()),
         };
-        Self {
+        Ok(Self {
             repositories: ids.zip(repositories.iter().cloned()).collect(),
             blocks: node.get_blocks().cloned(),
             counters,
             changes,
+            arrivals,
             work: work.into(),
             errors: Mutex::default(),
+        })
+    }
+
+    /// Uses the first round trip to load half of the states, and to open the trees if all can stay open. It
+    /// takes one core, and leaves the others to the first flight.
+    pub async fn preload(&self) {
+        // The session loads the states in ascending order, and shares those that are loaded here.
+        let repositories = Vec::from_iter(self.repositories.values().rev().cloned());
+        let load_states = move || {
+            for repository in &repositories[..repositories.len() / 2] {
+                drop(repository.get_state());
+            }
+        };
+        run_blocking(load_states).await;
+        if self.repositories.len() <= MAX_IDLE_TREES {
+            self.open_trees(self.repositories.keys().rev().copied())
+                .await;
         }
     }
 
     /// Follows the arriving operations, and never returns.
     pub async fn follow_changes<T>(&self, mut is_synced: watch::Receiver<bool>) -> T {
-        self.open_trees().await;
         loop {
             if *is_synced.borrow_and_update() {
                 self.update_wants().await;
@@ -83,6 +107,7 @@ impl TreeUpdater {
             }
             tokio::select! {
                 () = self.changes.wait_for_change() => {}
+                () = self.arrivals.wait_for_change() => self.open_trees(self.arrivals.take_changes()).await,
                 Ok(()) = is_synced.changed() => {}
             }
         }
@@ -132,31 +157,33 @@ impl TreeUpdater {
         (changed, self.errors.into_inner())
     }
 
-    /// Uses the first round trip to open the trees, if all can stay open. It takes one core, and leaves
-    /// the others to the first flight.
-    async fn open_trees(&self) {
-        if self.repositories.len() > MAX_IDLE_TREES {
-            return;
-        }
-        // The session loads the states in ascending order, and shares those that are loaded here.
-        for repository in self.repositories.values().rev() {
-            let work = self.work.lock().await;
-            if work.deferral.is_none() {
+    /// Opens the trees of `ids` one at a time, until the first operations are durable.
+    async fn open_trees(&self, ids: impl IntoIterator<Item = RepositoryId>) {
+        for id in ids {
+            let mut work = self.work.lock().await;
+            if work.deferral.is_none() || self.count_received_operations() > 0 {
                 return;
             }
+            let repository = self
+                .repositories
+                .get(&id)
+                .filter(|_| work.opened.insert(id));
             // An update that needs this tree repeats what fails here, and reports it.
             let open_tree = |repository: Repository| drop(repository.get_tree());
-            map_in_parallel(vec![repository.clone()], open_tree).await;
+            map_in_parallel(Vec::from_iter(repository.cloned()), open_tree).await;
         }
+    }
+
+    fn count_received_operations(&self) -> u64 {
+        let counters = self.counters.iter();
+        counters
+            .map(|counters| counters.operations_received.get())
+            .sum()
     }
 
     async fn prefetch_trees(&self) {
         let mut work = self.work.lock().await;
-        let counts = self
-            .counters
-            .iter()
-            .map(|counters| counters.operations_received.get());
-        if counts.sum::<u64>() > MAX_DEFERRED_OPERATIONS {
+        if self.count_received_operations() > MAX_DEFERRED_OPERATIONS {
             work.deferral = None;
         }
         let arriving = self.take_changes(&mut work);
@@ -231,7 +258,7 @@ mod tests {
         let repositories = device.list_repositories().unwrap();
         let (id, index_path) = (repositories[0].get_id(), repositories[0].get_index_path());
         let node = create_node(&device, true).unwrap();
-        let updater = TreeUpdater::new(&device, &node, &repositories, Vec::new());
+        let updater = TreeUpdater::new(&device, &node, &repositories, Vec::new()).unwrap();
         // This ends the deferral of index writes, as a large catch-up also does.
         updater.update_wants().await;
         fs::create_dir(&index_path).unwrap();

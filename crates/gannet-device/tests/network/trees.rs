@@ -49,21 +49,23 @@ fn index_is_written_after_the_synced_event_and_stays_closed_in_an_unchanged_sync
         )
         .unwrap();
         assert!(report.is_complete(), "{report:?}");
+        report.changed_repositories
     };
 
     let had_index = Mutex::new(None);
-    sync_copy(&|event| {
+    let changed_repositories = sync_copy(&|event| {
         if matches!(event, SyncEvent::Synced) {
             *had_index.lock().unwrap() = Some(index_path.exists());
         }
     });
     assert_eq!(had_index.into_inner().unwrap(), Some(false));
     assert!(index_path.exists());
+    assert!(changed_repositories.contains(&id));
 
     // SQLite creates this file whenever it opens the index.
     let shared_memory_path = index_path.with_extension("tree-shm");
     fs::remove_file(&shared_memory_path).unwrap();
-    sync_copy(&|_| {});
+    assert!(sync_copy(&|_| {}).is_empty());
     assert!(!shared_memory_path.exists());
 
     let repository = environment

@@ -45,9 +45,10 @@ pub fn sync_repositories(context: &mut Context, arguments: &SyncArguments) -> Re
     let report = network::sync(&context.device, &repositories, &options, &on_event)?;
     drop(progress);
     print_report(context.ui, &report, build_json(&report))?;
-    if report.operations_received > 0 && !context.ui.is_json() {
+    if !context.ui.is_json() {
         repositories
             .iter()
+            .filter(|repository| report.changed_repositories.contains(&repository.get_id()))
             .for_each(|repository| mention_conflicts(context.ui, repository));
     }
     check_report(context.ui, &report)

@@ -194,13 +194,18 @@ pub(super) fn write_delta(
         let page = Page::load(connection, path)?;
         let mut writer = PageWriter::new(connection);
         let mut unwritten_count = page.entries.len();
-        while let Some(path) = merge.peek_path().filter(|path| *page.first_path <= ***path) {
+        while let Some(path) = merge
+            .peek_path()
+            .filter(|path| page.starts_at_or_before(path.as_bytes()))
+        {
             let found = page.entries.search(unwritten_count, path);
             let (index, above_index) =
                 found.map_or_else(|index| (index, index), |index| (index, index + 1));
             writer.copy_entries(&page.entries, above_index..unwritten_count)?;
             unwritten_count = index;
-            let state = match (overlay.remove(path), found) {
+            // The merge visits every path of the overlay, so only its greatest can match.
+            let replacement = overlay.last_entry().filter(|entry| entry.key() == path);
+            let state = match (replacement.map(|entry| entry.remove()), found) {
                 (None, Ok(index)) => page.entries.decode_state(index)?,
                 (None, Err(_)) if let Some(entry) = merge.take_new_entry()? => {
                     writer.push(|output| output.extend_from_slice(&entry))?;
@@ -294,8 +299,13 @@ impl Page {
         }
     }
 
+    fn starts_at_or_before(&self, path: &[u8]) -> bool {
+        // glibc's `memcmp` takes over 100 ns for the dangling pointer of an empty string.
+        self.first_path.is_empty() || self.first_path.as_bytes() <= path
+    }
+
     fn covers(&self, path: &[u8]) -> bool {
-        self.first_path.as_bytes() <= path
+        self.starts_at_or_before(path)
             && self
                 .next_path
                 .as_ref()

@@ -7,3 +7,4 @@
 | After a pack's fsync and truncation both failed, the next writer indexed blocks that were only in the page cache. | Persistent errors from each call |
 | One flipped bit in SQLite's header made the index read-only. Verification passed and repair did nothing. | Flipping each bit of the header. Random flips had missed it, and the test had not written afterwards. |
 | Block repair discarded the index, with its acknowledgements, after any SQLite error, such as a timeout. | Rereading the code |
+| A read connection that was opened before a new database got its tables reported an I/O error as "no such table", which counts as damage. | A fault at each call, 9 of 350, once the write connection was closed after creating the tables |

@@ -254,6 +254,8 @@ impl Database {
 
     /// Creates the tables unless another process just did, and returns the file's version.
     fn create_tables(&self) -> Result<u32, StoreError> {
+        // A connection that has cached the empty schema reports an I/O error in reloading it as "no such table".
+        self.readers.lock().clear();
         // SQLite does not wait for a concurrent change of the journal mode.
         let lock_path = self.get_sibling_path("-lock");
         let _lock = LockedFile::acquire(&lock_path).with_path("lock", &lock_path)?;

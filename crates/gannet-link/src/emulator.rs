@@ -11,7 +11,7 @@ use std::{
 use rustix::thread::CpuSet;
 
 use crate::{
-    LinkCounters, LinkId, LinkParameters,
+    Impairment, LinkCounters, LinkId, LinkParameters,
     forwarder::{self, MAX_ROUTE_COUNT, Worker, WorkerStatus},
     namespace,
     proxy::{self, Proxy},
@@ -166,6 +166,12 @@ impl Emulator {
     pub fn set_online(&self, link: LinkId, is_online: bool) {
         self.topology
             .with_link(link, |link| link.is_online = is_online);
+    }
+
+    /// Applies `impairment` to the packets of `link`. The byte proxy drops and delays nothing for it.
+    pub fn set_impairment(&self, link: LinkId, impairment: Impairment) {
+        self.topology
+            .with_link(link, |link| link.set_impairment(impairment));
     }
 
     /// With `false`, every route forwards at once, whether or not its links are online, and counts nothing.

@@ -36,6 +36,8 @@ const BATCH_PACKETS: usize = 64;
 const MAX_WAIT: Duration = Duration::from_millis(20);
 /// A delivery later than this counts as late.
 const LATENESS_THRESHOLD: Duration = Duration::from_millis(2);
+/// The offset of the protocol number in an IPv4 header.
+const PROTOCOL_OFFSET: usize = 9;
 const PROTOCOL_ICMP: u8 = 1;
 const PROTOCOL_TCP: u8 = 6;
 const PROTOCOL_UDP: u8 = 17;
@@ -164,7 +166,8 @@ impl Worker {
         packet.crossed_link_count += 1;
         let arrival_time = if self.topology.is_shaped(&packet.path) {
             self.topology.with_link(link, |link| {
-                link.transmit(direction, packet.bytes.len(), now)
+                let is_udp = packet.bytes[PROTOCOL_OFFSET] == PROTOCOL_UDP;
+                link.transmit_packet(direction, packet.bytes.len(), is_udp, now)
             })
         } else {
             Some(now)
@@ -211,7 +214,7 @@ fn translate_packet(packet: &mut [u8]) -> Option<(u32, bool)> {
     // The host address only changed fields, so each checksum changes by one address.
     update_checksum(&mut packet[10..12], destination, source);
     let is_first_fragment = u16::from_be_bytes([packet[6], packet[7]]) & 0x1fff == 0;
-    let protocol = packet[9];
+    let protocol = packet[PROTOCOL_OFFSET];
     let payload = &mut packet[header_length..];
     match protocol {
         _ if !is_first_fragment => {}

@@ -17,12 +17,16 @@
 //! ```
 
 mod emulator;
+mod field_links;
 mod forwarder;
+mod impairment;
 mod link;
 mod namespace;
 mod proxy;
 mod topology;
 
 pub use emulator::{Emulator, EmulatorConfig, EmulatorError, EmulatorHealth};
+pub use field_links::{FieldLink, list_field_links};
+pub use impairment::Impairment;
 pub use link::{Direction, DirectionCounters, Link, LinkCounters, LinkParameters, MTU};
 pub use topology::LinkId;

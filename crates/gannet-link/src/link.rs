@@ -5,6 +5,8 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::impairment::{Impairment, ImpairmentState};
+
 /// The largest IP packet, in bytes.
 pub const MTU: usize = 1500;
 /// The smallest queue, in packets of [`MTU`] bytes.
@@ -76,6 +78,7 @@ struct Queue {
     /// When the last queued packet has been transmitted.
     busy_until: Duration,
     random: ChaCha8Rng,
+    impairment: Option<ImpairmentState>,
     counters: DirectionCounters,
 }
 
@@ -117,6 +120,7 @@ impl Link {
                 nanoseconds_per_byte: 8e6 / kbit_s.max(1) as f64,
                 busy_until: Duration::ZERO,
                 random,
+                impairment: None,
                 counters: DirectionCounters::default(),
             }
         };
@@ -128,12 +132,31 @@ impl Link {
         }
     }
 
+    /// Applies `impairment` in both directions, instead of any earlier one.
+    pub fn set_impairment(&mut self, impairment: Impairment) {
+        let phase = self.download.random.random();
+        for queue in [&mut self.download, &mut self.upload] {
+            queue.impairment = Some(ImpairmentState::new(impairment, phase));
+        }
+    }
+
     /// Offers a packet of `byte_count` bytes at time `now`.
     /// Returns when it reaches the other end, or `None` if it is dropped.
     pub fn transmit(
         &mut self,
         direction: Direction,
         byte_count: usize,
+        now: Duration,
+    ) -> Option<Duration> {
+        self.transmit_packet(direction, byte_count, false, now)
+    }
+
+    /// Like [`Link::transmit`]. With `is_udp`, a rate limit for UDP applies too.
+    pub fn transmit_packet(
+        &mut self,
+        direction: Direction,
+        byte_count: usize,
+        is_udp: bool,
         now: Duration,
     ) -> Option<Duration> {
         let (parameters, is_online) = (self.parameters, self.is_online);
@@ -149,11 +172,14 @@ impl Link {
             queue.counters.overflow_bytes += byte_count as u64;
             return None;
         }
-        let departure = queue.enqueue(byte_count, now);
+        let mut departure = queue.enqueue(byte_count, now);
         if parameters.loss_fraction > 0.0 && queue.random.random::<f64>() < parameters.loss_fraction
         {
             queue.counters.lost_packet_count += 1;
             return None;
+        }
+        if let Some(impairment) = &mut queue.impairment {
+            departure = impairment.pass_packet(byte_count, is_udp, departure, &mut queue.random)?;
         }
         Some(departure + parameters.rtt / 2)
     }
@@ -191,7 +217,12 @@ impl Link {
 
 impl Queue {
     fn enqueue(&mut self, byte_count: usize, now: Duration) -> Duration {
-        self.busy_until = self.busy_until.max(now) + self.compute_transmission_time(byte_count);
+        let start_time = self.busy_until.max(now);
+        let mut duration = self.compute_transmission_time(byte_count);
+        if let Some(impairment) = &self.impairment {
+            duration = duration.div_f64(impairment.get_capacity_fraction(start_time));
+        }
+        self.busy_until = start_time + duration;
         self.counters.wire_bytes += byte_count as u64;
         self.counters.packet_count += 1;
         self.busy_until

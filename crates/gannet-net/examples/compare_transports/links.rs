@@ -181,7 +181,7 @@ async fn run_class(
 }
 
 /// Returns the seconds that one exchange takes on a new connection, or infinity if it fails.
-async fn time_exchange(
+pub async fn time_exchange(
     candidate: Candidate,
     class: LinkClass,
     address: SocketAddr,

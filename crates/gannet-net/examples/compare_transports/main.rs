@@ -7,6 +7,7 @@
 mod candidate;
 mod exchange;
 mod fairness;
+mod field;
 mod links;
 mod loopback;
 mod quic;
@@ -19,6 +20,8 @@ use gannet_link::{Emulator, EmulatorConfig};
 enum Command {
     /// Times sync-shaped exchanges on the link classes of the morning storm.
     Links(links::Arguments),
+    /// Times exchanges on links with the impairments of field links.
+    Field(field::Arguments),
     /// Measures how UDP flows share a link with each other and with TCP.
     Fairness,
     /// Measures start-up time, handshake CPU time and bulk rate against a server process.
@@ -31,6 +34,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Links(arguments) => links::run(&arguments),
+        Command::Field(arguments) => field::run(&arguments),
         Command::Fairness => fairness::run(),
         Command::Loopback(arguments) => loopback::run(&arguments),
         Command::Serve { candidate } => loopback::serve(candidate),

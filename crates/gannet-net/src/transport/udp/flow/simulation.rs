@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gannet_link::{Direction, Link, LinkParameters};
+use gannet_link::{Direction, Impairment, Link, LinkParameters};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -20,6 +20,7 @@ const TIMER_TICK_US: u64 = 1000;
 #[derive(Clone, Debug)]
 pub(super) struct Scenario {
     pub link: LinkParameters,
+    pub impairment: Option<Impairment>,
     pub seed: u64,
     pub upload_bytes: Vec<usize>,
     pub download_bytes: usize,
@@ -68,6 +69,7 @@ impl Scenario {
     ) -> Self {
         Self {
             link,
+            impairment: None,
             seed,
             upload_bytes: upload_bytes.to_vec(),
             download_bytes,
@@ -101,6 +103,9 @@ impl Scenario {
             queue_delays: Vec::new(),
             packet_count: 0,
         };
+        if let Some(impairment) = self.impairment {
+            network.link.set_impairment(impairment);
+        }
         let mut now = Duration::ZERO;
         loop {
             network.link.is_online = !self.outage.contains(&now);
@@ -272,7 +277,7 @@ impl Network {
         let direction = [Direction::Download, Direction::Upload][receiver % 2];
         let Some(due_time) =
             self.link
-                .transmit(direction, packet.size + IP_AND_UDP_HEADER_BYTES, now)
+                .transmit_packet(direction, packet.size + IP_AND_UDP_HEADER_BYTES, true, now)
         else {
             return;
         };

@@ -148,3 +148,44 @@ impl ImpairmentState {
         self.phase + time.div_duration_f64(period)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Direction, Link, list_field_links};
+
+    /// Offers 5 Mbit/s for 100 s as 50,000 packets, and returns the arrival times in sending order.
+    fn list_arrival_times(link_name: &str, is_udp: bool) -> Vec<Duration> {
+        let mut links = list_field_links().into_iter();
+        let field_link = links.find(|link| link.name == link_name).unwrap();
+        let mut link = Link::new(field_link.parameters, 1);
+        link.set_impairment(field_link.impairment);
+        (0..50_000)
+            .map(|index| Duration::from_millis(2 * index))
+            .filter_map(|now| link.transmit_packet(Direction::Upload, 1250, is_udp, now))
+            .collect()
+    }
+
+    #[test]
+    fn delivered_packet_count_follows_the_parameters() {
+        for (link_name, is_udp, expected) in [
+            ("udp_policer", true, 10_000..=10_020),
+            ("udp_shaper", true, 10_020..=10_040),
+            ("udp_policer", false, 50_000..=50_000),
+            ("bursts_10ms", true, 48_000..=48_800),
+            ("handover_1s", true, 39_900..=40_100),
+        ] {
+            let actual = list_arrival_times(link_name, is_udp).len();
+            assert!(expected.contains(&actual), "{actual} on {link_name}");
+        }
+    }
+
+    #[test]
+    fn aggregation_keeps_the_order_and_reordering_does_not() {
+        let mut times = list_arrival_times("slots_40ms", true);
+        assert!(times.is_sorted());
+        times.dedup();
+        assert!((2500..=2501).contains(&times.len()), "{}", times.len());
+        assert!(!list_arrival_times("reorder_some", true).is_sorted());
+    }
+}

@@ -4,7 +4,7 @@
 
 use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use gannet_link::{Emulator, EmulatorConfig, LinkId, LinkParameters};
+use gannet_link::{Emulator, EmulatorConfig, Impairment, LinkId, LinkParameters};
 use gannet_net::url::RemoteUrl;
 use parking_lot::Mutex;
 use tokio::{
@@ -52,6 +52,7 @@ struct State {
     rule: UdpRule,
     /// The datagrams of each client socket since it got its source port.
     datagram_counts: HashMap<SocketAddr, usize>,
+    datagram_bytes: usize,
     delayed: HashMap<SocketAddr, Vec<Vec<u8>>>,
     /// The open TCP connections on which the client has sent something.
     tcp_connection_count: usize,
@@ -73,6 +74,17 @@ impl Network {
         self.emulator.set_online(self.site, false);
         std::thread::sleep(duration);
         self.emulator.set_online(self.site, true);
+    }
+
+    /// Polices the site's UDP packets to `kbit_s` in each direction.
+    pub fn throttle_udp(&self, kbit_s: u64) {
+        let policer = Impairment::RateLimit {
+            kbit_s,
+            burst_bytes: 32_000,
+            max_delay: Duration::ZERO,
+            is_udp_only: true,
+        };
+        self.emulator.set_impairment(self.site, policer);
     }
 
     pub fn start_middlebox(&self, server_url: &RemoteUrl, rule: UdpRule) -> Middlebox {
@@ -119,6 +131,10 @@ impl Middlebox {
         self.state.lock().tcp_connection_count
     }
 
+    pub fn get_datagram_bytes(&self) -> usize {
+        self.state.lock().datagram_bytes
+    }
+
     pub fn count_delayed_clients(&self) -> usize {
         self.state.lock().delayed.len()
     }
@@ -139,6 +155,7 @@ impl Middlebox {
 impl State {
     /// Counts a datagram, and returns whether it passes.
     fn admit_datagram(&mut self, client: SocketAddr, length: usize, is_from_server: bool) -> bool {
+        self.datagram_bytes += length;
         let count = self.datagram_counts.entry(client).or_default();
         *count += 1;
         match self.rule {

@@ -1,4 +1,4 @@
-//! Networks that pass the UDP handshake and then drop, delay or rebind datagrams.
+//! Networks that pass the UDP handshake and then drop, throttle, delay or rebind datagrams.
 
 use std::time::Duration;
 
@@ -17,9 +17,13 @@ use crate::{
 
 /// Uploads and clones a file behind `rule`. The upload has the default timeouts.
 fn check_sync_and_clone(rule: UdpRule) {
-    let Some(network) = Network::start() else {
-        return;
-    };
+    if let Some(network) = Network::start() {
+        run_sync_and_clone(&network, rule);
+    }
+}
+
+/// Returns the bytes of all datagrams that reached the middlebox.
+fn run_sync_and_clone(network: &Network, rule: UdpRule) -> usize {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let middlebox = network.start_middlebox(relay.get_url(), rule);
@@ -31,6 +35,7 @@ fn check_sync_and_clone(rule: UdpRule) {
     let (bob, report) = environment.clone_from(&alice, &middlebox.url, "bob");
     assert!(report.is_complete(), "{report:#?}");
     assert!(bob.read_file("video") == alice.read_file("video"));
+    middlebox.get_datagram_bytes()
 }
 
 fn follow_remotes(member: &Member) -> LiveNetwork {
@@ -81,6 +86,16 @@ fn sync_passes_a_path_that_drops_all_but_the_smallest_datagrams_of_the_relay() {
 #[test]
 fn sync_passes_a_nat_that_keeps_changing_the_source_port() {
     check_sync_and_clone(UdpRule::RebindAfter(6));
+}
+
+#[test]
+fn sync_and_clone_change_to_tcp_where_udp_is_throttled() {
+    let Some(network) = Network::start() else {
+        return;
+    };
+    network.throttle_udp(100);
+    let datagram_bytes = run_sync_and_clone(&network, UdpRule::Forward);
+    assert!(datagram_bytes < 1_000_000, "{datagram_bytes} bytes of UDP");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use gannet_sync::{
     blocks::PeerKind,
     session::{ExchangeError, Initiator, InitiatorEvent, Refusal, Session},
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     BlockLane, ConnectionError, ConnectionState, Hello, Measurement, PartyKind, Peer,
@@ -61,7 +61,7 @@ struct Presumption {
     has_nothing_to_push: bool,
 }
 
-/// Connects and syncs until the context's `stop` is set or UDP is due for a retry. Both return `Ok`.
+/// Connects and syncs until the context's `stop` is set or a change of protocol is due. Both return `Ok`.
 pub(super) async fn run_client(
     context: &Arc<RemoteContext>,
     connect_timeout: Duration,
@@ -80,24 +80,25 @@ pub(super) async fn run_client(
         drop(result_sender.send(reason));
         result
     };
-    let mut is_udp_retry_due = false;
-    let wait_for_udp_retry = async {
-        fallback.wait_until_used().await;
-        sleep(FALLBACK_TIMEOUT_FACTOR * plan.options.idle_timeout).await;
-        is_udp_retry_due = true;
+    let mut is_protocol_change_due = false;
+    let wait_for_protocol_change = async {
+        let udp_retry_delay = (context.policy == RetryPolicy::Live)
+            .then(|| FALLBACK_TIMEOUT_FACTOR * plan.options.idle_timeout);
+        fallback.wait_for_protocol_change(udp_retry_delay).await;
+        is_protocol_change_due = true;
     };
     // On a stop the wire ends first, so that the session stores what it has received.
     let closer = async {
         tokio::select! {
             () = context.wait_for_stop() => drop(close),
-            () = wait_for_udp_retry, if context.policy == RetryPolicy::Live => drop(close),
+            () = wait_for_protocol_change => drop(close),
             reason = result_receiver => send_close_reason(close, reason.ok().flatten()),
         }
     };
     let wire = wire.run(fallback.connect(&plan.url, &node.identity, connect_timeout));
     let (wire_result, session_result, ()) = tokio::join!(wire, session, closer);
     match merge_results(wire_result, session_result) {
-        Err(ConnectionError::Closed) if *context.stop.borrow() || is_udp_retry_due => Ok(()),
+        Err(ConnectionError::Closed) if *context.stop.borrow() || is_protocol_change_due => Ok(()),
         result => result,
     }
 }

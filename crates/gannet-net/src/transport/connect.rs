@@ -15,14 +15,14 @@ use gannet_core::PeerKey;
 use tokio::{
     io::AsyncWriteExt,
     net::TcpStream,
-    sync::{Notify, SetOnce},
+    sync::Notify,
     time::{Instant, timeout, timeout_at},
 };
 
 use super::{
     ByteCounters, Confirmation, Connection, Identity, TransportError,
     early_data::{EarlyData, Established, spawn_connection},
-    fallback::{Choice, Fallback},
+    fallback::{Choice, Fallback, Observations},
     noise_tcp, tcp, tls, udp,
 };
 use crate::url::RemoteUrl;
@@ -45,13 +45,13 @@ const TCP_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How a client connects. A [`Listener`](super::Listener) accepts all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
-    /// UDP, or TCP on a local network and where UDP is blocked.
+    /// UDP, or TCP on a local network and where UDP is blocked or throttled.
     #[default]
     Auto,
     /// Only Noise over UDP. It gains nothing over `Auto`, and is for diagnosing a network.
     Udp,
     /// Only Noise over TCP. It saves the wait of a round trip where UDP is known to be dropped,
-    /// and suits a network that throttles UDP. It is off by default because its slowest syncs take
+    /// and some seconds where it is throttled. It is off by default because its slowest syncs take
     /// two to five times as long. See `journal/transport.md`.
     Tcp,
     /// Only TLS 1.3 over TCP. It gains a first flight that is forward secret and cannot be replayed,
@@ -69,7 +69,8 @@ struct Dialer {
     early_data: EarlyData,
     is_tcp_accepted: AtomicBool,
     prefers_tcp: bool,
-    choice: Arc<SetOnce<Choice>>,
+    throttled_period_limit: u32,
+    observations: Arc<Observations>,
 }
 
 /// Connects to the server at `url`, which must hold the key `url.pin`, as `identity`.
@@ -96,7 +97,7 @@ pub async fn connect_with_protocol(
 }
 
 impl Fallback {
-    /// Like [`connect`], but tries TCP first if UDP failed after the previous connection's handshake.
+    /// Like [`connect`], but tries TCP first if the previous connection's UDP failed or was throttled.
     pub async fn connect(
         &self,
         url: &RemoteUrl,
@@ -156,7 +157,8 @@ async fn open_connection(
             early_data,
             is_tcp_accepted: AtomicBool::new(false),
             prefers_tcp: fallback.prefers_tcp,
-            choice: fallback.choice.clone(),
+            throttled_period_limit: fallback.get_throttled_period_limit(),
+            observations: fallback.observations.clone(),
         };
         async move {
             let outcome = timeout_at(deadline, dialer.establish(protocol, stream)).await;
@@ -235,7 +237,9 @@ impl Dialer {
 
     async fn run_fallback_attempt(&self, stream: TcpStream) -> Result<Established, TransportError> {
         let established = self.run_tcp_attempt(stream).await?;
-        self.record_choice(Choice::Tcp);
+        self.record_choice(Choice::Tcp {
+            counters: self.counters.clone(),
+        });
         Ok(established)
     }
 
@@ -246,13 +250,17 @@ impl Dialer {
     }
 
     fn record_choice(&self, choice: Choice) {
-        self.choice.set(choice).expect("only one attempt completes");
+        self.observations
+            .choice
+            .set(choice)
+            .expect("only one attempt completes");
     }
 
     /// The probe is a whole handshake, since a proxy or a stopped server's kernel also accepts TCP.
     fn start_monitor(&self, monitor: udp::PathMonitor) {
         let (addresses, identity) = (self.addresses.clone(), self.identity.clone());
         let (pin, counters) = (self.pin, self.counters.clone());
+        let (period_limit, observations) = (self.throttled_period_limit, self.observations.clone());
         tokio::spawn(async move {
             let run_handshake = || async {
                 let stream = tcp::dial_any(addresses.clone()).await?;
@@ -262,7 +270,11 @@ impl Dialer {
             };
             let probe_tcp =
                 || async { matches!(timeout(TCP_PROBE_TIMEOUT, run_handshake()).await, Ok(Ok(_))) };
-            monitor.detect_blocking(probe_tcp).await
+            let report_throttling = async {
+                let throttling = monitor.detect_throttling(period_limit, probe_tcp).await?;
+                observations.throttling.set(throttling).ok()
+            };
+            tokio::join!(monitor.detect_blocking(probe_tcp), report_throttling)
         });
     }
 }

@@ -1,29 +1,57 @@
 //! Carries what one connection showed about UDP over to the next connection to the same server.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use tokio::{sync::SetOnce, time::Instant};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep},
+};
+
+use super::{ByteCounters, udp::Throttling};
 
 /// The consecutive short-lived UDP connections after which TCP is preferred.
 const MAX_UDP_RESET_COUNT: u32 = 3;
 /// A connection that is reset within this time is short-lived.
 const SHORT_LIFETIME: Duration = Duration::from_secs(10);
+/// A trial of TCP fails below this part of UDP's throughput. The margin covers slow start.
+const MIN_TRIAL_THROUGHPUT_FRACTION: f64 = 0.6;
+/// Each failed trial multiplies the throttled periods before the next one by this.
+const TRIAL_BACKOFF_FACTOR: u32 = 8;
 
 /// The fallback state of a series of connections that are opened one after another with [`Fallback::connect`].
 #[derive(Debug, Default)]
 pub(crate) struct Fallback {
-    /// Set by the current connection's handshake, unless the user or a local network chose its protocol.
-    pub(super) choice: Arc<SetOnce<Choice>>,
+    pub(super) observations: Arc<Observations>,
     /// Whether the next connection tries TCP first. The one after it tries UDP again.
     pub(super) prefers_tcp: bool,
     udp_reset_count: u32,
+    /// The previous connection's throttled throughput, which makes the current one a trial of TCP.
+    trial_baseline: Option<Throttling>,
+    failed_trial_count: u32,
+}
+
+/// What the current connection has shown.
+#[derive(Debug, Default)]
+pub(super) struct Observations {
+    /// Set by its handshake, unless the user or a local network chose its protocol.
+    pub choice: SetOnce<Choice>,
+    /// Set once it is throttled on UDP while TCP reaches the server.
+    pub throttling: SetOnce<Throttling>,
+    has_failed_trial: AtomicBool,
 }
 
 /// The outcome of a race between the protocols.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) enum Choice {
     Udp { handshake_time: Instant },
-    Tcp,
+    Tcp { counters: ByteCounters },
 }
 
 /// How a connection ended.
@@ -38,16 +66,35 @@ pub(crate) enum ConnectionEnd {
 }
 
 impl Fallback {
-    /// Completes if the current connection uses TCP because UDP failed or was late.
-    pub async fn wait_until_used(&self) {
-        if let Choice::Udp { .. } = self.choice.wait().await {
-            std::future::pending().await
+    /// Completes when the current connection should be replaced by one of the other protocol:
+    /// UDP is throttled, TCP has failed its trial, or TCP has replaced UDP for `udp_retry_delay`.
+    pub async fn wait_for_protocol_change(&self, udp_retry_delay: Option<Duration>) {
+        let observations = &self.observations;
+        let Choice::Tcp { counters } = observations.choice.wait().await else {
+            let throttling = observations.throttling.wait().await;
+            return tracing::debug!(?throttling, "UDP is throttled; trying TCP");
+        };
+        if let Some(baseline) = self.trial_baseline
+            && !run_trial(baseline, counters).await
+        {
+            return observations.has_failed_trial.store(true, Relaxed);
+        }
+        match udp_retry_delay {
+            Some(delay) => sleep(delay).await,
+            None => pending().await,
         }
     }
 
     /// Records the `end` of the current connection. Returns whether it had completed a UDP handshake.
     pub fn record_end(&mut self, end: ConnectionEnd) -> bool {
-        let udp_lifetime = match std::mem::take(&mut self.choice).get() {
+        let observations = std::mem::take(&mut self.observations);
+        self.trial_baseline = observations.throttling.get().copied();
+        if observations.has_failed_trial.load(Relaxed) {
+            self.failed_trial_count += 1;
+        } else if self.trial_baseline.is_none() {
+            self.failed_trial_count = 0;
+        }
+        let udp_lifetime = match observations.choice.get() {
             Some(Choice::Udp { handshake_time }) => Some(handshake_time.elapsed()),
             _ => None,
         };
@@ -57,9 +104,81 @@ impl Fallback {
             }
             _ => 0,
         };
-        self.prefers_tcp =
-            end == ConnectionEnd::UdpBlocked || self.udp_reset_count == MAX_UDP_RESET_COUNT;
+        self.prefers_tcp = end == ConnectionEnd::UdpBlocked
+            || self.udp_reset_count == MAX_UDP_RESET_COUNT
+            || self.trial_baseline.is_some();
         self.udp_reset_count %= MAX_UDP_RESET_COUNT;
         udp_lifetime.is_some()
+    }
+
+    /// Returns the consecutive throttled periods after which TCP is tried.
+    pub(super) fn get_throttled_period_limit(&self) -> u32 {
+        TRIAL_BACKOFF_FACTOR.saturating_pow(self.failed_trial_count)
+    }
+}
+
+/// Returns whether the TCP connection with `counters` moves about as much as `baseline` in one period.
+async fn run_trial(baseline: Throttling, counters: &ByteCounters) -> bool {
+    let count_bytes = || counters.get_bytes_sent() + counters.get_bytes_received();
+    let initial_bytes = count_bytes();
+    sleep(baseline.period).await;
+    let tcp_bytes = count_bytes() - initial_bytes;
+    tracing::debug!(tcp_bytes, ?baseline, "compared TCP with throttled UDP");
+    tcp_bytes as f64 > MIN_TRIAL_THROUGHPUT_FRACTION * baseline.delivered_bytes as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASELINE: Throttling = Throttling {
+        period_count: 1,
+        period: Duration::from_secs(3),
+        delivered_bytes: 1000,
+    };
+    const UDP_RETRY_DELAY: Duration = Duration::from_secs(600);
+
+    /// Runs a throttled UDP connection, and returns the lifetime of the TCP connection after it.
+    async fn measure_tcp_lifetime(fallback: &mut Fallback, tcp_bytes: usize) -> Duration {
+        let handshake_time = Instant::now();
+        let observations = &fallback.observations;
+        observations
+            .choice
+            .set(Choice::Udp { handshake_time })
+            .unwrap();
+        observations.throttling.set(BASELINE).unwrap();
+        fallback.wait_for_protocol_change(None).await;
+        fallback.record_end(ConnectionEnd::Other);
+        assert!(fallback.prefers_tcp);
+
+        let counters = ByteCounters::default();
+        let choice = Choice::Tcp {
+            counters: counters.clone(),
+        };
+        fallback.observations.choice.set(choice).unwrap();
+        tokio::join!(
+            fallback.wait_for_protocol_change(Some(UDP_RETRY_DELAY)),
+            async {
+                sleep(BASELINE.period / 2).await;
+                counters.add_received(tcp_bytes);
+            }
+        );
+        fallback.record_end(ConnectionEnd::Other);
+        assert!(!fallback.prefers_tcp);
+        handshake_time.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slower_tcp_is_closed_after_one_period_and_tried_less_often() {
+        let mut fallback = Fallback::default();
+        for (tcp_bytes, expected_lifetime, expected_limit) in [
+            (500, BASELINE.period, 8),
+            (0, BASELINE.period, 64),
+            (900, BASELINE.period + UDP_RETRY_DELAY, 1),
+        ] {
+            let lifetime = measure_tcp_lifetime(&mut fallback, tcp_bytes).await;
+            assert_eq!(lifetime, expected_lifetime);
+            assert_eq!(fallback.get_throttled_period_limit(), expected_limit);
+        }
     }
 }

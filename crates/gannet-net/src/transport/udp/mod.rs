@@ -29,6 +29,7 @@ use super::{
 };
 use endpoint::{Endpoint, Path, Validation};
 pub use flow::IDLE_TIMEOUT;
+pub(super) use flow::Throttling;
 pub(super) use monitor::PathMonitor;
 use packet::{PROLOGUE, PacketCipher};
 pub use server::MAX_UNVALIDATED_CONNECTIONS;

@@ -1,25 +1,46 @@
-//! Distinguishes a path that has stopped passing UDP from a link that is down.
+//! Detects a path that blocks or may throttle UDP while TCP reaches the server.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::stream::WeakEndpoint;
+use super::{Throttling, stream::WeakEndpoint};
 use crate::transport::TransportError;
 
 /// The pings that must stay without effect after TCP has reached the server.
 const CONFIRMATION_PING_COUNT: u32 = 8;
 /// The wait after a TCP probe that failed.
 const TCP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const THROTTLING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Watches one client connection.
 pub(crate) struct PathMonitor(pub(super) WeakEndpoint);
 
 impl PathMonitor {
+    /// Completes once `min_period_count` consecutive periods were throttled and `probe_tcp` has
+    /// reached the server. Returns `None` if the connection ends first.
+    pub async fn detect_throttling<F: Future<Output = bool>>(
+        &self,
+        mut min_period_count: u32,
+        probe_tcp: impl Fn() -> F,
+    ) -> Option<Throttling> {
+        loop {
+            sleep(THROTTLING_POLL_INTERVAL).await;
+            if let Some(throttling) = self.0.update(|endpoint| endpoint.flow.get_throttling())?
+                && throttling.period_count >= min_period_count
+            {
+                if probe_tcp().await {
+                    return Some(throttling);
+                }
+                min_period_count = throttling.period_count.saturating_mul(2);
+            }
+        }
+    }
+
     /// Ends the connection with [`TransportError::UdpBlocked`] if it is stalled both before and after
     /// `probe_tcp` reaches the server. Returns `None` if the connection ends otherwise.
     pub async fn detect_blocking<F: Future<Output = bool>>(
-        self,
+        &self,
         probe_tcp: impl Fn() -> F,
     ) -> Option<()> {
         let get_wait = || {

@@ -9,9 +9,11 @@
 
 use std::time::Duration;
 
-use super::MAX_DATAGRAM_BYTES;
+use super::{
+    PACKET_BYTES,
+    loss_estimate::{LossEstimate, compute_loss_fraction},
+};
 
-const PACKET_BYTES: f64 = MAX_DATAGRAM_BYTES as f64;
 /// The bytes per round trip before the link is measured.
 const STARTUP_WINDOW_BYTES: f64 = 20.0 * PACKET_BYTES;
 /// The most bytes per round trip that a capacity estimate alone can justify.
@@ -27,11 +29,8 @@ const QUEUE_GAIN_SLOPE: f64 = 0.8;
 /// The loss fraction above the baseline that costs nothing, and the gain lost per fraction beyond it.
 const TOLERATED_LOSS_FRACTION: f64 = 0.02;
 const LOSS_GAIN_SLOPE: f64 = 5.0;
-/// The loss fraction follows about this many of the latest packets, or round trips if they have fewer.
-const LOSS_MEMORY_PACKETS: f64 = 100.0;
-const LOSS_MEMORY_ROUNDS: f64 = 2.0;
-/// One lost packet is a large fraction of a small window, but no evidence of congestion.
-const INSIGNIFICANT_LOSS_BYTES: f64 = 1.5 * PACKET_BYTES;
+/// A jump that loses more than this has overshot even if no queue shows it, as behind a policer.
+const OVERSHOOT_LOSS_FRACTION: f64 = 0.4;
 /// The highest loss that can count as random, and the part of that baseline forgotten per round trip.
 const MAX_BASE_LOSS_FRACTION: f64 = 0.15;
 const BASE_LOSS_DECAY: f64 = 0.02;
@@ -50,6 +49,8 @@ const OVERFLOW_REBASE_RATE_FRACTION: f64 = 0.1;
 const REBASE_ROUNDS: f64 = 1.5;
 /// A sender that used less than this part of its pacing rate lacked data.
 const APPLICATION_LIMITED_FRACTION: f64 = 0.7;
+/// A rate below this part of the connection's share of the burst capacity counts as throttled.
+const THROTTLED_SHARE_FRACTION: f64 = 1.0 / 3.0;
 
 /// One packet's timing, from its acknowledgement.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +78,8 @@ pub(super) struct RateController {
     /// The capacity that packet spacing shows, and the connections that are known to share it.
     capacity: Option<f64>,
     sharer_count: f64,
+    /// The highest capacity before the rate was confirmed, while a token bucket still passes bursts.
+    burst_capacity: f64,
     /// Whether a delivery rate has been measured since the capacity became known.
     is_rate_confirmed: bool,
     /// Whether loss has exceeded the tolerance, which ends the use of the startup gain.
@@ -85,9 +88,7 @@ pub(super) struct RateController {
     /// The delays and the loss that the path has without this flow's queue.
     base: Delays,
     base_loss_fraction: f64,
-    /// The bytes lost and sent lately, both decayed.
-    lost_bytes: f64,
-    sent_bytes: f64,
+    loss: LossEstimate,
     /// The first sample of the current measurement interval, and the smallest delays after it.
     interval: Option<(Sample, Delays)>,
     empty_queue_start: Option<f64>,
@@ -112,6 +113,8 @@ struct Interval {
     last_sample: Sample,
     delivery_rate: f64,
     is_application_limited: bool,
+    /// Whether the jump to the capacity lost more than random loss explains.
+    is_overshoot: bool,
     min_delays: Delays,
 }
 
@@ -121,13 +124,13 @@ impl RateController {
             rate: MAX_RATE,
             capacity: None,
             sharer_count: 1.0,
+            burst_capacity: 0.0,
             is_rate_confirmed: false,
             has_seen_congestion: false,
             min_rtt: f64::INFINITY,
             base: Delays::UNKNOWN,
             base_loss_fraction: 0.0,
-            lost_bytes: 0.0,
-            sent_bytes: 0.0,
+            loss: LossEstimate::default(),
             interval: None,
             empty_queue_start: None,
             backoff: None,
@@ -151,6 +154,10 @@ impl RateController {
         self.capacity.is_some()
     }
 
+    pub fn is_throttled(&self) -> bool {
+        self.rate < THROTTLED_SHARE_FRACTION * self.burst_capacity / self.sharer_count
+    }
+
     pub fn get_min_rtt(&self) -> Option<Duration> {
         Duration::try_from_secs_f64(self.min_rtt).ok()
     }
@@ -161,6 +168,7 @@ impl RateController {
             *self = Self {
                 rate: self.rate.min(STARTUP_WINDOW_BYTES / self.get_control_rtt()),
                 sharer_count: self.sharer_count,
+                burst_capacity: self.burst_capacity,
                 min_rtt: self.min_rtt,
                 base: self.base,
                 ..Self::new()
@@ -208,6 +216,7 @@ impl RateController {
     /// Sets the rate to this connection's share, until a delivery rate is better evidence.
     fn jump_to_capacity(&mut self) {
         if let Some(capacity) = self.capacity.filter(|_| !self.is_rate_confirmed) {
+            self.burst_capacity = self.burst_capacity.max(capacity);
             let limit = MAX_JUMP_WINDOW_BYTES / self.get_control_rtt();
             self.rate = (capacity / self.sharer_count).min(limit).max(MIN_RATE);
         }
@@ -232,12 +241,8 @@ impl RateController {
             / self.get_control_rtt()
     }
 
-    fn get_loss_fraction(&self) -> f64 {
-        (self.lost_bytes - INSIGNIFICANT_LOSS_BYTES).max(0.0) / self.sent_bytes.max(PACKET_BYTES)
-    }
-
     fn get_excess_loss_fraction(&self) -> f64 {
-        (self.get_loss_fraction() - self.base_loss_fraction - TOLERATED_LOSS_FRACTION).max(0.0)
+        (self.loss.get_fraction() - self.base_loss_fraction - TOLERATED_LOSS_FRACTION).max(0.0)
     }
 
     fn complete_interval(&mut self, sample: Sample) -> Option<Interval> {
@@ -253,21 +258,21 @@ impl RateController {
         let send_rate = sent_bytes / (sample.send_time - start.send_time);
         let pacing_rate = sample.pacing.rate.min(start.pacing.rate);
         let is_from_jump = self.capacity.is_some() && !start.pacing.is_rate_confirmed;
+        let lost_bytes = sent_bytes - arrived_bytes;
         let interval = Interval {
             last_sample: sample,
             delivery_rate: arrived_bytes.min(sent_bytes) / duration,
             is_application_limited: send_rate < APPLICATION_LIMITED_FRACTION * pacing_rate,
+            is_overshoot: is_from_jump
+                && compute_loss_fraction(lost_bytes, sent_bytes) > OVERSHOOT_LOSS_FRACTION,
             min_delays: *min_delays,
         };
         self.interval = Some((sample, Delays::UNKNOWN));
         // Loss from a jump that overshot is cured by falling to the delivery rate, and needs no more.
         if !is_from_jump {
-            let age = (sent_bytes / (LOSS_MEMORY_PACKETS * PACKET_BYTES))
-                .max(duration / (LOSS_MEMORY_ROUNDS * control_rtt));
-            // A late packet counts as lost in one interval and as negative loss in the next.
-            self.lost_bytes =
-                self.lost_bytes / (1.0 + age) + (sent_bytes - arrived_bytes).max(-sent_bytes);
-            self.sent_bytes = self.sent_bytes / (1.0 + age) + sent_bytes;
+            self.loss
+                .add_interval(lost_bytes, sent_bytes, duration / control_rtt);
+            self.loss.discard_ended_loss(self.base_loss_fraction);
         }
         self.base_loss_fraction *= 1.0 - BASE_LOSS_DECAY * (duration / control_rtt).min(1.0);
         Some(interval)
@@ -282,7 +287,9 @@ impl RateController {
         gain = gain.max(MIN_GAIN) / (1.0 - self.base_loss_fraction);
         // An equal increment for every flow moves their rates toward equal shares.
         let increment = PACKET_BYTES / sample.rtt.max(control_rtt);
-        if queue_fraction > TARGET_QUEUE_FRACTION / 2.0 || excess_loss_fraction > 0.0 {
+        self.has_seen_congestion |= interval.is_overshoot;
+        let has_loss = excess_loss_fraction > 0.0 || interval.is_overshoot;
+        if queue_fraction > TARGET_QUEUE_FRACTION / 2.0 || has_loss {
             self.empty_queue_start = None;
             if interval.is_application_limited {
                 let limit = (sample.pacing.rate * gain).max(interval.delivery_rate) + increment;
@@ -343,7 +350,7 @@ impl RateController {
             if has_queue {
                 self.base = *min_delays;
             } else {
-                self.base_loss_fraction = self.get_loss_fraction().min(MAX_BASE_LOSS_FRACTION);
+                self.base_loss_fraction = self.loss.get_fraction().min(MAX_BASE_LOSS_FRACTION);
             }
             self.backoff = None;
         }

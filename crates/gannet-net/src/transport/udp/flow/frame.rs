@@ -18,6 +18,7 @@ const FLAG_ACK: u8 = 0x01;
 const FLAG_BACK_TO_BACK: u8 = 0x02;
 const FLAG_URGENT: u8 = 0x04;
 const FLAG_BACKLOG: u8 = 0x08;
+const FLAG_THROTTLED: u8 = 0x80;
 const KIND_SHIFT: u8 = 4;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +30,8 @@ pub(super) struct Frame {
     pub is_urgent: bool,
     /// The sender has more stream data waiting.
     pub has_backlog: bool,
+    /// The sender has unsent data, and its rate is far below the capacity that its first packets showed.
+    pub is_throttled: bool,
     pub body: Body,
 }
 
@@ -82,6 +85,18 @@ pub(super) struct Arrival {
 }
 
 impl Frame {
+    /// Returns a frame with no flag set, except that a ping is urgent.
+    pub fn new(ack: Option<Ack>, body: Body) -> Self {
+        Self {
+            ack,
+            is_back_to_back: false,
+            is_urgent: matches!(body, Body::Ping { .. }),
+            has_backlog: false,
+            is_throttled: false,
+            body,
+        }
+    }
+
     pub fn encode(&self, output: &mut Vec<u8>) {
         let kind = match self.body {
             Body::Empty => 0,
@@ -95,7 +110,8 @@ impl Frame {
                 | (FLAG_ACK * u8::from(self.ack.is_some()))
                 | (FLAG_BACK_TO_BACK * u8::from(self.is_back_to_back))
                 | (FLAG_URGENT * u8::from(self.is_urgent))
-                | (FLAG_BACKLOG * u8::from(self.has_backlog)),
+                | (FLAG_BACKLOG * u8::from(self.has_backlog))
+                | (FLAG_THROTTLED * u8::from(self.is_throttled)),
         );
         if let Some(ack) = &self.ack {
             ack.encode(output);
@@ -126,7 +142,7 @@ impl Frame {
         let flags = reader.read_u8()?;
         let ack = (flags & FLAG_ACK != 0).then(|| Ack::decode(&mut reader));
         let ack = ack.transpose()?;
-        let body = match flags >> KIND_SHIFT {
+        let body = match (flags & !FLAG_THROTTLED) >> KIND_SHIFT {
             0 => reader.finish().map(|()| Body::Empty)?,
             1 => Body::Ping {
                 padding_bytes: reader.len(),
@@ -152,6 +168,7 @@ impl Frame {
             ack,
             is_back_to_back: flags & FLAG_BACK_TO_BACK != 0,
             has_backlog: flags & FLAG_BACKLOG != 0,
+            is_throttled: flags & FLAG_THROTTLED != 0,
             is_urgent: flags & FLAG_URGENT != 0,
             body,
         })

@@ -4,7 +4,10 @@
 
 mod congestion;
 mod erasure_code;
+#[cfg(test)]
+mod field_tests;
 mod frame;
+mod loss_estimate;
 mod pacer;
 mod paged_bytes;
 mod receive_buffer;
@@ -17,6 +20,7 @@ mod stall;
 mod tail_repair;
 #[cfg(test)]
 mod tests;
+mod throttling;
 mod transmit;
 
 use std::{collections::VecDeque, time::Duration};
@@ -32,11 +36,14 @@ use receive_buffer::ReceiveBuffer;
 use received_packets::ReceivedPackets;
 use send_buffer::SendBuffer;
 use sent_packets::SentPackets;
+pub(crate) use throttling::Throttling;
 
 /// The largest UDP payload. It fits IPv6's minimum MTU, so almost no path drops it for its size.
 pub(super) const MAX_DATAGRAM_BYTES: usize = 1232;
 /// The largest UDP payload on a path that does. It fits the 576 bytes that every IPv4 host accepts.
 const FALLBACK_DATAGRAM_BYTES: usize = 548;
+/// [`MAX_DATAGRAM_BYTES`] for arithmetic with rates.
+const PACKET_BYTES: f64 = MAX_DATAGRAM_BYTES as f64;
 /// The stream bytes that may be sent before the receiver states its window.
 const INITIAL_WINDOW_BYTES: u64 = 256 * 1024;
 /// The most stream bytes that either side buffers per direction.
@@ -99,6 +106,7 @@ pub(super) struct Flow {
     pacer: Pacer,
     transmission: transmit::State,
     stall: stall::State,
+    throttling: throttling::State,
     /// Whether the peer has shown that it receives at its address. A server sends little until then.
     is_address_validated: bool,
     /// A server's count of the connections from its client's address that are uploading.
@@ -123,6 +131,7 @@ impl Flow {
             pacer: Pacer::new(),
             transmission: transmit::State::default(),
             stall: stall::State::default(),
+            throttling: throttling::State::default(),
             is_address_validated: role == Role::Client,
             uploader_count: 1,
             has_peer_backlog: false,
@@ -267,6 +276,7 @@ impl Flow {
         self.received_packets
             .insert(packet.number, packet.size, time, &frame, max_ack_delay);
         self.update_wait(time);
+        self.update_throttling(&frame, time);
         Ok(())
     }
 
@@ -301,6 +311,11 @@ impl Flow {
             self.controller.handle_sample(sample, capacity);
         }
         Ok(())
+    }
+
+    /// Returns the stream bytes that are known to have arrived, over both directions.
+    fn count_delivered_bytes(&self) -> u64 {
+        self.send_buffer.get_acknowledged_offset() + self.receive_buffer.get_contiguous_offset()
     }
 
     fn get_unsent_limit(&self) -> usize {

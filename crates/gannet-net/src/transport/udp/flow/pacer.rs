@@ -4,9 +4,8 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use super::{MAX_DATAGRAM_BYTES, congestion::RateController};
+use super::{PACKET_BYTES, congestion::RateController};
 
-const PACKET_BYTES: f64 = MAX_DATAGRAM_BYTES as f64;
 /// Beyond one train, the bucket holds this much time at the pacing rate, which covers a late timer.
 const TIMER_SLACK_SECONDS: f64 = 0.002;
 /// A train holds the packets of this fraction of a round trip, within `TRAIN_PACKETS`.

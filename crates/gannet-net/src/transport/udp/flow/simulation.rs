@@ -6,7 +6,7 @@ use gannet_link::{Direction, Impairment, Link, LinkParameters};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Flow, FlowError, MAX_DATAGRAM_BYTES, Packet, Role};
+use super::{Flow, FlowError, MAX_DATAGRAM_BYTES, Packet, Role, Throttling};
 use crate::transport::noise::{REQUEST_BYTES, RESPONSE_BYTES};
 
 /// The size of the request that starts an exchange and of the message that ends it.
@@ -37,6 +37,8 @@ pub(super) struct Scenario {
 pub(super) struct Outcome {
     /// When each device had received everything.
     pub completion_times: Vec<Duration>,
+    /// Each device's first throttled period.
+    pub throttlings: Vec<Option<Throttling>>,
     pub link: Link,
     /// The longest time that a packet waited in a queue during the second half of the run.
     pub max_late_queue_delay: Duration,
@@ -49,6 +51,7 @@ struct Party {
     written_bytes: usize,
     read_bytes: usize,
     completion_time: Option<Duration>,
+    throttling: Option<Throttling>,
 }
 
 struct Network {
@@ -159,13 +162,16 @@ impl Scenario {
                 ));
             }
             let clients = parties.iter().step_by(2);
-            if let Some(completion_times) = clients.map(|party| party.completion_time).collect() {
+            if let Some(completion_times) =
+                clients.clone().map(|party| party.completion_time).collect()
+            {
                 let late_delays = network
                     .queue_delays
                     .iter()
                     .filter(|(time, _)| *time > now / 2);
                 return Ok(Outcome {
                     completion_times,
+                    throttlings: clients.map(|party| party.throttling).collect(),
                     max_late_queue_delay: late_delays
                         .map(|(_, delay)| *delay)
                         .max()
@@ -192,6 +198,7 @@ impl Party {
             written_bytes: 0,
             read_bytes: 0,
             completion_time: None,
+            throttling: None,
         }
     }
 
@@ -208,6 +215,7 @@ impl Party {
     }
 
     fn run_application(&mut self, scenario: &Scenario, upload_bytes: usize, now: Duration) {
+        self.throttling = self.throttling.or(self.flow.get_throttling());
         let allowed_bytes = (scenario.read_rate * now.as_secs_f64()) as usize - self.read_bytes;
         let mut bytes = vec![0; self.flow.count_readable_bytes().min(allowed_bytes)];
         self.flow.read(&mut bytes);

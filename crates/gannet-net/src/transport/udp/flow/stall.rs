@@ -38,7 +38,7 @@ impl Flow {
     /// Updates the wait after a packet that arrived at `time`.
     pub(super) fn update_wait(&mut self, time: Duration) {
         let acknowledged_offset = self.send_buffer.get_acknowledged_offset();
-        let delivered_bytes = acknowledged_offset + self.receive_buffer.get_contiguous_offset();
+        let delivered_bytes = self.count_delivered_bytes();
         // With unread bytes, the peer may be waiting for the window and not for the path.
         let has_outstanding_data = self.send_buffer.get_sent_offset() > acknowledged_offset
             || (self.has_peer_backlog && self.count_readable_bytes() == 0);

@@ -44,15 +44,8 @@ fn deliver_plaintext(flow: &mut Flow, number: u64, plaintext: Vec<u8>) -> Result
 }
 
 fn deliver_body(flow: &mut Flow, number: u64, body: Body) -> Result<(), FlowError> {
-    let frame = Frame {
-        ack: None,
-        is_back_to_back: false,
-        has_backlog: false,
-        is_urgent: false,
-        body,
-    };
     let mut plaintext = Vec::new();
-    frame.encode(&mut plaintext);
+    Frame::new(None, body).encode(&mut plaintext);
     deliver_plaintext(flow, number, plaintext)
 }
 

@@ -118,13 +118,14 @@ impl Flow {
         };
         let last_send_time = self.transmission.last_send_time;
         frame.is_back_to_back = last_send_time.is_some_and(|time| now <= time + BACK_TO_BACK_GAP);
+        let has_unsent_bytes = self.send_buffer.count_unsent_bytes() > 0;
+        frame.is_throttled = has_unsent_bytes && self.controller.is_throttled();
         frame.has_backlog = match (self.role, &frame.body) {
-            (Role::Client, _) | (_, Body::Repair { .. }) => {
-                self.send_buffer.count_unsent_bytes() > 0
-            }
+            (Role::Client, _) | (_, Body::Repair { .. }) => has_unsent_bytes,
             // This tells a client that gets only small packets that it is missing others.
             (Role::Server, _) => !self.is_delivered(),
         };
+        self.update_throttling(&frame, now);
         let start = output.len();
         frame.encode(output);
         self.record_packet(&frame, span, output.len() - start + overhead_bytes, now);
@@ -137,7 +138,7 @@ impl Flow {
             return false;
         }
         let final_offset = self.send_buffer.get_written_offset();
-        let frame = create_frame(None, Body::Close { final_offset });
+        let frame = Frame::new(None, Body::Close { final_offset });
         frame.encode(output);
         self.record_packet(&frame, None, output.len() + overhead_bytes, Duration::ZERO);
         true
@@ -177,8 +178,7 @@ impl Flow {
                     );
                 }
                 Work::SendRepair => {
-                    let mut frame =
-                        create_frame(None, self.transmission.repair_symbols.pop_front()?);
+                    let mut frame = Frame::new(None, self.transmission.repair_symbols.pop_front()?);
                     frame.is_urgent = self.transmission.repair_symbols.is_empty();
                     return Some((frame, None));
                 }
@@ -195,7 +195,7 @@ impl Flow {
                 .saturating_sub(overhead_bytes)
                 .min(symbol_bytes);
             // An acknowledgement might not fit beside the padding.
-            return Some((create_frame(None, Body::Ping { padding_bytes }), None));
+            return Some((Frame::new(None, Body::Ping { padding_bytes }), None));
         }
         let body = if is_due(self.get_probe_deadline()) {
             self.record_probe(now);
@@ -205,7 +205,7 @@ impl Flow {
         } else {
             return None;
         };
-        Some((create_frame(self.build_ack(now), body), None))
+        Some((Frame::new(self.build_ack(now), body), None))
     }
 
     /// Returns the next paced work and the time from which it may be done.
@@ -281,7 +281,7 @@ impl Flow {
             bytes: self.send_buffer.copy_bytes(&span.range).into(),
             is_final: span.is_final,
         };
-        let mut frame = create_frame(ack, body);
+        let mut frame = Frame::new(ack, body);
         frame.is_urgent = self.sent_packets.get_round_trip().is_none();
         Some((frame, Some(span)))
     }
@@ -404,15 +404,5 @@ impl Flow {
     fn has_amplification_budget(&self, byte_count: usize) -> bool {
         let limit = AMPLIFICATION_FACTOR * self.received_packets.get_total_bytes();
         self.is_address_validated || self.transmission.total_bytes + (byte_count as u64) < limit
-    }
-}
-
-fn create_frame(ack: Option<Ack>, body: Body) -> Frame {
-    Frame {
-        ack,
-        is_back_to_back: false,
-        has_backlog: false,
-        is_urgent: matches!(body, Body::Ping { .. }),
-        body,
     }
 }

@@ -1,0 +1,76 @@
+//! Flows on the impaired links of [`list_field_links`], in virtual time.
+
+use std::time::Duration;
+
+use gannet_link::{LinkParameters, list_field_links};
+
+use super::simulation::{Outcome, Scenario};
+
+fn run_exchange(link_name: &str, seed: u64, upload_bytes: usize, download_bytes: usize) -> Outcome {
+    let mut links = list_field_links().into_iter();
+    let link = links.find(|link| link.name == link_name).unwrap();
+    let scenario = Scenario {
+        impairment: Some(link.impairment),
+        ..Scenario::new(link.parameters, seed, &[upload_bytes], download_bytes)
+    };
+    scenario.run().unwrap()
+}
+
+#[test]
+fn every_field_link_delivers_every_byte() {
+    for link in list_field_links() {
+        for seed in 0..3 {
+            run_exchange(link.name, seed, 500_000, 500_000);
+        }
+    }
+}
+
+#[test]
+fn jump_beyond_a_policer_ends_after_one_round_trip() {
+    let outcome = run_exchange("policer_16k", 1, 15_000, 1_000_000);
+    let wire_bytes = outcome.link.get_counters().sum_wire_bytes();
+    assert!(wire_bytes < 2_000_000, "{wire_bytes} bytes");
+}
+
+#[test]
+fn rate_recovers_soon_after_loss_bursts() {
+    let measure_time = |seed| run_exchange("bursts_100ms", seed, 10_000_000, 0).completion_times[0];
+    let mean_time = (0..10).map(measure_time).sum::<Duration>() / 10;
+    // The link needs 9 s.
+    assert!(mean_time < Duration::from_millis(10_800), "{mean_time:?}");
+}
+
+#[test]
+fn client_measures_a_throttled_rate_in_either_direction() {
+    for link_name in ["udp_policer", "udp_shaper"] {
+        for (upload_bytes, download_bytes) in [(500_000, 0), (0, 500_000)] {
+            let outcome = run_exchange(link_name, 1, upload_bytes, download_bytes);
+            let throttling = outcome.throttlings[0].unwrap();
+            let kbit_s = throttling.delivered_bytes as f64 * 8e-3 / throttling.period.as_secs_f64();
+            assert!(
+                (800.0..1100.0).contains(&kbit_s),
+                "{kbit_s} kbit/s on {link_name}"
+            );
+        }
+    }
+}
+
+#[test]
+fn shared_link_and_slow_reader_do_not_count_as_throttling() {
+    let link = LinkParameters::for_site(Duration::from_millis(50), [10_000; 2], 0.01);
+    let slow_reader = Scenario {
+        read_rate: 100_000.0,
+        ..Scenario::new(link, 1, &[2_000_000], 0)
+    };
+    for scenario in [
+        Scenario::new(link, 1, &[1_000_000; 8], 0),
+        Scenario::new(link, 1, &[0; 8], 1_000_000),
+        slow_reader,
+    ] {
+        let throttlings = scenario.run().unwrap().throttlings;
+        assert!(
+            throttlings.iter().all(Option::is_none),
+            "{throttlings:?} for {scenario:?}"
+        );
+    }
+}

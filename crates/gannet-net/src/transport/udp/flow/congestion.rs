@@ -154,6 +154,14 @@ impl RateController {
         self.capacity.is_some()
     }
 
+    pub fn is_rate_confirmed(&self) -> bool {
+        self.is_rate_confirmed
+    }
+
+    pub fn is_link_shared(&self) -> bool {
+        self.sharer_count > 1.0
+    }
+
     pub fn is_throttled(&self) -> bool {
         self.rate < THROTTLED_SHARE_FRACTION * self.burst_capacity / self.sharer_count
     }
@@ -323,6 +331,7 @@ impl RateController {
             return;
         }
         self.has_seen_congestion |= has_loss;
+        let is_link_shared = self.is_link_shared();
         let backoff = self.backoff.get_or_insert(Backoff {
             peak_rate: 0.0,
             low_rate: None,
@@ -332,7 +341,7 @@ impl RateController {
             (true, true) => OVERFLOW_REBASE_RATE_FRACTION,
             (true, false) => DELAY_REBASE_RATE_FRACTION,
             // Sharers take what this flow gives up, and their queue may be part of its base delay.
-            (false, _) if self.sharer_count > 1.0 => OVERFLOW_REBASE_RATE_FRACTION,
+            (false, _) if is_link_shared => OVERFLOW_REBASE_RATE_FRACTION,
             (false, _) => LOSS_REBASE_RATE_FRACTION,
         };
         if interval.delivery_rate > rate_fraction * backoff.peak_rate {

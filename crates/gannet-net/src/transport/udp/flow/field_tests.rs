@@ -74,3 +74,14 @@ fn shared_link_and_slow_reader_do_not_count_as_throttling() {
         );
     }
 }
+
+#[test]
+fn sender_that_shares_its_cpu_fills_the_link() {
+    let link = LinkParameters::for_site(Duration::from_millis(20), [10_000; 2], 0.0);
+    let scenario = Scenario {
+        max_time_slice: Duration::from_millis(12),
+        ..Scenario::new(link, 1, &[3_000_000], 0)
+    };
+    let time = scenario.run().unwrap().completion_times[0];
+    assert!(time < scenario.compute_floor().mul_f64(1.2), "{time:?}");
+}

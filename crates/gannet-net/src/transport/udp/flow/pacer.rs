@@ -8,6 +8,9 @@ use super::{PACKET_BYTES, congestion::RateController};
 
 /// Beyond one train, the bucket holds this much time at the pacing rate, which covers a late timer.
 const TIMER_SLACK_SECONDS: f64 = 0.002;
+/// At a confirmed rate it also covers this long a wait for a CPU, as far as the burst fits a 32-packet queue.
+const PREEMPTION_SLACK_SECONDS: f64 = 0.010;
+const MAX_PREEMPTION_SLACK_BYTES: f64 = 16.0 * PACKET_BYTES;
 /// A train holds the packets of this fraction of a round trip, within `TRAIN_PACKETS`.
 const TRAIN_RTT_FRACTION: f64 = 1.0 / 16.0;
 const TRAIN_PACKETS: RangeInclusive<f64> = 1.0..=16.0;
@@ -33,7 +36,12 @@ impl Pacer {
     /// Adds the tokens earned until `now`.
     pub fn refill(&mut self, now: Duration, controller: &RateController) {
         let rate = controller.get_rate();
-        let mut limit = compute_train_bytes(controller) + rate * TIMER_SLACK_SECONDS;
+        let mut slack_bytes = rate * TIMER_SLACK_SECONDS;
+        if controller.is_rate_confirmed() {
+            slack_bytes =
+                slack_bytes.max(MAX_PREEMPTION_SLACK_BYTES.min(rate * PREEMPTION_SLACK_SECONDS));
+        }
+        let mut limit = compute_train_bytes(controller) + slack_bytes;
         if !controller.has_capacity() {
             limit = limit.max(UNMEASURED_PACKETS.end() * PACKET_BYTES);
         }

@@ -29,6 +29,8 @@ pub(super) struct Scenario {
     pub outage: std::ops::Range<Duration>,
     /// The bytes per second at which each side reads.
     pub read_rate: f64,
+    /// Each side runs for up to this long and then gets no CPU time for up to this long, in turn.
+    pub max_time_slice: Duration,
     /// Larger IP packets are dropped without notice.
     pub mtu: usize,
 }
@@ -48,6 +50,8 @@ struct Party {
     flow: Flow,
     has_started: bool,
     is_confirmed: bool,
+    /// The current or next time without a CPU.
+    preemption: std::ops::Range<Duration>,
     written_bytes: usize,
     read_bytes: usize,
     completion_time: Option<Duration>,
@@ -79,6 +83,7 @@ impl Scenario {
             disorder_fraction: 0.0,
             outage: Duration::ZERO..Duration::ZERO,
             read_rate: f64::MAX,
+            max_time_slice: Duration::ZERO,
             mtu: gannet_link::MTU,
         }
     }
@@ -138,6 +143,15 @@ impl Scenario {
                 .enumerate()
                 .filter(|(_, party)| party.has_started)
             {
+                while !self.max_time_slice.is_zero() && party.preemption.end <= now {
+                    let mut draw_slice = || self.max_time_slice.mul_f64(network.random.random());
+                    let start = party.preemption.end + draw_slice();
+                    party.preemption = start..start + draw_slice();
+                }
+                if party.preemption.contains(&now) {
+                    next_time = next_time.min(party.preemption.end);
+                    continue;
+                }
                 if party.flow.role == Role::Server {
                     party.flow.set_sharer_counts(sharer_counts, now);
                 }
@@ -195,6 +209,7 @@ impl Party {
             flow: Flow::new(role),
             has_started: role == Role::Client,
             is_confirmed: false,
+            preemption: Duration::ZERO..Duration::ZERO,
             written_bytes: 0,
             read_bytes: 0,
             completion_time: None,

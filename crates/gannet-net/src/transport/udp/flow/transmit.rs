@@ -397,7 +397,10 @@ impl Flow {
             return limit;
         }
         // Until the link is measured, the limit grows with the bytes delivered, as in slow start.
-        limit.min(first_flight_bytes + self.send_buffer.get_acknowledged_offset() as usize)
+        // A server's first flight may have waited for validation, so on an unshared link a second follows it.
+        let has_second_flight = self.role == Role::Server && !self.controller.is_link_shared();
+        let initial_bytes = (1 + usize::from(has_second_flight)) * first_flight_bytes;
+        limit.min(initial_bytes + self.send_buffer.get_acknowledged_offset() as usize)
     }
 
     /// Returns whether `byte_count` more bytes stay below the limit for an unvalidated address.

@@ -191,21 +191,22 @@ impl Dialer {
         }
     }
 
-    /// Opens TCP and UDP together. TCP sends only if UDP has failed or is a round trip late.
-    /// A shorter wait duplicates first flights on a shared uplink, where the answer is only queued.
+    /// Opens TCP and UDP together. TCP sends only on a local network, or if UDP has failed or is a round
+    /// trip late. A shorter wait duplicates first flights on a shared uplink, where the answer is only queued.
     async fn race_protocols(&self) -> Result<Established, TransportError> {
         let start_time = Instant::now();
         let mut dial = pin!(tcp::dial_any(self.addresses.clone()));
-        if let Ok(stream) = timeout(LOCAL_NETWORK_RTT, &mut dial).await {
-            return self.run_tcp_attempt(stream?).await;
-        }
         if self.prefers_tcp
             && let Ok(stream) = timeout(PREFERRED_TCP_TIMEOUT, &mut dial).await
         {
             return self.run_fallback_attempt(stream?).await;
         }
-        let udp_failed = Notify::new();
+        let (udp_failed, found_local_network) = (Notify::new(), Notify::new());
         let mut tcp_attempt = pin!(async {
+            if let Ok(stream) = timeout(LOCAL_NETWORK_RTT, &mut dial).await {
+                found_local_network.notify_one();
+                return self.run_tcp_attempt(stream?).await;
+            }
             let stream = dial.await;
             let delay = start_time
                 .elapsed()
@@ -215,6 +216,8 @@ impl Dialer {
         });
         tokio::select! {
             biased;
+            outcome = &mut tcp_attempt => return outcome,
+            () = found_local_network.notified() => {}
             outcome = self.run_udp_attempt() => match outcome {
                 Err(error) if error.is_retryable() => udp_failed.notify_one(),
                 Err(error) => return Err(error),
@@ -224,7 +227,6 @@ impl Dialer {
                     return Ok(established);
                 }
             },
-            outcome = &mut tcp_attempt => return outcome,
         }
         tcp_attempt.await
     }
@@ -245,7 +247,7 @@ impl Dialer {
 
     async fn run_udp_attempt(&self) -> Result<(Established, udp::PathMonitor), TransportError> {
         let (attempt, monitor) =
-            udp::start_attempt(self.addresses[0], &self.identity, self.pin, &self.counters)?;
+            udp::start_attempt(self.addresses[0], &self.identity, self.pin, &self.counters).await?;
         Ok((self.early_data.clone().run_attempt(attempt).await?, monitor))
     }
 

@@ -38,13 +38,15 @@ pub(super) use socket::Socket;
 use stream::Source;
 
 /// Starts the client's handshake with the server at `address`, which must hold `pin`.
-pub(super) fn start_attempt(
+/// It yields before it sends, so that a TCP connection accepted during the key agreement can cancel it.
+pub(super) async fn start_attempt(
     address: SocketAddr,
     identity: &Identity,
     pin: PeerKey,
     counters: &ByteCounters,
 ) -> Result<(Attempt, PathMonitor), TransportError> {
     let (initiator, request, early_key) = Initiator::start(identity, pin, PROLOGUE)?;
+    tokio::task::yield_now().await;
     let local_address = match address {
         SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
         SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),

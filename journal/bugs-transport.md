@@ -10,4 +10,5 @@
 | A path MTU below 1,260 let the handshake pass and then dropped every full packet. | Review. It has a virtual-time test. |
 | The connection of a client whose link went down counted as sharing that link until it timed out. | Review. |
 | The first QUIC comparison gave its server a default socket buffer and showed p99 of up to 24 floors. | Repeating one class alone. Those figures were discarded. |
+| After one burst of loss the rate fell to a tenth, and the decaying estimate was then taken for 15% random loss. | A trace of the controller behind a policer. |
 | A client that acknowledged packets while padding its first flight exceeded the datagram size. | The `transport_flow` fuzz target. |

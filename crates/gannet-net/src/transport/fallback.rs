@@ -11,7 +11,7 @@ use std::{
 
 use tokio::{
     sync::SetOnce,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{ByteCounters, udp::Throttling};
@@ -20,8 +20,8 @@ use super::{ByteCounters, udp::Throttling};
 const MAX_UDP_RESET_COUNT: u32 = 3;
 /// A connection that is reset within this time is short-lived.
 const SHORT_LIFETIME: Duration = Duration::from_secs(10);
-/// A trial of TCP fails below this part of UDP's throughput. The margin covers slow start.
-const MIN_TRIAL_THROUGHPUT_FRACTION: f64 = 0.6;
+/// After each count of periods, TCP must have averaged this part of UDP's throughput. The margins cover slow start.
+const TRIAL_CHECKPOINTS: [(u32, f64); 2] = [(1, 0.6), (4, 0.85)];
 /// Each failed trial multiplies the throttled periods before the next one by this.
 const TRIAL_BACKOFF_FACTOR: u32 = 8;
 
@@ -117,14 +117,24 @@ impl Fallback {
     }
 }
 
-/// Returns whether the TCP connection with `counters` moves about as much as `baseline` in one period.
+/// Returns whether the TCP connection with `counters` keeps up with `baseline`.
 async fn run_trial(baseline: Throttling, counters: &ByteCounters) -> bool {
     let count_bytes = || counters.get_bytes_sent() + counters.get_bytes_received();
-    let initial_bytes = count_bytes();
-    sleep(baseline.period).await;
-    let tcp_bytes = count_bytes() - initial_bytes;
-    tracing::debug!(tcp_bytes, ?baseline, "compared TCP with throttled UDP");
-    tcp_bytes as f64 > MIN_TRIAL_THROUGHPUT_FRACTION * baseline.delivered_bytes as f64
+    let (start_time, initial_bytes) = (Instant::now(), count_bytes());
+    for (period_count, min_fraction) in TRIAL_CHECKPOINTS {
+        sleep_until(start_time + period_count * baseline.period).await;
+        let tcp_bytes = count_bytes() - initial_bytes;
+        let udp_bytes = u64::from(period_count) * baseline.delivered_bytes;
+        if tcp_bytes as f64 <= min_fraction * udp_bytes as f64 {
+            tracing::debug!(
+                tcp_bytes,
+                udp_bytes,
+                "TCP is slower or idle; returning to UDP"
+            );
+            return false;
+        }
+    }
+    true
 }
 
 #[cfg(test)]
@@ -173,8 +183,8 @@ mod tests {
         let mut fallback = Fallback::default();
         for (tcp_bytes, expected_lifetime, expected_limit) in [
             (500, BASELINE.period, 8),
-            (0, BASELINE.period, 64),
-            (900, BASELINE.period + UDP_RETRY_DELAY, 1),
+            (3000, 4 * BASELINE.period, 64),
+            (3600, 4 * BASELINE.period + UDP_RETRY_DELAY, 1),
         ] {
             let lifetime = measure_tcp_lifetime(&mut fallback, tcp_bytes).await;
             assert_eq!(lifetime, expected_lifetime);

@@ -295,7 +295,6 @@ impl RateController {
         gain = gain.max(MIN_GAIN) / (1.0 - self.base_loss_fraction);
         // An equal increment for every flow moves their rates toward equal shares.
         let increment = PACKET_BYTES / sample.rtt.max(control_rtt);
-        self.has_seen_congestion |= interval.is_overshoot;
         let has_loss = excess_loss_fraction > 0.0 || interval.is_overshoot;
         if queue_fraction > TARGET_QUEUE_FRACTION / 2.0 || has_loss {
             self.empty_queue_start = None;

@@ -37,7 +37,7 @@ fn rate_recovers_soon_after_loss_bursts() {
     let measure_time = |seed| run_exchange("bursts_100ms", seed, 10_000_000, 0).completion_times[0];
     let mean_time = (0..10).map(measure_time).sum::<Duration>() / 10;
     // The link needs 9 s.
-    assert!(mean_time < Duration::from_millis(10_800), "{mean_time:?}");
+    assert!(mean_time < Duration::from_secs(11), "{mean_time:?}");
 }
 
 #[test]

@@ -175,8 +175,92 @@ a short probe. A live connection is instead replaced every 10 minutes, which cos
 In two storms of 240 devices, no connection fell back wrongly. The plain one started no probe. With 10% loss on every link, and huts of four
 devices on 22 kbit/s, there were six.
 
+## Field links
+
+**Problem.** The protocol had met only delay, a tail-drop queue and independent loss. `gannet_link::list_field_links` now has 16 links
+of about 10 Mbit/s with one impairment each. `compare_transports field CANDIDATE` runs them with real sockets, and the flow simulation
+in virtual time; on idle cores the two agree within 7%. Mean seconds, one run each, without the change of protocol below:
+
+| Link | 30 kB down: before / after / TCP | 1 MB down | 10 MB up |
+|---|---|---|---|
+| `policer_16k` | 0.11 / 0.11 / 0.22 | 1.48 / 1.12 / 1.05 | 11.2 / 11.0 / 8.6 |
+| `policer_500k` | 0.11 / 0.11 / 0.22 | 0.94 / 0.59 / 0.66 | 8.3 / 8.2 / 8.1 |
+| `policer_far` | 1.22 / 1.22 / 2.61 | 2.11 / 2.11 / 5.63 | 14.0 / 12.5 / 14.5 |
+| `shaper` | 0.11 / 0.11 / 0.22 | 0.84 / 0.64 / 0.65 | 8.2 / 8.1 / 8.1 |
+| `udp_policer` | 0.23 / 0.23 / 0.22 | 8.60 / 8.47 / 1.05 | 84.3 / 84.2 / 8.5 |
+| `udp_shaper` | 0.20 / 0.20 / 0.22 | 8.36 / 8.36 / 1.05 | 84.0 / 84.0 / 8.5 |
+| `bursts_10ms` | 0.14 / 0.16 / 0.30 | 1.02 / 0.98 / 1.36 | 9.8 / 9.2 / 9.0 |
+| `bursts_100ms` | 0.22 / 0.23 / 0.39 | 1.22 / 1.16 / 1.43 | 11.0 / 10.3 / 10.8 |
+| `bursts_far` | 1.54 / 1.62 / 4.11 | 2.76 / 2.75 / 8.99 | 14.8 / 13.4 / 17.2 |
+| `handover_100ms` | 0.14 / 0.14 / 0.28 | 1.07 / 1.04 / 1.22 | 8.1 / 7.8 / 7.8 |
+| `handover_1s` | 0.34 / 0.32 / 0.70 | 1.47 / 1.50 / 1.53 | 9.5 / 9.5 / 10.6 |
+| `slots_8ms` | 0.08 / 0.08 / 0.13 | 0.97 / 0.99 / 0.96 | 8.5 / 8.5 / 8.4 |
+| `slots_40ms` | 0.21 / 0.21 / 0.37 | 1.26 / 1.21 / 1.29 | 8.9 / 8.9 / 8.7 |
+| `slots_far` | 1.49 / 1.50 / 3.24 | 2.61 / 2.61 / 7.11 | 11.4 / 11.3 / 14.8 |
+| `reorder_some` | 0.12 / 0.12 / 0.23 | 0.94 / 0.94 / 1.08 | 8.5 / 8.5 / 8.5 |
+| `reorder_all` | 0.17 / 0.16 / 0.28 | 1.13 / 1.09 / 1.18 | 8.9 / 8.8 / 9.1 |
+
+The guess was that reordering and handovers would be the worst. They were level with TCP. There were four gaps, and each fix's gain by
+itself is from the simulation:
+
+| Gap | Fix | Gain |
+|---|---|---|
+| A policer drops without queueing, so the jump to the line rate lasted two round trips and lost 90%. | A jump that loses over 40% falls to the delivery rate. | 1 MB on `policer_16k`: 1.47 → 1.29 s, bytes sent 2.78 → 1.89 times the payload |
+| The loss estimate decayed over 2 round trips, and halved the rate again in each. One burst took it to a tenth. | Forget a loss that has evidently ended. | 10 MB on `bursts_100ms`: 11.3 → 10.3 s. 1 MB on `shaper`: 0.86 → 0.65 s |
+| A pacer that waited for a CPU lost all but 2 ms of tokens. Found because a run beside a build was 20% slower. | 10 ms of tokens, up to 16 packets. | With time slices of up to 12 ms, at 10 Mbit/s and 20 ms: 1.33 → 1.10 floors. Nothing at 100 Mbit/s. |
+| A limit on UDP alone | A trial of TCP, below | 84 → 11.5 s |
+
+| Rejected | Result |
+|---|---|
+| Forget loss without waiting half a round trip | 8 flows on a shallow queue drop 10.9% instead of 8.7% |
+| Also restore the rate from before the loss | They drop 13.7%, and nothing gains |
+| End the startup gain after an overshoot | No gain; camps with 4 ms slots have p99 1.87 instead of 1.76 |
+| 10 ms of tokens without the cap | 1.34 → 1.09 floors at 100 Mbit/s, but 2.4 → 5.3 at 200 Mbit/s with a 32-packet queue |
+
+Sharing did not change: `compare_transports fairness` gives a UDP flow 29 to 64% beside CUBIC (33 to 56% before) and 18 to 32% beside BBR (17 to 28%).
+
+**Not fixed.** Aggregation inflates the capacity estimate. A ship's link with slots of 125 ms overflows by 40% of its bytes, and its p99
+is 1.57 floors instead of 1.20.
+
+## Throttled UDP
+
+| Option | Verdict |
+|---|---|
+| Measure TCP with padding while UDP continues | Spends metered bytes, and needs a new message. Not built. |
+| Move every long transfer to TCP | Costs each ship's download a reconnection and slow start. Not built. |
+| **Try TCP with the real transfer when the rate is far below the first packets' capacity** | Built. It reuses the resumption after a cut. |
+
+The sender must judge, because only a server knows how many downloads share an address, and whether it has data waiting. That costs one
+flag bit. A sync that uploads a 10 MB file and a clone of it, through a real relay in a debug build, one run each, in seconds:
+
+| Link | `udp` | `auto` | `tcp` |
+|---|---|---|---|
+| `udp_policer` | 84 (transport alone) | 11.5, 11.4 | 8.8, 8.6 |
+| `udp_shaper` | 84 (transport alone) | 11.5, 11.5 | 8.6, 8.6 |
+| `policer_16k` | 11.2, 11.4 | 9.5, 9.7 | 8.7, 8.7 |
+| `shaper` | 8.3, 8.2 | 8.3, 8.3 | 8.2, 8.2 |
+| `slots_40ms` | 9.1, 9.1 | 9.5, 9.4 | 9.0, 8.9 |
+| `handover_1s` | 11.3, 10.7 | 10.2, 10.0 | 9.9, 10.6 |
+| UDP's source port changes every 4,000 datagrams | | 9.5, 9.3 | 8.7, 8.6 |
+| An outage of 8 s in the upload | | 17.8 | 28.1 |
+| An outage of 30 s, which ends the connection | | 39.8 | 39.3 |
+
+`auto` changed to TCP in the first six rows, so a needless change costs up to 4% here. None of 8,800 simulated exchanges on the
+storm's link classes counted as throttled. A transfer shorter than one period still runs at UDP's rate.
+
+## Two delays on short round trips
+
+A trace of a 19 kB answer at 15 ms showed both. UDP waited 1 ms for a local TCP connection, which timer rounding made 2 to 4 ms; it now
+starts at once, and a LAN that is slower than the key agreement costs the server one abandoned handshake. And a server whose answer
+was ready only after its first ping stopped at 10 packets for another round trip; on an unshared link it now sends 20.
+
+The second alone takes the simulation's airport median from 0.995 to 0.969 floors, and iridium's from 0.976 to 0.956. With both, in three
+alternating runs of 100 `desk` devices, the simulated ones went from 1.07–1.14 to 0.90–0.97 floors at the median, and from 1.77–1.78 to
+1.51–1.55 at worst. Full devices' median did not move (1.39–1.57, then 1.41–1.44). 800 devices on ships, over three seeds, had p99 of
+1.84, 1.91 and 1.73 before every change of these three sections, and 1.77, 1.79 and 1.75 after: no difference. Their worst sites
+download about twice the floor's bytes.
+
 ## Not tested
 
-No real radio link was available. Wi-Fi aggregation and token-bucket policers can make the first train look faster than the link; the jump is
-capped at 640 KiB per round trip for that reason.
+No real radio link was available, and no machine was really suspended; an outage that outlasts the connection stands in for that.
 With a queue of 3% of a round trip, one flow takes 74% beside CUBIC's 8% in the simulator.

@@ -60,3 +60,59 @@ the transport and the relay, as the simulated devices show:
 - **Starting the trees and the block store 5 ms later**, to leave both cores to the first flight. It left after 6.3 ms instead of 7.0 for `office`,
   and 13.7 instead of 13.0 for `desk`.
 - **Growing malloc arenas by 8 MiB** (`M_TOP_PAD`), since one `desk` sync made 993 `mprotect` calls. The median was 45 ms against 44.
+
+## A second pass
+
+Single homes were synced over one emulated link, 15 to 31 alternating runs each, at a load average of about 20.
+
+**The timeline**, in ms since the parent's `spawn`, for 76 repositories at a round trip of 15 ms, with a 19 kB answer:
+
+| Loaded | Arguments parsed | History open | Handshake sent | First flight | Last data | "Synced" | Exit |
+|---|---|---|---|---|---|---|---|
+| 3.1 | 4.3 | 7.3 | 12.0 | 17.2–19.9 | 52.5 | 62.5 | 71.3 |
+
+An answer above the amplification limit ends two round trips after the handshake at best, which is the whole floor. So the 12 ms before the
+handshake and the 10 ms after the last data are the excess, where 1.5 floors allow 16 ms for both. The 10 ms are two fsyncs and the changed trees, at about 1 ms each.
+
+| Change, switched off by itself in one build | Gain |
+|---|---|
+| Load half of the states on the second core | 2.5 to 3.0 ms to "synced" with 76 repositories; none with 7 |
+| Open the block store after the states and the trees | 2.1 ms; none with 7 |
+| Open a tree when its operations are submitted, not when they are durable | 1.8 to 2.2 ms |
+| All three | 2.0 to 2.7 ms, since they compete for the same two cores |
+| Close the trees in parallel | Exit after 72 ms instead of 87 when five indexes checkpoint; nothing otherwise |
+| No wait for a local TCP connection ([transport](transport.md)), measured as `GANNET_TRANSPORT=udp` | 2.9 ms with 8 repositories |
+
+The command also opened every repository's tree to look for conflicts once any had changed; `--json`, and so the benchmark, never did.
+The generator's homes now have a block store, as any device that has synced before does.
+
+| Median over the floor, with the transport's and the relay's changes of the same time | Before, four runs | After, three runs |
+|---|---|---|
+| `office` | 1.22, 1.27, 1.25, 1.18 | 1.15, 1.34, 1.19 |
+| `background` | 1.39, 1.45, 1.39, 1.38 | 1.30, 1.37, 1.32 |
+| `desk` | 1.80, 2.18, 1.78, 1.55 | 1.59, 1.93, 1.77 |
+
+Only `background` differs by more than the noise. Maxima say nothing here, since simulated devices reached 3 to 10.
+
+### Why a small sync's process became slower
+
+Builds of four commits, on loopback with 8 repositories, in ms:
+
+| | 359f9f1 | bf1896a | d309473 | b6bc375 |
+|---|---|---|---|---|
+| 755 new files: "synced", exit | 27.1, 30.0 | 27.1, 30.0 | 25.3, 33.2 | 25.1, 33.7 |
+| 650 updates in five repositories | 34.4, 38.2 | 35.7, 39.7 | 29.4, 81.9 | |
+| Its fsyncs and written MB | | 2, 0.5 | 22, 11.4 | |
+
+Before d309473, the deferral lasted until a bare sync ended, so the index write was left to the next command. Since then the sync does it, after "synced".
+That is kept, since `status` would otherwise pay. [Smaller pages](tree-index.md#an-external-sort-and-smaller-pages) make it cheaper: on
+newly built indexes the second row took 45 ms and 1.8 MB, partly because no log reached the length for a checkpoint.
+
+### Wrong guesses
+
+- **The descriptor table.** Linux can wait for an RCU grace period when a threaded process passes 64 descriptors. A small sync peaks at 57, and the
+  `open` calls that returned 64 and 128 in a catch-up took under 0.01 ms.
+- **Opening the history store beside the handshake**: 57.2 ms against 57.5, and 63.0 against 61.6.
+- **Starting the writer thread and the pool during the first round trip**: 58.9 ms against 58.7.
+- **clap's deferred subcommands**: 35 fewer page faults and no measurable time.
+- **Allocators**: 67.6 ms with mimalloc against 66.7, and 122 ms with glibc on transparent huge pages.

@@ -14,7 +14,7 @@ That layout was rejected on those figures and not built.
 - **Tombstones make it order-independent.** An operation names a bounded subset of heads, so a change can arrive before the version that it
   supersedes. A name that matches nothing is kept. Most such names belong to a version that was superseded twice and never
   match, so above 32 they move out of the page, and the depth in each name tells when they need not be read.
-- **Pages of about 50 paths, one row each**, with a checksum, because a wrong state could delete a user's file.
+- **Pages of about 50 paths (now 30), one row each**, with a checksum, because a wrong state could delete a user's file.
 - **The index may lag by 128 operations**, which readers replay in memory. A commit then never writes it, so SQLite's checkpoint
   fsyncs stay out of the commit's p99.
 - **A revocation that changes an indexed operation rebuilds everything**, 0.65 s for 300,000 operations. It is rare, and undoing
@@ -113,7 +113,7 @@ The first and the last build, alternately:
 
 Returning is at its time target with no margin, and Uniform still misses it. The tree takes about 40% of the CPU time, half of that in writing
 each page twice through SQLite's write-ahead log. The largest repository arrives last, and its final write runs on one core.
-Sorted runs on disk would remove both, and were not built.
+Keeping the index itself as sorted runs would remove both, and was not built.
 
 ## What did not help
 
@@ -125,3 +125,39 @@ Sorted runs on disk would remove both, and were not built.
   was 0.2 to 1.1 s slower. Not adopted. Fixed mmap and trim thresholds changed nothing.
 - **Running a single repository's update on the thread pool**, so that fewer allocator arenas grow. Returning took 1.77–2.20 s and 111–128 MB
   against 1.81–2.10 s and 110–137 MB. Not adopted.
+
+## An external sort, and smaller pages
+
+The load average was about 20 throughout, and the first build took about a fifth longer than above. Both shapes still saturate
+two cores while data arrives.
+
+**Roofline.** Of Returning's 3.7 CPU seconds, the session took 24%, the history writer 17%, the socket 8% and the tree 44%. Decryption and content hashes,
+which no layout avoids, are 11 of those 44 points. A free index would thus give two thirds of the time. In Uniform the tree took 60%, nearly all on one thread,
+which ran alone for the last second.
+
+| Each row adds one change; medians of 5 alternating runs | Returning: "synced", exit, s | MB | Uniform: "synced", exit, s | MB |
+|---|---|---|---|---|
+| Before | 1.96, 2.23 | 117 | 2.54, 2.79 | 109 |
+| Runs of 8,192 paths that spill to a file; a new path's entry is copied as bytes; trees close in parallel | 1.99, 2.23 | 92 | 1.97, 2.32 | 75 |
+| Pages of one SQLite leaf; 16 MiB of runs in memory instead of 8; a 4 MiB cache for the history writer | 1.90, 2.10 | 91 | 2.06, 2.28 | 82 |
+| Slowest "synced" of the first and the last row | 2.56 and 2.02 | | 2.64 and 2.38 | |
+
+- The cache alone saved about 10 MB in Returning. The page size alone cut its written bytes from 409 to 369 MB and its indexes from 162 to 150 MB.
+- Comparing a path with an empty string cost 1.2% of all CPU time in each of two places, inside `memcmp`. An empty Rust string has a dangling pointer,
+  and glibc's masked load from it is presumably the cost. With the second fixed, and no overlay lookup per path, Uniform's "synced" went from
+  1.95–2.07 s to 1.93–2.05 s, against 2.40–2.59 s for the first build. In a quieter minute it took 1.54 s, and 1.77 s until exit.
+- Zipf is unchanged: 1.11–1.21 s against 1.11–1.22 s. With 3 million operations it went from 10.9 s and 180 MB to 10.0 s and 116 MB (one run each).
+- **Returning gained memory and almost no time.** Under the load generator, at a load of 21 to 27, it took 1.97, 2.52 and 2.90 s and 94 to 98 MB, against 2.10, 2.33 and 2.39 s and
+  120 to 123 MB. Four direct runs of the same build then took 1.86 to 2.26 s.
+
+What remains in Uniform is serial: 0.3 s of replay after the last byte, 0.6 s for the write and 0.2 s for the checkpoint. BLAKE3 over short inputs is 21% of its CPU time.
+
+These did not help:
+
+| Option | Result |
+|---|---|
+| SQLite pages of 16 KiB; 64 KiB | Uniform exits 0.2 s; 0.3 s sooner. With 16 KiB, Returning writes 510 MB instead of 409 |
+| Tree pages of 2 to 4 kB on SQLite pages of 8 KiB | Returning writes 534 MB |
+| Merging the runs on a second thread | Uniform 2.00 s against 1.95, and 1.48 against 1.54, for more CPU time |
+| No tree checkpoint until exit; an 8 MiB cache for the tree's writer; four prefetched trees; runs of 4,096 paths | Within the noise of two runs |
+| mimalloc 2, preloaded | The same time, and 134 to 140 MB against 117 to 121 |

@@ -29,7 +29,7 @@ back, and Tokio woke the second worker whenever a connection's task woke itself.
 |---|---|---|
 | Short steps on the reactor, with a cache of index rows and `RWF_NOWAIT` reads | Not paired. With the next row, 250 to 332 with changes and 768 to 933 unchanged. | Yes |
 | One single-worker runtime per core, with `SO_REUSEPORT` | 369 to 435 with changes, 894 to 1,038 unchanged. Both rows: overload 21.7 to 16.8 CPU s, but 272 to **325 MB**. | Yes |
-| Pooled receive buffers, send buffers in pages, 16 KiB of initial read-ahead, no second queued frame, reused packet buffers | Together, 325 to 288 MB and no CPU change. Not measured apart. | Yes |
+| Pooled receive buffers, send buffers in pages, 16 KiB of initial read-ahead, no second queued frame, reused packet buffers | Together, 325 to 288 MB and no CPU change. [Each by itself](#the-five-buffer-changes-apart). | Yes |
 | `block_in_place` for every cache miss | The least CPU time (6.4 against 6.7 s side by side), but 304 against 212 MB | Only as a fallback |
 | Cold steps on the pool, and downloads on the reactor until a miss (`poll_cached_frame`) | The other side of the previous row | Yes |
 | One glibc arena per core (commit ffac2ac) | 288 to 200 MB, but 7% of the time in arena locks, and an office p99 of 0.3 to 3.4 s | No |
@@ -71,9 +71,78 @@ The overload at scale 1, with valid timings, took 998 MB.
 
 In the table, the target of 500 was met in one run of four. CPU time per served byte has hardly changed. The saturated run still exceeds 1 GiB.
 
+## The fixed cost of an isolated sync
+
+At `b2411c3` an unchanged sync took 1,170 µs and one with changes 2,990 µs, with 20 of the machine's 32 cores busy.
+
+The roofline counts four X25519 agreements and one key generation, three signatures of one key in a batch, 90 hashes, 66 kB of AES-GCM and one fsync.
+Its figures are estimates for warm caches, except the fsync, which a loop of `pwrite` and `fdatasync` measured. The shares are from
+`perf record -e cpu-clock --call-graph dwarf`. "Before" mixes in the syncs of the benchmark's second device, which pushes 500 operations.
+"After" has only the measured syncs, and lacks the deferred `BEGIN` below.
+
+| Part of a sync with changes | Roofline, µs | Before, % | After, % | After, µs of 2,300 |
+|---|---|---|---|---|
+| Handshake | 150 | 7 | 10 | 220 |
+| Signatures and hashes | 110 | 10 | 7 | 170 |
+| Socket calls, with record encryption | 160 | 15 | 20 | 470 |
+| Sleeps and wake-ups of the reactor and the writer | 0 | 13 | 13 | 290 |
+| Log write and fsync | 220 | 14 | 10 | 230 |
+| SQLite, admission and the log's lock | 20 | 19 | 13 | 290 |
+| Reading and encoding 500 operations | 30 | 4 | 7 | 150 |
+| Session, driver, block link and tasks, none above 3% | 60 | 18 | 20 | 480 |
+| Total | 750 | | | |
+
+An unchanged sync is about 27% handshake, 26% socket calls, 14% sleeps and 33% session, driver and tasks. Most of this code runs once per sync, and no
+function outside X25519 and the scheduler takes more than about 2%. The probable cause of the distance to the roofline is cold caches; the machine has no hardware counters to confirm it.
+
+Runs in turn differ by 10%, so the builds ran at the same time with their relays on the same two cores. Three copies of one build then differ by up to 3%.
+
+| Change | Syncs per CPU-second with changes, without and with it | Unchanged | Kept |
+|---|---|---|---|
+| Index up to 64 segments at once (the backlog) | 394 to 425, 377 to 418 | | Yes |
+| Preallocate 256 KiB of log. An append and fsync of 10 kB takes 217 instead of 324 µs, and 223 with 1 MiB. | 399 to 429, 416 to 442 | | Yes |
+| One signature batch for all repositories of a step | 419 to 429, 421 to 442 | | Yes |
+| A deferred, cached `BEGIN`, measured with the write of `history.length` | 445 to 452, 421 to 431 | | Yes |
+| `TCP_DEFER_ACCEPT`, and no confirmation without early data: three wake-ups instead of five | 379 to 374, 356 to 372, 399 to 403 | 1,023 to 1,029, 962 to 1,062, 930 to 977 | Replaced by the next |
+| `TCP_DEFER_ACCEPT`, and a delayed request and confirmation: two wake-ups | 399 to 397, 399 to 420 | 1,062 to 1,174, 930 to 1,112 | Yes |
+| Compute the static X25519 public key once | Not paired | 2% of the profile | Yes |
+| First writes of 64 KiB | 394 to 378, 426 to 385 | | No |
+| Fat LTO with one codegen unit, which about doubles the build time | 399 to 414, 329 to 356, 349 to 363 | 930 to 993, 884 to 944, 968 to 1,046 | No |
+| **All that were kept** | 354 to 452, 347 to 431 | 860 to 1,037, 950 to 1,114 | |
+| The same, each relay on its own cores | 376 to 475, 392 to 481 | 1,001 to 1,219, 1,091 to 1,203 | |
+| The same, in turn | 364 to 438, 385 to 423, 379 to 445 | 1,075 to 1,029, 1,235 to 1,120, 1,042 to 1,066 | |
+
+The target of 500 is still missed on this busy machine. The costs:
+
+- A sync on loopback takes 0 to 2 ms longer, since its handshake no longer overlaps the preparation of its first flight.
+- The overload at scale 0.15, in four pairs in turn, gains nothing: 9.0, 10.0, 13.0, 12.6 against 9.8, 11.6, 13.3, 12.4 CPU s, at 125 to 136 MB. The writer is a tenth of that, and fell by 9%.
+  The office's p99 was 186, 187, 199, 197 against 192, 195, 264, 208 ms; the cause was not found. The kernel counted 197 instead of 121 MB as written.
+- The backlog broke the load generator, which checks acknowledgements in the running relay's index. `Follower` replays the unindexed commits in memory instead.
+
+Not built:
+
+- Keeping the log open instead of opening it for each lock saves 1.4%, but the relay would acknowledge writes to a deleted file.
+- Committing on the reactor saves at most 7%, but a slow disk would stop all of that reactor's connections.
+- Caches of decompressed keys or of the static X25519 secret save about 1% each, and only for a device that returns soon.
+- curve25519-dalek's AVX-512 backend is selected when compiling. All of its scalar multiplication is 3%.
+
+The wrong guess was that wake-ups dominate. Removing three of five gained 10 to 20% of an unchanged sync, and keeping the cores from halting gained nothing.
+
+## The five buffer changes apart
+
+The overload at scale 0.2 for 15 s, with one change undone at a time in the relay, two runs each. 18 runs of one build took 161 to 171 MB and 11.6 to 13.9 CPU s.
+
+| Undone | Peak RSS, MB | CPU s |
+|---|---|---|
+| Nothing | 165, 167 | 14.8, 14.2 |
+| Pooled receive buffers | 166, 162 | 14.4, 14.0 |
+| Send buffers in pages | 195, 180 | 14.7, 13.7 |
+| 16 KiB of initial read-ahead | 182, 179 | 14.3, 14.1 |
+| No second queued frame | 165, 171 | 14.1, 13.2 |
+| Reused packet buffers | 166, 172 | 14.9, 14.1 |
+
 ## What remains
 
-- A sync with changes: the store's writer is a third (fsync 12%, writes 6%, SQLite about 8%), cryptography 15%, and nothing else above 7%.
 - The normal rate: about 1,600 sleeps a second for 12 devices a second, with 22% in `epoll_wait` and 20% in `sendmsg`, half of which wakes the
   link emulator. Slow links are paced one packet at a time. Longer trains would cost queueing on shared links, and were not tried.
 - The saturated heap, of 923 MB: repository states and their snapshots about 240, send buffers 122, session frames 81, TCP records 68,

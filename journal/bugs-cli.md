@@ -18,3 +18,7 @@
 | A full scan of the daemon that overlapped the start of an `rm -r` committed its first deletions, here 4 of 500, since only events were debounced. | One failure of `daemon::a_mass_deletion_waits_for_confirmation` under load |
 | `verify` printed "0 errors" after a pack was deleted or truncated, even with the only copy in it, because opening the store had already dropped its blocks. It now reports every root that waits for a repair. | Review, then `files::lost_content` |
 | The daemon's full scans did not count recent deletions, so the retry after a held deletion could commit it. | Review, then `daemon::full_scan_counts_recent_deletions_toward_a_mass_deletion` |
+
+**A commit deferred a file that the test had closed, in tests only.** `pending_content_is_named_and_never_printed` failed once in 16 loaded runs: the second device received no operation.
+A stale state on the relay was the first suspect. A probe with 24 threads on 6 loaded cores showed instead that the first device had warned "still being written", in 4 of 5,760 syncs, and never a stale answer.
+A parallel test's child inherits the open file and holds it until its `exec`. `spawn_child` now waits for each `exec` before the next start; the probe then had 0 in 4,800. No assertion changed.

@@ -4,7 +4,9 @@ use std::{fs, process::Stdio};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Environment, Process, assert_converged, generate_bytes, sync_all};
+use crate::harness::{
+    Environment, Process, assert_converged, generate_bytes, spawn_child, sync_all,
+};
 
 fn get_fields<'a>(list: &'a Value, field: &str) -> Vec<&'a str> {
     list.as_array()
@@ -218,12 +220,8 @@ fn a_closed_stdout_ends_the_command_silently() {
     alice.write_file("scan.bin", generate_bytes(1, 3_000_000));
     alice.run_ok(&["init"]);
     alice.commit();
-    let mut child = alice
-        .build_command(&["cat", "scan.bin"])
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .unwrap();
+    let mut command = alice.build_command(&["cat", "scan.bin"]);
+    let mut child = spawn_child(command.stdout(Stdio::piped()).stderr(Stdio::piped())).unwrap();
     drop(child.stdout.take());
     let output = child.wait_with_output().unwrap();
     assert_eq!(

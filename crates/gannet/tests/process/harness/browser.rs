@@ -45,11 +45,8 @@ impl Browser {
         if rustix::process::geteuid().is_root() {
             command.arg("--no-sandbox");
         }
-        let mut child = command
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
+        let mut child =
+            super::spawn_child(command.stdin(Stdio::piped()).stdout(Stdio::piped())).unwrap();
         let responses = BufReader::new(child.stdout.take().unwrap());
         let mut browser = Self {
             child,

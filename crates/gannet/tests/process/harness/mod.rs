@@ -19,7 +19,7 @@ mod relay;
 
 use std::{
     path::{Path, PathBuf},
-    process::Command,
+    process::{Child, Command, Stdio},
 };
 
 pub use gannet_testing::{TIMEOUT, copy_directory, list_files, wait_until};
@@ -31,7 +31,7 @@ pub use self::{
     device::Device,
     files::{generate_bytes, read_files},
     namespace::Namespace,
-    process::{Output, Process},
+    process::{Output, Process, spawn_child},
     relay::Relay,
 };
 
@@ -130,7 +130,13 @@ pub fn build_command() -> Command {
 /// Returns `None` unless `command` succeeds, so that a test can be skipped on a machine that lacks
 /// a tool or a permission. With `GANNET_TEST_NO_SKIP` set, as in CI, it panics instead.
 pub fn check_prerequisite(command: &[&str]) -> Option<()> {
-    let result = Command::new(command[0]).args(&command[1..]).output();
+    let result = spawn_child(
+        Command::new(command[0])
+            .args(&command[1..])
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped()),
+    )
+    .and_then(Child::wait_with_output);
     if result.as_ref().is_ok_and(|output| output.status.success()) {
         return Some(());
     }

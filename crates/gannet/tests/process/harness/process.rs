@@ -2,8 +2,9 @@
 
 use std::{
     fs,
-    io::{Seek, Write},
+    io::{self, Seek, Write},
     process::{Child, Command},
+    sync::Mutex,
     thread,
 };
 
@@ -32,6 +33,25 @@ pub struct Output {
     pub stderr: String,
 }
 
+/// Starts `command`, once every earlier child has completed its `exec`.
+///
+/// Until then a child holds the files that parallel tests had open at its fork, and a commit would
+/// defer them as still being written. [`Command::spawn`] may return before the child closes them.
+pub fn spawn_child(command: &mut Command) -> io::Result<Child> {
+    static SPAWN_LOCK: Mutex<()> = Mutex::new(());
+    let read_arguments = |process_id| fs::read(format!("/proc/{process_id}/cmdline")).ok();
+    let own_arguments = read_arguments(std::process::id());
+    let _guard = SPAWN_LOCK.lock().unwrap();
+    let mut child = command.spawn()?;
+    while child.try_wait()?.is_none()
+        && read_arguments(child.id())
+            .is_some_and(|arguments| arguments.is_empty() || Some(arguments) == own_arguments)
+    {
+        thread::yield_now();
+    }
+    Ok(child)
+}
+
 impl Process {
     /// Starts `command` with an empty stdin.
     pub fn spawn(command: &mut Command) -> Self {
@@ -49,8 +69,7 @@ impl Process {
             .stdout(stdout.reopen().unwrap())
             .stderr(stderr.reopen().unwrap());
         let description = format!("{command:?}");
-        let child = command
-            .spawn()
+        let child = spawn_child(command)
             .unwrap_or_else(|error| panic!("cannot start {description}: {error}"));
         Self {
             child,

@@ -107,7 +107,7 @@ Runs in turn differ by 10%, so the builds ran at the same time with their relays
 | `TCP_DEFER_ACCEPT`, and a delayed request and confirmation: two wake-ups | 399 to 397, 399 to 420 | 1,062 to 1,174, 930 to 1,112 | Yes |
 | Compute the static X25519 public key once | Not paired | 2% of the profile | Yes |
 | First writes of 64 KiB | 394 to 378, 426 to 385 | | No |
-| Fat LTO with one codegen unit, which about doubles the build time | 399 to 414, 329 to 356, 349 to 363 | 930 to 993, 884 to 944, 968 to 1,046 | No |
+| Fat LTO with one codegen unit, which about doubles the build time | 399 to 414, 329 to 356, 349 to 363 | 930 to 993, 884 to 944, 968 to 1,046 | Yes |
 | **All that were kept** | 354 to 452, 347 to 431 | 860 to 1,037, 950 to 1,114 | |
 | The same, each relay on its own cores | 376 to 475, 392 to 481 | 1,001 to 1,219, 1,091 to 1,203 | |
 | The same, in turn | 364 to 438, 385 to 423, 379 to 445 | 1,075 to 1,029, 1,235 to 1,120, 1,042 to 1,066 | |

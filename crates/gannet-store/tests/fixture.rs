@@ -1,4 +1,4 @@
-//! Reads a store that an earlier commit wrote, so that no change to a stored format goes unnoticed.
+//! Reads a stored copy of each format version, so that no change to a stored format goes unnoticed.
 
 mod common;
 
@@ -10,7 +10,10 @@ use gannet_store::{BlockStore, BlockStoreOptions, Store};
 use gannet_testing::copy_directory;
 use tempfile::tempdir;
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixture/version-1");
+const FIXTURE_PATHS: [&str; 2] = [
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixture/version-1"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixture/version-2"),
+];
 const REPOSITORY: &str = "6c44c94b962219401ed6cf7a493047eac11d818cb3ded0c5361d446c9c88de9a";
 const HISTORY_DIGEST: &str = "8207d2052ee166115d6a47b1367802886799b52bafbb94c20948c29486c2230b";
 const REMOTE: PeerKey = PeerKey([5; 32]);
@@ -57,55 +60,61 @@ fn read_schema(path: &Path) -> Vec<String> {
 }
 
 #[test]
-fn version_1_store_is_read_through_its_indexes() {
-    let directory = tempdir().unwrap();
-    copy_directory(FIXTURE_PATH.as_ref(), directory.path());
-    check_contents(directory.path());
-    let repository = REPOSITORY.parse().unwrap();
-    assert_eq!(
-        Store::open(directory.path())
-            .unwrap()
-            .get_checkpoint(&REMOTE, &repository)
-            .unwrap()
-            .ticket,
-        Some(TICKET)
-    );
-    let blocks = BlockStore::open(directory.path(), BlockStoreOptions::default()).unwrap();
-    let (root, _) = blocks.list_blocks(&repository, None, 1).unwrap()[0];
-    assert!(blocks.is_complete(&repository, &root).unwrap());
-}
-
-#[test]
-fn version_1_store_is_read_from_its_log_and_packs_alone() {
-    let directory = tempdir().unwrap();
-    copy_directory(FIXTURE_PATH.as_ref(), directory.path());
-    list_files(directory.path(), ".sqlite")
-        .iter()
-        .for_each(|path| fs::remove_file(path).unwrap());
-    BlockStore::repair(directory.path(), BlockStoreOptions::default()).unwrap();
-    check_contents(directory.path());
-}
-
-#[test]
-fn new_store_has_the_tables_of_an_upgraded_version_1_store() {
-    let (old, new) = (tempdir().unwrap(), tempdir().unwrap());
-    copy_directory(FIXTURE_PATH.as_ref(), old.path());
-    Store::open(new.path()).unwrap();
-    for directory in [&old, &new] {
-        BlockStore::open(directory.path(), BlockStoreOptions::default()).unwrap();
-    }
-    for name in ["history.sqlite", "blocks.sqlite"] {
+fn each_version_is_read_through_its_indexes() {
+    for fixture_path in FIXTURE_PATHS {
+        let directory = tempdir().unwrap();
+        copy_directory(fixture_path.as_ref(), directory.path());
+        check_contents(directory.path());
+        let repository = REPOSITORY.parse().unwrap();
         assert_eq!(
-            read_schema(&new.path().join(name)),
-            read_schema(&old.path().join(name))
+            Store::open(directory.path())
+                .unwrap()
+                .get_checkpoint(&REMOTE, &repository)
+                .unwrap()
+                .ticket,
+            Some(TICKET)
         );
+        let blocks = BlockStore::open(directory.path(), BlockStoreOptions::default()).unwrap();
+        let (root, _) = blocks.list_blocks(&repository, None, 1).unwrap()[0];
+        assert!(blocks.is_complete(&repository, &root).unwrap());
+    }
+}
+
+#[test]
+fn each_version_is_read_from_its_log_and_packs_alone() {
+    for fixture_path in FIXTURE_PATHS {
+        let directory = tempdir().unwrap();
+        copy_directory(fixture_path.as_ref(), directory.path());
+        list_files(directory.path(), ".sqlite")
+            .iter()
+            .for_each(|path| fs::remove_file(path).unwrap());
+        BlockStore::repair(directory.path(), BlockStoreOptions::default()).unwrap();
+        check_contents(directory.path());
+    }
+}
+
+#[test]
+fn new_store_has_the_tables_of_each_upgraded_version() {
+    for fixture_path in FIXTURE_PATHS {
+        let (old, new) = (tempdir().unwrap(), tempdir().unwrap());
+        copy_directory(fixture_path.as_ref(), old.path());
+        Store::open(new.path()).unwrap();
+        for directory in [&old, &new] {
+            BlockStore::open(directory.path(), BlockStoreOptions::default()).unwrap();
+        }
+        for name in ["history.sqlite", "blocks.sqlite"] {
+            assert_eq!(
+                read_schema(&new.path().join(name)),
+                read_schema(&old.path().join(name))
+            );
+        }
     }
 }
 
 #[test]
 #[ignore = "writes the fixture of a new format version, and prints its constants"]
 fn write_fixture() {
-    let directory = Path::new(FIXTURE_PATH);
+    let directory = Path::new(FIXTURE_PATHS.last().unwrap());
     assert!(
         !directory.exists(),
         "the fixture of a version never changes"

@@ -1,6 +1,9 @@
 //! Brings the working directory up to date with the tree.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    iter::Peekable,
+};
 
 use gannet_store::filesystem::DiskSpace;
 use rayon::prelude::*;
@@ -95,20 +98,21 @@ impl Workdir {
 impl Locked<'_> {
     pub(super) fn checkout(&self, progress: Option<ProgressCallback>) -> Result<CheckoutReport> {
         let workdir = self.workdir;
+        let tree = workdir.repository.get_tree()?;
         let Plan {
             mut tasks,
             waiting,
             mut update,
             cursor,
             has_lost_bases,
-        } = workdir.plan_checkout(&workdir.repository.get_tree()?)?;
+        } = workdir.plan_checkout(&tree)?;
         // Removals free names and space, and small files should not wait for large ones.
-        tasks.sort_by_cached_key(|task| {
-            task.entry
-                .as_ref()
-                .map(|entry| entry.size > MAX_PARALLEL_FILE_BYTES)
-        });
-        let mut report = self.run_tasks(&tasks, (!has_lost_bases).then_some(&cursor), progress)?;
+        tasks.sort_by_cached_key(|task| task.size.map(|size| size > MAX_PARALLEL_FILE_BYTES));
+        let sizes = tasks.iter().filter_map(|task| task.size);
+        let progress = ProgressCounter::new(progress.unwrap_or(&|_| {}), sizes);
+        let tasks = tasks.into_iter().map(|task| workdir.load_task(&tree, task));
+        let mut report =
+            self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
         report.waiting.extend(waiting);
 
         if has_lost_bases {
@@ -120,32 +124,34 @@ impl Locked<'_> {
         Ok(report)
     }
 
-    /// Runs `tasks`, in which removals come first and large files last. `cursor` covers every
-    /// record that will exist afterwards, if any cursor does.
+    /// Runs `tasks`, which are no part of a checkout. Removals come first and large files last.
     pub(super) fn run_tasks(
         &self,
-        tasks: &[Task],
+        tasks: impl IntoIterator<Item = Task>,
+    ) -> Result<CheckoutReport> {
+        self.run_batches(tasks.into_iter().map(Ok), None, &ProgressCounter::default())
+    }
+
+    /// `cursor` covers every record that will exist afterwards, if any cursor does.
+    fn run_batches(
+        &self,
+        tasks: impl Iterator<Item = Result<Task>>,
         cursor: Option<&TreeCursor>,
-        progress: Option<ProgressCallback>,
+        progress: &ProgressCounter,
     ) -> Result<CheckoutReport> {
         let mut report = CheckoutReport {
             root: self.workdir.root_path.clone(),
             ..CheckoutReport::default()
         };
-        let progress = ProgressCounter::new(
-            progress.unwrap_or(&|_| {}),
-            tasks.iter().map(Task::get_size),
-        );
-        let mut remaining = tasks;
-        while !remaining.is_empty() {
-            let batch;
-            (batch, remaining) = remaining.split_at(measure_batch(remaining));
+        let mut tasks = tasks.peekable();
+        while let Some(first) = tasks.next() {
+            let batch = take_batch(first?, &mut tasks)?;
             let mut update = StateUpdate::default();
             match cursor {
                 Some(cursor) => update.cover_records(cursor, false),
                 None => update.variables.push((Variable::RecordCursor, None)),
             }
-            self.run_batch(batch, update, &progress, &mut report)?;
+            self.run_batch(&batch, update, progress, &mut report)?;
         }
         Ok(report)
     }
@@ -397,13 +403,22 @@ impl Write for StagedOutput<'_> {
     }
 }
 
-/// Returns how many of `tasks`, at least one, go into the next batch.
-fn measure_batch(tasks: &[Task]) -> usize {
-    let mut total_bytes = 0;
-    let fitting = tasks.iter().take(MAX_BATCH_FILES).take_while(|task| {
+/// Returns a batch of `first` and as many of `tasks` as fit.
+fn take_batch(
+    first: Task,
+    tasks: &mut Peekable<impl Iterator<Item = Result<Task>>>,
+) -> Result<Vec<Task>> {
+    let (mut total_bytes, is_removal) = (first.get_size(), first.entry.is_none());
+    let mut fits = |task: &Task| {
         total_bytes = task.get_size().saturating_add(total_bytes);
         // Removals get their own batch: a write may need the name or the space that they free.
-        total_bytes <= MAX_BATCH_BYTES && task.entry.is_some() == tasks[0].entry.is_some()
-    });
-    fitting.count().max(1)
+        total_bytes <= MAX_BATCH_BYTES && task.entry.is_none() == is_removal
+    };
+    let mut batch = vec![first];
+    while batch.len() < MAX_BATCH_FILES
+        && let Some(task) = tasks.next_if(|task| task.as_ref().is_ok_and(&mut fits))
+    {
+        batch.push(task?);
+    }
+    Ok(batch)
 }

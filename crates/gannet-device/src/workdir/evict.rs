@@ -151,7 +151,7 @@ impl Repository {
         if !options.dry_run {
             self.unpin(pattern)?;
             if let Some(locked) = &locked {
-                let blocked = locked.run_tasks(&tasks, None, None)?.blocked;
+                let blocked = locked.run_tasks(tasks)?.blocked;
                 report.file_count -= blocked.len();
                 report.blocked.extend(blocked);
             }

@@ -267,6 +267,12 @@ struct ProgressCounter<'a> {
     total_bytes: u64,
 }
 
+impl Default for ProgressCounter<'_> {
+    fn default() -> Self {
+        Self::new(&|_| {}, std::iter::empty())
+    }
+}
+
 impl<'a> ProgressCounter<'a> {
     fn new(callback: ProgressCallback<'a>, sizes: impl Iterator<Item = u64>) -> Self {
         Self {

@@ -1,7 +1,5 @@
 //! Finds the differences between the records and the tree, and changes nothing.
 
-use std::collections::BTreeMap;
-
 use gannet_core::codec::Writer;
 
 use super::{
@@ -10,7 +8,7 @@ use super::{
     state::{StateUpdate, Variable},
     versions::LiveVersions,
 };
-use crate::{FileEntry, Result, Tree, TreeCursor, TreePath};
+use crate::{Error, FileEntry, Result, Tree, TreeCursor, TreePath};
 
 /// The paths that are looked up at once, which bounds the memory for those that need no task.
 const PAGE_LENGTH: usize = 4096;
@@ -18,7 +16,7 @@ const PAGE_LENGTH: usize = 4096;
 /// One path that a checkout must write or remove.
 pub(super) struct Task {
     pub path: TreePath,
-    /// Boxed, since a first checkout has a task per file and no record.
+    /// Boxed, since the tasks of a first checkout have no record.
     pub record: Option<Box<Record>>,
     /// `None` for a removal.
     pub entry: Option<FileEntry>,
@@ -29,9 +27,19 @@ pub(super) struct Task {
     pub has_moved_base: bool,
 }
 
+/// A [`Task`] without its record and entry, which are read again when its batch runs.
+pub(super) struct PlannedTask {
+    pub path: TreePath,
+    /// The size of the entry, or `None` for a removal.
+    pub size: Option<u64>,
+    has_record: bool,
+    has_lost_base: bool,
+    has_moved_base: bool,
+}
+
 /// What a checkout must do. Each list is in path order.
 pub(super) struct Plan {
-    pub tasks: Vec<Task>,
+    pub tasks: Vec<PlannedTask>,
     /// The selected files whose content is incomplete.
     pub waiting: Vec<TreePath>,
     /// The changes to the state that complete the checkout once the tasks have run.
@@ -63,7 +71,7 @@ impl Workdir {
     pub(super) fn plan_checkout(&self, tree: &Tree) -> Result<Plan> {
         let selection = self.repository.get_selection()?;
         let lost_bases = self.find_lost_bases()?;
-        let pending: BTreeMap<_, _> = self.state.list_pending()?.into_iter().collect();
+        let pending = self.state.list_pending()?;
         let current = (tree.get_cursor()?, selection.compute_digest());
         let stored = self.state.get_checkout_cursor()?;
         let changed_paths = match &stored {
@@ -75,7 +83,7 @@ impl Workdir {
         let is_current = stored.as_ref() == Some(&current)
             && self.state.get_variable(Variable::RecordCursor)?.is_some();
         let mut update = StateUpdate::default();
-        let (mut unchecked, mut tasks, mut waiting) = (Vec::new(), Vec::<Task>::new(), Vec::new());
+        let (mut unchecked, mut tasks, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
         let versions = LiveVersions::new(tree)?;
         let mut compare =
             |path: TreePath, record: Option<Record>, entry: Option<FileEntry>| -> Result<()> {
@@ -106,7 +114,10 @@ impl Workdir {
             };
         match changed_paths {
             Some(paths) => {
-                let mut paths: Vec<_> = paths.iter().chain(pending.keys()).collect();
+                let mut paths: Vec<_> = paths
+                    .iter()
+                    .chain(pending.iter().map(|(path, _)| path))
+                    .collect();
                 paths.sort();
                 paths.dedup();
                 for page in paths.chunks(PAGE_LENGTH) {
@@ -125,12 +136,17 @@ impl Workdir {
             tasks.binary_search_by(|task| task.path.cmp(path)).is_ok()
                 || waiting.binary_search(path).is_ok()
         };
-        update
-            .settled
-            .extend(pending.keys().filter(|path| !is_pending(path)).cloned());
-        let newly_waiting = waiting
-            .iter()
-            .filter(|path| pending.get(*path) != Some(&None));
+        update.settled.extend(
+            pending
+                .iter()
+                .map(|(path, _)| path)
+                .filter(|path| !is_pending(path))
+                .cloned(),
+        );
+        let newly_waiting = waiting.iter().filter(|path| {
+            let index = pending.binary_search_by(|(other, _)| other.cmp(path));
+            !index.is_ok_and(|index| pending[index].1.is_none())
+        });
         update
             .pending
             .extend(newly_waiting.map(|path| (path.clone(), None)));
@@ -153,11 +169,31 @@ impl Workdir {
         })
     }
 
+    /// Completes a task that was planned from `tree` under the lock that the caller still holds.
+    pub(super) fn load_task(&self, tree: &Tree, task: PlannedTask) -> Result<Task> {
+        Ok(Task {
+            record: match task.has_record {
+                true => self.state.get_record(&task.path)?.map(Box::new),
+                false => None,
+            },
+            entry: match task.size {
+                // A missing entry would otherwise turn the task into a removal.
+                Some(_) => Some(tree.get_file(&task.path)?.ok_or(Error::IndexMismatch {
+                    repository: self.repository.get_id(),
+                })?),
+                None => None,
+            },
+            path: task.path,
+            has_lost_base: task.has_lost_base,
+            has_moved_base: task.has_moved_base,
+        })
+    }
+
     /// Moves each of `unchecked` to `tasks`, or its path to `waiting` if its content is incomplete.
     fn split_waiting(
         &self,
         unchecked: &mut Vec<Task>,
-        tasks: &mut Vec<Task>,
+        tasks: &mut Vec<PlannedTask>,
         waiting: &mut Vec<TreePath>,
     ) -> Result<()> {
         let entries = unchecked.iter().filter_map(|task| task.entry.as_ref());
@@ -167,7 +203,13 @@ impl Workdir {
             .into_iter();
         for task in unchecked.drain(..) {
             match task.entry.is_none() || is_complete.next() == Some(true) {
-                true => tasks.push(task),
+                true => tasks.push(PlannedTask {
+                    path: task.path,
+                    size: task.entry.map(|entry| entry.size),
+                    has_record: task.record.is_some(),
+                    has_lost_base: task.has_lost_base,
+                    has_moved_base: task.has_moved_base,
+                }),
                 false => waiting.push(task.path),
             }
         }
@@ -180,22 +222,23 @@ impl Workdir {
         tree: &Tree,
         mut compare: impl FnMut(TreePath, Option<Record>, Option<FileEntry>) -> Result<()>,
     ) -> Result<()> {
-        let mut records = Vec::new();
+        let mut entries = tree.iter_files(None)?.fuse();
+        let mut next_entry = entries.next().transpose()?;
         self.state
-            .for_each_record(|path, record| records.push((path, record)))?;
-        let mut records = records.into_iter().peekable();
-        for entry in tree.iter_files(None)? {
+            .try_for_each_record(|path, record| -> Result<()> {
+                while let Some(entry) = next_entry.take_if(|entry| entry.path <= path) {
+                    next_entry = entries.next().transpose()?;
+                    if entry.path == path {
+                        return compare(path, Some(record), Some(entry));
+                    }
+                    compare(entry.path.clone(), None, Some(entry))?;
+                }
+                compare(path, Some(record), None)
+            })?;
+        for entry in next_entry.map(Ok).into_iter().chain(entries) {
             let entry = entry?;
-            while let Some((path, record)) = records.next_if(|(path, _)| *path < entry.path) {
-                compare(path, Some(record), None)?;
-            }
-            let record = records.next_if(|(path, _)| *path == entry.path);
-            compare(
-                entry.path.clone(),
-                record.map(|(_, record)| record),
-                Some(entry),
-            )?;
+            compare(entry.path.clone(), None, Some(entry))?;
         }
-        records.try_for_each(|(path, record)| compare(path, Some(record), None))
+        Ok(())
     }
 }

@@ -242,7 +242,7 @@ impl Locked<'_> {
             has_lost_base: false,
             has_moved_base: false,
         });
-        let blocked = self.run_tasks(&Vec::from_iter(tasks), None, None)?.blocked;
+        let blocked = self.run_tasks(tasks)?.blocked;
         let mut report = self.checkout(None)?;
         report.blocked.extend(blocked);
         repository.require_contents(&unpinned)?;

@@ -22,7 +22,7 @@ use crate::{
     Base, BlockContent, CONFLICT_MARKER, ContentRef, TreeCursor, TreePath, content::Digest,
 };
 
-type Result<T> = std::result::Result<T, StoreError>;
+type Result<T, E = StoreError> = std::result::Result<T, E>;
 type Checksum = [u8; 8];
 
 const SCHEMA: Schema = Schema {
@@ -139,18 +139,28 @@ impl State {
 
     /// Visits every record in path order.
     pub fn for_each_record(&self, mut visit: impl FnMut(TreePath, Record)) -> Result<()> {
+        self.try_for_each_record(|path, record| {
+            visit(path, record);
+            Ok(())
+        })
+    }
+
+    /// Like [`Self::for_each_record`], and stops at the first error of `visit`.
+    pub fn try_for_each_record<E: From<StoreError>>(
+        &self,
+        mut visit: impl FnMut(TreePath, Record) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.for_each_row("", |path, record| {
             visit(
                 TreePath::new_unchecked(path),
                 decode_record(path, record.to_vec())?,
-            );
-            Ok(())
+            )
         })
     }
 
     pub fn list_copy_bases(&self) -> Result<CopyBases> {
         let mut bases = CopyBases::new();
-        self.for_each_row("", |path, record| {
+        self.for_each_row("", |path, record| -> Result<()> {
             if path.contains(CONFLICT_MARKER) {
                 let base = decode_record(path, record.to_vec())?.base;
                 bases
@@ -257,11 +267,11 @@ impl State {
         self.0.sync_wal()
     }
 
-    fn for_each_row(
+    fn for_each_row<E: From<StoreError>>(
         &self,
         path: &str,
-        mut visit: impl FnMut(&str, &[u8]) -> Result<()>,
-    ) -> Result<()> {
+        mut visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.0.read(|connection| {
             let mut query = connection.prepare_cached(match path {
                 "" => "SELECT path, record FROM files",
@@ -276,10 +286,12 @@ impl State {
             };
             while let Some(row) = rows.next()? {
                 let (path, record) = get_columns(row)?;
-                visit(path, record)?;
+                if let Err(error) = visit(path, record) {
+                    return Ok(Err(error));
+                }
             }
-            Ok(())
-        })
+            Ok::<_, StoreError>(Ok(()))
+        })?
     }
 }
 

@@ -97,13 +97,11 @@ impl BlockLink {
     /// Returns what happened on this connection so far.
     pub fn get_report(&self) -> LinkReport {
         let state = self.shared.lock();
-        let ending = state
-            .links
-            .get(&self.id)
-            .and_then(|link| link.ending.as_ref());
-        (ending.map(|ending| ending.report.clone()))
-            .or_else(|| state.engine.get_report(self.id))
-            .unwrap_or_default()
+        (state
+            .get_ending(self.id)
+            .map(|ending| ending.report.clone()))
+        .or_else(|| state.engine.get_report(self.id))
+        .unwrap_or_default()
     }
 
     /// Waits until the peer has answered every offer, has nothing more that is wanted, and the
@@ -118,11 +116,7 @@ impl BlockLink {
             let has_settled = self.signals.has_settled.notified();
             let result = self.shared.update(|state| {
                 let is_settled = state.engine.is_settled(self.id);
-                match state
-                    .links
-                    .get(&self.id)
-                    .and_then(|link| link.ending.as_ref())
-                {
+                match state.get_ending(self.id) {
                     Some(ending) if !ending.was_finished => return Some(Err(ending.error.clone())),
                     _ if is_settled => return Some(Ok(())),
                     _ => {}
@@ -152,17 +146,17 @@ impl BlockLink {
     pub async fn wait_until_ended(&self) -> TransferError {
         loop {
             let has_ended = self.signals.has_ended.notified();
-            if let Some(ending) = self
-                .shared
-                .lock()
-                .links
-                .get(&self.id)
-                .and_then(|link| link.ending.as_ref())
-            {
+            if let Some(ending) = self.shared.lock().get_ending(self.id) {
                 return ending.error.clone();
             }
             has_ended.await;
         }
+    }
+}
+
+impl State {
+    fn get_ending(&self, id: LinkId) -> Option<&Ending> {
+        self.links.get(&id)?.ending.as_ref()
     }
 }
 

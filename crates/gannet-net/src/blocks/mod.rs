@@ -159,20 +159,16 @@ impl Shared {
             self.runtime.spawn_blocking(move || shared.run_jobs(job));
         }
         for id in state.engine.take_woken_links() {
-            state
-                .links
-                .get(&id)
-                .inspect(|link| link.signals.has_output.notify_one());
+            if let Some(link) = state.links.get(&id) {
+                link.signals.has_output.notify_one();
+            }
         }
-        for id in state
-            .awaited_links
-            .iter()
-            .filter(|id| state.engine.is_settled(**id))
-        {
-            state
-                .links
-                .get(id)
-                .inspect(|link| link.signals.has_settled.notify_waiters());
+        for id in &state.awaited_links {
+            if let Some(link) = state.links.get(id)
+                && state.engine.is_settled(*id)
+            {
+                link.signals.has_settled.notify_waiters();
+            }
         }
         for repository in state.engine.take_completed_repositories() {
             // It fails only if nobody subscribes.

@@ -115,8 +115,9 @@ impl Engine {
         for repository in link.granted {
             self.grants.remove(&(repository, id));
         }
-        link.timer
-            .map(|time| self.timers.remove(&(time, Timer::Link(id))));
+        if let Some(time) = link.timer {
+            self.timers.remove(&(time, Timer::Link(id)));
+        }
         self.detached_sent_bytes += link.server.sent_bytes;
         self.shared.scheduler.remove_source(id);
         self.apply_effects();
@@ -208,20 +209,12 @@ impl Engine {
                 link.handle_completion(completion, shared)
             }),
             Completion::Wants(repository, page) => {
-                let page = page.map_err(|error| {
-                    self.fail_repository(repository, Verdict::StorageFailed, Some(&error))
-                });
-                self.shared
-                    .scheduler
-                    .handle_want_page(repository, page.ok());
+                let page = self.check_read(repository, page);
+                self.shared.scheduler.handle_want_page(repository, page);
             }
             Completion::Inspected(repository, results) => {
-                let results = results.map_err(|error| {
-                    self.fail_repository(repository, Verdict::StorageFailed, Some(&error))
-                });
-                self.shared
-                    .scheduler
-                    .handle_inspection(repository, results.unwrap_or_default());
+                let results = self.check_read(repository, results).unwrap_or_default();
+                self.shared.scheduler.handle_inspection(repository, results);
             }
             Completion::Written(result) => self.handle_written(result),
         }
@@ -318,9 +311,11 @@ impl Engine {
         ];
         let timer = timeouts.into_iter().flatten().min();
         if timer != link.timer {
-            link.timer
-                .map(|time| self.timers.remove(&(time, Timer::Link(id))));
-            timer.map(|time| self.timers.insert((time, Timer::Link(id))));
+            if let Some(time) = link.timer {
+                self.timers.remove(&(time, Timer::Link(id)));
+            }
+            self.timers
+                .extend(timer.map(|time| (time, Timer::Link(id))));
             link.timer = timer;
         }
         self.woken.insert(id);
@@ -429,7 +424,7 @@ impl Engine {
                 .for_each(|link| link.storage_error = Some(error.clone()));
         }
         for (repository, verdict) in failures {
-            self.fail_repository(repository, verdict, None);
+            self.fail_repository(repository, verdict);
         }
         for (repository, has_new_roots) in changed {
             self.announce_change(repository, has_new_roots);
@@ -448,12 +443,7 @@ impl Engine {
 
     /// Fetches the wants of `repository` again after [`RETRY_INTERVAL`]. `Deferred` means that a
     /// block was lost during the fetch: then the other roots continue, and the first retry is immediate.
-    fn fail_repository(
-        &mut self,
-        repository: RepositoryId,
-        verdict: Verdict,
-        error: Option<&StorageError>,
-    ) {
+    fn fail_repository(&mut self, repository: RepositoryId, verdict: Verdict) {
         let is_first = self.failed_repositories.insert(repository);
         if is_first {
             self.timers.insert((
@@ -468,12 +458,20 @@ impl Engine {
         } else if is_first {
             self.shared.scheduler.restart_wants(repository);
         }
-        for id in self
-            .list_granted_links(repository)
-            .into_iter()
-            .filter(|_| error.is_some())
-        {
-            self.update_link(id, |link, _| link.storage_error = error.cloned());
+    }
+
+    /// Returns the value of a read for `repository`, or fails that repository and tells its links.
+    fn check_read<T>(
+        &mut self,
+        repository: RepositoryId,
+        result: Result<T, StorageError>,
+    ) -> Option<T> {
+        if let Err(error) = &result {
+            self.fail_repository(repository, Verdict::StorageFailed);
+            for id in self.list_granted_links(repository) {
+                self.update_link(id, |link, _| link.storage_error = Some(error.clone()));
+            }
         }
+        result.ok()
     }
 }

@@ -246,9 +246,9 @@ impl Offerer {
 
     fn stop_repository(&mut self, repository: RepositoryId) {
         self.unlisted.remove(&repository);
-        self.listing
-            .as_mut()
-            .map(|listing| listing.remove(&repository));
+        if let Some(listing) = &mut self.listing {
+            listing.remove(&repository);
+        }
         self.queue.retain(|offer| offer.repository != repository);
         self.parked.retain(|offer| offer.repository != repository);
     }

@@ -119,14 +119,7 @@ impl Scheduler {
     /// Queries `link` for a root that it has not been asked about.
     pub(super) fn query_root(&mut self, link: LinkId, index: RootIndex) {
         if self.roots[&index].find_holder(link).is_none() {
-            self.queue_query(
-                link,
-                QueryEntry {
-                    root: index,
-                    id: self.roots[&index].id,
-                    is_root: true,
-                },
-            );
+            self.queue_root_query(link, index);
         }
     }
 
@@ -249,6 +242,15 @@ impl Scheduler {
         &mut holders[position]
     }
 
+    fn queue_root_query(&mut self, link: LinkId, index: RootIndex) {
+        let entry = QueryEntry {
+            root: index,
+            id: self.roots[&index].id,
+            is_root: true,
+        };
+        self.queue_query(link, entry);
+    }
+
     fn queue_query(&mut self, link: LinkId, entry: QueryEntry) {
         self.get_holder(link, entry.root).pending_count += 1;
         let now = self.now;
@@ -325,14 +327,7 @@ impl Scheduler {
                     .is_some_and(|holder| holder.state != HolderState::Complete)
                 {
                     entry_count += root.missing.len().max(1);
-                    self.queue_query(
-                        link,
-                        QueryEntry {
-                            root: index,
-                            id: root.id,
-                            is_root: true,
-                        },
-                    );
+                    self.queue_root_query(link, index);
                 }
             }
             let skipped_count = self

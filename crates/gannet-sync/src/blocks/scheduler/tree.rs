@@ -95,9 +95,9 @@ impl Scheduler {
             self.release_flights(link, |scheduler, key| !scheduler.blocks.contains_key(key));
         }
         self.inspectable.remove(&(root.bytes, index));
-        self.repositories
-            .get_mut(&repository)
-            .map(|entry| entry.roots.remove(&root.id));
+        if let Some(entry) = self.repositories.get_mut(&repository) {
+            entry.roots.remove(&root.id);
+        }
         self.schedule_want_listing(repository);
         self.prune_repository(repository);
     }

@@ -26,7 +26,7 @@ pub const MAX_MISSING_BLOCKS: usize = 524_288;
 /// The most bytes requested from one source and not received yet.
 pub const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// Above this many received bytes that wait for a write, reading from sources pauses.
-pub const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+pub const MAX_UNWRITTEN_BYTES: usize = 16 << 20;
 /// The most bytes read ahead of the socket per connection, apart from one block.
 pub const MAX_READ_AHEAD_BYTES: usize = 2 << 20;
 /// The wait before a refused offer or a failed fetch is tried again on the same connection.

@@ -32,10 +32,30 @@ page is cheap; there the gain is that a large file no longer evicts the index an
 Its cost: a large file that was just committed or uploaded is served from disk. Blocks below 128 KiB
 stay cached, because a checkout reads small files in path order and they arrive in size order.
 
+## Decrypting during the download
+
+On two cores, 3 GB take 4.3 s and 4.8 CPU s to fetch, and then 2.4 s and 4.7 CPU s to check out. Overlapping them promised about 4.7 s.
+The commit "Decrypt the largest file while its blocks arrive" decrypts into an `O_TMPFILE` as blocks become durable. The checkout links that
+file into the staging directory, so the journal and crash recovery are unchanged.
+
+By itself it gained nothing. The first guess was the disk, but tmpfs gave the same result: the scheduler puts each manifest at the front
+of its queue, so a file arrives from its end. "Request a file's manifests in order" changes that. Alternating clones of one 3 GB file,
+at load averages of 20 to 35 and on a shared disk:
+
+| Receiver | In sequence, s | Overlapped, s |
+|---|---|---|
+| Disk, 2 cores, manifests in reverse | 7.0, 6.9, 7.6 | 8.0, 7.9, 7.4 |
+| tmpfs, 4 cores, manifests in reverse | 6.4, 6.4, 6.6 | 6.9, 7.0, 6.3 |
+| tmpfs, 4 cores, in order | 7.6, 5.8, 5.9 | 3.8, 3.8, 3.9 |
+| Disk, 2 cores, in order, nine runs | median 7.4 (7.2 to 8.7) | median 7.7 (5.9 to 12.8) |
+
+In the last two rows the overlapped build also had 16 MiB of unwritten blocks, against 32. The disk takes 0.96 to 1.2 GB/s from `dd oflag=direct`,
+and every byte is written twice, so it allows 5.2 to 6.3 s. There the overlap left the median unchanged and made the worst runs slower;
+the cause of those was not found. Both commits are reverted. They are worth measuring again on a disk above 2 GB/s.
+
 ## What is left
 
-- A large file is decrypted after its last block arrives, so the two phases add up. Decrypting into the
-  staging file during the fetch would save the second read and overlap them. It is not built.
+- A large file is decrypted after its last block arrives, so the two phases add up.
 - With 100,000 small files, SQLite takes about a third of the receiver's CPU. Four tables are keyed by
   hash, so each commit rewrites about one page per block in each.
 - Each block is copied twice more than necessary on each side, which is about 4% of the receiver's CPU.

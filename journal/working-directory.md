@@ -77,6 +77,19 @@ these changes had a gain beyond the spread of the runs, or enough runs to show o
 | `MALLOC_ARENA_MAX=2` | 226 MB, in 21 s instead of 17 to 19 | 1 |
 | `MALLOC_MMAP_THRESHOLD_=2000000` | 228 MB, in 26 s | 1 |
 
+A second profile, with incompressible files on two cores, had 164 MB in use: 68 MiB of received blocks, about 45 MiB of SQLite caches and
+21 MiB of planned tasks. Of these only the plan had no bound. Two changes were kept:
+
+| Change | Peak RSS, MB | Time on a shared disk, s |
+|---|---|---|
+| None | 290, 277, 284 | 34, 23, 26 |
+| A planned task keeps only its path and size, and records are compared as a stream | 266 | 28 |
+| That, and 16 MiB of unwritten blocks | 222, 217, 239, 212 | 25, 27, 31, 35 |
+| Those, and 4,096 files per batch (not kept) | 218 | 23 |
+
+By itself, 16 MiB takes a bare clone of 3 GB from 103 to 71 MB, in 4.5, 4.4 and 4.2 s against 4.1, 4.4 and 4.2 s.
+A checkout still holds the path of each file that it must write or that waits for content.
+
 ## Disk use
 
 | Option | Bytes per working byte | Why not the default |

@@ -40,7 +40,6 @@ impl Root {
         content: &BlockContent,
         size: u64,
     ) -> Result<Self, ContentError> {
-        source.wait_for_block(&content.root)?;
         let mut bytes = Vec::new();
         load_block(source, &content.root, &mut bytes)?;
         if bytes.starts_with(&DATA_HEADER) {
@@ -127,7 +126,6 @@ impl<'a, S: BlockSource + ?Sized> TreeIterator<'a, S> {
                 self.stack.pop();
                 continue;
             };
-            self.source.wait_for_block(&block.link.id)?;
             if level > 0 {
                 let mut bytes = Vec::new();
                 load_block(self.source, &block.link.id, &mut bytes)?;

@@ -95,14 +95,14 @@ fn read_tree<S: BlockSource + ?Sized>(
 ) -> Result<Digest, ContentError> {
     let mut hasher = blake3::Hasher::new();
     let (mut current, mut next) = (Vec::<Chunk>::new(), Vec::new());
-    decrypt_window(source, &list_window(&mut tree)?, &mut current)?;
+    decrypt_window(source, &mut tree, &mut current)?;
     while !current.is_empty() {
         let chunks = || current.iter().map(Chunk::as_bytes);
-        let (blocks, mut decrypted) = (list_window(&mut tree)?, Ok(()));
+        let mut decrypted = Ok(());
         get_thread_pool()
             .in_place_scope(|scope| {
                 scope.spawn(|_| chunks().for_each(|chunk| _ = hasher.update(chunk)));
-                scope.spawn(|_| decrypted = decrypt_window(source, &blocks, &mut next));
+                scope.spawn(|_| decrypted = decrypt_window(source, &mut tree, &mut next));
                 chunks().try_for_each(|chunk| output.write_all(chunk))
             })
             .map_err(ContentError::Output)?;
@@ -112,10 +112,11 @@ fn read_tree<S: BlockSource + ?Sized>(
     Ok(hasher.finalize().into())
 }
 
-/// Returns the data blocks of the next window.
-fn list_window<S: BlockSource + ?Sized>(
+fn decrypt_window<S: BlockSource + ?Sized>(
+    source: &S,
     tree: &mut TreeIterator<S>,
-) -> Result<Vec<BlockReference>, ContentError> {
+    window: &mut Vec<Chunk>,
+) -> Result<(), ContentError> {
     let mut blocks = Vec::new();
     let mut window_size = 0;
     while window_size < WINDOW_BYTES as u64 && blocks.len() < MAX_WINDOW_BLOCKS {
@@ -128,15 +129,7 @@ fn list_window<S: BlockSource + ?Sized>(
             None => break,
         }
     }
-    Ok(blocks)
-}
-
-fn decrypt_window(
-    source: &(impl BlockSource + ?Sized),
-    blocks: &[BlockReference],
-    window: &mut Vec<Chunk>,
-) -> Result<(), ContentError> {
     window.resize_with(blocks.len(), Chunk::default);
-    let jobs = window.par_iter_mut().zip(blocks);
+    let jobs = window.par_iter_mut().zip(&blocks);
     get_thread_pool().install(|| jobs.try_for_each(|(chunk, block)| chunk.decrypt(source, block)))
 }

@@ -123,7 +123,7 @@ impl BlockSink for Importer {
     }
 
     fn has_block(&self, id: &BlockId) -> Result<bool, ContentError> {
-        self.blocks.has_block(id)
+        Ok(self.blocks.store.has_block(&self.blocks.repository, id)?)
     }
 
     fn add_root(&self, root: Root) {
@@ -132,10 +132,6 @@ impl BlockSink for Importer {
 }
 
 impl RepositoryBlocks {
-    pub(crate) fn has_block(&self, id: &BlockId) -> Result<bool, ContentError> {
-        Ok(self.store.has_block(&self.repository, id)?)
-    }
-
     /// Has the content that lacks a block fetched again. Call it after [`ContentError::MissingBlock`].
     pub fn recheck_roots(&self) -> Result<()> {
         self.store.recheck_roots(&self.repository)?;

@@ -26,12 +26,6 @@ pub trait BlockSource: Sync {
     /// The hash need not be checked: the reader authenticates the block and verifies the file's digest.
     fn read_unverified(&self, id: &BlockId, buffer: &mut Vec<u8>) -> Result<bool, ContentError>;
 
-    /// Returns once block `id` can be read, if this source is still receiving blocks. The reader calls
-    /// it before each read, and never on the thread pool.
-    fn wait_for_block(&self, _id: &BlockId) -> Result<(), ContentError> {
-        Ok(())
-    }
-
     /// Drops block `id`, whose stored bytes do not match it, so that it is fetched again.
     fn discard_damaged(&self, id: &BlockId) -> Result<(), ContentError>;
 }

@@ -8,12 +8,9 @@ use std::{
 };
 
 use gannet_core::{RepositoryId, transfer::BlockStorage};
-use gannet_net::{
-    blocks::BlockService,
-    driver::{
-        DEFAULT_IDLE_TIMEOUT, Node, RemoteOutcome, RemotePlan, SyncDelegate, SyncSettings,
-        run_blocking, sync_remotes,
-    },
+use gannet_net::driver::{
+    DEFAULT_IDLE_TIMEOUT, Node, RemoteOutcome, RemotePlan, SyncDelegate, SyncSettings,
+    run_blocking, sync_remotes,
 };
 use tokio::{
     runtime::Builder,
@@ -30,16 +27,12 @@ use super::{
 };
 use crate::{
     Device, Error, RemoteConfig, Repository, Result,
-    workdir::{CommitOptions, FileProgress, MIN_PRESTAGED_BYTES, Prestager, Workdir},
+    workdir::{CommitOptions, FileProgress, Workdir},
 };
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The least wait between checkouts while content is still arriving.
 const MIN_CHECKOUT_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The download rate, in bytes per second, from which a large file is decrypted while it arrives.
-/// Below it that saves under 5% of the time, and each interrupted sync would repeat the work.
-const MIN_PRESTAGE_RATE: u64 = 40_000_000;
 
 /// How long the end of a sync waits for abandoned blocking work, such as a name lookup.
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(250);
@@ -71,7 +64,6 @@ struct Transfer<'a> {
     /// The repositories whose content some remote may supply.
     content_repositories: Arc<BTreeSet<RepositoryId>>,
     trees: TreeUpdater,
-    prestager: &'a Prestager,
     is_synced: watch::Sender<bool>,
     on_event: EventCallback<'a>,
 }
@@ -130,7 +122,6 @@ pub fn sync(
     let content_repositories: BTreeSet<_> = with_content.map(|(id, _)| *id).collect();
     let plans = group_remotes(remotes, options.idle_timeout);
     let mut has_current_wants = false;
-    let prestager = Prestager::default();
     if !plans.is_empty() {
         let runtime = Builder::new_current_thread()
             .enable_all()
@@ -142,7 +133,6 @@ pub fn sync(
                 repositories,
                 &content_repositories,
                 &plans,
-                &prestager,
                 on_event,
             )?;
             let outcomes = transfer.run(plans, options).await?;
@@ -181,7 +171,6 @@ pub fn sync(
         match finish_repository(
             repository,
             directories.contains_key(&id),
-            &prestager,
             &mut report,
             on_event,
         ) {
@@ -213,7 +202,6 @@ impl<'a> Transfer<'a> {
         repositories: &[Repository],
         content_repositories: &BTreeSet<RepositoryId>,
         plans: &[RemotePlan],
-        prestager: &'a Prestager,
         on_event: EventCallback<'a>,
     ) -> Result<Self> {
         let node = create_node(device, !content_repositories.is_empty())?;
@@ -223,7 +211,6 @@ impl<'a> Transfer<'a> {
             device,
             node,
             content_repositories: Arc::new(content_repositories.clone()),
-            prestager,
             is_synced: watch::Sender::new(false),
             on_event,
         })
@@ -261,7 +248,7 @@ impl<'a> Transfer<'a> {
             Err(error) = self.open_stores() => Err(error),
             never = report_progress => never,
             never = self.trees.follow_changes(self.is_synced.subscribe()) => never,
-            never = self.follow_content() => never,
+            () = self.check_out_completed() => unreachable!("it never returns"),
         }
     }
 
@@ -275,52 +262,17 @@ impl<'a> Transfer<'a> {
         run_blocking(move || device.get_block_store().map(drop)).await
     }
 
-    /// Updates the working directories while content arrives, and never returns.
-    async fn follow_content<T>(&self) -> T {
-        if let Some(service) = self.node.get_blocks() {
-            let mut is_synced = self.is_synced.subscribe();
-            drop(is_synced.wait_for(|is_synced| *is_synced).await);
-            tokio::join!(
-                self.check_out_completed(service),
-                self.start_prestaging(service)
-            );
-        }
-        pending().await
-    }
-
-    /// Runs `action` on the working directory of repository `id`. The final checkout reports any error.
-    async fn use_workdir(&self, id: RepositoryId, action: impl FnOnce(Workdir) + Send + 'static) {
-        let (device, prestager) = (self.device.clone(), self.prestager.clone());
-        run_blocking(move || {
-            if let Ok(Some(repository)) = device.get_repository(&id)
-                && let Ok(Some(workdir)) = Workdir::open_configured(&repository)
-            {
-                action(workdir.with_prestager(prestager));
-            }
-        })
-        .await
-    }
-
-    /// Waits for a fast and large download, and then has its largest file decrypted as it arrives.
-    async fn start_prestaging(&self, service: &BlockService) {
-        let download_bytes = loop {
-            sleep(PROGRESS_INTERVAL).await;
-            let progress = service.get_progress();
-            let rate: u64 = progress.sources.iter().map(|(_, rate)| rate).sum();
-            if rate >= MIN_PRESTAGE_RATE && progress.remaining_download_bytes >= MIN_PRESTAGED_BYTES
-            {
-                break progress.remaining_download_bytes;
-            }
+    /// Shows the files that have arrived while others are still moving. The final checkout reports any error.
+    async fn check_out_completed(&self) {
+        let Some(service) = self.node.get_blocks() else {
+            return pending().await;
         };
-        for id in self.content_repositories.iter() {
-            let prestage =
-                move |workdir: Workdir| drop(workdir.prestage_largest_file(download_bytes));
-            self.use_workdir(*id, prestage).await;
-        }
-    }
-
-    /// Shows the files that have arrived while others are still moving.
-    async fn check_out_completed(&self, service: &BlockService) {
+        drop(
+            self.is_synced
+                .subscribe()
+                .wait_for(|is_synced| *is_synced)
+                .await,
+        );
         let (mut completions, mut due) =
             (service.subscribe(), (*self.content_repositories).clone());
         let mut interval = MIN_CHECKOUT_INTERVAL;
@@ -334,8 +286,15 @@ impl<'a> Transfer<'a> {
             }
             let start_time = Instant::now();
             for id in std::mem::take(&mut due) {
-                self.use_workdir(id, |workdir| drop(workdir.checkout(None)))
-                    .await;
+                let device = self.device.clone();
+                let check_out = move || {
+                    let repository = device.get_repository(&id).ok()??;
+                    Workdir::open_configured(&repository)
+                        .ok()??
+                        .checkout(None)
+                        .ok()
+                };
+                run_blocking(check_out).await;
             }
             interval = MIN_CHECKOUT_INTERVAL.max(start_time.elapsed());
         }
@@ -406,7 +365,6 @@ fn commit_directory(
 fn finish_repository(
     repository: &Repository,
     has_directory: bool,
-    prestager: &Prestager,
     report: &mut SyncReport,
     on_event: EventCallback,
 ) -> Result<u64> {
@@ -422,7 +380,6 @@ fn finish_repository(
         let pending = repository.find_pending_files(&repository.get_tree()?, None)?;
         return Ok(pending.waiting.len() as u64);
     };
-    let workdir = workdir.with_prestager(prestager.clone());
     let checkout = workdir.checkout(Some(&|progress| {
         on_event(convert_progress(SyncPhase::Checkout, progress))
     }))?;

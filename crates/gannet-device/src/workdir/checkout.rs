@@ -1,18 +1,18 @@
 //! Brings the working directory up to date with the tree.
 
 use std::{
-    fs::File,
     io::{self, Write},
     iter::Peekable,
 };
 
+use gannet_store::filesystem::DiskSpace;
 use rayon::prelude::*;
 
 use super::{
     Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
     destination::{CleanFile, inspect_destination},
     error::Obstacle,
-    filesystem::{DirectoryCache, FileStat, link_unnamed_file, set_mtime},
+    filesystem::{DirectoryCache, FileStat, set_mtime},
     install::{Step, should_sync_separately},
     plan::{Plan, Task},
     record::Record,
@@ -180,7 +180,9 @@ impl Locked<'_> {
             ),
             progress,
         };
-        let mut available_bytes = workdir.measure_available_bytes()?;
+        let space = DiskSpace::measure(&workdir.root_path)
+            .map_err(workdir.describe_io("read the free space of"))?;
+        let mut available_bytes = space.free_bytes.saturating_sub(space.get_reserve_bytes());
         let mut directories = DirectoryCache::new(&workdir.root);
         let mut jobs = Vec::new();
         let mut obstacles = Vec::new();
@@ -194,13 +196,7 @@ impl Locked<'_> {
                     stager.clock_ns,
                 ),
             };
-            let prestaged = (task.entry.as_ref())
-                .filter(|_| inspected.is_ok())
-                .and_then(|entry| workdir.prestager.take_file(entry));
-            let required_bytes = match prestaged {
-                Some(_) => 0,
-                None => task.get_size().saturating_add(FILE_OVERHEAD_BYTES),
-            };
+            let required_bytes = task.get_size().saturating_add(FILE_OVERHEAD_BYTES);
             match (inspected, &task.entry) {
                 (Err(obstacle), _) => obstacles.push((task, obstacle)),
                 (Ok(None), _) if task.has_moved_base => {
@@ -210,30 +206,30 @@ impl Locked<'_> {
                     update.records.push((task.path.clone(), None));
                     update.settled.push(task.path.clone());
                 }
-                (Ok(old), None) => jobs.push((task, old, None, None)),
+                (Ok(old), None) => jobs.push((task, old, None)),
                 (Ok(_), Some(_)) if required_bytes > available_bytes => {
                     obstacles.push((task, Obstacle::DiskFull))
                 }
                 (Ok(old), Some(entry)) => {
                     available_bytes -= required_bytes;
-                    jobs.push((task, old, Some(entry), prestaged));
+                    jobs.push((task, old, Some(entry)));
                 }
             }
         }
         let mut steps = Vec::new();
         let mut step_tasks = Vec::new();
-        let staged = stager.stage_all(&jobs)?;
-        // This closes the prestaged file, which would otherwise count as open for writing.
-        for (slot, ((task, old, ..), staged)) in jobs.into_iter().zip(staged).enumerate() {
+        for (slot, ((task, old, _), staged)) in
+            jobs.iter().zip(stager.stage_all(&jobs)?).enumerate()
+        {
             match staged {
                 Ok(new) => {
                     steps.push(Step {
                         path: task.path.clone(),
                         slot,
-                        old,
+                        old: *old,
                         new,
                     });
-                    step_tasks.push(task);
+                    step_tasks.push(*task);
                 }
                 Err(obstacle) => obstacles.push((task, obstacle)),
             }
@@ -267,14 +263,8 @@ impl Locked<'_> {
     }
 }
 
-/// A task that passed inspection, with the file that it replaces, the entry that it writes, and that
-/// entry's prestaged file.
-type Job<'a> = (
-    &'a Task,
-    Option<CleanFile>,
-    Option<&'a FileEntry>,
-    Option<File>,
-);
+/// A task that passed inspection, with the file that it replaces and the entry that it writes.
+type Job<'a> = (&'a Task, Option<CleanFile>, Option<&'a FileEntry>);
 
 /// Writes new files into the staging directory.
 struct Stager<'a> {
@@ -290,15 +280,15 @@ impl Stager<'_> {
     /// Stages each job's file in the slot of the job's index.
     fn stage_all(&self, jobs: &[Job]) -> Result<Vec<Result<Option<Record>, Obstacle>>> {
         let repository = &self.locked.workdir.repository;
-        let contents = jobs.iter().map(|(_, _, entry, _)| {
+        let contents = jobs.iter().map(|(_, _, entry)| {
             entry
                 .map(|entry| repository.read_content(entry))
                 .transpose()
         });
         let contents = contents.collect::<Result<Vec<_>>>()?;
         let stage = |slot: usize| match (&jobs[slot], &contents[slot]) {
-            ((_, old, Some(entry), prestaged), Some(content)) => self
-                .stage(slot, entry, content, prestaged.as_ref(), old.is_some())
+            ((_, old, Some(entry)), Some(content)) => self
+                .stage(slot, entry, content, old.is_some())
                 .map(|staged| staged.map(Some)),
             _ => Ok(Ok(None)),
         };
@@ -317,11 +307,10 @@ impl Stager<'_> {
         slot: usize,
         entry: &FileEntry,
         content: &Content,
-        prestaged: Option<&File>,
         is_replacement: bool,
     ) -> Result<Result<Record, Obstacle>> {
         let name = slot.to_string();
-        let error = match self.write_file(&name, entry, content, prestaged, is_replacement) {
+        let error = match self.write_file(&name, entry, content, is_replacement) {
             Ok(stat) => return Ok(Ok(Record::new(entry, stat))),
             Err(error) => error,
         };
@@ -342,29 +331,30 @@ impl Stager<'_> {
         name: &str,
         entry: &FileEntry,
         content: &Content,
-        prestaged: Option<&File>,
         is_replacement: bool,
     ) -> Result<FileStat, ContentError> {
         let workdir = self.locked.workdir;
-        let staging = &self.locked.installer.staging;
-        let prestaged = prestaged.filter(|file| link_unnamed_file(file, staging, name).is_ok());
-        let file = match prestaged {
-            Some(file) => file,
-            None => &staging
-                .create_file(name, entry.executable)
-                .map_err(ContentError::Output)?,
-        };
+        let file = self
+            .locked
+            .installer
+            .staging
+            .create_file(name, entry.executable)
+            .map_err(ContentError::Output)?;
         if is_replacement {
             // Some file systems have no permissions, and a vanished file is noticed at the rename.
             let _ = DirectoryCache::new(&workdir.root)
                 .open_parent(&entry.path)
                 .and_then(|(directory, name)| {
-                    directory.copy_permissions(name, file, entry.executable)
+                    directory.copy_permissions(name, &file, entry.executable)
                 });
         }
-        let mut output = StagedOutput::new(file, self.progress);
+        let mut output = StagedOutput {
+            file: &file,
+            progress: self.progress,
+            length: 0,
+            writeback_length: 0,
+        };
         match content {
-            _ if prestaged.is_some() => self.progress.add_bytes(entry.size),
             Content::Inline(bytes) => output.write_all(bytes).map_err(ContentError::Output)?,
             Content::Blocks(content) => read_blocks(
                 self.blocks.expect("the batch has a file in blocks"),
@@ -374,35 +364,24 @@ impl Stager<'_> {
             )?,
         }
         // A time that the file system cannot represent is no reason to withhold the file.
-        let _ = set_mtime(file, entry.mtime_ns);
+        let _ = set_mtime(&file, entry.mtime_ns);
         let synced = if self.is_syncing {
             file.sync_all()
         } else {
             Ok(())
         };
         synced
-            .and_then(|()| FileStat::read(file))
+            .and_then(|()| FileStat::read(&file))
             .map_err(ContentError::Output)
     }
 }
 
 /// Counts progress, and keeps the disk busy while a large file is still being decrypted.
-pub(super) struct StagedOutput<'a> {
-    file: &'a File,
+struct StagedOutput<'a> {
+    file: &'a std::fs::File,
     progress: &'a ProgressCounter<'a>,
     length: u64,
     writeback_length: u64,
-}
-
-impl<'a> StagedOutput<'a> {
-    pub fn new(file: &'a File, progress: &'a ProgressCounter<'a>) -> Self {
-        Self {
-            file,
-            progress,
-            length: 0,
-            writeback_length: 0,
-        }
-    }
 }
 
 impl Write for StagedOutput<'_> {

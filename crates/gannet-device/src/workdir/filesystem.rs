@@ -174,10 +174,6 @@ impl Directory {
     /// Creates the file `name`, which must not exist.
     pub fn create_file(&self, name: &str, executable: bool) -> io::Result<File> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        self.create_with_flags(name, flags, executable)
-    }
-
-    fn create_with_flags(&self, name: &str, flags: OFlags, executable: bool) -> io::Result<File> {
         let mode = Mode::from_raw_mode(if executable { 0o777 } else { 0o666 });
         Ok(rustix::fs::openat(&self.0, name, flags, mode)?.into())
     }
@@ -343,21 +339,6 @@ mod platform {
         }
     }
 
-    /// Creates a file with no name on the file system of `directory`. It vanishes when it is closed, or in a crash.
-    pub fn create_unnamed_file(directory: &Directory, executable: bool) -> io::Result<File> {
-        let flags = OFlags::WRONLY | OFlags::TMPFILE | OFlags::CLOEXEC;
-        directory.create_with_flags(".", flags, executable)
-    }
-
-    /// Gives `file`, from [`create_unnamed_file`], the new `name` in `directory`.
-    pub fn link_unnamed_file(file: &File, directory: &Directory, name: &str) -> io::Result<()> {
-        // `AT_EMPTY_PATH` would need a capability.
-        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-        let flags = AtFlags::SYMLINK_FOLLOW;
-        rustix::fs::linkat(rustix::fs::CWD, path, &directory.0, name, flags)?;
-        Ok(())
-    }
-
     /// Returns whether some process is known to have `file` open for writing or mapped writable.
     ///
     /// The kernel refuses a read lease in exactly that case. It also refuses one on another user's
@@ -390,14 +371,6 @@ mod platform {
 
     pub fn sync_file_system(directory: &Directory) -> io::Result<()> {
         directory.sync()
-    }
-
-    pub fn create_unnamed_file(_: &Directory, _: bool) -> io::Result<File> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    pub fn link_unnamed_file(_: &File, _: &Directory, _: &str) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn has_writer(_: &File) -> bool {

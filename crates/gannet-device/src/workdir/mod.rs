@@ -19,7 +19,6 @@ mod ignore;
 mod install;
 mod json_file;
 mod plan;
-mod prestage;
 mod record;
 mod refill;
 mod repair;
@@ -42,8 +41,9 @@ use std::{
 };
 
 use gannet_core::RepositoryId;
-use gannet_store::filesystem::{DiskSpace, LockedFile, create_directory, replace_file};
+use gannet_store::filesystem::{LockedFile, create_directory, replace_file};
 
+pub(crate) use self::wants::CompleteTree;
 pub use self::{
     checkout::{BlockedFile, CheckoutReport},
     commit::{CommitOptions, CommitReport},
@@ -59,10 +59,6 @@ use self::{
     filesystem::{Directory, Node, read_clock_ns},
     install::Installer,
     state::State,
-};
-pub(crate) use self::{
-    prestage::{MIN_PRESTAGED_BYTES, Prestager},
-    wants::CompleteTree,
 };
 use crate::{Error, Repository, Result, STATE_DIRECTORY_NAME};
 
@@ -82,7 +78,6 @@ pub struct Workdir {
     state: State,
     /// The device's home relative to the root, if it is inside. It holds secrets and is never synced.
     home_path: Option<String>,
-    prestager: Prestager,
 }
 
 /// How much file content a commit has read or a checkout has written.
@@ -139,7 +134,6 @@ impl Workdir {
             root,
             root_path,
             home_path,
-            prestager: Prestager::default(),
         })
     }
 
@@ -240,13 +234,6 @@ impl Workdir {
     fn is_name_folding(&self) -> bool {
         let marker_name = MARKER_FILE_NAME.to_uppercase();
         matches!(self.state_directory.get_node(marker_name), Ok(Some(_)))
-    }
-
-    /// Returns the free space above the reserve.
-    fn measure_available_bytes(&self) -> Result<u64> {
-        let space = DiskSpace::measure(&self.root_path)
-            .map_err(self.describe_io("read the free space of"))?;
-        Ok(space.free_bytes.saturating_sub(space.get_reserve_bytes()))
     }
 
     fn describe_io(&self, action: &'static str) -> impl FnOnce(io::Error) -> Error {

@@ -327,20 +327,3 @@ fn intermittent_and_corrupt_holders_are_used_near_capacity() {
     assert_eq!(progress.corrupt_block_count, 3);
     world.check_invariants();
 }
-
-#[test]
-fn single_holder_delivers_a_file_from_its_start() {
-    const BLOCK_COUNT: usize = 600;
-    let mut world = World::new(21);
-    let [fetcher, holder] = world.add_devices();
-    let file = world.add_file(BLOCK_COUNT, 5000, &[holder]);
-    world.add_want(fetcher, &file);
-    world.connect(fetcher, holder, FAST);
-    let data_ids = &file.list_ids()[..BLOCK_COUNT];
-    world.wait_until(|world| {
-        let storage = &world.nodes[fetcher].storage;
-        let presence = storage.contains_blocks(&REPOSITORY, data_ids).unwrap();
-        assert!(presence.is_sorted_by(|earlier, later| earlier >= later));
-        world.is_complete(fetcher, &file)
-    });
-}

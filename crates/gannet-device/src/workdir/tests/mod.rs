@@ -4,8 +4,6 @@ mod conflicts;
 mod crashes;
 mod files;
 mod ledger;
-#[cfg(target_os = "linux")]
-mod prestage;
 mod random_operations;
 mod selection;
 

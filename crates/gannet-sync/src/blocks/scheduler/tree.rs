@@ -137,7 +137,7 @@ impl Scheduler {
     /// abandoned the repository.
     pub fn handle_inspection(&mut self, repository: RepositoryId, results: Vec<Inspection>) {
         let recently_written = std::mem::take(&mut self.recently_written);
-        let (mut indexes, mut manifests) = (Vec::new(), Vec::new());
+        let mut indexes = Vec::new();
         for ((index, link), result) in self.inspection.take().into_iter().flatten().zip(results) {
             let Some(root) = self.roots.get_mut(&index) else {
                 continue;
@@ -149,23 +149,12 @@ impl Scheduler {
             match (result, unwritten) {
                 (Inspection::Held(children), _) => root.resolve_link(link, children),
                 (_, Some(block)) => root.resolve_link(link, block.list_links(link.level)),
-                (Inspection::Missing(_), None)
-                    if self.blocks.len() + manifests.len() >= MAX_MISSING_BLOCKS =>
-                {
+                (Inspection::Missing(_), None) if self.blocks.len() >= MAX_MISSING_BLOCKS => {
                     self.remove_root(index, Verdict::Deferred);
-                }
-                (Inspection::Missing(partial), None) if !link.is_leaf() => {
-                    manifests.push((index, link, partial))
                 }
                 (Inspection::Missing(partial), None) => {
                     self.add_missing_block(index, link, partial)
                 }
-            }
-        }
-        // Each goes to the front of its queue. In file order, a reader can follow the download.
-        for (index, link, partial) in manifests.into_iter().rev() {
-            if self.roots.contains_key(&index) {
-                self.add_missing_block(index, link, partial);
             }
         }
         indexes.dedup();

@@ -111,9 +111,10 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
         context.device.verify()
     }?;
     drop(progress);
-    let refetch =
-        (arguments.repair && report.needs_sync).then(|| sync::refetch_repositories(context));
-    if arguments.accept_loss && report.has_only_lost_content {
+    let refetch = (arguments.repair && report.needs_sync)
+        .then(|| sync::refetch_repositories(context, arguments.accept_loss));
+    // A remote that did not answer may still hold the content.
+    if arguments.accept_loss && report.has_only_lost_content && matches!(refetch, Some(Ok(()))) {
         let versions = context.device.accept_lost_content()?;
         report.repaired.extend(
             versions

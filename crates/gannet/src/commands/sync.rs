@@ -102,7 +102,7 @@ pub fn clone_repository(context: &mut Context, arguments: &CloneArguments) -> Re
 }
 
 /// Syncs every repository that has a remote, to replace what a repair dropped.
-pub fn refetch_repositories(context: &mut Context) -> Result<()> {
+pub fn refetch_repositories(context: &mut Context, allows_pending_files: bool) -> Result<()> {
     let progress = context.ui.start_progress("Fetching what was damaged");
     let on_event = |event| show_event(&progress, false, event);
     let mut report = network::sync(
@@ -112,9 +112,11 @@ pub fn refetch_repositories(context: &mut Context) -> Result<()> {
         &on_event,
     )?;
     drop(progress);
-    report
-        .problems
-        .retain(|problem| !matches!(problem, SyncProblem::NoRemote { .. }));
+    report.problems.retain(|problem| match problem {
+        SyncProblem::NoRemote { .. } => false,
+        SyncProblem::FilesPending { .. } => !allows_pending_files,
+        _ => true,
+    });
     check_report(context.ui, &report)
 }
 

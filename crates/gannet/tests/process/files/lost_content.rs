@@ -92,6 +92,23 @@ fn content_that_no_remote_holds_is_shown_until_its_loss_is_accepted() {
 }
 
 #[test]
+fn loss_is_not_accepted_while_a_remote_does_not_answer() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    alice.write_file("scan.bin", generate_bytes(1, 500_000));
+    alice.run_ok(&["sync"]);
+    alice.remove_file("scan.bin");
+    alice.commit();
+    drop(relay);
+    assert_loss_is_reported(&alice, PACK_FAULTS[0]);
+    alice
+        .run(&["verify", "--repair", "--accept-loss"])
+        .assert_status(3);
+    alice.run(&["verify"]).assert_status(1);
+}
+
+#[test]
 fn evicted_and_compacted_content_is_no_loss() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

@@ -7,4 +7,5 @@
 | After a pack's fsync and truncation both failed, the next writer indexed blocks that were only in the page cache. | Persistent errors from each call |
 | One flipped bit in SQLite's header made the index read-only. Verification passed and repair did nothing. | Flipping each bit of the header. Random flips had missed it, and the test had not written afterwards. |
 | Block repair discarded the index, with its acknowledgements, after any SQLite error, such as a timeout. | Rereading the code |
+| A copy of a running relay whose index was newer than its log opened without an error, because preallocated zeros made the log long enough. The relay then claimed segments that were zeros. Recovery now checks that the indexed length follows a frame. | Review; `index_that_is_ahead_of_a_preallocated_log_is_damage` |
 | A read connection that was opened before a new database got its tables reported an I/O error as "no such table", which counts as damage. | A fault at each call, 9 of 350, once the write connection was closed after creating the tables |

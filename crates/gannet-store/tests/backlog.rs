@@ -159,6 +159,28 @@ fn snapshot_of_an_open_store_has_every_commit() {
 }
 
 #[test]
+fn index_that_is_ahead_of_a_preallocated_log_is_damage() {
+    let [directory, backup] = [(); 2].map(|()| tempdir().unwrap());
+    let store = Store::open_exclusive(directory.path()).unwrap();
+    let mut generator = create_repository(&store, 1);
+    let expected = read_history(&store, &generator.repository).unwrap();
+    let earlier_log = fs::read(directory.path().join("history.log")).unwrap();
+    store
+        .append(generator.repository, generator.create_segments(70))
+        .unwrap();
+    copy_directory(directory.path(), backup.path());
+    fs::write(backup.path().join("history.log"), earlier_log).unwrap();
+
+    let error = Store::open_exclusive(backup.path()).unwrap_err();
+    assert!(error.is_damage(), "{error}");
+    let report = Store::repair(backup.path()).unwrap();
+    assert_eq!(report.shortened_repositories, [generator.repository]);
+    let restored = Store::open_exclusive(backup.path()).unwrap();
+    let actual = read_history(&restored, &generator.repository).unwrap();
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn damaged_index_row_fails_only_its_repository_and_a_repair_restores_its_backlog() {
     let directory = tempdir().unwrap();
     let store = Store::open_exclusive(directory.path()).unwrap();

@@ -1,6 +1,6 @@
 //! Recovery: indexes the part of the log that the index lacks.
 
-use std::ops::Range;
+use std::{ops::Range, os::unix::fs::FileExt};
 
 use gannet_core::{HashedSegment, PeerKey, verify_batch};
 
@@ -46,14 +46,7 @@ impl Transaction<'_> {
     /// atomic. A gap in an earlier group is damage, and the intact segments around it are kept.
     pub fn replay(&mut self, range: Range<u64>, mode: ReplayMode) -> Result<(), StoreError> {
         let (file, path) = (self.log.file, self.log.path);
-        if range.start > range.end {
-            return Err(StoreError::from_damage(format!(
-                "{} has {} bytes, but its index covers {}",
-                path.display(),
-                range.end,
-                range.start
-            )));
-        }
+        self.check_indexed_end(&range)?;
         // The first pass finds where the log ends, so that the second may append to it.
         let last_group = self.find_last_group(range.clone(), mode)?;
         let end = if last_group.is_complete {
@@ -93,6 +86,27 @@ impl Transaction<'_> {
             }
         }
         self.readmit_all(segments)
+    }
+
+    /// Fails if the frames of the log end before `range.start`, the indexed length.
+    fn check_indexed_end(&self, range: &Range<u64>) -> Result<(), StoreError> {
+        let mut tail = [0; HEADER_BYTES];
+        let actual = if range.start > range.end {
+            format!("has {} bytes", range.end)
+        } else if let Some(offset) = range.start.checked_sub(HEADER_BYTES as u64)
+            && self.log.file.read_exact_at(&mut tail, offset).is_ok()
+            && tail == [0; HEADER_BYTES]
+        {
+            // Preallocated zeros make an older copy of the log long enough.
+            format!("has only zeros at offset {offset}")
+        } else {
+            return Ok(());
+        };
+        Err(StoreError::from_damage(format!(
+            "{} {actual}, but its index covers {}",
+            self.log.path.display(),
+            range.start
+        )))
     }
 
     fn find_last_group(&self, range: Range<u64>, mode: ReplayMode) -> Result<Group, StoreError> {

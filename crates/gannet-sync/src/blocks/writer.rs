@@ -6,18 +6,25 @@ use gannet_core::{
     BlockId, RepositoryId,
     block::VerifiedBlock,
     transfer::{
-        Quota, Root, Stamp, StorageError, TransferBatch, TransferUpdate, measure_tree,
-        read_verified,
+        PartialBlock, Quota, Root, Stamp, StorageError, TransferBatch, TransferUpdate,
+        measure_tree, read_verified,
     },
 };
 
 use super::{
-    LinkId, Verdict,
+    BlockKey, LinkId, Verdict,
     job::{Completion, Job, JobContext},
     limits::MAX_UNWRITTEN_BYTES,
 };
 
-type BlockMap = HashMap<(RepositoryId, BlockId), VerifiedBlock>;
+pub(super) type BlockMap = HashMap<BlockKey, ReceivedBlock>;
+
+/// What a write stores of one block.
+pub(super) enum ReceivedBlock {
+    Complete(VerifiedBlock),
+    /// `None` deletes the stored prefix.
+    Partial(Option<PartialBlock>),
+}
 
 /// A root whose blocks have all been received or found in storage.
 pub(super) struct FinishedRoot {
@@ -59,9 +66,22 @@ pub(super) struct Writer {
 impl Writer {
     pub fn add_block(&mut self, repository: RepositoryId, block: VerifiedBlock) {
         self.batch_bytes += block.as_bytes().len();
-        self.next_blocks
-            .insert((repository, block.get_id()), block.clone());
+        self.next_blocks.insert(
+            (repository, block.get_id()),
+            ReceivedBlock::Complete(block.clone()),
+        );
         self.batch.blocks.push((repository, block));
+    }
+
+    /// Replaces the stored prefix of the block `key`, or deletes it if `partial` is `None`.
+    pub fn set_partial(&mut self, key: BlockKey, partial: Option<PartialBlock>) {
+        self.next_blocks
+            .insert(key, ReceivedBlock::Partial(partial.clone()));
+        self.add_update(TransferUpdate::Partial {
+            repository: key.0,
+            id: key.1,
+            partial,
+        });
     }
 
     pub fn add_root(&mut self, root: FinishedRoot) {
@@ -77,7 +97,7 @@ impl Writer {
         self.checks_damage = true;
     }
 
-    pub fn find_unwritten(&self, repository: RepositoryId, id: BlockId) -> Option<&VerifiedBlock> {
+    pub fn find_unwritten(&self, repository: RepositoryId, id: BlockId) -> Option<&ReceivedBlock> {
         let key = (repository, id);
         self.next_blocks
             .get(&key)
@@ -130,16 +150,13 @@ impl Writer {
     }
 
     /// Ends the running write and returns its blocks.
-    pub fn finish_write(
-        &mut self,
-        has_succeeded: bool,
-    ) -> impl Iterator<Item = ((RepositoryId, BlockId), VerifiedBlock)> + use<> {
+    pub fn finish_write(&mut self, has_succeeded: bool) -> BlockMap {
         if has_succeeded {
             self.unwritten_lapses.clear();
         }
         self.is_writing = false;
         self.finished_count += 1;
-        std::mem::take(&mut self.running_blocks).into_iter()
+        std::mem::take(&mut self.running_blocks)
     }
 
     fn has_work(&self) -> bool {

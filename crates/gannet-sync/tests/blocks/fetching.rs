@@ -187,6 +187,31 @@ fn upload_resumes_while_the_relay_still_has_the_cut_connection() {
 }
 
 #[test]
+fn download_resumes_from_a_partial_block_whose_write_is_pending() {
+    for seed in 0..32 {
+        let mut world = World::new(seed);
+        let ([device], relay) = (world.add_devices(), world.add_node(Mode::Relay));
+        let file = world.add_file(1, BLOCK_BYTES, &[relay]);
+        world.add_want(device, &file);
+        let connection = world.connect(device, relay, FAST);
+        world.wait_until(|world| world.get_report(connection).received_bytes > 0);
+        let prefix_bytes = world.get_report(connection).received_bytes;
+        // Only the write of the prefix is slow, so the seeds order it differently with the inspection.
+        world.max_job_delay = 10 * SECOND;
+        world.close(connection);
+        world.max_job_delay = SECOND;
+        let remaining_bytes = world.sync(device, relay, FAST).received_bytes;
+        assert!(world.is_complete(device, &file), "seed {seed}");
+        let expected_bytes = file.blocks[0].as_bytes().len() as u64;
+        assert_eq!(
+            prefix_bytes + remaining_bytes,
+            expected_bytes,
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn holders_of_disjoint_parts_complete_a_file() {
     let mut world = World::new(6);
     let [fetcher, first, second] = world.add_devices();

@@ -18,12 +18,16 @@ use std::{
 
 use gannet_core::{
     BlockId, PeerKey, RepositoryId,
-    block::{BlockLink, VerifiedBlock},
+    block::BlockLink,
     transfer::{Ban, PartialBlock},
 };
 
 use self::{ban::Standing, meter::Meter, wants::WantPass};
-use super::{BlockKey, LinkId, LinkReport, Mode, Progress, Verdict, job::Job, writer::Writer};
+use super::{
+    BlockKey, LinkId, LinkReport, Mode, Progress, Verdict,
+    job::Job,
+    writer::{BlockMap, Writer},
+};
 
 /// Names an active root. Values are never reused, so queues may keep stale ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,7 +62,7 @@ pub(super) struct Scheduler {
     inspectable: BTreeSet<(u64, RootIndex)>,
     inspection: Option<Vec<(RootIndex, BlockLink)>>,
     /// Blocks written since the running inspection started, which it may have missed.
-    recently_written: HashMap<BlockKey, VerifiedBlock>,
+    recently_written: BlockMap,
     recent_bans: BTreeMap<PeerKey, Ban>,
     random_state: u64,
     totals: Progress,

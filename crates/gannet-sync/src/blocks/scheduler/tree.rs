@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use gannet_core::{
     BlockId, RepositoryId,
     block::{BlockLink, MAX_BLOCK_BYTES, VerifiedBlock},
-    transfer::{PartialBlock, TransferUpdate},
+    transfer::PartialBlock,
 };
 
 use super::{Block, BlockKey, HolderState, Root, RootIndex, Scheduler};
@@ -13,7 +13,7 @@ use crate::blocks::{
     LinkId, Verdict,
     job::{Completion, Inspection, Job, inspect_blocks},
     limits::MAX_MISSING_BLOCKS,
-    writer::FinishedRoot,
+    writer::{FinishedRoot, ReceivedBlock},
 };
 
 /// A root opens further manifests while it has fewer blocks than this in memory.
@@ -148,9 +148,14 @@ impl Scheduler {
                 .or_else(|| recently_written.get(&(repository, link.id)));
             match (result, unwritten) {
                 (Inspection::Held(children), _) => root.resolve_link(link, children),
-                (_, Some(block)) => root.resolve_link(link, block.list_links(link.level)),
-                (Inspection::Missing(_), None) if self.blocks.len() >= MAX_MISSING_BLOCKS => {
+                (_, Some(ReceivedBlock::Complete(block))) => {
+                    root.resolve_link(link, block.list_links(link.level))
+                }
+                (Inspection::Missing(_), _) if self.blocks.len() >= MAX_MISSING_BLOCKS => {
                     self.remove_root(index, Verdict::Deferred);
+                }
+                (Inspection::Missing(_), Some(ReceivedBlock::Partial(partial))) => {
+                    self.add_missing_block(index, link, partial.clone())
                 }
                 (Inspection::Missing(partial), None) => {
                     self.add_missing_block(index, link, partial)
@@ -215,11 +220,7 @@ impl Scheduler {
         {
             block.saved_bytes = partial.prefix.len();
             let partial = Some(partial.clone());
-            self.writer.add_update(TransferUpdate::Partial {
-                repository: key.0,
-                id: key.1,
-                partial,
-            });
+            self.writer.set_partial(*key, partial);
         }
     }
 
@@ -227,11 +228,7 @@ impl Scheduler {
         let block = self.get_block(key);
         block.partial = None;
         if std::mem::take(&mut block.saved_bytes) > 0 {
-            self.writer.add_update(TransferUpdate::Partial {
-                repository: key.0,
-                id: key.1,
-                partial: None,
-            });
+            self.writer.set_partial(*key, None);
         }
     }
 

@@ -186,9 +186,6 @@ fn check_delayed_first_flights(max_connection_count: usize, sync_delay: Duration
     let proxy = Proxy::start(relay.get_url()).unwrap();
     alice.set_remotes(&[proxy.get_url()]);
     let _live = follow_remotes(&alice);
-    // A push under the session key ensures that the relay has seen the confirmation.
-    alice.commit_file("notes", generate_bytes(1, 10));
-    wait_until_held(&alice);
     wait_for_connections(1);
 
     middlebox.release_datagrams();

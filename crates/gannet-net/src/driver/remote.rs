@@ -284,7 +284,7 @@ impl RemoteContext {
         let _stopped = MarkStoppedOnDrop(&self);
         let (mut backoff, mut window_start) = (self.create_backoff(), None);
         let (mut progress, mut has_contact) = ((0, 0, 0), false);
-        let mut fallback = Fallback::default();
+        let mut fallback = Fallback::new(self.policy == RetryPolicy::Live);
         for attempt_index in 0u32.. {
             // A lost handshake packet is resent ever more rarely, so later attempts start over sooner.
             let is_short = !attempt_index.is_multiple_of(4);

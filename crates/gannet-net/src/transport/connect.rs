@@ -69,6 +69,7 @@ struct Dialer {
     early_data: EarlyData,
     is_tcp_accepted: AtomicBool,
     prefers_tcp: bool,
+    is_long_lived: bool,
     throttled_period_limit: u32,
     observations: Arc<Observations>,
 }
@@ -157,6 +158,7 @@ async fn open_connection(
             early_data,
             is_tcp_accepted: AtomicBool::new(false),
             prefers_tcp: fallback.prefers_tcp,
+            is_long_lived: fallback.is_long_lived,
             throttled_period_limit: fallback.get_throttled_period_limit(),
             observations: fallback.observations.clone(),
         };
@@ -234,7 +236,12 @@ impl Dialer {
     async fn run_tcp_attempt(&self, stream: TcpStream) -> Result<Established, TransportError> {
         self.is_tcp_accepted.store(true, Ordering::Relaxed);
         let attempt = noise_tcp::start_attempt(stream, &self.identity, self.pin, &self.counters)?;
-        self.early_data.clone().run_tcp_attempt(attempt).await
+        let early_data = self.early_data.clone();
+        match self.is_long_lived {
+            // No shutdown follows that could carry the confirmation, and a server may replace an unconfirmed connection.
+            true => early_data.run_attempt(attempt).await,
+            false => early_data.run_tcp_attempt(attempt).await,
+        }
     }
 
     async fn run_fallback_attempt(&self, stream: TcpStream) -> Result<Established, TransportError> {

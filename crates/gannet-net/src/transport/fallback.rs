@@ -31,6 +31,8 @@ pub(crate) struct Fallback {
     pub(super) observations: Arc<Observations>,
     /// Whether the next connection tries TCP first. The one after it tries UDP again.
     pub(super) prefers_tcp: bool,
+    /// Whether the connections stay open after their first exchange.
+    pub(super) is_long_lived: bool,
     udp_reset_count: u32,
     /// The previous connection's throttled throughput, which makes the current one a trial of TCP.
     trial_baseline: Option<Throttling>,
@@ -66,6 +68,13 @@ pub(crate) enum ConnectionEnd {
 }
 
 impl Fallback {
+    pub fn new(is_long_lived: bool) -> Self {
+        Self {
+            is_long_lived,
+            ..Self::default()
+        }
+    }
+
     /// Completes when the current connection should be replaced by one of the other protocol:
     /// UDP is throttled, TCP has failed its trial, or TCP has replaced UDP for `udp_retry_delay`.
     pub async fn wait_for_protocol_change(&self, udp_retry_delay: Option<Duration>) {

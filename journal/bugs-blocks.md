@@ -16,3 +16,4 @@
 | A relay restored from a virtual machine snapshot kept its incarnation, so its old stamps were valid again once other uploads had raised its sequence number. Syncs then never offered the lost roots, `status` called them held, and a reader's `evict` needed no flag to delete what could be the last copy. | `rollback_that_keeps_the_incarnation_is_detected_at_any_sequence_number` | `Check` carries a hash chain over the completed and lost roots in place of the incarnation, in the same number of bytes. The store keeps one row per commit for it. A random value per commit was rejected: a snapshot restores the generator too. A query before each `evict` was rejected: it leaves `status` wrong and the relay unrefilled. |
 | If the write of a lapse failed, a later write on that connection stored a new stamp over the lapsed acknowledgements. | Reading the writer for the previous row; `lapse_whose_write_failed_is_not_concealed_by_a_later_stamp` | Each write repeats the lapses of failed ones. |
 | After damage destroyed a version before its upload, `status` said that everything was held by a relay. `verify` named no path, and advised replacing the home, which cannot help. | Following the hints | Both list the lost versions. The hint names a sync with another holder, and `--accept-loss`. |
+| After a cut, up to 1 MiB of a partial block was downloaded again if the next connection inspected the block before the write of its prefix had finished. An inspection consulted pending writes only for complete blocks. | `one_sync_resumes_by_itself_after_each_cut`, 32 copies on 3 cores: 16 of 288 runs exceeded 7.2 MB (median 6.60, p90 7.04, maximum 7.89 MB). Without the traced prefixes every run was at 6.55 to 6.63 MB. Messages dropped from the receive queues were a wrong guess: at most 135 bytes in 36 runs. | The writer also tracks pending prefixes and their deletions: 0 of 288 (6.58, 6.60, 6.62 MB). `download_resumes_from_a_partial_block_whose_write_is_pending` covers it. |

@@ -12,3 +12,4 @@
 | The first QUIC comparison gave its server a default socket buffer and showed p99 of up to 24 floors. | Repeating one class alone. Those figures were discarded. |
 | After one burst of loss the rate fell to a tenth, and the decaying estimate was then taken for 15% random loss. | A trace of the controller behind a policer. |
 | A client that acknowledged packets while padding its first flight exceeded the datagram size. | The `transport_flow` fuzz target. |
+| Delaying the TCP confirmation by 250 ms let delayed first flights of the same key replace a daemon's new connection. A long-lived connection now confirms at once. A one-shot sync keeps the delay, which saves the relay a wake-up; if replaced, it is told to retry. The first response, an extra push in the test, concealed the bug and was reverted. | `delayed_first_flights_do_not_exhaust_the_connections_of_their_key`, 8 copies on 3 cores: 4 of 48 runs failed, exactly those whose TCP connection was replaced, at an age of 179 to 225 ms. With the fix, 0 of 96. |

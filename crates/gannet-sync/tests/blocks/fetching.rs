@@ -196,7 +196,7 @@ fn download_resumes_from_a_partial_block_whose_write_is_pending() {
         let connection = world.connect(device, relay, FAST);
         world.wait_until(|world| world.get_report(connection).received_bytes > 0);
         let prefix_bytes = world.get_report(connection).received_bytes;
-        // Only the write of the prefix is slow, so the seeds order it differently with the inspection.
+        // Depending on `seed`, the write of the prefix ends before, during or after the next inspection.
         world.max_job_delay = 10 * SECOND;
         world.close(connection);
         world.max_job_delay = SECOND;

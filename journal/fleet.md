@@ -17,3 +17,7 @@ The difference between two readings, at the start and the end of the storm, has 
 
 **Scale-out.** Repositories are placed by weight, yet the relay with the busiest repository saturates first, since each sync of it serves more operations. Rounds differ by 40% on one relay,
 so the ratio from 1 to 4 relays is 3.2, 5.4 or 4.0 by round.
+
+**Repeated at `b6610d9`,** after the changes to the session, the transport and the relay's commits: all three storms, the scale-out and 88 power cuts, with no violation, no late host
+and no lost host. The ratio from 1 to 4 relays was 4.0, 3.9 and 4.4. Relay RSS rose from 440 to about 570 MB. One mirror recorded 10,000 more lag samples than the other, nearly all between
+128 and 512 ms, which sets its p99. The cause was not established.

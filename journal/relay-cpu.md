@@ -147,3 +147,8 @@ The overload at scale 0.2 for 15 s, with one change undone at a time in the rela
   link emulator. Slow links are paced one packet at a time. Longer trains would cost queueing on shared links, and were not tried.
 - The saturated heap, of 923 MB: repository states and their snapshots about 240, send buffers 122, session frames 81, TCP records 68,
   SQLite 36, and many items below 10 kB per connection. Only `--max-connections` bounds those.
+
+## On an idle machine
+
+`b2411c3` and `b6610d9` alternately, with every change above: 523, 556 and 490 syncs with changes per CPU-second became 668, 669 and 556. Unchanged syncs did not move
+beyond the noise: 1,349, 1,665 and 1,196 against 1,634, 1,554 and 1,177. The storm's relay CPU fell from 305 to 263 s, and its bytes written rose from 3.3 to 4.0 GB.

@@ -104,3 +104,7 @@ A checkout still holds the path of each file that it must write or that waits fo
 `clone --no-content` applies to that run only, as `sync --no-content` does. A tablet opts out of the rest with
 its first `pin`. A file that is in the directory is always kept current, whatever the rules say, since a silently
 stale file is worse than a download.
+
+On an idle machine, `shapes --only small-files` alternately at `b2411c3` and `b6610d9` shows a cost that the loaded runs hid. Into a directory, RSS went from 267, 258 and 246 MB
+to 216, 191 and 203, and the rate from 150, 187 and 186 MB/s to 150, 146 and 140. The doubled fsyncs are the likely cause, which was not isolated. The change stays,
+because 256 MB is a device's limit and the nearest peer is over 20 times slower.

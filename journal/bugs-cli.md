@@ -22,3 +22,4 @@
 **A commit deferred a file that the test had closed, in tests only.** `pending_content_is_named_and_never_printed` failed once in 16 loaded runs: the second device received no operation.
 A stale state on the relay was the first suspect. A probe with 24 threads on 6 loaded cores showed instead that the first device had warned "still being written", in 4 of 5,760 syncs, and never a stale answer.
 A parallel test's child inherits the open file and holds it until its `exec`. `spawn_child` now waits for each `exec` before the next start; the probe then had 0 in 4,800. No assertion changed.
+In a reviewer's separate probe, a child still held the file after 82 of 26,336 starts without the wait, and after 0 of 21,390 with it.

@@ -5,10 +5,7 @@ use std::collections::HashSet;
 use gannet_core::{BlockId, OperationId, RepositoryId};
 use gannet_store::{BlockStore, BlockStoreOptions, Store};
 
-use crate::{
-    Content, Device, Error, LogEvent, LogOptions, Repository, Result, Tree, TreePath,
-    tree::reset_index,
-};
+use crate::{Device, Error, Repository, Result, Tree, TreePath, tree::reset_index};
 
 /// The roots that a repair checks per transaction.
 const ROOT_PAGE_COUNT: usize = 4096;
@@ -53,23 +50,14 @@ impl Repository {
         if roots.is_empty() {
             return Ok(versions);
         }
-        self.for_each_log_entry(&LogOptions::default(), |entry| {
-            let LogEvent::Changed(payload) = entry.event else {
-                return Ok(());
-            };
-            for change in payload.changes {
-                if let Some(file) = change.file
-                    && let Content::Blocks(content) = file.content
-                    && roots.remove(&content.root)
-                {
-                    versions.push(LostVersion {
-                        repository,
-                        path: change.path,
-                        operation: entry.locator.id,
-                    });
-                }
+        self.for_each_block_version(|entry, path, root, _| {
+            if roots.remove(&root) {
+                versions.push(LostVersion {
+                    repository,
+                    path: path.clone(),
+                    operation: entry.locator.id,
+                });
             }
-            Ok(())
         })?;
         versions.sort();
         Ok(versions)

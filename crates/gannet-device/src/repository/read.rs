@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, io::Write, ops::ControlFlow, sync::Arc};
 
-use gannet_core::{Body, Locator, Origin, RepositoryState, StorageError, list_entry_page};
+use gannet_core::{BlockId, Body, Locator, Origin, RepositoryState, StorageError, list_entry_page};
 
 use super::Repository;
 use crate::{
-    CONFLICT_MARKER, Content, ContentRef, FileDifference, FileEntry, LogEntry, Payload, Result,
-    Tree, TreeCursor, TreePath, VersionRef,
+    CONFLICT_MARKER, Content, ContentRef, FileDifference, FileEntry, LogEntry, LogEvent, Payload,
+    Result, Tree, TreeCursor, TreePath, VersionRef,
     history::{
         Direction, Effectiveness, OperationView, create_log_entry, export_history,
         find_missing_versions, find_operation, list_entries_at, visit_canonical, visit_descending,
@@ -158,6 +158,26 @@ impl Repository {
                 }
                 None => visit_canonical(history, &state, Direction::Descending, visit_operation),
             }
+        })
+    }
+
+    /// Visits the operation, path, root and size of each file version that is stored in blocks, newest first.
+    pub(crate) fn for_each_block_version(
+        &self,
+        mut visit: impl FnMut(&LogEntry, &TreePath, BlockId, u64),
+    ) -> Result<()> {
+        self.for_each_log_entry(&LogOptions::default(), |entry| {
+            let LogEvent::Changed(payload) = &entry.event else {
+                return Ok(());
+            };
+            for change in &payload.changes {
+                if let Some(file) = &change.file
+                    && let Content::Blocks(content) = &file.content
+                {
+                    visit(&entry, &change.path, content.root, file.size);
+                }
+            }
+            Ok(())
         })
     }
 

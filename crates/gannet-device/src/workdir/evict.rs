@@ -8,7 +8,7 @@ use super::{
     BlockedFile, Scope, Selection, Workdir, WorkdirError, error::Obstacle, ignore::is_ignore_file,
     plan::Task,
 };
-use crate::{Content, FileEntry, LogEvent, LogOptions, Repository, Result, TreePath};
+use crate::{FileEntry, Repository, Result, TreePath};
 
 /// How [`Repository::evict`] and [`Repository::compact`] decide.
 #[derive(Clone, Copy, Debug, Default)]
@@ -228,27 +228,17 @@ impl Repository {
     ) -> Result<Candidates> {
         let own_key = self.get_device().get_secret()?.get_peer_key();
         let mut roots = HashMap::new();
-        self.for_each_log_entry(&LogOptions::default(), |entry| {
-            let LogEvent::Changed(payload) = entry.event else {
-                return Ok(());
-            };
-            for change in payload.changes {
-                if let Some(file) = change.file
-                    && let Content::Blocks(content) = file.content
-                {
-                    let root = roots.entry(content.root).or_insert(HeldRoot {
-                        size: file.size,
-                        is_authored_here: false,
-                        is_first_authored_here: false,
-                        is_matched: true,
-                    });
-                    // The log lists the oldest version last.
-                    root.is_first_authored_here = entry.author.signing == own_key;
-                    root.is_authored_here |= root.is_first_authored_here;
-                    root.is_matched &= is_matched(&change.path);
-                }
-            }
-            Ok(())
+        self.for_each_block_version(|entry, path, root, size| {
+            let root = roots.entry(root).or_insert(HeldRoot {
+                size,
+                is_authored_here: false,
+                is_first_authored_here: false,
+                is_matched: true,
+            });
+            // The log lists the oldest version last.
+            root.is_first_authored_here = entry.author.signing == own_key;
+            root.is_authored_here |= root.is_first_authored_here;
+            root.is_matched &= is_matched(path);
         })?;
         for root in current.iter().filter_map(|entry| entry.content.get_root()) {
             roots.entry(root).and_modify(|root| root.is_matched = true);

@@ -35,6 +35,11 @@ pub(crate) trait MergeDriver: Sync {
     /// Returns the values of the row `key` in the columns of `table`, or `None` if there is no such row.
     fn read_row(&self, dataset: &Self::Dataset, table: &Table, key: Key) -> Result<Option<Row>>;
 
+    /// Returns at least the keys of the rows of `table`, which was listed for `dataset` alone.
+    fn list_row_keys(&self, _dataset: &Self::Dataset, table: &Table) -> Result<Vec<Key>> {
+        Ok(Vec::from_iter(0..=table.last_keys[0]))
+    }
+
     /// Names the row `key` for people.
     fn describe_row(&self, dataset: &Self::Dataset, table: &Table, key: Key) -> String;
 

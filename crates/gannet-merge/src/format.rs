@@ -5,9 +5,10 @@ use std::path::Path;
 use crate::{
     Difference, History, Lineage, MergeOptions, Result, VersionId, VersionStore,
     difference::compute_difference,
-    driver::MergeDriver,
+    driver::{MergeDriver, Value},
     drivers::{CsvDriver, SqliteDriver, TextDriver},
     engine::Engine,
+    keys::Key,
 };
 
 /// The first bytes of an SQLite database.
@@ -106,6 +107,38 @@ impl Format {
     ) -> Result<Lineage> {
         let driver_name = &format!("{self:?}");
         with_driver!(self, driver => Engine { driver, history, store, driver_name }.compare_versions(old, new))
+    }
+
+    /// Calls `visit` with each key that a value of the file `path` names, and with what `select_column` returned
+    /// for the names of its table and column. It leaves out generated keys and declared references.
+    pub(crate) fn for_each_key<T>(
+        self,
+        path: &Path,
+        select_column: impl Fn(&str, &str) -> Option<T>,
+        mut visit: impl FnMut(&T, Key),
+    ) -> Result<()> {
+        with_driver!(self, driver => {
+            let dataset = driver.open(path)?;
+            for table in driver.list_tables(std::slice::from_ref(&dataset))? {
+                let columns = (table.columns.iter().chain(&table.key_column).enumerate())
+                    .filter(|(_, column)| !column.is_generated && column.referenced_table.is_none())
+                    .filter_map(|(index, column)| Some((index, select_column(&table.name, &column.name)?)));
+                let columns = Vec::from_iter(columns);
+                if columns.is_empty() {
+                    continue;
+                }
+                for row_key in driver.list_row_keys(&dataset, &table)? {
+                    let Some(mut row) = driver.read_row(&dataset, &table, row_key)? else {
+                        continue;
+                    };
+                    row.push(Value::Integer(row_key));
+                    for (index, selected) in &columns {
+                        row[*index].list_keys().into_iter().for_each(|key| visit(selected, key));
+                    }
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Returns the rows in which the files `old` and `new` differ. It lists at most `max_row_count`.

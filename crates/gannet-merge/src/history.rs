@@ -70,6 +70,10 @@ pub trait VersionStore: Sync {
         self.write_content(version, path)
     }
 
+    /// Returns the other databases and CSV files that may hold keys of the merged file: the name of
+    /// each, and the id under which this store has its content.
+    fn get_other_files(&self) -> &[(String, VersionId)];
+
     /// Returns the directory for temporary files, which have the size of the versions.
     fn get_temporary_directory(&self) -> &Path;
 

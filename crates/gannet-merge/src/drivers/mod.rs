@@ -6,4 +6,8 @@ mod sqlite;
 mod syntax;
 mod text;
 
-pub(crate) use self::{csv::CsvDriver, sqlite::SqliteDriver, text::TextDriver};
+pub(crate) use self::{
+    csv::CsvDriver,
+    sqlite::{SqliteDriver, is_named_after_keys},
+    text::TextDriver,
+};

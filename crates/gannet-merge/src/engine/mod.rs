@@ -2,6 +2,7 @@
 
 mod cells;
 mod conflicts;
+mod other_files;
 mod plan;
 mod references;
 mod region;
@@ -221,7 +222,9 @@ impl<D: MergeDriver> Engine<'_, D> {
         graph.select_primary();
         files.open_only(&[])?;
         let datasets = files.into_heads(graph.heads.iter().map(|head| graph.nodes[*head].id));
-        let plan = Plan::create(self.driver, &graph, &datasets, options)?;
+        // A nested view was shown before, whatever other files hold by now.
+        let other_files = (depth == 0).then_some(self.store);
+        let plan = Plan::create(self.driver, other_files, &graph, &datasets, options)?;
         let written_keys = self.driver.write_merge(&plan, output)?;
         let lineage = plan.into_lineage(&graph, &written_keys);
         drop(datasets);

@@ -3,10 +3,10 @@
 use super::{
     Graph, MergeOptions,
     conflicts::ConflictLog,
-    trace::{Event, Tracer},
+    trace::{Event, EventKind, Tracer},
 };
 use crate::{
-    Lineage, Result,
+    Lineage, Result, VersionStore,
     driver::{MergeDriver, Row, Table, Value},
     error::refuse,
     keys::{Key, KeyMap, KeySet},
@@ -60,6 +60,11 @@ impl RowPlan {
         (self.keys.iter().rev()).fold(0, |mask, key| mask << 1 | u64::from(key.is_some()))
     }
 
+    /// Returns whether a version that some head lacks inserted the row.
+    pub(super) fn is_inserted(&self) -> bool {
+        (self.events.iter()).any(|event| event.kind == EventKind::Insert)
+    }
+
     /// Returns the head that `column` comes from.
     pub fn get_source(&self, column: usize) -> usize {
         let source = self.sources.iter().find(|(other, _)| *other == column);
@@ -107,8 +112,10 @@ pub(super) struct Planner<'a, D: MergeDriver + ?Sized> {
 }
 
 impl<'a, D: MergeDriver + ?Sized> Plan<'a, D> {
+    /// `other_files` has the files that may hold keys of `heads`.
     pub(super) fn create(
         driver: &'a D,
+        other_files: Option<&dyn VersionStore>,
         graph: &'a Graph<'a>,
         heads: &'a [D::Dataset],
         options: MergeOptions,
@@ -144,6 +151,9 @@ impl<'a, D: MergeDriver + ?Sized> Plan<'a, D> {
         for index in 0..planner.plan.tables.len() {
             planner.select_cells(index, log)?;
             planner.check_equal_rows(index, log)?;
+        }
+        if let Some(store) = other_files {
+            planner.check_other_files(store, log)?;
         }
         log.check()?;
         planner.check_references()?;

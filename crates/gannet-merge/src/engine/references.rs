@@ -7,7 +7,6 @@ use foldhash::{HashMap, HashSet};
 use super::{
     conflicts::ConflictLog,
     plan::{Planner, RowPlan, TablePlan},
-    trace::EventKind,
 };
 use crate::{
     Alternative, ConflictKind, Provenance, Result, VersionId,
@@ -198,10 +197,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
             (columns.iter().enumerate()).filter(|(_, column)| !column.possible_tables.is_empty());
         for row in plan.rows.iter().filter(|row| row.key.is_some()) {
             let mut values = HashMap::<usize, Row>::default();
-            let is_inserted = row
-                .events
-                .iter()
-                .any(|event| event.kind == EventKind::Insert);
+            let is_inserted = row.is_inserted();
             for (index, column) in candidates
                 .clone()
                 .filter(|(index, _)| is_inserted || *index < table.columns.len())
@@ -215,14 +211,16 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                     }
                     for key in values[&head][index].list_keys() {
                         for target in &column.possible_tables {
-                            let referent = self.find_referent(rows, *target, writer, key)?;
                             let is_suspect = match column.is_generated {
                                 true => {
                                     !(is_linked[table_index] && is_linked[*target])
-                                        && self.breaks_join(table, row, *target, head, referent)?
+                                        && self.breaks_join(rows, table, row, *target, head)?
                                 }
                                 false => {
-                                    matches!(referent, Referent::Renumbered | Referent::Replaced)
+                                    matches!(
+                                        self.find_referent(rows, *target, writer, key)?,
+                                        Referent::Renumbered | Referent::Replaced
+                                    )
                                 }
                             };
                             if is_suspect {
@@ -253,23 +251,23 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
     }
 
     /// Returns whether `head` may join the new `row` of `table` to the row with the same generated key in the
-    /// table at `target_index`, while the merge gives them different keys. `referent` describes that row.
+    /// table at `target_index`, while the merge gives them different keys.
     ///
-    /// Any two tables share keys. A join also needs both sequences to advance together, or explicit
-    /// keys, which skip the rows without a partner.
+    /// Any two tables share keys, so a key that only continues its own sequence names no older row.
     fn breaks_join(
         &self,
+        rows: &RowIndex,
         table: &Table,
         row: &RowPlan,
         target_index: usize,
         head: usize,
-        referent: Referent,
     ) -> Result<bool> {
         let (target, key) = (
             &self.plan.tables[target_index],
             row.keys[head].unwrap_or_default(),
         );
-        if key > target.table.last_keys[head] || target.maps[head].get(key) == row.key {
+        let merged_key = target.maps[head].get(key);
+        if key > target.table.last_keys[head] || merged_key == row.key {
             return Ok(false);
         }
         let has_row = |table, key| -> Result<_> {
@@ -279,12 +277,13 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                 .read_row(&self.plan.heads[head], table, key)?)
             .is_some())
         };
+        let is_partner_new = (merged_key.and_then(|key| rows[target_index].get(&key)))
+            .is_some_and(|partner| partner.is_inserted());
         let previous_key = key.saturating_sub(1);
         Ok(has_row(&target.table, key)?
-            && (table.last_keys[head] == target.table.last_keys[head]
-                || referent == Referent::Renumbered
-                    && has_row(&target.table, previous_key)?
-                    && !has_row(table, previous_key)?))
+            && (is_partner_new
+                || table.last_keys[head] == target.table.last_keys[head]
+                || has_row(&target.table, previous_key)? && !has_row(table, previous_key)?))
     }
 
     /// Returns the last rows of `table` in each head, each with its key as a further cell.
@@ -311,7 +310,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
     }
 
     /// Returns the roles on which the latest ancestors that record them agree.
-    fn collect_recorded_roles(&self) -> Vec<ColumnRole> {
+    pub fn collect_recorded_roles(&self) -> Vec<ColumnRole> {
         let (graph, mut records) = (self.graph, BTreeMap::<_, BTreeMap<VersionId, _>>::new());
         let heads = graph.heads.iter().map(|head| graph.nodes[*head].id);
         for id in graph.history.collect_ancestors(heads, None) {

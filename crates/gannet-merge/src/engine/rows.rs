@@ -126,11 +126,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                 .events
                 .iter()
                 .any(|event| event.kind == EventKind::Delete);
-            let is_inserted = row
-                .events
-                .iter()
-                .any(|event| event.kind == EventKind::Insert);
-            if !is_inserted && !was_deleted {
+            if !row.is_inserted() && !was_deleted {
                 let (_, name) = self.plan.describe_row(table, &row.keys);
                 refuse!(
                     UnknownBase,

@@ -18,6 +18,10 @@ const RELATION: &str =
 const LEFT: &str =
     "INSERT INTO nests (name) VALUES ('a3'), ('a4'), ('a5'), ('a6'), ('a7'), ('a8');";
 const RIGHT: &str = "INSERT INTO nests (name) VALUES ('b3');";
+const CHOOSE_FIRST: MergeOptions = MergeOptions {
+    is_automatic: false,
+    choose: &|_| Some(0),
+};
 const CHOOSE_LAST: MergeOptions = MergeOptions {
     is_automatic: false,
     choose: &|conflict| Some(conflict.alternatives.len() - 1),
@@ -185,20 +189,118 @@ fn join_by_generated_keys_is_kept_or_refused() {
         ],
         "may refer to a row",
     );
+    // Only the first new nests have details.
+    let partial = format!("{three_nests} INSERT INTO details (note) VALUES ('b3'), ('b4')");
+    assert_refused(setup, [LEFT, &partial], "may refer to a row");
+    // Each adds details of another existing nest.
+    let setup = [setup, LEFT].concat();
+    let left = "INSERT INTO details VALUES (6, 'a6'), (7, 'a7')";
+    assert_refused(
+        &setup,
+        [left, "INSERT INTO details VALUES (5, 'a5')"],
+        "may refer to a row",
+    );
     // Independent layers share keys too.
-    let independent = format!("{three_nests} INSERT INTO details (note) VALUES ('x'), ('y')");
-    merge_edits(setup, [LEFT, &independent]).unwrap();
+    let [left, right] =
+        [LEFT, RIGHT].map(|sql| [sql, &sql.replace("nests (name)", "details (note)")].concat());
+    merge_edits(&setup, [&left.replace("'a", "'c"), &right]).unwrap();
+}
+
+#[test]
+fn key_in_another_file_is_renumbered_only_after_a_choice() {
+    let base = execute_sql(&[], SCHEMA);
+    let create_database = |definition| {
+        execute_sql(
+            &[],
+            &format!("CREATE TABLE eggs ({definition}); INSERT INTO eggs VALUES (3)"),
+        )
+    };
+    for (name, content, is_refused) in [
+        ("eggs.csv", b"nest_id,grams\n3,104\n".to_vec(), true),
+        ("eggs.tsv", b"grams\tfid\r\n99\t1\r\n104\t3".to_vec(), true),
+        ("eggs.gpkg", create_database("nest INTEGER"), true),
+        (
+            "eggs.gpkg",
+            create_database("nestId INTEGER PRIMARY KEY"),
+            true,
+        ),
+        (
+            "eggs.gpkg",
+            create_database("fid INTEGER PRIMARY KEY AUTOINCREMENT"),
+            false,
+        ),
+        ("eggs.gpkg", b"damaged".to_vec(), false),
+        ("eggs.csv", b"nest_id,grams\n2,3\nN-3,3\n".to_vec(), false),
+        ("eggs.csv", b"id,nest_count\n3,3\n".to_vec(), false),
+    ] {
+        let (mut store, heads) =
+            MemoryStore::with_fork(&base, &[LEFT, RIGHT].map(|sql| execute_sql(&base, sql)));
+        let id = store.add_version(1, &[], content, Provenance::Unstated);
+        store.other_files.push((name.to_owned(), id));
+        let refusal = store
+            .merge_heads(Format::Sqlite, &heads, MergeOptions::AUTOMATIC)
+            .err();
+        let names_change = refusal
+            .as_ref()
+            .map(|refusal| refusal.to_string().contains("\"nests\" 3 of bob becomes 9"));
+        assert_eq!(
+            names_change,
+            is_refused.then_some(true),
+            "{name}: {refusal:?}"
+        );
+    }
+}
+
+#[test]
+fn only_the_choice_that_another_file_holds_no_keys_applies_to_later_merges() {
+    for (options, is_repeated) in [(CHOOSE_FIRST, false), (CHOOSE_LAST, true)] {
+        let base = execute_sql(&[], SCHEMA);
+        let (mut store, heads) =
+            MemoryStore::with_fork(&base, &[LEFT, RIGHT].map(|sql| execute_sql(&base, sql)));
+        let id = store.add_version(1, &[], b"nest\n3\n10\n".to_vec(), Provenance::Unstated);
+        store.other_files.push(("eggs.csv".to_owned(), id));
+        let (merged, lineage) = store.merge_heads(Format::Sqlite, &heads, options).unwrap();
+        let parent = store.add_version(0, &heads, merged.clone(), Provenance::Recorded(lineage));
+        let heads = [(0, LEFT), (1, RIGHT)].map(|(device, sql)| {
+            store.add_version(
+                device,
+                &[parent],
+                execute_sql(&merged, sql),
+                Provenance::Unstated,
+            )
+        });
+        let result = store.merge_heads(Format::Sqlite, &heads, MergeOptions::AUTOMATIC);
+        assert_eq!(result.is_err(), is_repeated);
+    }
+}
+
+#[test]
+fn last_key_that_a_reset_sequence_gave_to_a_similar_row_takes_no_edit_or_reference() {
+    let setup = "ALTER TABLE nests ADD species TEXT; UPDATE nests SET species = 'gull'";
+    let left = "DELETE FROM nests WHERE fid = 2; DELETE FROM sqlite_sequence;
+        INSERT INTO nests (name, eggs, species) VALUES ('new', 1, 'gull')";
+    for (right, expected) in [
+        (
+            "INSERT INTO visits (nest) VALUES (2)",
+            "another row under that key",
+        ),
+        (
+            "UPDATE nests SET species = 'skua' WHERE fid = 2",
+            "changed differently",
+        ),
+    ] {
+        assert_refused(setup, [left, right], expected);
+        merge_edits(setup, ["UPDATE nests SET eggs = 1 WHERE fid = 2", right]).unwrap();
+        let correction = "UPDATE nests SET name = 'new', eggs = 1 WHERE fid = 1";
+        merge_edits(setup, [correction, &right.replace('2', "1")]).unwrap();
+    }
 }
 
 #[test]
 fn choice_about_a_column_holds_for_later_merges() {
-    let choose_first = MergeOptions {
-        is_automatic: false,
-        choose: &|_| Some(0),
-    };
     for (options, expected) in [
         (CHOOSE_LAST, ["{1,9}", "[\"16\"]"]),
-        (choose_first, ["{1,3}", "[\"10\"]"]),
+        (CHOOSE_FIRST, ["{1,3}", "[\"10\"]"]),
     ] {
         let mut content = execute_sql(
             &[],

@@ -20,6 +20,7 @@ pub struct MemoryStore {
     pub history: History,
     pub contents: BTreeMap<VersionId, Vec<u8>>,
     pub lineages: Mutex<HashMap<u128, Lineage>>,
+    pub other_files: Vec<(String, VersionId)>,
     pub directory: TempDir,
 }
 
@@ -29,6 +30,7 @@ impl MemoryStore {
             history: History::default(),
             contents: BTreeMap::new(),
             lineages: Mutex::default(),
+            other_files: Vec::new(),
             directory: TempDir::new().unwrap(),
         }
     }
@@ -101,6 +103,10 @@ impl VersionStore for MemoryStore {
 
     fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()> {
         fs::write(path, &self.contents[version])
+    }
+
+    fn get_other_files(&self) -> &[(String, VersionId)] {
+        &self.other_files
     }
 
     fn get_temporary_directory(&self) -> &Path {

@@ -186,12 +186,15 @@ impl Tree {
     /// `None` means that any path may differ: the membership or the conflict copies changed, the
     /// history was restored, or the index was repaired or written by another build.
     pub fn list_changed_paths(&self, since: &TreeCursor) -> Result<Option<Vec<TreePath>>> {
-        let Some(position) = self.find_unchanged_position(since)? else {
-            return Ok(None);
-        };
+        (self.find_unchanged_position(since)?)
+            .map(|position| self.list_paths_changed_after(position))
+            .transpose()
+    }
+
+    /// Returns the paths that a segment above `position` changes, ascending.
+    pub(crate) fn list_paths_changed_after(&self, position: u64) -> Result<Vec<TreePath>> {
         let states = self.scan(Filter::ChangedAfter(position))?;
-        let paths = states.map(|state| state.map(|(path, _)| path));
-        paths.collect::<Result<_>>().map(Some)
+        states.map(|state| state.map(|(path, _)| path)).collect()
     }
 
     /// Returns a position such that only paths changed above it differ from the tree at `since`, if there is one.

@@ -196,3 +196,38 @@ fn short_season_with_gdal_ends_with_the_expected_rows() {
     command.args(["-B", script, EXECUTABLE, "--rounds=4", "--initial-rows=20"]);
     assert!(spawn_child(&mut command).unwrap().wait().unwrap().success());
 }
+
+#[test]
+fn feature_id_in_a_csv_file_keeps_its_feature_until_a_choice() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let open_database =
+        |device: &Device| rusqlite::Connection::open(device.directory.join("nests.gpkg")).unwrap();
+    let execute_sql = |device, sql| open_database(device).execute_batch(sql).unwrap();
+    let list_features = |device| -> String {
+        let sql = "SELECT group_concat(fid || name, ' ') FROM nests";
+        (open_database(device).query_row(sql, [], |row| row.get(0))).unwrap()
+    };
+    execute_sql(
+        &alice,
+        "CREATE TABLE gpkg_contents (table_name TEXT); INSERT INTO gpkg_contents VALUES ('nests');
+        CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT)",
+    );
+    sync_all(&[&alice, &bob]);
+    execute_sql(&alice, "INSERT INTO nests (name) VALUES ('a'), ('b')");
+    execute_sql(&bob, "INSERT INTO nests (name) VALUES ('c')");
+    bob.write_file(
+        "eggs.csv",
+        format!("nest_id,grams\n{}", "1,104\n".repeat(1000)),
+    );
+    sync_all(&[&alice, &bob]);
+    assert_eq!([&alice, &bob].map(list_features), ["1a 2b", "1c"]);
+
+    let conflict = &bob.run_json(&["conflicts"])["conflicts"][0]["rows"][0];
+    assert!(conflict.to_string().contains("becomes 3"), "{conflict}");
+    let choice = format!("{}=2", conflict["id"].as_str().unwrap());
+    bob.run_ok(&["resolve", "nests.gpkg", "--merge", "--choose", &choice]);
+    sync_all(&[&bob, &alice]);
+    assert_eq!([&alice, &bob].map(list_features), ["1a 2b 3c"; 2]);
+}

@@ -270,7 +270,8 @@ impl Sides<'_> {
     }
 
     /// Returns the changed rows whose keys may name other rows than before, judged by the first `width`
-    /// columns. That is each row that kept none of its values. It is every changed row if one of them got
+    /// columns. That is each row that kept none of its values, and each of the table's last rows that kept
+    /// fewer than half, since a reset sequence reuses those keys. It is every changed row if one of them got
     /// half of its new values from other rows, as in a layer that was corrected and written again.
     fn list_replaced_rows(&self, width: usize) -> Result<Vec<Key>> {
         let (database, table) = self.new;
@@ -283,6 +284,7 @@ impl Sides<'_> {
         );
         let hash_cell = |row: &Row, index: usize| (index, hash_values([&row[index]]) as u64);
         let (mut changed, mut replaced, mut gains) = (Vec::new(), Vec::new(), Vec::new());
+        let mut mostly_changed = HashSet::default();
         self.for_each_difference(|key, old, new| {
             let Some((old, new)) = old
                 .zip(new)
@@ -294,9 +296,13 @@ impl Sides<'_> {
                 (0..width).partition(|index| old[*index] == new[*index]);
             changed.push(key);
             let is_filled = |index: &&usize| old[**index] != Value::Null;
-            if indexes.iter().filter(is_filled).count() > 1 && kept.iter().find(is_filled).is_none()
-            {
+            let [changed_count, kept_count] =
+                [&indexes, &kept].map(|indexes| indexes.iter().filter(is_filled).count());
+            if changed_count > 1 && kept_count == 0 {
                 replaced.push(key);
+            }
+            if changed_count > kept_count.max(1) {
+                mostly_changed.insert(key);
             }
             if indexes.len() > 1 {
                 let filled = indexes
@@ -306,6 +312,11 @@ impl Sides<'_> {
             }
             Ok(())
         })?;
+        replaced.extend(
+            (1..=table.last_key)
+                .rev()
+                .take_while(|key| mostly_changed.contains(key)),
+        );
         let mut is_lost = HashMap::from_iter(gains.iter().flatten().map(|cell| (*cell, false)));
         self.for_each_difference(|_, old, new| {
             let Some(old) = old else { return Ok(()) };

@@ -19,6 +19,7 @@ mod write;
 use std::path::Path;
 
 use self::database::Database;
+pub(crate) use self::undeclared::is_named_after_keys;
 use crate::{
     Lineage, Result,
     driver::{MergeDriver, Row, Table, Value},
@@ -65,6 +66,19 @@ impl MergeDriver for SqliteDriver {
                 .map(|index| index.map_or(Value::Absent, &mut take_value))
                 .collect()
         }))
+    }
+
+    fn list_row_keys(&self, database: &Database, table: &Table) -> Result<Vec<Key>> {
+        let mut keys = Vec::new();
+        database.for_each_row(
+            &database.tables[&table.name],
+            &(Key::MIN..=Key::MAX),
+            |key, _| {
+                keys.push(key);
+                Ok(())
+            },
+        )?;
+        Ok(keys)
     }
 
     fn describe_row(&self, database: &Database, table: &Table, key: Key) -> String {

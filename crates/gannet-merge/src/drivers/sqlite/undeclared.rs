@@ -27,20 +27,35 @@ fn split_words(name: &str) -> Vec<String> {
     (words.filter(|word| !word.is_empty()).map(String::from)).collect()
 }
 
+/// Returns whether `noun` is `word`, or its plural.
+fn is_same_noun(word: &str, noun: &str) -> bool {
+    word.len() > 2 && noun.starts_with(word) && noun.len() <= word.len() + 2
+}
+
+/// Returns whether the name `column`, in another file, suggests keys of the table `target`.
+pub fn is_named_after_keys(column: &str, target: &str) -> bool {
+    let (words, nouns) = (split_words(column), split_words(target));
+    let subject = (words.iter()).rfind(|word| !KEY_WORDS.contains(&word.as_str()));
+    !is_system_table(target)
+        && (words
+            .iter()
+            .any(|word| ["fid", "objectid"].contains(&word.as_str()))
+            || subject.is_some_and(|word| {
+                word == "feature" || nouns.iter().any(|noun| is_same_noun(word, noun))
+            }))
+}
+
 /// Returns whether a column of `declared_type` whose name has `words` may hold keys of the table `target`.
 fn may_refer(words: &[String], declared_type: &str, target: &str) -> bool {
     let target = target.to_lowercase();
     let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
-    let is_target_name = |word: &String| {
-        word.len() > 2 && target.starts_with(word) && target.len() <= word.len() + 2
-    };
     let has_key_type = declared_type.is_empty()
         || ["INT", "TEXT", "CHAR"]
             .iter()
             .any(|word| declared_type.contains(word))
             && !declared_type.contains("POINT");
     has_word(&KEY_WORDS)
-        || words.last().is_some_and(is_target_name)
+        || words.last().is_some_and(|word| is_same_noun(word, &target))
         || has_key_type && !has_word(&QUANTITY_WORDS)
 }
 

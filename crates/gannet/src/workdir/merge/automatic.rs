@@ -199,10 +199,9 @@ impl Repository {
         bases: &dyn BaseSource,
         scope: ViewScope,
     ) -> Result<Outcome> {
-        let (mut versions, store) = (
-            PathVersions::load(self, path)?,
-            ViewDirectory::new(self).lock()?,
-        );
+        let mut versions = PathVersions::load(self, path)?;
+        versions.add_other_files(live)?;
+        let store = ViewDirectory::new(self).lock()?;
         let mut outcome = Outcome {
             live: live.to_vec(),
             ..Outcome::default()

@@ -14,7 +14,7 @@ use super::{
     automatic::MergeSetting,
     convert_error,
     store::ViewDirectory,
-    versions::{PathVersions, to_version_id, to_version_ids},
+    versions::{PathVersions, to_version_ids},
 };
 use crate::{
     ContentRef, Error, FileData, FileEntry, Repository, RepositoryWriter, Result, Tree, TreePath,
@@ -121,8 +121,9 @@ impl Repository {
         copies: &[EditedCopy],
         choices: &MergeChoices,
     ) -> Result<(RepositoryWriter, FileData)> {
-        let (versions, heads) = self.load_heads(path, entries, copies)?;
+        let (mut versions, heads) = self.load_heads(path, entries, copies)?;
         let heads = heads.concat();
+        versions.add_other_files(&heads)?;
         let options = MergeOptions {
             is_automatic: false,
             choose: &|conflict| choices.choose(conflict),
@@ -234,11 +235,7 @@ impl Repository {
                     .retain(|id| versions.files.contains_key(id));
                 continue;
             };
-            // The same operation may have written a version of `path`.
-            let id = VersionId {
-                id_prefix: xxhash_rust::xxh3::xxh3_128(entry.path.as_bytes()).to_le_bytes(),
-                ..to_version_id(&entry.base.versions[0])
-            };
+            let id = versions.add_entry(entry)?;
             let version = Version {
                 parents: to_version_ids(&copy.original.base.versions),
                 author: entry.path.get_name().to_owned(),
@@ -246,14 +243,7 @@ impl Repository {
                 digest: *entry.content.get_digest(),
                 provenance: Provenance::Unstated,
             };
-            let file = FileData {
-                content: self.read_content(entry)?,
-                size: entry.size,
-                mtime_ns: entry.mtime_ns,
-                executable: entry.executable,
-            };
             versions.history.0.insert(id, version);
-            versions.files.insert(id, (entry.version, file));
             heads.push(vec![id]);
         }
         Ok((versions, heads))

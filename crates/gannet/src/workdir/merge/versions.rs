@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::store::ViewStore;
 use crate::{
-    Content, FileData, LogEvent, LogOptions, Repository, Result, TreePath, VersionRef,
+    Content, FileData, FileEntry, LogEvent, LogOptions, Repository, Result, TreePath, VersionRef,
     content::{ChangedPages, ContentError, MAX_PARALLEL_FILE_BYTES, read_blocks},
     workdir::{database::hash_file, staged_output::MAX_WRITE_BYTES},
 };
@@ -33,11 +33,13 @@ pub(super) struct PathVersions<'a> {
     pub files: BTreeMap<VersionId, (OperationId, FileData)>,
     /// The absent versions that a partial merge leaves out. It is cancelled when one of them arrives.
     pub awaited: Vec<VersionId>,
+    /// The paths of the versions that [`Self::add_other_files`] put into `files`.
+    other_files: Vec<(String, VersionId)>,
     /// Held while blocks are decrypted, since each reader has its own buffers.
     read_lock: Mutex<()>,
 }
 
-pub(super) fn to_version_id(&VersionRef { depth, id_prefix }: &VersionRef) -> VersionId {
+fn to_version_id(&VersionRef { depth, id_prefix }: &VersionRef) -> VersionId {
     VersionId { depth, id_prefix }
 }
 
@@ -94,8 +96,56 @@ impl<'a> PathVersions<'a> {
             history,
             files,
             awaited: Vec::new(),
+            other_files: Vec::new(),
             read_lock: Mutex::default(),
         })
+    }
+
+    /// Adds `entry`, which has another path, to [`Self::files`], and returns its id there.
+    pub fn add_entry(&mut self, entry: &FileEntry) -> Result<VersionId> {
+        // The same operation may have written a version of `self.path`.
+        let name = [entry.path.as_bytes(), &entry.version.0].concat();
+        let id = VersionId {
+            id_prefix: xxhash_rust::xxh3::xxh3_128(&name).to_le_bytes(),
+            ..to_version_id(&entry.base.versions[0])
+        };
+        let file = FileData {
+            content: self.repository.read_content(entry)?,
+            size: entry.size,
+            mtime_ns: entry.mtime_ns,
+            executable: entry.executable,
+        };
+        self.files.insert(id, (entry.version, file));
+        Ok(id)
+    }
+
+    /// Has a merge of the databases `heads` look for their keys in each selected GeoPackage, CSV and TSV
+    /// file that was written after their common ancestor.
+    pub fn add_other_files(&mut self, heads: &[VersionId]) -> Result<()> {
+        let Some(&VersionId { depth, id_prefix }) = self.history.find_bases(heads).first() else {
+            return Ok(());
+        };
+        if Format::detect(self.path, &[]) == Format::Csv {
+            return Ok(());
+        }
+        let (tree, selection) = (
+            self.repository.get_tree()?,
+            self.repository.get_selection()?,
+        );
+        let base =
+            self.repository
+                .find_version(&tree, self.path, &VersionRef { depth, id_prefix })?;
+        let mut paths = tree.list_paths_changed_after(base.map_or(0, |base| base.position))?;
+        paths.retain(|path| path != self.path && Format::has_rows(path));
+        for path in &paths {
+            for entry in tree.list_live_entries(path)? {
+                if entry.base.versions[0].depth > depth && selection.contains(&entry) {
+                    let id = self.add_entry(&entry)?;
+                    self.other_files.push((path.to_string(), id));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the format of the first of `heads` that is on this device.
@@ -278,6 +328,7 @@ impl VersionStore for Contents<'_> {
 
     fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()> {
         self.0.check_awaited()?;
+        (self.1).check_space(self.0.files.get(version).map_or(0, |(_, file)| file.size))?;
         self.0.write_file(version, path)
     }
 
@@ -291,6 +342,10 @@ impl VersionStore for Contents<'_> {
         // Whatever failed fails again, and is reported, when all of it is read.
         (self.0.write_patched_copy((version, path), similar))
             .map_or_else(|| self.0.write_file(version, path), Ok)
+    }
+
+    fn get_other_files(&self) -> &[(String, VersionId)] {
+        &self.0.other_files
     }
 
     fn get_temporary_directory(&self) -> &Path {

@@ -1,0 +1,138 @@
+//! Finds keys that a merge changes in the tables of other files, which it cannot update.
+
+use std::{collections::BTreeMap, fs};
+
+use tempfile::TempDir;
+
+use super::{conflicts::ConflictLog, plan::Planner};
+use crate::{
+    Alternative, ConflictKind, Format, MergeError, Result, VersionStore,
+    driver::{MergeDriver, describe_text},
+    drivers::is_named_after_keys,
+    keys::{Key, KeyMap},
+    lineage::ColumnRole,
+};
+
+/// The most key changes that a conflict names.
+const MAX_NAMED_KEY_CHANGES: usize = 200;
+
+/// For each table of another file and each of its columns: the index of a merged table, a head, and a key
+/// that the column holds, with the merged key of that head's row.
+type KeyChanges = BTreeMap<(String, String), BTreeMap<(usize, usize, Key), Key>>;
+
+impl<D: MergeDriver + ?Sized> Planner<'_, D> {
+    /// Requires a choice for each column of another file that is named after the keys of a table, and
+    /// that holds a key which the merge changes.
+    pub fn check_other_files(
+        &mut self,
+        store: &dyn VersionStore,
+        log: &mut ConflictLog,
+    ) -> Result<()> {
+        for ((table, column), changes) in self.find_key_changes(store)? {
+            let plan = &mut self.plan;
+            let get_name = |target: usize| &plan.tables[target].table.name;
+            let named = (changes.iter().take(MAX_NAMED_KEY_CHANGES)).map(
+                |((target, head, key), merged_key)| {
+                    format!(
+                        "{:?} {key} of {} becomes {merged_key}",
+                        get_name(*target),
+                        plan.authors[*head]
+                    )
+                },
+            );
+            let alternatives = vec![
+                Alternative::new("", "this column holds no keys of the merged file"),
+                Alternative::new(
+                    "",
+                    format!(
+                        "it holds keys: merge this time only, and correct them by hand ({})",
+                        Vec::from_iter(named).join(", ")
+                    ),
+                ),
+            ];
+            let row = (0, format!("{} of its values", changes.len()));
+            if log.choose(
+                ConflictKind::PossibleReference,
+                (&table, row, Some(&column)),
+                alternatives,
+            )? == 0
+            {
+                let mut roles = Vec::from_iter(
+                    changes
+                        .keys()
+                        .map(|(target, ..)| create_role(&table, &column, get_name(*target))),
+                );
+                roles.dedup();
+                plan.column_roles.extend(roles);
+            }
+        }
+        Ok(())
+    }
+
+    fn find_key_changes(&self, store: &dyn VersionStore) -> Result<KeyChanges> {
+        let (files, mut changes) = (store.get_other_files(), KeyChanges::new());
+        let targets = Vec::from_iter(self.plan.tables.iter().enumerate().filter(|(_, plan)| {
+            plan.table.key_column.is_some() && plan.maps.iter().any(KeyMap::changes_keys)
+        }));
+        if files.is_empty() || targets.is_empty() {
+            return Ok(changes);
+        }
+        let missing = store.list_missing(&Vec::from_iter(files.iter().map(|(_, id)| *id)))?;
+        if !missing.is_empty() {
+            return Err(MergeError::MissingContent(missing));
+        }
+        let (roles, directory) = (
+            self.collect_recorded_roles(),
+            TempDir::new_in(store.get_temporary_directory())?,
+        );
+        let path = directory.path().join("other");
+        for (name, id) in files {
+            store.write_content(id, &path)?;
+            let select_column = |table: &str, column: &str| {
+                let table = match table {
+                    "" => name.clone(),
+                    _ => format!("{name}/{table}"),
+                };
+                let column = describe_text(column.as_bytes());
+                let named = Vec::from_iter(targets.iter().filter(|(_, plan)| {
+                    is_named_after_keys(&column, &plan.table.name)
+                        && !roles.contains(&create_role(&table, &column, &plan.table.name))
+                }));
+                (!named.is_empty()).then_some(((table, column), named))
+            };
+            let result = Format::detect(name, &[]).for_each_key(
+                &path,
+                select_column,
+                |(location, targets), key| {
+                    for (target, plan) in targets {
+                        for (head, map) in plan.maps.iter().enumerate() {
+                            if let Some(merged_key) =
+                                map.get(key).filter(|merged_key| *merged_key != key)
+                            {
+                                (changes.entry(location.clone()).or_default())
+                                    .insert((*target, head, key), merged_key);
+                            }
+                        }
+                    }
+                },
+            );
+            // A damaged or encrypted file must not prevent every merge of another.
+            if !matches!(result, Err(MergeError::Refused(_))) {
+                result?;
+            }
+            fs::remove_file(&path)?;
+        }
+        Ok(changes)
+    }
+}
+
+/// Returns the record that `column` of another file's `table` holds no keys of the table `target`.
+fn create_role(table: &str, column: &str, target: &str) -> ColumnRole {
+    ColumnRole {
+        // No table of the merged file has a NUL in its name.
+        table: format!("\0{table}"),
+        column: column.to_owned(),
+        target: target.to_owned(),
+        is_reference: false,
+    }
+}

@@ -15,7 +15,7 @@ pub(super) struct Comparison {
     restored_removals: usize,
     /// Whether the save has at least half of the older base's records, or restores one and consists
     /// of them at least by half.
-    resembles_older: bool,
+    pub resembles_older: bool,
 }
 
 impl Comparison {

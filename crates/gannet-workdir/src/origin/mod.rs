@@ -3,7 +3,9 @@
 //! Content decides. Proof that nothing read the update also counts, but the lack of that proof never
 //! does. What remains undecidable is an ordinary edit.
 
+mod columns;
 mod comparison;
+mod image;
 mod office;
 mod records;
 #[cfg(test)]
@@ -11,10 +13,13 @@ pub(crate) mod tests;
 
 use std::io::Read;
 
-use flate2::bufread::MultiGzDecoder;
+use flate2::bufread::{DeflateDecoder, MultiGzDecoder};
+use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive};
 
 use self::{
+    columns::compare_shared_columns,
     comparison::Comparison,
+    image::Image,
     records::{Format, Records},
 };
 
@@ -57,20 +62,33 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Option<StaleSave> {
     if sizes.len() < 2 || sizes.iter().all(|size| *size <= sizes[0]) && extends_base(0) {
         return None;
     }
+    let mut saved_image = None;
     let saved = evidence
         .read_saved()
-        .map(decompress_gzip)
+        .map(decompress_content)
         .and_then(|content| {
+            saved_image = Image::decode(&content);
             let format = Format::detect(&content);
             Some((format, Records::parse(format, &content)?))
         });
-    let read_base = |index| evidence.read_base(index).map(decompress_gzip);
+    let read_base = |index| evidence.read_base(index).map(decompress_content);
     let read_records = |index| Records::parse(saved.as_ref()?.0, &read_base(index)?);
     let (mut best_index, mut best) = (0, read_records(0));
     for index in 1..sizes.len() {
         let older = read_records(index);
         let only_extends_older = || {
             extends_base(index) && (sizes[index] > sizes[best_index] || !extends_base(best_index))
+        };
+        let has_older_pixels = || {
+            let read_image = |index| Image::decode(&read_base(index)?);
+            (saved_image.as_ref()?).is_edit_of_older(&read_image(index)?, &read_image(best_index)?)
+        };
+        let has_older_columns = || {
+            let saved = decompress_content(evidence.read_saved()?);
+            Some(
+                compare_shared_columns([&saved, &read_base(index)?, &read_base(best_index)?])?
+                    .has_older_records(),
+            )
         };
         let is_unread = index == 1 && evidence.is_update_unread();
         let is_older = match (&saved, &older, &best) {
@@ -80,7 +98,11 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Option<StaleSave> {
                     || match format {
                         // Moving a new feature drops its geometry. The table shows a lost feature.
                         Format::Shapes => comparison.has_older_chunks(|| false),
-                        Format::Chunks => comparison.has_older_chunks(only_extends_older),
+                        Format::Chunks => has_older_pixels()
+                            .unwrap_or_else(|| comparison.has_older_chunks(only_extends_older)),
+                        Format::Lines if !comparison.resembles_older => {
+                            has_older_columns() == Some(true)
+                        }
                         _ => comparison.has_older_records(),
                     }
             }
@@ -109,12 +131,48 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Option<StaleSave> {
     Some(stale)
 }
 
-/// Returns `content` unchanged unless it is a valid gzip file of up to [`MAX_COMPARED_BYTES`].
-fn decompress_gzip(content: Vec<u8>) -> Vec<u8> {
-    (content.starts_with(GZIP_MAGIC))
-        .then(|| read_bounded(MultiGzDecoder::new(&content[..]), MAX_COMPARED_BYTES))
-        .flatten()
-        .unwrap_or(content)
+/// Returns the content of a gzip file, or the document in a `.qgz` or `.kmz` file, up to
+/// [`MAX_COMPARED_BYTES`]. It returns any other `content` unchanged.
+fn decompress_content(content: Vec<u8>) -> Vec<u8> {
+    let decompressed = match content.starts_with(GZIP_MAGIC) {
+        true => read_bounded(MultiGzDecoder::new(&content[..]), MAX_COMPARED_BYTES),
+        false => extract_map_document(&content),
+    };
+    decompressed.unwrap_or(content)
+}
+
+/// Returns the QGIS project or the KML document of the ZIP file `content`, if that has no other data.
+fn extract_map_document(content: &[u8]) -> Option<Vec<u8>> {
+    let archive = open_archive(content)?;
+    let has_suffix = |entry: &ZipFileHeaderRecord, suffixes: [&str; 2]| {
+        (suffixes.iter()).any(|suffix| entry.file_path().as_ref().ends_with(suffix.as_bytes()))
+    };
+    let mut entries = (archive.entries().map_while(Result::ok))
+        .filter(|entry| !has_suffix(entry, [".qgd", "_styles.db"]));
+    let document = entries
+        .next()
+        .filter(|entry| has_suffix(entry, [".qgs", ".kml"]))?;
+    entries
+        .next()
+        .is_none()
+        .then(|| read_member(&archive, &document, MAX_COMPARED_BYTES))?
+}
+
+fn open_archive(content: &[u8]) -> Option<ZipSliceArchive<&[u8]>> {
+    (content.starts_with(b"PK\x03\x04")).then(|| ZipArchive::from_slice(content).ok())?
+}
+
+/// Returns `None` if `entry` is damaged or has more than `max_bytes`.
+fn read_member(
+    archive: &ZipSliceArchive<&[u8]>,
+    entry: &ZipFileHeaderRecord,
+    max_bytes: u64,
+) -> Option<Vec<u8>> {
+    let data = archive.get_entry(entry.wayfinder()).ok()?.data();
+    match entry.compression_method() {
+        CompressionMethod::STORE => read_bounded(data, max_bytes),
+        _ => read_bounded(DeflateDecoder::new(data), max_bytes),
+    }
 }
 
 /// Returns `None` if `reader` fails or has more than `max_bytes`.

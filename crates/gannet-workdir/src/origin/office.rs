@@ -2,16 +2,14 @@
 //!
 //! Styles, metadata and the results of formulas are left out: each program writes its own at every save.
 
-use flate2::bufread::DeflateDecoder;
 use quick_xml::{
     Reader,
     escape::resolve_xml_entity,
     events::{BytesStart, Event},
 };
-use rawzip::{CompressionMethod, ZipArchive};
 
 use super::{
-    MAX_COMPARED_BYTES, read_bounded,
+    MAX_COMPARED_BYTES, open_archive, read_member,
     records::{Label, Record, Visitor},
 };
 
@@ -47,10 +45,7 @@ struct Parser {
 }
 
 pub(super) fn is_document(content: &[u8]) -> bool {
-    let archive = content
-        .starts_with(b"PK\x03\x04")
-        .then(|| ZipArchive::from_slice(content).ok());
-    archive.flatten().is_some_and(|archive| {
+    open_archive(content).is_some_and(|archive| {
         let mut entries = archive.entries().map_while(Result::ok);
         entries.any(|entry| is_content_path(entry.file_path().as_ref()))
     })
@@ -58,7 +53,7 @@ pub(super) fn is_document(content: &[u8]) -> bool {
 
 /// Returns `None` if `content` is damaged, or its XML is above [`MAX_COMPARED_BYTES`].
 pub(super) fn visit_records(content: &[u8], visit: &mut Visitor) -> Option<()> {
-    let archive = ZipArchive::from_slice(content).ok()?;
+    let archive = open_archive(content)?;
     let mut entries = archive.entries().collect::<Result<Vec<_>, _>>().ok()?;
     let is_shared_strings = |path: &[u8]| path == SHARED_STRINGS_PATH.as_bytes();
     entries.sort_by_key(|entry| !is_shared_strings(entry.file_path().as_ref()));
@@ -66,12 +61,8 @@ pub(super) fn visit_records(content: &[u8], visit: &mut Visitor) -> Option<()> {
     for entry in entries {
         let path = entry.file_path();
         if is_shared_strings(path.as_ref()) || is_content_path(path.as_ref()) {
-            let data = archive.get_entry(entry.wayfinder()).ok()?.data();
-            let xml = match entry.compression_method() {
-                CompressionMethod::STORE => data.to_vec(),
-                _ => read_bounded(DeflateDecoder::new(data), remaining_bytes)?,
-            };
-            remaining_bytes = remaining_bytes.checked_sub(xml.len() as u64)?;
+            let xml = read_member(&archive, &entry, remaining_bytes)?;
+            remaining_bytes -= xml.len() as u64;
             parser.parse_member(str::from_utf8(&xml).ok()?, visit)?;
         }
     }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use fastcdc::v2020::FastCDC;
+use quick_xml::events::Event;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::office;
@@ -34,6 +35,8 @@ pub(super) enum Format {
     Shapes,
     /// The rows and phrases of a workbook, a text document or a presentation.
     Office,
+    /// The elements and texts of a QGIS project, which has its attributes in another order at each save.
+    QgisProject,
     /// Content-defined chunks of about 256 bytes.
     Chunks,
 }
@@ -70,6 +73,7 @@ impl Format {
             .take(MAX_MINIFIED_LINE_COUNT + 1);
         match content {
             _ if content.starts_with(sqlite::MAGIC) => Self::Sqlite,
+            _ if content.starts_with(b"<!DOCTYPE qgis") => Self::QgisProject,
             [b'{' | b'[' | b'<', ..]
                 if is_text && lines.clone().count() <= MAX_MINIFIED_LINE_COUNT =>
             {
@@ -94,6 +98,7 @@ impl Format {
             Self::Dbase => visit_dbase_rows(content, visit)?,
             Self::Shapes => visit_shapes(content, visit)?,
             Self::Office => office::visit_records(content, visit)?,
+            Self::QgisProject => visit_project_settings(content, visit)?,
             Self::Chunks => FastCDC::new(content, 64, 256, 1024).for_each(|chunk| {
                 visit(Record::new(&content[chunk.offset..][..chunk.length]), None);
             }),
@@ -203,6 +208,34 @@ fn visit_text(content: &[u8], separators: &[u8], visit: &mut Visitor) {
                 Some(Label::Text(piece)),
             );
         }
+    }
+}
+
+/// Visits each element with its sorted attributes, and each text. It leaves out what any save changes:
+/// the root's attributes, which name the user and the time, and the map's extent.
+fn visit_project_settings(content: &[u8], visit: &mut Visitor) -> Option<()> {
+    let mut reader = quick_xml::Reader::from_str(str::from_utf8(content).ok()?);
+    reader.config_mut().trim_text(true);
+    loop {
+        let text = match reader.read_event().ok()? {
+            Event::Start(element) if element.name().as_ref() == "mapcanvas" => {
+                reader.read_to_end(element.name()).ok()?;
+                continue;
+            }
+            Event::Start(element) | Event::Empty(element) if element.name().as_ref() != "qgis" => {
+                let attributes = element.attributes().flatten();
+                let mut parts =
+                    Vec::from_iter(attributes.map(|attribute| {
+                        format!("{}={}", attribute.key.as_ref(), attribute.value)
+                    }));
+                parts.sort_unstable();
+                format!("{} {}", element.name().as_ref(), parts.join(" "))
+            }
+            Event::Text(text) => text.to_string(),
+            Event::Eof => return Some(()),
+            _ => continue,
+        };
+        visit(Record::new(text.as_bytes()), None);
     }
 }
 

@@ -173,6 +173,104 @@ fn gzip_file_is_compared_by_its_content() {
 }
 
 #[test]
+fn pixels_show_the_base_of_an_image() {
+    const WIDTH: usize = 96;
+    // Returns gray noise, with a red bar in the rows from each of `bar_rows`.
+    let draw_pixels = |height: usize, bar_rows: &[usize]| {
+        let grays = generate_bytes(0, WIDTH * height).into_iter();
+        let mut samples = Vec::from_iter(grays.flat_map(|gray| [gray; 3]));
+        for row in bar_rows.iter().flat_map(|row| *row..row + 3) {
+            samples[3 * WIDTH * row..][..120].copy_from_slice(&[255, 0, 0].repeat(40));
+        }
+        samples
+    };
+    let encode_image = |samples: &[u8], jpeg_quality: Option<u8>| {
+        let (mut bytes, height) = (Vec::new(), samples.len() / 3 / WIDTH);
+        if let Some(quality) = jpeg_quality {
+            let encoder = jpeg_encoder::Encoder::new(&mut bytes, quality);
+            (encoder.encode(
+                samples,
+                WIDTH as u16,
+                height as u16,
+                jpeg_encoder::ColorType::Rgb,
+            ))
+            .unwrap();
+        } else {
+            let mut encoder = png::Encoder::new(&mut bytes, WIDTH as u32, height as u32);
+            encoder.set_color(png::ColorType::Rgb);
+            (encoder.write_header().unwrap().write_image_data(samples)).unwrap();
+        }
+        bytes
+    };
+    for qualities in [[None; 3], [90, 75, 85].map(Some)] {
+        for (index, (update, saved, expected)) in [
+            (draw_pixels(90, &[70]), draw_pixels(90, &[2]), 1),
+            (draw_pixels(50, &[]), draw_pixels(90, &[2]), 1),
+            (draw_pixels(90, &[70]), draw_pixels(90, &[2, 70]), 0),
+            (draw_pixels(90, &[42, 74]), draw_pixels(90, &[2, 74]), 0),
+            (draw_pixels(90, &[70]), draw_pixels(80, &[2, 70]), 0),
+            (draw_pixels(90, &[70]), vec![30; 3 * WIDTH * 90], 0),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let images = [&draw_pixels(90, &[]), &update, &saved];
+            let [base, update, saved] =
+                std::array::from_fn(|side| encode_image(images[side], qualities[side]));
+            let actual = create_save(&[&base, &update], &saved).find_base_index();
+            assert_eq!(
+                actual, expected,
+                "case {index}, JPEG qualities {qualities:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn shared_columns_show_the_base_of_a_table_in_which_every_line_changed() {
+    let update = format!("{BASE}east,3\n");
+    let versions = [BASE, &update].map(str::as_bytes);
+    for (saved, expected) in [
+        ("site,count,note\nnorth,1,a\nsouth,2,b\n", 1),
+        ("\u{feff}count;site\r\n1;north\r\n2;south\r\n", 1),
+        ("site\nnorth\nsouth\n", 1),
+        ("site,count,note\nnorth,1,a\nsouth,2,b\neast,3,c\n", 0),
+        ("site\nsouth\neast\n", 0),
+        ("site,area\nwest,1\nisland,2\n", 0),
+    ] {
+        let actual = create_save(&versions, saved.as_bytes()).find_base_index();
+        assert_eq!(actual, expected, "{saved:?}");
+    }
+}
+
+#[test]
+fn settings_show_the_base_of_a_qgis_project() {
+    let build_project = |user: &str, layers: &[&str]| {
+        let layers = String::from_iter(layers.iter().map(|name| match user {
+            "alice" => format!(r#"<layer name="{name}" visible="1"/>"#),
+            _ => format!(r#"<layer visible="1" name="{name}"/>"#),
+        }));
+        let xml = format!(
+            r#"<!DOCTYPE qgis><qgis saveUser="{user}"><mapcanvas><xmin>{user}</xmin></mapcanvas>{layers}</qgis>"#
+        );
+        build_archive(&[("map.qgs", &xml), (&format!("{user}_styles.db"), "")])
+    };
+    let versions = [
+        build_project("bob", &["nests"]),
+        build_project("alice", &["nests", "tracks"]),
+    ];
+    let versions = versions.each_ref().map(Vec::as_slice);
+    for (layers, expected) in [
+        (&["nests", "plots"][..], 1),
+        (&["nests", "tracks", "plots"], 0),
+        (&["tracks"], 0),
+    ] {
+        let actual = create_save(&versions, &build_project("bob", layers)).find_base_index();
+        assert_eq!(actual, expected, "{layers:?}");
+    }
+}
+
+#[test]
 fn lines_show_the_base_of_a_text() {
     let append = |rows: &str| format!("{BASE}{rows}");
     let requote = |text: &str| text.replace(',', "\";\"").replace('\n', "\"\r\n\"");

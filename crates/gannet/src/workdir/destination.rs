@@ -16,7 +16,7 @@ use super::{
     install::should_sync_separately,
     record::{Fingerprint, Record},
     spellings::Spellings,
-    state::DirectoryState,
+    state::{DirectoryState, StateUpdate},
 };
 use crate::{MAX_PATH_DEPTH, STATE_DIRECTORY_NAME, TreePath};
 
@@ -96,12 +96,28 @@ impl<'a> Inspector<'a> {
             let (file, database) = database.inspect(&record, self.clock_ns)?;
             return Ok(Some((file, Some(database))));
         }
-        if stat == record.stat {
+        // FAT and exFAT have no ctime, so an edit that restores the mtime leaves the metadata as it was.
+        if stat == record.stat && (self.has_modes || stat.ctime_ns > stat.mtime_ns) {
             return Ok(Some((CleanFile { fingerprint, stat }, None)));
         }
         if stat.size != record.stat.size
             || Fingerprint::compute(&directory.open_file(name)?.0, &stat)? != fingerprint
         {
+            if stat == record.stat {
+                // The next commit must read the file.
+                let (mut update, stat) = (StateUpdate::default(), stat.to_untrusted());
+                update.records.push((
+                    path.clone(),
+                    Some(Record {
+                        stat,
+                        ..record.clone()
+                    }),
+                ));
+                self.workdir
+                    .state
+                    .apply(&update)
+                    .map_err(io::Error::other)?;
+            }
             return Err(CheckoutError::UncommittedEdit);
         }
         let stat = stat.to_cached(self.clock_ns);

@@ -215,3 +215,23 @@ fn exchange_keeps_the_replaced_file_on_exfat() {
         assert_eq!(sizes, [is_modified.then_some(LARGE_SIZE), Some(3)]);
     }
 }
+
+#[test]
+fn edit_that_keeps_size_and_mtime_on_exfat_survives_a_deletion() {
+    let environment = Environment::new();
+    let Some(drive) = Drive::create(&environment.get_path("image"), EXFAT_FORMAT) else {
+        return;
+    };
+    let _mount = drive.mount(EXFAT_SERVER, "rw", &environment.get_path("bob/files"));
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    for text in ["tag 1", "tag 2"] {
+        bob.write_file("photo", text);
+        set_old_times(&bob.directory.join("photo"));
+        bob.run_ok(&["sync"]);
+    }
+    alice.run_ok(&["sync"]);
+    alice.remove_file("photo");
+    sync_all(&[&alice, &bob, &bob]);
+    assert_eq!(alice.read_text("photo").as_deref(), Some("tag 2"));
+}

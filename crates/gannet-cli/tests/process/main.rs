@@ -17,6 +17,8 @@ mod custody;
 mod daemon;
 #[cfg(target_os = "linux")]
 mod disk_faults;
+#[cfg(target_os = "linux")]
+mod edit_cost;
 mod field_use;
 mod files;
 mod history;

@@ -48,6 +48,7 @@ fn dropped_repository_needs_attention_and_no_longer_counts_as_held() {
 
     alice.run(&["sync"]).assert_status(1);
 
+    assert_eq!(alice.get_status()["verdict"], "needs_attention");
     let detail = find_problem(&alice, "remote_refused").unwrap().to_string();
     assert!(detail.contains("does not have this repository"), "{detail}");
     assert_eq!(alice.get_status()["files_not_held"], 1);
@@ -129,4 +130,24 @@ fn proxy_that_refuses_the_password_needs_attention_until_a_sync_succeeds() {
     set_url(&alice, &relay.url);
     alice.run_ok(&["sync"]);
     assert_eq!(alice.get_status()["verdict"], "safe");
+}
+
+#[test]
+fn malformed_proxy_variable_is_named_without_its_password() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [mut alice] = environment.create_team(&relay, ["alice"]);
+    alice.variables.extend([
+        (
+            "HTTPS_PROXY",
+            "http://user:top@secret word@127.0.0.1:port".into(),
+        ),
+        ("NO_PROXY", "other.invalid".into()),
+        ("GANNET_TRANSPORT", "https".into()),
+    ]);
+    let output = alice
+        .run(&["sync"])
+        .assert_status(1)
+        .assert_stderr_contains("HTTPS_PROXY");
+    assert!(!output.stderr.contains("secret"), "{}", output.stderr);
 }

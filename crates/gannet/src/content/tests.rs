@@ -49,6 +49,20 @@ fn get_level(blocks: &MemoryBlocks, content: &BlockContent) -> u8 {
 }
 
 #[test]
+fn files_of_similar_sizes_have_blocks_of_one_size() {
+    let block_sizes = [59_500, 59_501, 61_000].map(|size| {
+        let blocks = MemoryBlocks::default();
+        let (root, mut block) = (
+            write(&blocks, &OLD_SECRET, &generate_bytes(1, size)).root,
+            Vec::new(),
+        );
+        blocks.read_unverified(&root, &mut block).unwrap();
+        block.len()
+    });
+    assert_eq!(block_sizes, [block_sizes[0]; 3]);
+}
+
+#[test]
 fn content_round_trips_on_either_side_of_each_boundary() {
     let boundaries = [
         1,

@@ -94,13 +94,6 @@ fn assert_left_alone(devices: [&Device; 2], names: &[&str]) {
     for device in devices {
         device.run(&["sync"]);
     }
-    let status = devices[0].get_status();
-    let skipped = status["skipped"].as_array().unwrap().iter();
-    assert_eq!(
-        Vec::from_iter(skipped.map(|file| file["path"].as_str().unwrap())),
-        names
-    );
-    assert_eq!(status["verdict"], "needs_attention");
     let actual = devices[0].read_files();
     assert!(actual.keys().eq(files.keys()));
     assert!(
@@ -108,6 +101,13 @@ fn assert_left_alone(devices: [&Device; 2], names: &[&str]) {
             .iter()
             .all(|(path, bytes)| path.ends_with("-shm") || actual[path] == *bytes)
     );
+    let status = devices[0].get_status();
+    let skipped = status["skipped"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(skipped.map(|file| file["path"].as_str().unwrap())),
+        names
+    );
+    assert_eq!(status["verdict"], "needs_attention");
 }
 
 fn run_with_team(program: &str, run: impl FnOnce(&Environment, &Device, &Device)) {
@@ -130,6 +130,9 @@ fn renaming_an_open_database_loses_no_row_and_reports_its_log() {
         sync_all(&[alice, bob]);
         fs::rename(&old_path, &new_path).unwrap();
         application.insert_rows(1);
+        let _ = [alice, bob].map(|device| device.run(&["sync"]));
+        assert!(bob.read_files().keys().eq(["a.db"]));
+        assert_row_count(bob, "a.db", "", 109);
         assert_left_alone([alice, bob], &["a.db", "b.db"]);
         drop(application);
         assert_left_alone([alice, bob], &["a.db", "b.db"]);

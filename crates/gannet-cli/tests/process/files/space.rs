@@ -29,11 +29,10 @@ fn small_disk_gets_whole_files_lists_the_others_and_can_be_freed_when_full() {
             alice.write_file(&path, generate_bytes(index, PHOTO_BYTES));
         }
         alice.run_ok(&["sync"]);
-        bob.run(&["sync"])
-            .assert_status(1)
-            .assert_stderr_contains("do not fit");
+        let sync = bob.run(&["sync"]);
         let (photo_count, status) = (count_photos(bob), bob.get_status());
         assert!(photo_count >= 30, "{photo_count}");
+        sync.assert_status(1).assert_stderr_contains("do not fit");
         assert_eq!(status["problems"].as_array().unwrap().len(), 1, "{status}");
         assert_eq!(status["problems"][0]["kind"], "waiting_for_space");
         assert_eq!(status["problems"][0]["file_count"], 100 - photo_count);
@@ -49,6 +48,21 @@ fn small_disk_gets_whole_files_lists_the_others_and_can_be_freed_when_full() {
         assert!(count_photos(bob) > remaining_count);
         assert_eq!(count_photos(alice), 100);
     }
+}
+
+#[test]
+fn evict_frees_a_disk_that_another_program_has_filled() {
+    let environment = Environment::new();
+    let Some(_mount) = Mount::create_tmpfs("size=24m", &environment.get_path("bob")) else {
+        return;
+    };
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = &environment.create_team(&relay, ["alice", "bob"]);
+    alice.write_file("0.jpg", generate_bytes(0, PHOTO_BYTES));
+    sync_all(&[alice, bob]);
+    assert!(fs::write(environment.get_path("bob/filler"), vec![1; 24 << 20]).is_err());
+    bob.run_ok(&["evict", "0.jpg"]);
+    fs::write(environment.get_path("bob/other"), vec![1; PHOTO_BYTES]).unwrap();
 }
 
 #[test]

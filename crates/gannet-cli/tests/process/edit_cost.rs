@@ -1,0 +1,91 @@
+//! The work for one edit, counted in bytes that the process reads, follows the edit and not the repository.
+
+use std::fs;
+
+use rustix::{
+    fs::inotify,
+    process::{Pid, WaitId, WaitIdOptions, waitid},
+};
+
+use crate::harness::*;
+
+fn count_read_bytes(process: &Process) -> u64 {
+    let counters = fs::read_to_string(format!("/proc/{}/io", process.get_id())).unwrap();
+    let line = counters
+        .lines()
+        .find_map(|line| line.strip_prefix("rchar: "));
+    line.unwrap().parse().unwrap()
+}
+
+/// Returns a relay's two devices, of which the first has compacted 2,000 files in the directory `flat`.
+fn create_compacted_team(environment: &Environment, relay: &Relay) -> [Device; 2] {
+    let [alice, bob] = environment.create_team(relay, ["alice", "bob"]);
+    for index in 0..2000 {
+        alice.write_file(&format!("flat/{index}"), generate_bytes(index, 4200));
+    }
+    alice.run_ok(&["sync"]);
+    alice.run_ok(&["compact", "--trust-relay"]);
+    [alice, bob]
+}
+
+#[test]
+fn daemon_neither_lists_the_directory_of_an_edit_nor_reads_each_compacted_file() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = create_compacted_team(&environment, &relay);
+    let [daemon, _receiver] = [&alice, &bob].map(|device| device.start_daemon(&[]));
+    let events =
+        inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(
+        &events,
+        alice.directory.join("flat"),
+        inotify::WatchFlags::ACCESS,
+    )
+    .unwrap();
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 4096];
+    let mut events = inotify::Reader::new(events, &mut buffer);
+    // The first edits overlap the daemon's initial scan, so the cheapest one counts.
+    let (mut min_listing_count, mut min_read_bytes) = (usize::MAX, u64::MAX);
+    for index in 0..6 {
+        let (path, start_bytes) = (format!("flat/{index}"), count_read_bytes(&daemon));
+        alice.write_file(&path, "edited");
+        bob.wait_for_file(&path, "edited");
+        let are_listings = std::iter::from_fn(|| Some(events.next().ok()?.file_name().is_none()));
+        min_listing_count =
+            min_listing_count.min(are_listings.filter(|is_listing| *is_listing).count());
+        min_read_bytes = min_read_bytes.min(count_read_bytes(&daemon) - start_bytes);
+    }
+    assert!(
+        min_listing_count == 0 && min_read_bytes < 700_000,
+        "{min_listing_count} listings and {min_read_bytes} bytes"
+    );
+}
+
+#[test]
+fn commit_does_not_read_the_seals_of_earlier_removals() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    let keys = Vec::from_iter(
+        (0..80).map(|index| environment.create_device(&index.to_string()).get_key()),
+    );
+    let measure_commit = |command, keys: &[String]| {
+        keys.iter()
+            .for_each(|key| drop(alice.run_ok(&["member", command, key])));
+        alice.write_file("first", command);
+        alice.run_ok(&["sync"]);
+        alice.write_file("second", command);
+        let commit = alice.spawn(&["commit"]);
+        let id = WaitId::Pid(Pid::from_raw(commit.get_id() as i32).unwrap());
+        waitid(id, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+        let read_bytes = count_read_bytes(&commit);
+        commit.wait().assert_status(0);
+        read_bytes
+    };
+    // The seals of these removals take over 300 kB.
+    let (before, after) = (
+        measure_commit("add", &keys),
+        measure_commit("remove", &keys[..50]),
+    );
+    assert!(after < before + 300_000, "{before} bytes, then {after}");
+}

@@ -215,14 +215,19 @@ fn visit_text(content: &[u8], separators: &[u8], visit: &mut Visitor) {
 /// the root's attributes, which name the user and the time, and the map's extent.
 fn visit_project_settings(content: &[u8], visit: &mut Visitor) -> Option<()> {
     let mut reader = quick_xml::Reader::from_str(str::from_utf8(content).ok()?);
+    reader.config_mut().expand_empty_elements = true;
     reader.config_mut().trim_text(true);
+    let mut layer_settings = None::<Vec<String>>;
     loop {
         let text = match reader.read_event().ok()? {
             Event::Start(element) if element.name().as_ref() == "mapcanvas" => {
                 reader.read_to_end(element.name()).ok()?;
                 continue;
             }
-            Event::Start(element) | Event::Empty(element) if element.name().as_ref() != "qgis" => {
+            Event::Start(element) if element.name().as_ref() != "qgis" => {
+                if element.name().as_ref() == "maplayer" {
+                    layer_settings = Some(Vec::new());
+                }
                 let attributes = element.attributes().flatten();
                 let mut parts =
                     Vec::from_iter(attributes.map(|attribute| {
@@ -231,11 +236,25 @@ fn visit_project_settings(content: &[u8], visit: &mut Visitor) -> Option<()> {
                 parts.sort_unstable();
                 format!("{} {}", element.name().as_ref(), parts.join(" "))
             }
+            // Any two new layers share their default settings, so each setting includes its layer's id.
+            Event::End(element) if element.name().as_ref() == "maplayer" => {
+                let settings = layer_settings.take()?;
+                let id = settings.iter().skip_while(|text| *text != "id ").nth(1);
+                let id_hash = id.map_or(0, |id| xxh3_64(id.as_bytes()));
+                for text in &settings {
+                    visit(Record::new(format!("{id_hash} {text}").as_bytes()), None);
+                }
+                continue;
+            }
             Event::Text(text) => text.to_string(),
             Event::Eof => return Some(()),
             _ => continue,
         };
-        visit(Record::new(text.as_bytes()), None);
+        match &mut layer_settings {
+            Some(settings) if settings.len() == MAX_RECORD_COUNT => return None,
+            Some(settings) => settings.push(text),
+            None => visit(Record::new(text.as_bytes()), None),
+        }
     }
 }
 

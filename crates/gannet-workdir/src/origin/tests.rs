@@ -247,8 +247,14 @@ fn shared_columns_show_the_base_of_a_table_in_which_every_line_changed() {
 fn settings_show_the_base_of_a_qgis_project() {
     let build_project = |user: &str, layers: &[&str]| {
         let layers = String::from_iter(layers.iter().map(|name| match user {
-            "alice" => format!(r#"<layer name="{name}" visible="1"/>"#),
-            _ => format!(r#"<layer visible="1" name="{name}"/>"#),
+            "alice" => format!(
+                r#"<maplayer a="{}" b="1"><id>{name}</id></maplayer>"#,
+                *name == "nests"
+            ),
+            _ => format!(
+                r#"<maplayer b="1" a="{}"><id>{name}</id></maplayer>"#,
+                *name == "nests"
+            ),
         }));
         let xml = format!(
             r#"<!DOCTYPE qgis><qgis saveUser="{user}"><mapcanvas><xmin>{user}</xmin></mapcanvas>{layers}</qgis>"#

@@ -55,8 +55,8 @@ pub(super) fn list_changes(event: Event) -> Vec<(PathBuf, ChangeKind)> {
 /// Returns the database of which `path` is a side file. It is not opened, which would release this process's locks.
 fn find_database(path: &Path) -> Option<(PathBuf, SideFile)> {
     let (database, kind) = split_side_file_path(path.to_str()?)?;
-    let metadata = Path::new(database).symlink_metadata().ok()?;
-    (metadata.is_file() && is_database_size(metadata.len())).then(|| (database.into(), kind))
+    let metadata = gannet_platform::read_path_metadata(database.as_ref()).ok()?;
+    (metadata.is_file && is_database_size(metadata.size)).then(|| (database.into(), kind))
 }
 
 /// Returns whether `path` has a name that programs use for the duration of a save.

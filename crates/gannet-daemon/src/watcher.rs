@@ -8,7 +8,8 @@ use std::{
     sync::Arc,
 };
 
-use notify::{Config, Event, EventKindMask, RecommendedWatcher, RecursiveMode, Watcher as _};
+use gannet_platform::DirectoryWatcher;
+use notify::{Config, Event, EventKindMask, RecursiveMode, Watcher as _};
 use same_file::Handle;
 
 use super::{debounce::ChangeKind, events::list_changes};
@@ -27,7 +28,7 @@ pub(super) enum WatchEvent {
 /// Watches directory trees. They share one instance, since the kernel allows a user only a few.
 pub(super) struct Watcher {
     /// It is created on first use, which fails when the user has too many already.
-    watcher: Option<RecommendedWatcher>,
+    watcher: Option<DirectoryWatcher>,
     handle_event: Arc<dyn Fn(WatchEvent) + Send + Sync>,
     roots: HashMap<PathBuf, DirectoryIdentity>,
 }
@@ -77,7 +78,7 @@ impl Watcher {
 
 fn start_watcher(
     handle_event: Arc<dyn Fn(WatchEvent) + Send + Sync>,
-) -> notify::Result<RecommendedWatcher> {
+) -> notify::Result<DirectoryWatcher> {
     let config = Config::default()
         .with_follow_symlinks(false)
         .with_event_kinds(EventKindMask::CORE | EventKindMask::ACCESS_CLOSE);
@@ -87,7 +88,7 @@ fn start_watcher(
             .for_each(|(path, kind)| handle_event(WatchEvent::Changed(path, kind))),
         Err(error) => handle_event(WatchEvent::Failed(error.paths.into_iter().next())),
     };
-    RecommendedWatcher::new(forward_event, config)
+    DirectoryWatcher::new(forward_event, config)
 }
 
 /// Changes when a directory is replaced, mounted over or unmounted. It holds no open descriptor,

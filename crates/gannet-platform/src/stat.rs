@@ -10,6 +10,15 @@ pub struct FileStat {
     pub executable: bool,
 }
 
+/// The metadata that every platform gives without opening a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PathMetadata {
+    /// On Windows it is also true for a symbolic link to a file.
+    pub is_file: bool,
+    pub size: u64,
+    pub mtime_ns: i64,
+}
+
 /// What a name refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Node {

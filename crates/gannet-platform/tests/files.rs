@@ -208,3 +208,21 @@ fn journal_that_is_being_read_is_gone_once_its_deletion_succeeds() {
     assert_eq!(is_deleted, gannet_platform::CAN_REMOVE_OPEN_FILES);
     assert_eq!(path.exists(), !is_deleted);
 }
+
+#[test]
+fn path_metadata_equals_that_of_the_open_file_beyond_260_characters() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("d".repeat(200));
+    let path = directory.join("f".repeat(200));
+    fs::create_dir(&directory).unwrap();
+    fs::write(&path, "pages").unwrap();
+    let expected = PathMetadata {
+        is_file: true,
+        size: 5,
+        mtime_ns: FileStat::read(&File::open(&path).unwrap())
+            .unwrap()
+            .mtime_ns,
+    };
+    assert_eq!(read_path_metadata(&path).unwrap(), expected);
+    assert!(!read_path_metadata(&directory).unwrap().is_file);
+}

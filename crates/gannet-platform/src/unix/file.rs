@@ -3,7 +3,7 @@
 use std::{
     fs::{DirBuilder, File, FileTimes},
     io,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 pub use std::{
@@ -16,7 +16,18 @@ use rustix::{
     io::Errno,
 };
 
-use crate::LockMode;
+use crate::{LockMode, PathMetadata};
+
+/// Reads the metadata of `path` without opening it or following a final symbolic link.
+pub fn read_path_metadata(path: &Path) -> io::Result<PathMetadata> {
+    let metadata = path.symlink_metadata()?;
+    Ok(PathMetadata {
+        is_file: metadata.is_file(),
+        size: metadata.len(),
+        mtime_ns: (metadata.mtime().saturating_mul(1_000_000_000))
+            .saturating_add(metadata.mtime_nsec()),
+    })
+}
 
 /// Creates the file at `path`, which must not exist, with the permissions `mode`, and opens it for writing.
 pub fn create_new_file(path: &Path, mode: u32) -> io::Result<File> {

@@ -12,6 +12,9 @@ mod process;
 
 use std::io;
 
+#[cfg(feature = "watcher")]
+pub use notify::RecommendedWatcher as DirectoryWatcher;
+
 pub use self::{
     attributes::*, autostart::*, directory::*, file::*, file_use::*, holes::*, mount::*,
     notification::*, process::*,

@@ -10,7 +10,6 @@ use std::{
     fs::{self, File},
     io,
     mem::offset_of,
-    os::windows::ffi::OsStringExt,
     os::windows::{fs::MetadataExt, io::AsRawHandle},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -28,6 +27,7 @@ use windows_sys::{
 
 use super::{
     SHARE_ALL, check_status,
+    entry_buffer::{Entry, EntryBuffer},
     file::{encode_path, retry_while_in_use},
     has_code,
     oplock::open_again,
@@ -39,8 +39,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(16);
 const SQLITE_SUFFIXES: [&str; 3] = ["-journal", "-wal", "-shm"];
 /// The length of an 8.3 name.
 const MAX_SHORT_NAME_CHARACTERS: usize = 12;
-/// The size of the buffer of a listing.
-const LISTING_BYTES: usize = 64 * 1024;
 
 /// An open directory.
 #[derive(Debug)]
@@ -110,17 +108,12 @@ impl Directory {
         let options = FILE_DIRECTORY_FILE | FILE_SYNCHRONOUS_IO_NONALERT;
         let access = FILE_LIST_DIRECTORY | SYNCHRONIZE;
         let listing = open_again(&self.0.handle, access, SHARE_ALL, options)?;
-        let (mut buffer, mut entries) = (vec![0u64; LISTING_BYTES / 8], Vec::new());
+        let (mut buffer, mut entries) = (EntryBuffer::new(), Vec::new());
         let (handle, class) = (listing.as_raw_handle(), FileIdBothDirectoryInfo);
         while entries.len() < min_count {
-            // SAFETY: `buffer` has `LISTING_BYTES` bytes and the alignment of an entry.
+            // SAFETY: `buffer` has the given size and the alignment of an entry.
             let status = unsafe {
-                GetFileInformationByHandleEx(
-                    handle,
-                    class,
-                    buffer.as_mut_ptr().cast(),
-                    LISTING_BYTES as u32,
-                )
+                GetFileInformationByHandleEx(handle, class, buffer.as_mut_ptr(), EntryBuffer::BYTES)
             };
             match check_status(status) {
                 // The root of an empty FAT volume has no first entry.
@@ -129,15 +122,13 @@ impl Directory {
                 }
                 result => result?,
             }
-            // SAFETY: the range is that of `buffer`, which is initialized.
-            let bytes =
-                unsafe { std::slice::from_raw_parts(buffer.as_ptr().cast(), LISTING_BYTES) };
-            parse_listing(bytes, &mut entries);
+            entries.extend(buffer.iter_entries().filter_map(parse_entry));
         }
         Ok(entries)
     }
 
     pub fn get_node(&self, name: &str) -> io::Result<Option<Node>> {
+        self.check_name(name)?;
         let handle = match self.open_for_reading(name, FILE_READ_ATTRIBUTES) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
@@ -150,12 +141,19 @@ impl Directory {
     }
 
     pub fn open_file(&self, name: &str) -> io::Result<(File, FileStat)> {
+        self.check_name(name)?;
         let mut file = self.open_for_reading(name, GENERIC_READ)?;
         let (metadata, stat) = (file.metadata()?, FileStat::read(&file)?);
         let mut is_regular = metadata.is_file();
         if is_regular && metadata.file_attributes() & FILE_ATTRIBUTE_REPARSE_POINT != 0 {
             // A filter driver supplies the content of a cloud or deduplicated file, and the first handle bypasses it.
-            file = open(&self.0.handle, name.as_ref(), OpenOptions::new().read(true))?;
+            file = open(
+                &self.0.handle,
+                name.as_ref(),
+                OpenOptions::new()
+                    .read(true)
+                    .share_mode(get_share_mode(name)),
+            )?;
             is_regular = FileStat::read(&file)?.inode == stat.inode;
         }
         match is_regular {
@@ -250,17 +248,14 @@ impl Directory {
         self.open_unchecked(name, access, share_mode)
     }
 
-    /// Opens the entry `name` and permits every other use, except the deletion of an SQLite side file.
-    ///
-    /// Deleting a journal is what commits its transaction. Without POSIX semantics a deleted file keeps its
-    /// name until its last handle closes, and SQLite may then roll it back. It repeats a refused deletion.
+    /// Opens the entry `name`, which must be valid, with the share mode of [`get_share_mode`].
     fn open_for_reading(&self, name: &str, access: u32) -> io::Result<File> {
-        if !SQLITE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix)) {
-            return self.open_entry(name, access, SHARE_ALL);
+        let share_mode = get_share_mode(name);
+        if share_mode == SHARE_ALL {
+            return self.open_unchecked(name, access, SHARE_ALL);
         }
-        self.check_name(name)?;
         // The share mode of a handle without data access has no effect.
-        let options = create_options(access | FILE_READ_DATA, FILE_SHARE_READ | FILE_SHARE_WRITE);
+        let options = create_options(access | FILE_READ_DATA, share_mode);
         retry_while_in_use(MAX_RETRY_DELAY, || {
             open(&self.0.handle, name.as_ref(), &options)
         })
@@ -299,9 +294,7 @@ impl Directory {
         if is_valid
             && name.contains('~')
             && name.chars().count() <= MAX_SHORT_NAME_CHARACTERS
-            && self
-                .open_unchecked(name, FILE_READ_ATTRIBUTES, SHARE_ALL)
-                .is_ok()
+            && self.open_for_reading(name, FILE_READ_ATTRIBUTES).is_ok()
         {
             is_valid = false;
             self.for_each_name(|listed, _| {
@@ -318,6 +311,17 @@ impl Directory {
     }
 }
 
+/// Returns what a reader of the file `name` permits: everything, except the deletion of an SQLite side file.
+///
+/// Deleting a journal is what commits its transaction. Without POSIX semantics a deleted file keeps its
+/// name until its last handle closes, and SQLite may then roll it back. It repeats a refused deletion.
+fn get_share_mode(name: &str) -> u32 {
+    match SQLITE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix)) {
+        true => FILE_SHARE_READ | FILE_SHARE_WRITE,
+        false => SHARE_ALL,
+    }
+}
+
 /// Returns the options that open an entry itself, whatever its type.
 fn create_options(access: u32, share_mode: u32) -> OpenOptions {
     let mut options = OpenOptions::new();
@@ -329,31 +333,21 @@ fn create_options(access: u32, share_mode: u32) -> OpenOptions {
     options
 }
 
-/// Appends the entries of `bytes`, which is a chain of [`FILE_ID_BOTH_DIR_INFO`].
-fn parse_listing(mut bytes: &[u8], entries: &mut Vec<(OsString, bool)>) {
+/// Returns the name in a [`FILE_ID_BOTH_DIR_INFO`] and whether it is a directory, except for `.` and `..`.
+fn parse_entry(entry: Entry) -> Option<(OsString, bool)> {
     /// Marks the reparse tags of symbolic links and junctions.
     const NAME_SURROGATE_BIT: u32 = 0x2000_0000;
-    type Entry = FILE_ID_BOTH_DIR_INFO;
-    loop {
-        let read_field =
-            |offset: usize| u32::from_le_bytes(std::array::from_fn(|index| bytes[offset + index]));
-        let name_length = read_field(offset_of!(Entry, FileNameLength)) as usize;
-        let (units, _) = bytes[offset_of!(Entry, FileName)..][..name_length].as_chunks();
-        let name = OsString::from_wide(&Vec::from_iter(
-            units.iter().copied().map(u16::from_le_bytes),
-        ));
-        let attributes = read_field(offset_of!(Entry, FileAttributes));
-        // For a reparse point, `EaSize` holds the tag.
-        let is_link = attributes & FILE_ATTRIBUTE_REPARSE_POINT != 0
-            && read_field(offset_of!(Entry, EaSize)) & NAME_SURROGATE_BIT != 0;
-        if name != "." && name != ".." {
-            entries.push((name, attributes & FILE_ATTRIBUTE_DIRECTORY != 0 && !is_link));
-        }
-        match read_field(offset_of!(Entry, NextEntryOffset)) {
-            0 => return,
-            offset => bytes = &bytes[offset as usize..],
-        }
-    }
+    type Layout = FILE_ID_BOTH_DIR_INFO;
+    let name = entry.read_name(
+        offset_of!(Layout, FileName),
+        offset_of!(Layout, FileNameLength),
+    );
+    let attributes = entry.read_field(offset_of!(Layout, FileAttributes));
+    // For a reparse point, `EaSize` holds the tag.
+    let is_link = attributes & FILE_ATTRIBUTE_REPARSE_POINT != 0
+        && entry.read_field(offset_of!(Layout, EaSize)) & NAME_SURROGATE_BIT != 0;
+    let is_directory = attributes & FILE_ATTRIBUTE_DIRECTORY != 0 && !is_link;
+    (name != "." && name != "..").then_some((name, is_directory))
 }
 
 fn is_same_file(left: &File, right: &File) -> bool {

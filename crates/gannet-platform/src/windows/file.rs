@@ -27,7 +27,7 @@ use windows_sys::Win32::{
 use super::{
     SHARE_ALL, check_status, has_code, ignore_unsupported, oplock::OplockedFile, reopen_file,
 };
-use crate::{FileStat, LockMode};
+use crate::{FileStat, LockMode, PathMetadata};
 
 /// The upper half of the offset of the one byte that is locked. Locks are mandatory on Windows, so
 /// [`File::lock`], which covers the content, would make other handles' reads fail.
@@ -85,12 +85,10 @@ impl FileStat {
                 size_of_val(&times) as u32,
             )
         })?;
-        let to_ns = |ticks: i64| ticks.saturating_sub(UNIX_EPOCH_TICKS).saturating_mul(100);
-        let join_halves = |high: u32, low: u32| u64::from(high) << 32 | u64::from(low);
         Ok(Self {
             size: join_halves(information.nFileSizeHigh, information.nFileSizeLow),
-            mtime_ns: to_ns(times.LastWriteTime),
-            ctime_ns: to_ns(match times.ChangeTime {
+            mtime_ns: convert_ticks(times.LastWriteTime),
+            ctime_ns: convert_ticks(match times.ChangeTime {
                 // FAT has no change time.
                 0 => times.LastWriteTime,
                 ticks => ticks,
@@ -99,6 +97,35 @@ impl FileStat {
             executable: false,
         })
     }
+}
+
+/// [`fs::symlink_metadata`] would open a handle, during which a program cannot replace the file.
+pub fn read_path_metadata(path: &Path) -> io::Result<PathMetadata> {
+    let mut path = encode_path(&std::path::absolute(path)?);
+    if path[1] == u16::from(b':') {
+        // The prefix lifts the limit of 260 characters.
+        path.splice(..0, r"\\?\".encode_utf16());
+    }
+    let mut data = WIN32_FILE_ATTRIBUTE_DATA::default();
+    // SAFETY: `path` ends with a NUL, and `data` has the type that `GetFileExInfoStandard` requires.
+    check_status(unsafe {
+        GetFileAttributesExW(path.as_ptr(), GetFileExInfoStandard, (&raw mut data).cast())
+    })?;
+    let time = data.ftLastWriteTime;
+    Ok(PathMetadata {
+        is_file: data.dwFileAttributes & FILE_ATTRIBUTE_DIRECTORY == 0,
+        size: join_halves(data.nFileSizeHigh, data.nFileSizeLow),
+        mtime_ns: convert_ticks(join_halves(time.dwHighDateTime, time.dwLowDateTime) as i64),
+    })
+}
+
+/// Converts a file time to nanoseconds since the Unix epoch.
+fn convert_ticks(ticks: i64) -> i64 {
+    ticks.saturating_sub(UNIX_EPOCH_TICKS).saturating_mul(100)
+}
+
+fn join_halves(high: u32, low: u32) -> u64 {
+    u64::from(high) << 32 | u64::from(low)
 }
 
 pub(super) fn read_information(file: &File) -> io::Result<BY_HANDLE_FILE_INFORMATION> {

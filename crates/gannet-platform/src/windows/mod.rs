@@ -2,6 +2,7 @@
 
 mod autostart;
 mod directory;
+mod entry_buffer;
 mod file;
 mod file_use;
 mod mount;
@@ -9,21 +10,27 @@ mod notification;
 mod oplock;
 mod process;
 mod security;
+#[cfg(feature = "watcher")]
+mod watcher;
 
 use std::{
     fs::File,
     io,
-    os::windows::io::{AsRawHandle, FromRawHandle},
+    os::windows::io::{AsRawHandle, FromRawHandle, OwnedHandle},
+    ptr,
 };
 
 use windows_sys::Win32::{
     Foundation::{
-        ERROR_INVALID_FUNCTION, ERROR_INVALID_PARAMETER, ERROR_NOT_SUPPORTED, INVALID_HANDLE_VALUE,
-        WIN32_ERROR,
+        ERROR_INVALID_FUNCTION, ERROR_INVALID_PARAMETER, ERROR_NOT_SUPPORTED, FALSE,
+        INVALID_HANDLE_VALUE, TRUE, WIN32_ERROR,
     },
     Storage::FileSystem::{FILE_SHARE_DELETE, FILE_SHARE_READ, FILE_SHARE_WRITE, ReOpenFile},
+    System::Threading::CreateEventW,
 };
 
+#[cfg(feature = "watcher")]
+pub use self::watcher::DirectoryWatcher;
 pub use self::{
     autostart::*, directory::*, file::*, file_use::*, mount::*, notification::*, process::*,
     security::*,
@@ -64,5 +71,15 @@ fn reopen_file(file: &File, access: u32, share_mode: u32) -> io::Result<File> {
             INVALID_HANDLE_VALUE => Err(io::Error::last_os_error()),
             handle => Ok(File::from_raw_handle(handle)),
         }
+    }
+}
+
+/// Returns an event that is not set, and that no wait resets.
+fn create_event() -> io::Result<OwnedHandle> {
+    // SAFETY: both pointers may be null, and nothing else owns the new handle.
+    unsafe {
+        let event = CreateEventW(ptr::null(), TRUE, FALSE, ptr::null());
+        check_status((!event.is_null()).into())?;
+        Ok(OwnedHandle::from_raw_handle(event))
     }
 }

@@ -23,12 +23,12 @@ use windows_sys::{
         System::{
             IO::{DeviceIoControl, IO_STATUS_BLOCK, OVERLAPPED},
             Ioctl::*,
-            Threading::{CreateEventW, INFINITE, WaitForSingleObject},
+            Threading::{INFINITE, WaitForSingleObject},
         },
     },
 };
 
-use super::{SHARE_ALL, check_status, has_code};
+use super::{SHARE_ALL, check_status, create_event, has_code};
 
 /// An asynchronous handle with an oplock. It must be closed soon, and is not read or written.
 pub(super) struct OplockedFile {
@@ -58,12 +58,7 @@ impl OplockedFile {
     }
 
     fn request(file: File, level: u32) -> io::Result<Self> {
-        // SAFETY: both pointers may be null, and nothing else owns the new handle.
-        let event = unsafe {
-            let event = CreateEventW(ptr::null(), TRUE, FALSE, ptr::null());
-            check_status((!event.is_null()).into())?;
-            OwnedHandle::from_raw_handle(event)
-        };
+        let event = create_event()?;
         let input = REQUEST_OPLOCK_INPUT_BUFFER {
             StructureVersion: REQUEST_OPLOCK_CURRENT_VERSION as u16,
             StructureLength: size_of::<REQUEST_OPLOCK_INPUT_BUFFER>() as u16,

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use gannet_platform::{FileUse, get_database_use, get_file_use};
+use gannet_platform::{FileUse, get_database_use, get_file_use, read_path_metadata};
 use parking_lot::Mutex;
 
 use super::{
@@ -12,7 +12,7 @@ use super::{
     filesystem::{Directory, DirectoryCache, has_writer, split_path},
     plan::Task,
 };
-use crate::{Result, content::Digest, repository::convert_to_unix_ns};
+use crate::{Result, content::Digest};
 
 /// How long a lock file counts after its last change, while no process has it or its file open.
 const CLOSED_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
@@ -77,7 +77,7 @@ impl Workdir {
         let (parent, name) = split_path(path);
         let parent_path = self.root_path.join(parent);
         for lock_name in list_lock_names(name) {
-            let Ok(metadata) = parent_path.join(&lock_name).symlink_metadata() else {
+            let Ok(metadata) = read_path_metadata(&parent_path.join(&lock_name)) else {
                 continue;
             };
             let file_use = (self.open_guarded(directory, path))
@@ -90,7 +90,7 @@ impl Workdir {
                 FileUse::Closed => CLOSED_LOCK_TIMEOUT,
                 FileUse::Unknown => UNVERIFIED_LOCK_TIMEOUT,
             };
-            let age_ns = clock_ns.abs_diff(metadata.modified().map_or(0, convert_to_unix_ns));
+            let age_ns = clock_ns.abs_diff(metadata.mtime_ns);
             let lock_path = [&path[..path.len() - name.len()], &lock_name].concat();
             // A synced file, such as `Cargo.lock`, is no application's lock.
             if Duration::from_nanos(age_ns) < timeout

@@ -42,6 +42,9 @@ pub const READS_KEEP_ACCESS_TIMES: bool = cfg!(target_os = "linux");
 /// Whether a file can be deleted whatever program has it open.
 pub const CAN_REMOVE_OPEN_FILES: bool = cfg!(unix);
 
+/// Whether [`is_database_open`] and [`run_exclusively`] work even where [`get_file_use`] has no answer.
+pub const ALWAYS_DETECTS_OPEN_DATABASES: bool = cfg!(windows);
+
 /// The kind of an advisory file lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockMode {

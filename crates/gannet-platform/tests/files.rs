@@ -53,16 +53,37 @@ fn open_writer_is_detected() {
     // Wine has no oplocks.
     let is_known = cfg!(unix) || get_file_use(&file) != FileUse::Unknown;
     let assert_use = |expected| {
-        assert_eq!(get_database_use(&file), expected);
+        assert_eq!(is_database_open(&file), expected == FileUse::Open);
         assert_eq!(has_writer(&file), is_known && expected == FileUse::Open);
         assert_eq!(get_file_use(&file) == expected, is_known);
     };
     assert_use(FileUse::Closed);
-    let _writer = File::options()
-        .write(true)
-        .open(root.path().join("old"))
-        .unwrap();
+    let _writer = open_like_sqlite(&root.path().join("old"));
     assert_use(FileUse::Open);
+}
+
+#[cfg(any(target_os = "linux", windows))]
+fn open_like_sqlite(path: &std::path::Path) -> File {
+    let mut options = File::options();
+    #[cfg(windows)]
+    {
+        use std::os::windows::fs::OpenOptionsExt;
+
+        use windows_sys::Win32::Storage::FileSystem::{FILE_SHARE_READ, FILE_SHARE_WRITE};
+        options.share_mode(FILE_SHARE_READ | FILE_SHARE_WRITE);
+    }
+    options.read(true).write(true).open(path).unwrap()
+}
+
+#[cfg(windows)]
+#[test]
+fn exclusive_write_permits_a_new_connection_and_is_refused_beside_one() {
+    let (root, directory) = create_fixture();
+    let path = root.path().join("old");
+    let file = reopen_for_writing(&path, directory.open_file("old").unwrap().1.inode).unwrap();
+    let _connection = run_exclusively(&file, || open_like_sqlite(&path)).unwrap();
+    let error = run_exclusively(&file, || ()).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::WouldBlock);
 }
 
 #[cfg(windows)]

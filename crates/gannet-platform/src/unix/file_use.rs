@@ -29,9 +29,10 @@ pub fn get_file_use(file: &File) -> FileUse {
     }
 }
 
-/// Like [`get_file_use`], for a file that only SQLite connections open.
-pub fn get_database_use(file: &File) -> FileUse {
-    get_file_use(file)
+/// Returns whether an SQLite connection is known to have `file` open. On Windows it can know more than
+/// [`get_file_use`], but can disturb a connection, so ask only if the answer protects data.
+pub fn is_database_open(file: &File) -> bool {
+    get_file_use(file) == FileUse::Open
 }
 
 /// Runs `action` while `file` has no other descriptor, and makes each `open` of it wait meanwhile.

@@ -29,9 +29,9 @@ use super::{
 };
 use crate::{FileStat, LockMode, PathMetadata};
 
-/// The upper half of the offset of the one byte that is locked. Locks are mandatory on Windows, so
+/// The offset of the one byte that is locked. Locks are mandatory on Windows, so
 /// [`File::lock`], which covers the content, would make other handles' reads fail.
-const LOCK_OFFSET_HIGH: u32 = 1 << 30;
+const LOCK_OFFSET: u64 = 1 << 62;
 /// The Unix epoch in 100 ns intervals since 1601.
 const UNIX_EPOCH_TICKS: i64 = 116_444_736_000_000_000;
 /// The delays between the attempts to replace a file of the store total about twice this.
@@ -188,27 +188,44 @@ pub(super) fn retry_while_in_use<T>(
 }
 
 pub fn lock_file(file: &File, mode: LockMode) -> io::Result<()> {
-    lock_byte(file, mode, 0)
+    lock_byte(file, LOCK_OFFSET, mode, 0)
 }
 
 pub fn try_lock_file(file: &File, mode: LockMode) -> io::Result<bool> {
-    match lock_byte(file, mode, LOCKFILE_FAIL_IMMEDIATELY) {
+    try_lock_byte(file, LOCK_OFFSET, mode)
+}
+
+pub fn unlock_file(file: &File) -> io::Result<()> {
+    unlock_byte(file, LOCK_OFFSET)
+}
+
+pub(super) fn try_lock_byte(file: &File, offset: u64, mode: LockMode) -> io::Result<bool> {
+    match lock_byte(file, offset, mode, LOCKFILE_FAIL_IMMEDIATELY) {
         Err(error) if has_code(&error, &[ERROR_LOCK_VIOLATION]) => Ok(false),
         result => result.map(|()| true),
     }
 }
 
-pub fn unlock_file(file: &File) -> io::Result<()> {
+pub(super) fn unlock_byte(file: &File, offset: u64) -> io::Result<()> {
     // SAFETY: the call takes no pointer, and `file` keeps the handle open.
-    check_status(unsafe { UnlockFile(file.as_raw_handle(), 0, LOCK_OFFSET_HIGH, 1, 0) })
+    check_status(unsafe {
+        UnlockFile(
+            file.as_raw_handle(),
+            offset as u32,
+            (offset >> 32) as u32,
+            1,
+            0,
+        )
+    })
 }
 
-fn lock_byte(file: &File, mode: LockMode, mut flags: u32) -> io::Result<()> {
+fn lock_byte(file: &File, offset: u64, mode: LockMode, mut flags: u32) -> io::Result<()> {
     if mode == LockMode::Exclusive {
         flags |= LOCKFILE_EXCLUSIVE_LOCK;
     }
     let mut position = OVERLAPPED::default();
-    position.Anonymous.Anonymous.OffsetHigh = LOCK_OFFSET_HIGH;
+    position.Anonymous.Anonymous.Offset = offset as u32;
+    position.Anonymous.Anonymous.OffsetHigh = (offset >> 32) as u32;
     // SAFETY: the handle is synchronous, so the call does not use `position` after it returns.
     check_status(unsafe { LockFileEx(file.as_raw_handle(), flags, 0, 1, 0, &mut position) })
 }

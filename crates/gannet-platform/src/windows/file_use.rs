@@ -2,15 +2,20 @@
 
 use std::{fs::File, io, ops::Deref, os::windows::fs::OpenOptionsExt, path::Path};
 
-use windows_sys::Win32::{
-    Foundation::{ERROR_SHARING_VIOLATION, GENERIC_READ, GENERIC_WRITE},
-    Storage::FileSystem::*,
-};
+use windows_sys::Win32::{Foundation::ERROR_SHARING_VIOLATION, Storage::FileSystem::*};
 
-use super::{has_code, oplock::OplockedFile, reopen_file};
-use crate::{FileStat, FileUse};
+use super::{
+    SHARE_ALL,
+    file::{try_lock_byte, unlock_byte},
+    has_code,
+    oplock::OplockedFile,
+    reopen_file,
+};
+use crate::{FileStat, FileUse, LockMode};
 
 const DENY_WRITERS: u32 = FILE_SHARE_READ | FILE_SHARE_DELETE;
+/// SQLite locks this byte before a connection first reads the database.
+const SQLITE_PENDING_BYTE_OFFSET: u64 = 1 << 30;
 
 /// A plain file: closing a handle releases only that handle's locks.
 pub struct GuardedFile(File);
@@ -25,9 +30,16 @@ pub fn get_file_use(file: &File) -> FileUse {
     probe_file(file, FILE_READ_DATA | DELETE)
 }
 
-/// It needs no oplock: SQLite repeats an open that meets a sharing violation, and never permits deletion.
-pub fn get_database_use(file: &File) -> FileUse {
-    convert_probe(reopen_file(file, GENERIC_READ | DELETE, DENY_WRITERS).map(Some))
+/// Without oplocks, a connection that opens in the instant in which this returns `false` becomes read-only.
+pub fn is_database_open(file: &File) -> bool {
+    // SQLite never permits deletion, and Gannet's own handles do.
+    let access = FILE_READ_DATA | DELETE;
+    match convert_probe(OplockedFile::reopen(file, access, SHARE_ALL)) {
+        FileUse::Unknown => {
+            convert_probe(reopen_file(file, access, SHARE_ALL).map(Some)) == FileUse::Open
+        }
+        file_use => file_use == FileUse::Open,
+    }
 }
 
 fn probe_file(file: &File, access: u32) -> FileUse {
@@ -42,11 +54,11 @@ fn convert_probe<T>(result: io::Result<Option<T>>) -> FileUse {
     }
 }
 
-/// The handle excludes every handle that [`get_database_use`] would report.
+/// The handle permits every other use: SQLite opens a database read-only at its first sharing violation.
 pub fn reopen_for_writing(path: &Path, inode: u64) -> io::Result<GuardedFile> {
     let file = File::options()
-        .access_mode(GENERIC_READ | GENERIC_WRITE | DELETE)
-        .share_mode(DENY_WRITERS)
+        .read(true)
+        .write(true)
         .custom_flags(FILE_FLAG_OPEN_REPARSE_POINT)
         .open(path)?;
     match FileStat::read(&file)?.inode == inode {
@@ -55,9 +67,14 @@ pub fn reopen_for_writing(path: &Path, inode: u64) -> io::Result<GuardedFile> {
     }
 }
 
-/// The file must come from [`reopen_for_writing`], which has already excluded other handles.
-pub fn run_exclusively<T>(_: &GuardedFile, action: impl FnOnce() -> T) -> io::Result<T> {
-    Ok(action())
+/// It only excludes SQLite connections. One that opens meanwhile finds the database locked.
+pub fn run_exclusively<T>(file: &File, action: impl FnOnce() -> T) -> io::Result<T> {
+    if !try_lock_byte(file, SQLITE_PENDING_BYTE_OFFSET, LockMode::Exclusive)? {
+        return Err(io::ErrorKind::WouldBlock.into());
+    }
+    let value = (!is_database_open(file)).then(action);
+    unlock_byte(file, SQLITE_PENDING_BYTE_OFFSET)?;
+    value.ok_or(io::ErrorKind::WouldBlock.into())
 }
 
 impl GuardedFile {

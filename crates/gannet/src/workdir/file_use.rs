@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use gannet_platform::{FileUse, get_database_use, get_file_use, read_path_metadata};
+use gannet_platform::{FileUse, get_file_use, is_database_open, read_path_metadata};
 use parking_lot::Mutex;
 
 use super::{
@@ -49,8 +49,8 @@ impl Workdir {
         if database.is_some() {
             // An application may hold the keys of rows, which such an update can give to other rows.
             if let (Some(record), Some(entry)) = (&task.record, &task.entry)
-                && (self.open_guarded(directory, &task.path))
-                    .is_ok_and(|file| get_database_use(&file) == FileUse::Open)
+                && let Ok(file) = self.open_guarded(directory, &task.path)
+                && get_file_use(&file) != FileUse::Closed
             {
                 let digests = [record.content, entry.content].map(|content| *content.get_digest());
                 let repository = &self.repository;
@@ -59,7 +59,7 @@ impl Workdir {
                         .is_linear_update(&record.base.versions, &entry.base.versions)
                         && repository.may_change_keys(&record.base, &entry.base)?
                 {
-                    return Ok(Some(CheckoutError::DatabaseOpen));
+                    return Ok(is_database_open(&file).then_some(CheckoutError::DatabaseOpen));
                 }
             }
             return Ok(None);

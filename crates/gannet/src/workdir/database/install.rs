@@ -8,7 +8,9 @@ use std::{
     io::{self, Write},
 };
 
-use gannet_platform::{FileExt, FileUse, get_database_use, reopen_for_writing, run_exclusively};
+use gannet_platform::{
+    FileExt, FileUse, get_file_use, is_database_open, reopen_for_writing, run_exclusively,
+};
 use gannet_workdir::{RangeReader, may_reuse_keys, read_slice_range};
 use rusqlite::{MAIN_DB, OpenFlags, backup::Backup};
 
@@ -87,8 +89,9 @@ impl Database<'_> {
         (old, replaced): (&CleanFile, &ReplacedDatabase),
         new: &Record,
     ) -> Result<(), CheckoutError> {
-        if get_database_use(&self.file) == FileUse::Open
+        if get_file_use(&self.file) != FileUse::Closed
             && self.may_reuse_keys(slot, replaced).map_err(convert_busy)?
+            && is_database_open(&self.file)
         {
             let digests = [old.fingerprint.digest, *new.content.get_digest()];
             self.workdir.deferred_updates.insert(self.path, digests);
@@ -190,7 +193,7 @@ impl Database<'_> {
         self,
         (old, replaced): (&CleanFile, &ReplacedDatabase),
     ) -> Result<CleanFile, CheckoutError> {
-        if get_database_use(&self.file) == FileUse::Open {
+        if is_database_open(&self.file) {
             return Err(CheckoutError::DatabaseOpen);
         }
         if self.has_side_content() || self.get_stat(SideFile::Wal).is_some() {
@@ -253,20 +256,29 @@ impl Database<'_> {
         if let Some((header, expected)) = header.zip(record.database)
             && header.get_volatile_fields() != expected
             && header.get_volatile_fields().has_journal_mode_of(&expected)
-            && get_database_use(&self.file) != FileUse::Unknown
             && FileStat::read(&self.file).is_ok_and(|stat| stat == self.stat)
         {
             // The rows are the same either way.
-            if self.write_header(record, false).is_ok() {
+            if let Ok(()) | Err(io::ErrorKind::WouldBlock) = self
+                .write_header(record, false)
+                .map_err(|error| error.kind())
+            {
                 record.stat = record.stat.to_untrusted();
             }
         }
     }
 
-    /// Gives the file the header fields and the modification time of `record`, unless a connection is open.
-    /// `is_unread` says that no program has read this version.
+    /// Gives the file the header fields and the modification time of `record`. Fails with `WouldBlock`
+    /// while a connection is open. `is_unread` says that no program has read this version.
     fn write_header(self, record: &Record, is_unread: bool) -> io::Result<()> {
-        let Some(fields) = record.database.filter(|_| self.is_at_rest()) else {
+        match get_file_use(&self.file) {
+            FileUse::Open => return Err(io::ErrorKind::WouldBlock.into()),
+            FileUse::Unknown if !gannet_platform::ALWAYS_DETECTS_OPEN_DATABASES => {
+                return Err(io::ErrorKind::Unsupported.into());
+            }
+            _ => {}
+        }
+        let Some(fields) = record.database.filter(|_| !self.has_side_content()) else {
             return Ok(());
         };
         let database = Self {

@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use gannet_platform::{FileUse, GuardedFile, get_database_use};
+use gannet_platform::{FileUse, GuardedFile, get_file_use};
 use rusqlite::{
     Connection, ErrorCode, OpenFlags,
     backup::{Backup, StepResult},
@@ -183,7 +183,7 @@ impl<'a> Database<'a> {
 
     /// Returns whether no process has the database open and the main file is all of it.
     fn is_at_rest(&self) -> bool {
-        get_database_use(&self.file) == FileUse::Closed && !self.has_side_content()
+        get_file_use(&self.file) == FileUse::Closed && !self.has_side_content()
     }
 
     fn has_side_content(&self) -> bool {
@@ -207,7 +207,7 @@ impl<'a> Database<'a> {
         // Beside an application's connection, it would raise a file event that causes the next scan.
         let is_shared = has_writer(&self.file)
             || self.get_stat(SideFile::Wal).is_some()
-                && get_database_use(&self.file) != FileUse::Closed;
+                && get_file_use(&self.file) != FileUse::Closed;
         match is_shared.then(|| read(OpenFlags::SQLITE_OPEN_READ_ONLY)) {
             Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
             Some(Ok(value)) => Ok(value),

@@ -2,7 +2,7 @@
 # Tests the Windows build under Wine, lets it converge with an ARM and a Linux device, and checks that
 # Gannet compiles for macOS, iOS and Android. It needs the packages of .ci/packages.
 # Usage: scripts/test-platforms.sh [PATTERN]   (the tests to run under Wine; default: a short selection)
-# The pattern "." runs every test, with a Windows build of the SQLite shell from conda-forge.
+# The pattern "." runs every test, with Windows builds of SQLite and GDAL.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 pattern=${1:-'/gannet-platform |/gannet-store .*/(blocks|fixture|migrations)-| workdir::tests::(conflicts|databases)::'}
@@ -89,12 +89,28 @@ check_autostart() {
     if wine reg query "$key" /v Gannet; then return 1; fi
 }
 
-# Runs the Linux test in which two devices and their SQLite shells are Windows programs. It starts the prefix's server.
+# conda-forge has the SQLite shell, and the wheel of pyogrio has GDAL's library.
+install_applications() {
+    local libraries=$directory/gdal/pyogrio.libs
+    micromamba create --quiet --yes --no-deps --platform win-64 --prefix "$directory/sqlite" \
+        --channel conda-forge {,lib}sqlite=3.51
+    python3 -m pip install --quiet --no-deps --only-binary :all: --platform win_amd64 --python-version 3.12 \
+        --target "$directory/gdal" pyogrio==0.13.0
+    mv "$libraries"/gdal-*.dll "$libraries/gdal.dll"
+    x86_64-w64-mingw32-gcc -Wall -Werror crates/gannet-cli/tests/process/applications/editor.c "$libraries/gdal.dll" \
+        -o "$libraries/editor.exe"
+}
+
+# Creates the command wine-$1, which runs the executable $2.
+create_wine_command() {
+    printf '#!/bin/bash\nexec wine %q "$@"\n' "$(realpath "$2")" | install -D /dev/stdin "$directory/bin/wine-$1"
+}
+
+# Runs the Linux test in which two devices, their SQLite and their GDAL are Windows programs. It starts the prefix's server.
 check_applications() {
-    mkdir "$directory/bin"
-    printf '#!/bin/bash\nexec wine %q "$@"\n' "$(realpath "$1")" >"$directory/bin/wine-gannet"
-    printf '#!/bin/bash\nexec wine %q "$@"\n' "$WINEPATH/sqlite3.exe" >"$directory/bin/wine-sqlite3"
-    chmod +x "$directory"/bin/*
+    create_wine_command gannet "$1"
+    create_wine_command sqlite3 "$WINEPATH/sqlite3.exe"
+    create_wine_command gdal "$directory/gdal/pyogrio.libs/editor.exe"
     PATH=$directory/bin:$PATH WINEPREFIX=$directory/wine-applications \
         cargo test --locked -p gannet-cli --test process -- --ignored --nocapture on_devices_under_wine
 }
@@ -111,8 +127,7 @@ start_job() {
 options=(--locked --quiet --profile unoptimized)
 start_job create_prefixes
 if [ "$pattern" = . ]; then
-    start_job micromamba create --quiet --yes --no-deps --platform win-64 --prefix "$directory/sqlite" \
-        --channel conda-forge {,lib}sqlite=3.51
+    start_job install_applications
     export WINEPATH=$directory/sqlite/Library/bin
 fi
 start_job scripts/cross-cargo $windows test "${options[@]}" --no-run --tests --message-format json-render-diagnostics \

@@ -30,7 +30,7 @@ use crate::{
 const DOCUMENTS: [(&str, Program); 10] = [
     ("points.gpkg", Program::Gdal),
     ("sites.shp", Program::Gdal),
-    // GDAL keeps this format in a buffer, with no lock file.
+    // GDAL appends to the open file. After a removal it keeps only a buffer, with no lock file.
     ("tracks.geojson", Program::Gdal),
     ("budget.xlsx", Program::Office),
     ("plan.ods", Program::Office),
@@ -53,6 +53,7 @@ const EXFAT_SERVER: &[&str] = &[
 ];
 /// Commands that run the Windows builds under Wine. `scripts/test-platforms.sh` puts them in `PATH`.
 const WINE_GANNET: &str = "wine-gannet";
+const WINE_GDAL: &str = "wine-gdal";
 const WINE_SQLITE: &str = "wine-sqlite3";
 const DEVICE_COUNT: u32 = 3;
 /// Each document starts with the records below this one.
@@ -262,8 +263,9 @@ impl User<'_> {
         match DOCUMENTS[document] {
             (_, program) if self.device.executable != WINE_GANNET => Some(program),
             (_, Program::Shell("sqlite3", setup)) => Some(Program::Shell(WINE_SQLITE, setup)),
-            // Wine does not see a Linux program's handles, but these rely on a lock file or on nothing.
-            (_, program @ Program::Office) | ("tracks.geojson", program) => Some(program),
+            (_, Program::Gdal) => Some(Program::GdalCommand(WINE_GDAL)),
+            // Wine does not see a Linux program's handles, but this one has a lock file.
+            (_, Program::Office) => Some(Program::Office),
             _ => None,
         }
     }

@@ -19,6 +19,8 @@ pub type Records = BTreeSet<u32>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Program {
     Gdal,
+    /// A command that runs `editor.c`.
+    GdalCommand(&'static str),
     Office,
     /// The name of the shell, and its first statements.
     Shell(&'static str, &'static str),
@@ -76,11 +78,12 @@ impl Application {
     /// Opens the document at `path`, or creates it.
     pub fn open(program: Program, path: &Path, office: &Office) -> Self {
         let mut command = match program {
-            Program::Shell(shell, _) => Command::new(shell),
+            Program::Shell(name, _) | Program::GdalCommand(name) => Command::new(name),
             _ => Command::new(PYTHON),
         };
         match program {
             Program::Gdal => command.args(["-c", EDITOR_SCRIPT, "gdal"]).arg(path),
+            Program::GdalCommand(_) => command.arg(path),
             Program::Office => {
                 (command.args(["-c", EDITOR_SCRIPT, "office"]).arg(path)).arg(&office.pipe_name)
             }

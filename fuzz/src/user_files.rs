@@ -2,7 +2,7 @@
 
 use std::{fs, sync::LazyLock};
 
-use gannet_workdir::{SaveEvidence, find_origin};
+use gannet_workdir_rules::{SaveEvidence, find_origin};
 
 /// A database with interior, leaf, overflow and free pages, an index and a table without row ids.
 static DATABASE: LazyLock<Vec<u8>> = LazyLock::new(|| {

@@ -14,7 +14,7 @@ use gannet_core::{
     BlockId, Body, DeviceKey, History, MemoryHistory, OperationId, RepositoryId, RepositoryState,
     Role, VerifiedSegment,
 };
-use gannet_workdir::VersionGraph;
+use gannet_workdir_rules::VersionGraph;
 use rand::SeedableRng;
 
 use crate::{Rng, Violation};

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io::Write, ops::ControlFlow, sync::Arc};
 
 use gannet_core::{BlockId, Body, Locator, Origin, RepositoryState, StorageError, list_entry_page};
-use gannet_workdir::VersionGraph;
+use gannet_workdir_rules::VersionGraph;
 
 use super::Repository;
 use crate::{

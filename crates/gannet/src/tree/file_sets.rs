@@ -3,7 +3,7 @@
 
 use std::{collections::HashSet, ops::Bound};
 
-use gannet_workdir::Named;
+use gannet_workdir_rules::Named;
 
 use super::{
     BaseSource, FileEntry, Tree,

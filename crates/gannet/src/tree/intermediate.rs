@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use gannet_core::{History, RepositoryState};
-use gannet_workdir::VersionGraph;
+use gannet_workdir_rules::VersionGraph;
 
 use super::{FileEntry, Tree, state::Version};
 use crate::{

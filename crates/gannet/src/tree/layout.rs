@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gannet_workdir::{LiveVersion, Named, VersionGraph, select_named};
+use gannet_workdir_rules::{LiveVersion, Named, VersionGraph, select_named};
 
 use super::{
     CONFLICT_MARKER, FileEntry, Tree, entry::list_entries, format_conflict_path, pages::Filter,

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use gannet_core::{History, RepositoryState};
-use gannet_workdir::VersionGraph;
+use gannet_workdir_rules::VersionGraph;
 
 use super::{CONFLICT_MARKER, FileEntry, Tree, state::Version};
 use crate::{

@@ -2,7 +2,7 @@
 
 use std::cell::{OnceCell, RefCell};
 
-use gannet_workdir::VersionGraph;
+use gannet_workdir_rules::VersionGraph;
 
 use super::Workdir;
 use crate::{

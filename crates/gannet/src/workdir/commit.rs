@@ -10,7 +10,7 @@ use std::{
 };
 
 use gannet_core::OperationId;
-use gannet_workdir::EarlierBases;
+use gannet_workdir_rules::EarlierBases;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 

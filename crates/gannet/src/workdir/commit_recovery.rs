@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use gannet_core::codec::{DecodeError, Reader, Writer};
-use gannet_workdir::EarlierBases;
+use gannet_workdir_rules::EarlierBases;
 
 use super::{
     Locked, Workdir,

@@ -7,7 +7,7 @@ use gannet_core::{
     codec::{DecodeError, Reader, Writer},
 };
 
-use gannet_workdir::EarlierBases;
+use gannet_workdir_rules::EarlierBases;
 
 use super::{database::VolatileFields, examine::compute_prefix_digest, filesystem::FileStat};
 use crate::{Base, BlockContent, ContentRef, FileEntry, content::Digest};

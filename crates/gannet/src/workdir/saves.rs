@@ -5,7 +5,7 @@ use std::{
     io::{Read, Seek},
 };
 
-use gannet_workdir::{EarlierBases, MAX_COMPARED_BYTES, SaveEvidence, StaleSave, find_origin};
+use gannet_workdir_rules::{EarlierBases, MAX_COMPARED_BYTES, SaveEvidence, StaleSave, find_origin};
 
 use super::{
     Notice, Workdir, examine::compute_prefix_digest, filesystem::DirectoryCache, plan::Task,

@@ -104,9 +104,9 @@ const fn simulate_directories(
     }
 }
 
-const NAMING: &str = "gannet-workdir/src/naming.rs";
-const ORIGIN: &str = "gannet-workdir/src/origin/mod.rs";
-const REWRITES: &str = "gannet-workdir/src/rewrites.rs";
+const NAMING: &str = "gannet-workdir-rules/src/naming.rs";
+const ORIGIN: &str = "gannet-workdir-rules/src/origin/mod.rs";
+const REWRITES: &str = "gannet-workdir-rules/src/rewrites.rs";
 const RECORD_LOST: &str = "no current file of node";
 const CUSTODY: &str = "gannet-model/src/custody.rs";
 const LAST_COPY_LOST: &str = "no device can supply";
@@ -121,7 +121,7 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate_directories(
         "directories: keep only the last earlier base",
-        "gannet-workdir/src/earlier_bases.rs",
+        "gannet-workdir-rules/src/earlier_bases.rs",
         [
             "self.0.push(base.to_vec());",
             "self.0 = vec![base.to_vec()];",
@@ -131,19 +131,19 @@ const MUTATIONS: &[Mutation] = &[
     // Simulated rows have no equal cells, so the comparison of rows hides this fault from the simulation.
     Mutation {
         checker: (
-            "test -q -p gannet-workdir --lib graph::",
+            "test -q -p gannet-workdir-rules --lib graph::",
             "test result: FAILED",
         ),
         ..simulate(
             "directories: update an open database through a resolution",
-            "gannet-workdir/src/graph.rs",
+            "gannet-workdir-rules/src/graph.rs",
             "let mut versions = update;",
             "let mut versions = base;",
         )
     },
     simulate_directories(
         "directories: write a replaced database into an open one",
-        "gannet-workdir/src/keys.rs",
+        "gannet-workdir-rules/src/keys.rs",
         [
             "is_page_changed).unwrap_or(true)",
             "is_page_changed).is_none()",

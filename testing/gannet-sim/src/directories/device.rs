@@ -1,4 +1,4 @@
-//! A working directory in memory. Its commit and checkout take each decision from `gannet-workdir`
+//! A working directory in memory. Its commit and checkout take each decision from `gannet-workdir-rules`
 //! and the production tree, and only carry them out.
 
 use std::{
@@ -9,7 +9,7 @@ use std::{
 
 use gannet::{Base, Edit, FileEntry, FileSet, TreePath};
 use gannet_core::BlockId;
-use gannet_workdir::{
+use gannet_workdir_rules::{
     EarlierBases, SaveEvidence, find_origin, list_rewritten_paths, may_reuse_keys, read_slice_range,
 };
 

@@ -1,4 +1,4 @@
-//! A seeded simulation of working directories. It runs the decisions of `gannet-workdir` and the
+//! A seeded simulation of working directories. It runs the decisions of `gannet-workdir-rules` and the
 //! production authoring and tree, for users with stale buffers, lock files, open databases, file sets,
 //! renames, full disks and content that arrives late.
 

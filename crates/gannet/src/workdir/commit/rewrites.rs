@@ -1,6 +1,6 @@
 //! Adds the versions that [`list_rewritten_paths`] requires to a batch.
 
-use gannet_workdir::list_rewritten_paths;
+use gannet_workdir_rules::list_rewritten_paths;
 
 use super::{Committer, WrittenFile};
 use crate::{

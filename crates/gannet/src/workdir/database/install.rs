@@ -11,7 +11,7 @@ use std::{
 use gannet_platform::{
     FileExt, FileUse, get_file_use, is_database_open, reopen_for_writing, run_exclusively,
 };
-use gannet_workdir::{RangeReader, may_reuse_keys, read_slice_range};
+use gannet_workdir_rules::{RangeReader, may_reuse_keys, read_slice_range};
 use rusqlite::{MAIN_DB, OpenFlags, backup::Backup};
 
 use super::{

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Runs the working directory's unit tests on new exFAT and NTFS mounts. It needs root, exfat-fuse and ntfs-3g.
-# Usage: scripts/test-file-systems.sh [FILTER]   (default: workdir::tests)
+# Usage: scripts/test-file-systems.sh [FILTER]   (default: tests::)
 set -euo pipefail
 cd "$(dirname "$0")/.."
-filter=${1:-workdir::tests}
+filter=${1:-tests::}
 directory=$(mktemp -d)
 
 remove_mounts() {
@@ -33,9 +33,9 @@ exfat_skips=(
     --skip tests::unread_links::                # Hard links.
 )
 
-executable=$(cargo test --locked --no-run --message-format json-render-diagnostics -p gannet --lib |
+executable=$(cargo test --locked --no-run --message-format json-render-diagnostics -p gannet-workdir --lib |
     jq -r 'select(.profile.test) | .executable')
-cd crates/gannet
+cd crates/gannet-workdir
 # Each FUSE server has one thread.
 export RUST_TEST_THREADS=${RUST_TEST_THREADS:-4}
 TMPDIR=$directory/ntfs "$executable" --quiet "$filter" "${ntfs_skips[@]}" &

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use gannet::AdmissionError;
 use gannet::{
-    Error as DeviceError, StoreError,
+    Error as DeviceError, LocalError, StoreError,
     invitation::InvitationError,
     network::{ExchangeError, NetworkError, Refusal, RepositoryError, SyncProblem},
     organization::OrganizationError,
@@ -53,35 +53,41 @@ impl CommandError {
 pub struct Problems(pub Vec<(String, bool)>);
 
 /// Prints the cause chain and the next step, and returns the exit status.
-pub fn report_error(ui: &mut Ui, error: &anyhow::Error) -> ExitCode {
+pub fn report_error(ui: &mut Ui, error: anyhow::Error) -> ExitCode {
     if ui.is_stdout_closed() {
         return ExitCode::SUCCESS;
     }
     if let Some(Problems(problems)) = error.downcast_ref() {
         return print_failures(ui, problems, "failed", None);
     }
+    let message = format!("{error:#}");
+    let error = match downcast_device_error(error) {
+        Ok(error) => {
+            let (code, hint) = (get_error_code(&error), find_device_hint(&error));
+            return print_failures(ui, &[(message, error.is_retryable())], code, hint);
+        }
+        Err(error) => error,
+    };
     let command_error = error.downcast_ref::<CommandError>();
-    let device_error = match error.downcast_ref() {
-        Some(gannet_daemon::DaemonError::Device(error)) => Some(error),
-        _ => error.downcast_ref::<DeviceError>(),
+    let is_retryable = command_error.is_some_and(|error| error.is_retryable);
+    let hint = command_error.map(|error| error.hint.as_str());
+    let code = match error.is::<InputError>() || error.is::<gannet::ParseKeyError>() {
+        true => "invalid_input",
+        false => "failed",
     };
-    let is_retryable = command_error.is_some_and(|error| error.is_retryable)
-        || device_error.is_some_and(DeviceError::is_retryable);
+    let hint = hint.or_else(|| find_input_hint(&error));
+    print_failures(ui, &[(message, is_retryable)], code, hint)
+}
 
-    let hint = command_error
-        .map(|error| error.hint.as_str())
-        .or_else(|| device_error.and_then(find_device_hint));
-    let code = match device_error {
-        Some(error) => get_error_code(error),
-        None if error.is::<InputError>() || error.is::<gannet::ParseKeyError>() => "invalid_input",
-        None => "failed",
-    };
-    print_failures(
-        ui,
-        &[(format!("{error:#}"), is_retryable)],
-        code,
-        hint.or_else(|| find_input_hint(error)),
-    )
+/// Returns the error of any layer of the library that `error` holds, or else `error`.
+fn downcast_device_error(error: anyhow::Error) -> anyhow::Result<DeviceError> {
+    match error.downcast() {
+        Ok(gannet_daemon::DaemonError::Device(error)) => Ok(error),
+        Ok(error) => Err(error.into()),
+        Err(error) => (error.downcast())
+            .or_else(|error| error.downcast::<WorkdirError>().map(Into::into))
+            .or_else(|error| error.downcast::<LocalError>().map(Into::into)),
+    }
 }
 
 /// Prints the help text or the usage error, with `--json` also as an object, and exits.
@@ -139,9 +145,9 @@ fn get_error_code(error: &DeviceError) -> &'static str {
     use gannet::ModelError::*;
     match error {
         _ if error.is_damage() => "damaged",
-        Io { .. } | Store(_) => "storage",
-        UnknownRepository { .. }
-        | UnknownRemote { .. }
+        Local(LocalError::Io { .. }) | Store(_) => "storage",
+        Local(LocalError::UnknownRepository { .. })
+        | Local(LocalError::UnknownRemote { .. })
         | Model(UnknownMember { .. } | NoMatchingMember { .. } | UnknownOperation { .. })
         | Workdir(WorkdirError::NoSuchFile { .. } | WorkdirError::MissingMarker { .. }) => {
             "not_found"
@@ -221,7 +227,9 @@ pub fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
     use DeviceError::{Admission, Path, *};
     use gannet::ModelError::*;
     Some(match error {
-        Io { .. } => "check that the path exists, that you may use it and that its disk has space",
+        Local(LocalError::Io { .. }) => {
+            "check that the path exists, that you may use it and that its disk has space"
+        }
         Network(NetworkError::Listen(_)) => LISTEN_HINT,
         Network(NetworkError::MissingRepository { .. }) => {
             "use the URL that `gannet init` or `gannet remote list` prints"
@@ -248,15 +256,21 @@ pub fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
             "`gannet status` lists them and shows how to confirm exactly those, `gannet commit --allow-mass-deletion` confirms whatever is missing, and `gannet restore .` brings them back"
         }
         error if error.is_damage() => "run `gannet verify --repair`",
-        LockTimeout { .. } => "retry when that command has ended",
-        InvalidSecretFile { .. } => {
+        Local(LocalError::LockTimeout { .. }) => "retry when that command has ended",
+        Local(LocalError::InvalidSecretFile { .. }) => {
             "restore the file from a backup, or use a new --home and have its key added as a member"
         }
-        InvalidRegistry { .. } => "correct the file or restore it from a backup",
-        UnknownRepository { .. } => "`gannet repositories` lists this device's repositories",
-        AlreadyJoined { .. } => "run `gannet sync` in it; `gannet repositories` shows where it is",
-        UnknownRemote { .. } => "`gannet remote list` lists the remotes",
-        DuplicateRemote { .. } => "choose another --name, or run `gannet remote remove` first",
+        Local(LocalError::InvalidRegistry { .. }) => "correct the file or restore it from a backup",
+        Local(LocalError::UnknownRepository { .. }) => {
+            "`gannet repositories` lists this device's repositories"
+        }
+        Local(LocalError::AlreadyJoined { .. }) => {
+            "run `gannet sync` in it; `gannet repositories` shows where it is"
+        }
+        Local(LocalError::UnknownRemote { .. }) => "`gannet remote list` lists the remotes",
+        Local(LocalError::DuplicateRemote { .. }) => {
+            "choose another --name, or run `gannet remote remove` first"
+        }
         Model(NoHistory { .. }) => "run `gannet sync` to finish the clone",
         Model(InsufficientRole { .. }) => {
             "ask an admin to run `gannet member add KEY --role ROLE` with the key from `gannet id`; until then, edits here stay uncommitted"

@@ -37,6 +37,6 @@ fn main() -> ExitCode {
     );
     match commands::run_command(&mut ui, arguments).and_then(|()| Ok(ui.finish(None)?)) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => error::report_error(&mut ui, &error),
+        Err(error) => error::report_error(&mut ui, error),
     }
 }

@@ -62,7 +62,7 @@ pub(super) struct HomeControl {
 
 impl HomeControl {
     pub(super) fn acquire(device: &Device) -> Result<Self, DaemonError> {
-        device.get_layout().create()?;
+        device.as_local().get_layout().create()?;
         let home = device.get_home().to_owned();
         let path = home.join(LOCK_FILE_NAME);
         let lock = LockedFile::try_acquire(&path, LOCK_TIMEOUT);
@@ -75,7 +75,10 @@ impl HomeControl {
     }
 
     pub(super) fn publish_page_url(&self, url: &str) -> Result<()> {
-        replace_private_file(&self.home.join(PAGE_URL_FILE_NAME), url.as_bytes())
+        Ok(replace_private_file(
+            &self.home.join(PAGE_URL_FILE_NAME),
+            url.as_bytes(),
+        )?)
     }
 
     /// Returns whether [`request_sync`] was called since the last call.

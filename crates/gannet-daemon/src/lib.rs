@@ -68,6 +68,12 @@ pub enum DaemonError {
     },
 }
 
+impl From<gannet::LocalError> for DaemonError {
+    fn from(error: gannet::LocalError) -> Self {
+        Self::Device(error.into())
+    }
+}
+
 /// A running daemon. Dropping it stops it, which blocks briefly.
 pub struct Daemon {
     _discovery: Option<Discovery>,

@@ -47,10 +47,13 @@ pub struct Alternative {
 impl Repository {
     /// Returns the files that are in conflict after the automatic merges.
     pub fn list_conflicts(&self) -> Result<Vec<Conflict>> {
-        self.0.update_views()?;
+        self.0.manage_files().update_views()?;
         let tree = self.0.get_tree()?;
         let describe_conflict = |conflict: gannet::Conflict| {
-            let details = self.0.describe_conflict(&tree, &conflict.path)?;
+            let details = self
+                .0
+                .manage_files()
+                .describe_conflict(&tree, &conflict.path)?;
             Ok(Conflict {
                 path: conflict.path.as_str().into(),
                 copy_paths: (conflict.copies.iter().map(|copy| copy.path.as_str().into()))
@@ -77,12 +80,16 @@ impl Repository {
             preferred_author: None,
         };
         let workdir = Workdir::open_configured(&self.0)?;
-        match (self.0).merge_conflict_with_choices(workdir.as_ref(), &parse_path(path)?, &choices) {
+        match (self.0).manage_files().merge_conflict_with_choices(
+            workdir.as_ref(),
+            &parse_path(path)?,
+            &choices,
+        ) {
             Ok(_) => Ok(Vec::new()),
-            Err(gannet::Error::Workdir(workdir::WorkdirError::NotMerged {
+            Err(workdir::WorkdirError::NotMerged {
                 reason: workdir::MergeError::Conflicts(rows),
                 ..
-            })) => Ok(convert_rows(rows)),
+            }) => Ok(convert_rows(rows)),
             Err(error) => Err(error.into()),
         }
     }
@@ -91,7 +98,9 @@ impl Repository {
     pub fn resolve_conflict(&self, path: String, kept_path: String) -> Result<()> {
         let (path, kept_path) = (parse_path(path)?, parse_path(kept_path)?);
         let workdir = Workdir::open_configured(&self.0)?;
-        (self.0).resolve_conflict(workdir.as_ref(), &path, Some(&kept_path))?;
+        (self.0)
+            .manage_files()
+            .resolve_conflict(workdir.as_ref(), &path, Some(&kept_path))?;
         Ok(())
     }
 }

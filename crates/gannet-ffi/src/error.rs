@@ -32,8 +32,9 @@ impl GannetError {
     }
 }
 
-impl From<gannet::Error> for GannetError {
-    fn from(error: gannet::Error) -> Self {
+impl<E: Into<gannet::Error>> From<E> for GannetError {
+    fn from(error: E) -> Self {
+        let error = error.into();
         Self::new(format_causes(&error), error.is_retryable())
     }
 }

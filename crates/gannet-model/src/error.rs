@@ -142,4 +142,12 @@ impl Error {
             _ => Ok(()),
         }
     }
+
+    /// Returns whether the same call may succeed after a sync.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::NoHistory { .. } | Self::MissingContentKey { .. }
+        )
+    }
 }

@@ -26,7 +26,7 @@ fn main() -> Result<()> {
     while let Some(changes) = subscription.wait_for_changes(IDLE_TIMEOUT)? {
         for (path, file) in changes {
             match file {
-                Some(entry) if repository.is_content_complete(&entry.content)? => {
+                Some(entry) if repository.as_local().is_content_complete(&entry.content)? => {
                     let mut content = Vec::new();
                     repository.write_content(&entry, &mut content)?;
                     println!("{path:?}: {:?}", String::from_utf8_lossy(&content));

@@ -1,191 +1,72 @@
-//! A device: one key, its stores and its repositories, all in one home directory.
+//! The application's handle to a device.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    fmt,
-    path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
-    time::UNIX_EPOCH,
-};
+use std::{fmt, path::Path};
 
 use gannet_core::{DeviceKey, PeerKey, RepositoryId, transfer::Ban};
-use gannet_store::{BlockStore, BlockStoreOptions, Store};
-use parking_lot::Mutex;
+use gannet_local::{LocalDevice, LocalRepository, registry::Registry};
+use gannet_store::{BlockStore, Store};
+use gannet_workdir::{FileHooks, Workdir, WorkdirError};
 
 use crate::{
-    Author, DeviceSecret, Error, GenesisOptions, RemoteConfig, Repository, RepositoryConfig,
-    Result,
-    background_dropper::BackgroundDropper,
-    history::MIN_ID_PREFIX_DIGITS,
-    home::Home,
-    notifier::{ChangeOrigin, HomeListener, Notifier},
-    registry::Registry,
-    replica::DeviceReplica,
-    tree::TreeIndex,
-    workdir::ContentCache,
+    ChangeOrigin, DeviceSecret, HomeListener, InitOptions, Repository, RepositoryConfig, Result,
 };
-
-/// The most trees that a device keeps open for reuse. Each holds a few file descriptors.
-pub(crate) const MAX_IDLE_TREES: usize = 16;
-/// A tree writes its changes at once while this many idle ones keep theirs unwritten. It bounds memory.
-const MAX_PREFETCHED_TREES: usize = 2;
 
 /// A handle to a device's home. Clones, threads and other processes may use one home at once.
 ///
 /// Every call blocks. The key and the stores are opened, or created, on first use.
 #[derive(Clone)]
-pub struct Device(Arc<DeviceParts>);
-
-struct DeviceParts {
-    home: Home,
-    registry: Registry,
-    notifier: Arc<Notifier>,
-    secret: Lazy<DeviceSecret>,
-    replica: Lazy<Arc<DeviceReplica>>,
-    block_store: Lazy<BlockStore>,
-    /// For each repository, the number of workers that will write its tree index later.
-    index_deferrals: Mutex<HashMap<RepositoryId, usize>>,
-    idle_trees: Mutex<VecDeque<(RepositoryId, TreeIndex)>>,
-    dropper: BackgroundDropper,
-    content_caches: Mutex<HashMap<RepositoryId, ContentCache>>,
-}
-
-/// The settings of a new repository.
-#[derive(Clone, Debug, Default)]
-pub struct InitOptions {
-    /// The repository's name, on this device and for those that join it.
-    pub name: String,
-    /// The name under which other members see this device.
-    pub device_name: String,
-    /// An offline key that outranks this device. Without one, this device can never be removed.
-    pub recovery_key: Option<DeviceKey>,
-    /// The working directory to register, or `None` for a bare repository.
-    pub working_directory: Option<PathBuf>,
-    /// The remotes to register.
-    pub remotes: Vec<RemoteConfig>,
+pub struct Device {
+    pub(crate) local: LocalDevice,
 }
 
 impl Device {
     /// Returns a handle to the device in the directory `home`, which need not exist yet.
     pub fn open(home: impl AsRef<Path>) -> Result<Self> {
-        let home = Home::new(home.as_ref())?;
-        let notifier = Arc::new(Notifier::new(home.get_path()));
-        let registry = Registry::new(home.clone(), notifier.clone());
-        // Whatever needs an unreadable registry reports it, and an older one works as it is.
-        let _ = registry.upgrade_format();
-        let device = Self(Arc::new(DeviceParts {
-            registry,
-            notifier,
-            home,
-            secret: Lazy::default(),
-            replica: Lazy::default(),
-            block_store: Lazy::default(),
-            index_deferrals: Mutex::default(),
-            idle_trees: Mutex::default(),
-            dropper: BackgroundDropper::default(),
-            content_caches: Mutex::default(),
-        }));
-        device.release_opening_space();
-        Ok(device)
+        let local = LocalDevice::open(home.as_ref(), &FileHooks)?;
+        Ok(Self { local })
     }
 
     /// Opens `home` as the device that has `secret`, such as a recovery key. It fails if `home` has another key.
     pub fn open_with_secret(home: impl AsRef<Path>, secret: DeviceSecret) -> Result<Self> {
         let device = Self::open(home)?;
-        let load_secret = || device.0.home.load_secret(|| secret.clone());
-        if device.0.secret.get_or_create(load_secret)?.get_peer_key() != secret.get_peer_key() {
-            let home = device.get_home().to_owned();
-            return Err(Error::HomeHasOtherKey { home });
-        }
+        device.local.set_secret(secret)?;
         Ok(device)
     }
 
     /// Like [`Self::open_with_secret`], but never stores `secret`, which the caller keeps in a key store.
     pub fn open_with_external_secret(home: impl AsRef<Path>, secret: DeviceSecret) -> Result<Self> {
         let device = Self::open(home)?;
-        if !device
-            .0
-            .home
-            .claim_for_external_key(secret.get_peer_key())?
-        {
-            return Err(Error::HomeHasOtherKey {
-                home: device.get_home().to_owned(),
-            });
-        }
-        device.0.secret.get_or_create(|| Ok(secret))?;
+        device.local.set_external_secret(secret)?;
         Ok(device)
     }
 
     /// Returns a new random secret.
     pub fn generate_secret() -> DeviceSecret {
-        DeviceSecret::generate(&mut rand::rng())
-    }
-
-    /// Returns the absolute path of the home directory.
-    pub fn get_home(&self) -> &Path {
-        self.0.home.get_path()
-    }
-
-    /// Returns the device's secret key, and creates it if the home has none.
-    pub fn get_secret(&self) -> Result<&DeviceSecret> {
-        (self.0.secret).get_or_create(|| self.0.home.load_secret(Self::generate_secret))
-    }
-
-    /// Returns the device's public key.
-    pub fn get_key(&self) -> Result<DeviceKey> {
-        Ok(self.get_secret()?.get_public_key())
-    }
-
-    /// Returns the store of all repositories' histories. It is public for tests and benchmarks.
-    #[doc(hidden)]
-    pub fn get_store(&self) -> Result<&Store> {
-        Ok(&self.get_replica()?.store)
-    }
-
-    /// Returns the sources that are banned now for serving corrupt content.
-    pub fn list_bans(&self) -> Result<Vec<(PeerKey, Ban)>> {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(self.get_block_store()?.list_bans(now)?)
-    }
-
-    /// Ends the ban of `source`, and returns whether it had one.
-    pub fn remove_ban(&self, source: &PeerKey) -> Result<bool> {
-        Ok(self.get_block_store()?.remove_ban(source)?)
-    }
-
-    /// Returns the store of all repositories' blocks. It is public for tests and benchmarks.
-    #[doc(hidden)]
-    pub fn get_block_store(&self) -> Result<&BlockStore> {
-        self.0.block_store.get_or_create(|| {
-            self.0.home.create()?;
-            let directory = self.0.home.get_block_directory();
-            Ok(BlockStore::open(&directory, BlockStoreOptions::default())?)
-        })
+        LocalDevice::generate_secret()
     }
 
     /// Creates a repository, offline. It does not touch `options.working_directory`.
     pub fn init_repository(&self, options: &InitOptions) -> Result<Repository> {
-        let genesis = GenesisOptions {
-            name: options.name.clone(),
-            device_name: options.device_name.clone(),
-            recovery_key: options.recovery_key,
+        Ok(self.wrap_repository(self.local.init_repository(options)?))
+    }
+
+    /// Like [`Self::init_repository`], and makes `options.working_directory` its working directory, or does neither.
+    pub fn create_repository(&self, options: &InitOptions) -> Result<Repository> {
+        let Some(root) = &options.working_directory else {
+            return self.init_repository(options);
         };
-        let secret = self.get_secret()?.clone();
-        let (author, segments) = Author::create_repository(secret, &genesis, &mut rand::rng())?;
-        let repository = Repository::new(self.clone(), author.get_repository());
-        let config = RepositoryConfig {
-            name: options.name.clone(),
-            working_directory: options.working_directory.clone(),
-            remotes: options.remotes.clone(),
-            ..RepositoryConfig::default()
-        };
-        self.0.registry.update(|configs| {
-            config.validate()?;
-            repository.append_segments(segments)?;
-            configs.insert(repository.get_id(), config);
-            Ok(())
-        })?;
-        repository.set_last_written(author.get_last_written())?;
+        if let Some(repository) = Workdir::read_marker(root)? {
+            return Err(WorkdirError::AlreadyUsed {
+                root: root.clone(),
+                repository,
+            }
+            .into());
+        }
+        let repository = self.init_repository(options)?;
+        if let Err(error) = Workdir::create(&repository, root) {
+            self.forget_repository(&repository.get_id())?;
+            return Err(error.into());
+        }
         Ok(repository)
     }
 
@@ -195,62 +76,56 @@ impl Device {
         id: RepositoryId,
         config: RepositoryConfig,
     ) -> Result<Repository> {
-        self.0.registry.update(|configs| {
-            config.validate()?;
-            match configs.insert(id, config) {
-                None => Ok(()),
-                Some(_) => Err(Error::AlreadyJoined { repository: id }),
-            }
-        })?;
-        Ok(Repository::new(self.clone(), id))
-    }
-
-    /// Unregisters the repository `id`. Its history and blocks stay, and joining it again finds them.
-    pub fn forget_repository(&self, id: &RepositoryId) -> Result<()> {
-        self.0.registry.update(|configs| {
-            configs.remove(id);
-            Ok(())
-        })
+        Ok(self.wrap_repository(self.local.join_repository(id, config)?))
     }
 
     /// Returns the registered repositories, in ascending order of id.
     pub fn list_repositories(&self) -> Result<Vec<Repository>> {
-        let configs = self.0.registry.load()?;
-        Ok(configs
-            .keys()
-            .map(|id| Repository::new(self.clone(), *id))
+        let repositories = self.local.list_repositories()?.into_iter();
+        Ok(repositories
+            .map(|local| self.wrap_repository(local))
             .collect())
     }
 
     /// Returns the repository `id`, if it is registered.
     pub fn get_repository(&self, id: &RepositoryId) -> Result<Option<Repository>> {
-        let is_registered = self.0.registry.load()?.contains_key(id);
-        Ok(is_registered.then(|| Repository::new(self.clone(), *id)))
+        let repository = self.local.get_repository(id)?;
+        Ok(repository.map(|local| self.wrap_repository(local)))
     }
 
     /// Returns the one repository whose id, name or id prefix is `id_or_name`, in that order of precedence.
     pub fn find_repository(&self, id_or_name: &str) -> Result<Repository> {
-        let configs = self.0.registry.load()?;
-        let digits = id_or_name.to_ascii_lowercase();
-        let rank_match = |id: &RepositoryId, config: &RepositoryConfig| match id.to_string() {
-            id if id == digits => Some(0),
-            _ if !id_or_name.is_empty() && config.name == id_or_name => Some(1),
-            id if digits.len() >= MIN_ID_PREFIX_DIGITS && id.starts_with(&digits) => Some(2),
-            _ => None,
-        };
-        let mut matches: Vec<(u8, RepositoryId)> = (configs.iter())
-            .filter_map(|(id, config)| Some((rank_match(id, config)?, *id)))
-            .collect();
-        matches.sort_unstable();
-        let name = id_or_name.to_owned();
-        match matches.chunk_by(|left, right| left.0 == right.0).next() {
-            None => Err(Error::UnknownRepository { name }),
-            Some([(_, id)]) => Ok(Repository::new(self.clone(), *id)),
-            Some(matches) => Err(Error::AmbiguousRepository {
-                name,
-                ids: matches.iter().map(|(_, id)| *id).collect(),
-            }),
-        }
+        Ok(self.wrap_repository(self.local.find_repository(id_or_name)?))
+    }
+
+    /// Unregisters the repository `id`. Its history and blocks stay, and joining it again finds them.
+    pub fn forget_repository(&self, id: &RepositoryId) -> Result<()> {
+        Ok(self.local.forget_repository(id)?)
+    }
+
+    /// Returns the absolute path of the home directory.
+    pub fn get_home(&self) -> &Path {
+        self.local.get_home()
+    }
+
+    /// Returns the device's secret key, and creates it if the home has none.
+    pub fn get_secret(&self) -> Result<&DeviceSecret> {
+        Ok(self.local.get_secret()?)
+    }
+
+    /// Returns the device's public key.
+    pub fn get_key(&self) -> Result<DeviceKey> {
+        Ok(self.local.get_key()?)
+    }
+
+    /// Returns the sources that are banned now for serving corrupt content.
+    pub fn list_bans(&self) -> Result<Vec<(PeerKey, Ban)>> {
+        Ok(self.local.list_bans()?)
+    }
+
+    /// Ends the ban of `source`, and returns whether it had one.
+    pub fn remove_ban(&self, source: &PeerKey) -> Result<bool> {
+        Ok(self.local.remove_ban(source)?)
     }
 
     /// Calls `on_change`, which must return quickly, after any process has changed the operations,
@@ -259,129 +134,50 @@ impl Device {
         &self,
         on_change: impl Fn(ChangeOrigin) + Send + Sync + 'static,
     ) -> HomeListener {
-        self.0.notifier.add_listener(Arc::new(on_change))
+        self.local.add_listener(on_change)
     }
 
     /// Notifies the listeners of all processes. The library does so after its own changes.
     pub fn notify_listeners(&self) {
-        self.0.notifier.notify_listeners(ChangeOrigin::Other);
-    }
-
-    pub(crate) fn get_notifier(&self) -> &Notifier {
-        &self.0.notifier
-    }
-
-    pub(crate) fn get_replica(&self) -> Result<&Arc<DeviceReplica>> {
-        self.0.replica.get_or_create(|| {
-            self.0.home.create()?;
-            let directory = self.0.home.get_history_directory();
-            let store = Store::open(&directory)?;
-            Ok(Arc::new(DeviceReplica::new(
-                store,
-                directory,
-                self.0.notifier.clone(),
-            )))
-        })
-    }
-
-    pub fn get_layout(&self) -> &Home {
-        &self.0.home
-    }
-
-    pub fn get_registry(&self) -> &Registry {
-        &self.0.registry
-    }
-
-    /// Starts or ends a period in which small tree updates of `repository` stay in memory. The next
-    /// update after it writes them to the index.
-    pub(crate) fn set_index_writes_deferred(&self, repository: RepositoryId, is_deferred: bool) {
-        let mut counts = self.0.index_deferrals.lock();
-        let count = counts.entry(repository).or_default();
-        *count = if is_deferred { *count + 1 } else { *count - 1 };
-    }
-
-    pub(crate) fn take_idle_index(&self, repository: &RepositoryId) -> Option<TreeIndex> {
-        let mut trees = self.0.idle_trees.lock();
-        let index = trees.iter().rposition(|(id, _)| id == repository)?;
-        trees.remove(index).map(|(_, tree)| tree)
-    }
-
-    pub(crate) fn are_index_writes_deferred(&self, repository: &RepositoryId) -> bool {
-        (self.0.index_deferrals.lock().get(repository)).is_some_and(|count| *count > 0)
-    }
-
-    pub(crate) fn has_room_for_prefetch(&self) -> bool {
-        let trees = self.0.idle_trees.lock();
-        trees.iter().filter(|(_, tree)| tree.has_prefetch()).count() < MAX_PREFETCHED_TREES
-    }
-
-    /// Returns what this process remembers of each repository's content.
-    pub(crate) fn get_content_caches(&self) -> &Mutex<HashMap<RepositoryId, ContentCache>> {
-        &self.0.content_caches
+        self.local.notify_listeners()
     }
 
     /// Drops the trees and database pages that are kept for reuse, which a long-running process does when it is idle.
     pub fn release_caches(&self) {
-        // Closing an index can write, so it happens outside the lock.
-        let trees = std::mem::take(&mut *self.0.idle_trees.lock());
-        drop(trees);
-        if let Ok(store) = self.get_block_store() {
-            store.shrink_caches();
-        }
+        self.local.release_caches()
     }
 
-    pub(crate) fn store_idle_index(&self, repository: RepositoryId, tree: TreeIndex) {
-        let mut trees = self.0.idle_trees.lock();
-        trees.push_back((repository, tree));
-        let evicted = (trees.len() > MAX_IDLE_TREES).then(|| trees.pop_front());
-        drop(trees);
-        // Closing an index can checkpoint it, which would stall the tree updates of a catch-up.
-        if let Some(evicted) = evicted {
-            self.0.dropper.drop_in_background(evicted);
-        }
+    /// On a full disk, frees the space that an eviction or a compaction needs. Those calls do this
+    /// themselves, but their caller does it before it opens a repository or a working directory.
+    pub fn release_spare_space(&self) {
+        self.local.release_spare_space()
     }
-}
 
-impl Drop for DeviceParts {
-    /// Closes the trees in parallel, since each may checkpoint its index. The last closes on this thread.
-    fn drop(&mut self) {
-        let trees = self.idle_trees.get_mut();
-        while trees.len() > 1 {
-            self.dropper.drop_in_background(trees.pop_back());
-        }
+    pub fn get_registry(&self) -> &Registry {
+        self.local.get_registry()
+    }
+
+    pub(crate) fn get_store(&self) -> Result<&Store> {
+        Ok(self.local.get_store()?)
+    }
+
+    pub(crate) fn get_block_store(&self) -> Result<&BlockStore> {
+        Ok(self.local.get_block_store()?)
+    }
+
+    /// Returns the layer below, for tests and tools. Its API may change in any release.
+    pub fn as_local(&self) -> &LocalDevice {
+        &self.local
+    }
+
+    pub(crate) fn wrap_repository(&self, local: LocalRepository) -> Repository {
+        let device = self.clone();
+        Repository { device, local }
     }
 }
 
 impl fmt::Debug for Device {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_tuple("Device")
-            .field(&self.get_home())
-            .finish()
-    }
-}
-
-/// A value that the first successful caller creates, while others wait.
-struct Lazy<T> {
-    value: OnceLock<T>,
-    creation: Mutex<()>,
-}
-
-impl<T> Lazy<T> {
-    fn get_or_create(&self, create: impl FnOnce() -> Result<T>) -> Result<&T> {
-        let _guard = self.value.get().is_none().then(|| self.creation.lock());
-        match self.value.get() {
-            Some(value) => Ok(value),
-            None => create().map(|value| self.value.get_or_init(|| value)),
-        }
-    }
-}
-
-impl<T> Default for Lazy<T> {
-    fn default() -> Self {
-        Self {
-            value: OnceLock::new(),
-            creation: Mutex::default(),
-        }
+        self.local.fmt(formatter)
     }
 }

@@ -5,10 +5,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gannet_core::{AdmissionError, MalformedSegment, RepositoryId, StorageError};
+use gannet_core::{AdmissionError, MalformedSegment};
 use gannet_store::StoreError;
 
-use crate::{BundleDefect, ModelError, PathError};
+use crate::{
+    BundleDefect, LocalError, ModelError, PathError, invitation::InvitationError,
+    workdir::WorkdirError,
+};
 
 /// The result of a library call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -17,69 +20,22 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
-    /// A file operation failed.
-    #[error("cannot {action} {}", path.display())]
-    Io {
-        action: &'static str,
-        path: PathBuf,
-        source: io::Error,
-    },
+    /// A file, a lock, the key or the settings of the device's home failed or refused the call.
+    #[error(transparent)]
+    Local(LocalError),
     /// A store or the tree index failed.
     #[error(transparent)]
-    Store(#[from] StoreError),
+    Store(StoreError),
     /// Block content could not be written or read.
     #[error(transparent)]
-    Content(#[from] crate::content::ContentError),
+    Content(crate::content::ContentError),
     /// A working directory call failed.
     #[error(transparent)]
-    Workdir(#[from] crate::workdir::WorkdirError),
-    /// The tree index differs from the history.
-    #[error("the tree index of repository {repository} does not match its history")]
-    IndexMismatch { repository: RepositoryId },
-    /// Another process or thread holds a lock for too long.
-    #[error("timed out waiting for the lock {}, which another command holds", path.display())]
-    LockTimeout { path: PathBuf },
-
-    /// A file does not hold an exported secret key.
-    #[error("{} does not hold a valid secret key", path.display())]
-    InvalidSecretFile { path: PathBuf },
-    /// The home was opened without the secret that an application keeps for it.
-    #[error("{} names a secret that an application keeps in its key store; use this home through that application", path.display())]
-    ExternalSecret { path: PathBuf },
-    /// A home was opened with a secret that is not its own.
-    #[error("{} already belongs to another device key", home.display())]
-    HomeHasOtherKey { home: PathBuf },
-    /// The file that lists the repositories cannot be parsed.
-    #[error("cannot parse {}: {reason}", path.display())]
-    InvalidRegistry { path: PathBuf, reason: String },
-    /// A working directory's path cannot be registered.
-    #[error("the working directory {} must have an absolute UTF-8 path", path.display())]
-    InvalidWorkingDirectory { path: PathBuf },
-    /// No registered repository has this id or name.
-    #[error("this device has no repository {name:?}")]
-    UnknownRepository { name: String },
-    /// Several registered repositories have this name or id prefix.
-    #[error(
-        "{name:?} matches several repositories; use one of the ids {}",
-        format_ids(ids)
-    )]
-    AmbiguousRepository {
-        name: String,
-        ids: Vec<RepositoryId>,
-    },
-    /// The repository is already registered.
-    #[error("this device already has repository {repository}")]
-    AlreadyJoined { repository: RepositoryId },
-    /// No remote has this name or URL.
-    #[error("the repository has no remote {name:?}")]
-    UnknownRemote { name: String },
-    /// Another remote has this name.
-    #[error("the repository already has a remote named {name:?} with another pin")]
-    DuplicateRemote { name: String },
+    Workdir(WorkdirError),
 
     /// An invitation could not be created or used.
     #[error(transparent)]
-    Invitation(#[from] crate::invitation::InvitationError),
+    Invitation(#[from] InvitationError),
     /// A call about an organization was refused.
     #[error(transparent)]
     Organization(#[from] crate::organization::OrganizationError),
@@ -91,7 +47,7 @@ pub enum Error {
     Model(ModelError),
     /// A path is invalid.
     #[error(transparent)]
-    Path(#[from] PathError),
+    Path(PathError),
     /// An item of [`Repository::apply`](crate::Repository::apply) is invalid. Nothing was appended.
     #[error("cannot apply the item at index {index}")]
     ApplyItem { index: usize, source: Box<Error> },
@@ -101,6 +57,9 @@ pub enum Error {
     /// A local file was written while it was read.
     #[error("{} changed while it was read", path.display())]
     FileChanged { path: PathBuf },
+    /// Leaving would abandon work that no relay holds.
+    #[error("work exists only on this device ({}{})", .0.title.to_lowercase(), .0.files.first().map_or(String::new(), |file| format!(": {:?}", file.path)))]
+    UnsharedWork(Box<crate::status::Problem>),
     /// A file cannot be applied as a bundle.
     #[error("cannot apply {}: {defect}", path.display())]
     Bundle { path: PathBuf, defect: BundleDefect },
@@ -112,12 +71,6 @@ pub enum Error {
         "release {id:.12} names a version that is current or unknown here, so it cannot be approved; if its author's device was stolen, remove that member"
     )]
     ReleaseNotApprovable { id: gannet_core::OperationId },
-    /// The content of a version was released, and is not on this device.
-    #[error("an admin purged this version of {path:?}, or released it under a retention policy")]
-    VersionReleased { path: crate::TreePath },
-    /// A key with a grant was named as a courier.
-    #[error("device {key:.16} is or was a member, so it cannot be a courier")]
-    CourierHasGrant { key: gannet_core::PeerKey },
     /// A bundle's parts are too small for one block and its ancestors.
     #[error(
         "a bundle part of {actual} bytes is too small for this content; the minimum is {}",
@@ -129,66 +82,52 @@ pub enum Error {
     BundleTargetExists { path: PathBuf },
     /// A segment breaks a rule of the format.
     #[error(transparent)]
-    Malformed(#[from] MalformedSegment),
+    Malformed(MalformedSegment),
     /// A segment was not admitted.
     #[error(transparent)]
-    Admission(#[from] AdmissionError),
+    Admission(AdmissionError),
 }
 
 impl Error {
     /// Returns whether the call was incomplete and the same call may succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(
-            self,
-            Self::LockTimeout { .. }
-                | Self::Invitation(crate::invitation::InvitationError::NotSynced)
-                | Self::Model(ModelError::NoHistory { .. } | ModelError::MissingContentKey { .. })
-        ) || matches!(self, Self::Workdir(error) if error.is_retryable())
+        match self {
+            Self::Local(error) => error.is_retryable(),
+            Self::Model(error) => error.is_retryable(),
+            Self::Workdir(error) => error.is_retryable(),
+            error => matches!(error, Self::Invitation(InvitationError::NotSynced)),
+        }
     }
 
-    /// Returns whether stored data is damaged, which [`Device::repair`](crate::Device::repair) mends.
+    /// Returns whether stored data is damaged, so that [`Device::repair`](crate::Device::repair) is needed.
     pub fn is_damage(&self) -> bool {
         match self {
+            Self::Local(error) => error.is_damage(),
             Self::Store(error) => error.is_damage(),
-            error => matches!(error, Self::IndexMismatch { .. }),
+            _ => false,
         }
     }
 
     /// Returns a function that wraps an I/O error from an attempt to `action` the file at `path`.
     pub fn from_io(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
-        move |source| Self::Io {
-            action,
-            path: path.to_owned(),
-            source,
+        move |source| LocalError::from_io(action, path)(source).into()
+    }
+}
+
+/// Converts the error of any lower crate to the variant of the layer that raised it.
+impl<E: Into<WorkdirError>> From<E> for Error {
+    fn from(error: E) -> Self {
+        match error.into() {
+            WorkdirError::Local(error) => match error {
+                LocalError::Store(error) => Self::Store(error),
+                LocalError::Content(error) => Self::Content(error),
+                LocalError::Model(error) => Self::Model(error),
+                LocalError::Path(error) => Self::Path(error),
+                LocalError::Malformed(error) => Self::Malformed(error),
+                LocalError::Admission(error) => Self::Admission(error),
+                error => Self::Local(error),
+            },
+            error => Self::Workdir(error),
         }
     }
-}
-
-impl From<ModelError> for Error {
-    fn from(error: ModelError) -> Self {
-        match error {
-            ModelError::Path(error) => error.into(),
-            ModelError::Malformed(error) => error.into(),
-            ModelError::Admission(error) => error.into(),
-            ModelError::Storage(error) => error.into(),
-            error => Self::Model(error),
-        }
-    }
-}
-
-impl From<StorageError> for Error {
-    fn from(error: StorageError) -> Self {
-        Self::Store(error.into())
-    }
-}
-
-impl From<rusqlite::Error> for Error {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::Store(error.into())
-    }
-}
-
-fn format_ids(ids: &[RepositoryId]) -> String {
-    let ids: Vec<_> = ids.iter().map(|id| format!("{id:.12}")).collect();
-    ids.join(", ")
 }

@@ -2,10 +2,9 @@
 
 use gannet_core::codec::Reader;
 
-pub use crate::tree::fuzz_tree_index;
-use crate::{
-    Base, Device, RepositoryConfig, TreeCursor, keyring, read_bundle_repository, registry,
-};
+use gannet_local::registry;
+
+use crate::{Base, Device, RepositoryConfig, TreeCursor, keyring, read_bundle_repository};
 
 /// Decodes `input` as the registry file, a label's plaintext, an invitation, an organization's rows and
 /// entries, a base and a tree cursor.

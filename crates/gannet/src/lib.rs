@@ -22,36 +22,39 @@
 //! [`Author`], [`Keyring`] and [`Tree`] hold the same rules with no disk and no clock, over any
 //! [`History`](gannet_core::History) and a caller's random generator.
 
-mod background_dropper;
 mod bundle;
 pub mod content;
 mod device;
 mod error;
 #[cfg(fuzzing)]
 pub mod fuzzing;
-mod home;
 pub mod invitation;
 pub mod network;
-mod notifier;
 pub mod organization;
-mod pool;
-mod registry;
 pub mod release;
-mod replica;
 mod repository;
 pub mod status;
-mod tree;
 mod verify;
 pub mod workdir;
 
 pub use bundle::{
     BundleDefect, BundleOptions, BundleReport, MIN_BUNDLE_PART_BYTES, read_bundle_repository,
 };
-pub use device::{Device, InitOptions};
+pub use device::Device;
 pub use error::{Error, Result};
 pub use gannet_core::{
     AdmissionError, DeviceKey, MemberState, OperationId, ParseKeyError, PeerKey, RepositoryId,
     Role, transfer::Ban,
+};
+pub use gannet_local::{
+    BaseSource, CONFLICT_MARKER, ChangeOrigin, Commit, Conflict, ExcludedChange, FileDifference,
+    FileEntry, HeldFile, HomeListener, InitOptions, LocalError, LogOptions, RepositoryWriter, Tree,
+    TreeCursor,
+    home::{
+        KEY_FILE_NAME, read_secret_file, replace_private_file, write_private_file,
+        write_secret_file,
+    },
+    registry::{Configs, MAX_REMOTE_COUNT, RemoteConfig, RepositoryConfig},
 };
 pub use gannet_model::{
     Author, Base, BlockContent, Change, CommitSequence, Content, ContentRef, Cutoff,
@@ -67,14 +70,9 @@ pub use gannet_model::{
 };
 pub use gannet_store::{StoreError, filesystem::LockedFile, format_causes};
 pub use gannet_transport::url::RemoteUrl;
-pub use home::{
-    KEY_FILE_NAME, read_secret_file, replace_private_file, write_private_file, write_secret_file,
+pub use repository::{
+    ACTIVITY_INTERVAL, ApplyItem, FileChange, FileSource, NewMember, Removal, RemovalRequest,
+    Repository, SilentDevice, TreeSubscription,
 };
-pub use notifier::{ChangeOrigin, HomeListener};
-pub use registry::{Configs, MAX_REMOTE_COUNT, RemoteConfig, RepositoryConfig};
-pub use repository::*;
 pub use status::{RemoteStatus, Status};
-pub use tree::{
-    BaseSource, CONFLICT_MARKER, Conflict, FileDifference, FileEntry, HeldFile, Tree, TreeCursor,
-};
 pub use verify::{LostVersion, VerifyReport};

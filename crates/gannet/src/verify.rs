@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 
 use gannet_core::{BlockId, OperationId, RepositoryId};
+use gannet_local::tree::reset_index;
 use gannet_store::{BlockStore, BlockStoreOptions, Store};
 
-use crate::{Device, Error, Repository, Result, Tree, TreePath, tree::reset_index};
+use crate::{Device, LocalError, Repository, Result, Tree, TreePath};
 
 /// The roots that a repair checks per transaction.
 const ROOT_PAGE_COUNT: usize = 4096;
@@ -50,7 +51,7 @@ impl Repository {
         if roots.is_empty() {
             return Ok(versions);
         }
-        self.for_each_block_version(|entry, path, root, _| {
+        self.local.for_each_block_version(|entry, path, root, _| {
             if roots.remove(&root) {
                 versions.push(LostVersion {
                     repository,
@@ -81,7 +82,12 @@ impl Device {
         if report.errors.is_empty() {
             for repository in self.list_repositories()? {
                 report.record_damage(verify_tree(&repository))?;
-                report.record_damage(repository.verify_workdir_state())?;
+                report.record_damage(
+                    repository
+                        .manage_files()
+                        .verify_workdir_state()
+                        .map_err(Into::into),
+                )?;
             }
         }
         let blocks = self.get_block_store().and_then(|store| Ok(store.verify()?));
@@ -125,7 +131,7 @@ impl Device {
 
     /// Drops whatever is damaged, keeps everything that is intact, rebuilds the indexes, and verifies.
     pub fn repair(&self) -> Result<VerifyReport> {
-        let home = self.get_layout();
+        let home = self.local.get_layout();
         home.create()?;
         let history = Store::repair(&home.get_history_directory())?;
         let blocks = BlockStore::repair(&home.get_block_directory(), BlockStoreOptions::default())?;
@@ -135,9 +141,9 @@ impl Device {
             repaired.push("the block index was corrupt".into());
         }
         for repository in self.list_repositories()? {
-            match repository.verify_workdir_state() {
+            match repository.manage_files().verify_workdir_state() {
                 Err(error) if error.is_damage() => {
-                    repository.reset_workdir_state()?;
+                    repository.manage_files().reset_workdir_state()?;
                     let id = repository.get_id();
                     repaired.push(format!(
                         "the working directory records of repository {id} were damaged"
@@ -152,8 +158,8 @@ impl Device {
                 register_all_roots(&repository)?;
             }
             if let Err(error) = verify_tree(&repository) {
-                while self.take_idle_index(&repository.get_id()).is_some() {}
-                reset_index(&repository.get_index_path())?;
+                self.local.close_idle_indexes(&repository.get_id());
+                reset_index(&repository.local.get_index_path())?;
                 repaired.push(error.to_string());
             }
         }
@@ -190,7 +196,7 @@ fn register_all_roots(repository: &Repository) -> Result<()> {
         };
         position = last_position;
         let roots: Vec<_> = page.into_iter().map(|(_, root)| root).collect();
-        repository.register_complete_roots(&roots)?;
+        repository.local.register_complete_roots(&roots)?;
     }
 }
 
@@ -200,7 +206,9 @@ fn verify_tree(repository: &Repository) -> Result<()> {
     let mut expected = Tree::default();
     let mut actual = repository.get_tree()?;
     actual.assign_names(None)?;
-    repository.use_keyring(|keyring| expected.update(history, &id, keyring))?;
+    repository
+        .local
+        .use_keyring(|keyring| expected.update(history, &id, keyring))?;
     // If operations arrived between the two, the trees may rightly differ.
     if actual.get_cursor()?.history != expected.get_cursor()?.history {
         return Ok(());
@@ -208,7 +216,7 @@ fn verify_tree(repository: &Repository) -> Result<()> {
     let mut expected_files = expected.iter_files(None)?;
     for file in actual.iter_files(None)?.map(Some).chain([None]) {
         if file.transpose()? != expected_files.next().transpose()? {
-            return Err(Error::IndexMismatch { repository: id });
+            return Err(LocalError::IndexMismatch { repository: id }.into());
         }
     }
     Ok(())

@@ -107,12 +107,12 @@ impl From<StorageError> for Violation {
 
 impl From<gannet::ModelError> for Violation {
     fn from(error: gannet::ModelError) -> Self {
-        gannet::Error::from(error).into()
+        gannet::LocalError::from(error).into()
     }
 }
 
-impl From<gannet::Error> for Violation {
-    fn from(error: gannet::Error) -> Self {
+impl From<gannet::LocalError> for Violation {
+    fn from(error: gannet::LocalError) -> Self {
         Self::Error(error.to_string())
     }
 }

@@ -257,15 +257,19 @@ impl Replica {
 }
 
 impl<F: Fn(&TreePath) -> Option<HeldFile>> BaseSource for Bases<'_, F> {
-    fn get_held_file(&self, path: &TreePath) -> gannet::Result<Option<HeldFile>> {
+    fn get_held_file(&self, path: &TreePath) -> Result<Option<HeldFile>, gannet::LocalError> {
         Ok((self.get_held_file)(path))
     }
 
-    fn is_own_version(&self, entry: &FileEntry) -> gannet::Result<bool> {
+    fn is_own_version(&self, entry: &FileEntry) -> Result<bool, gannet::LocalError> {
         Ok(self.own_operations.contains(&entry.version))
     }
 
-    fn load_version_graph(&self, tree: &Tree, base: &Base) -> gannet::Result<VersionGraph> {
+    fn load_version_graph(
+        &self,
+        tree: &Tree,
+        base: &Base,
+    ) -> Result<VersionGraph, gannet::LocalError> {
         tree.load_version_graph(
             self.history,
             &self.state,

@@ -116,8 +116,8 @@ impl FullDevice {
         if self.is_corruptible {
             let device = self.open_device()?;
             let storage = Storage {
-                history: Arc::new(device.get_store()?.clone()),
-                blocks: Arc::new(device.get_block_store()?.clone()),
+                history: Arc::new(device.as_local().get_store()?.clone()),
+                blocks: Arc::new(device.as_local().get_block_store()?.clone()),
             };
             let server = HolderServer::start(environment, self.index, &self.secret, storage, port)?;
             server.set_corrupting(self.is_corrupting);
@@ -175,7 +175,7 @@ impl FleetDevice for FullDevice {
                 std::fs::create_dir_all(&directory)?;
                 Workdir::create(&repository, &directory)?;
             } else if entry.has_files {
-                repository.unpin("*")?;
+                repository.manage_files().unpin("*")?;
             }
         }
         self.remotes = remotes;
@@ -184,7 +184,7 @@ impl FleetDevice for FullDevice {
 
     fn read_states(&self, run: &Run) -> Result<Vec<Arc<RepositoryState>>> {
         let device = self.open_device()?;
-        let store = device.get_store()?;
+        let store = device.as_local().get_store()?;
         let read_state = |membership: &crate::plan::SiteMembership| {
             let ledger = run.get_ledger(membership.repository_index);
             let state = store.get_state_or_empty(&ledger.get_archive().get_repository())?;
@@ -206,7 +206,7 @@ impl FleetDevice for FullDevice {
         for (&offset, numbers) in commits {
             let ledger =
                 run.get_ledger(run.plan.get_site(self.index).memberships[offset].repository_index);
-            let (author, store) = (&mut self.authors[offset], device.get_store()?);
+            let (author, store) = (&mut self.authors[offset], device.as_local().get_store()?);
             let segments = ledger.commit_payloads(self.index, author, store, numbers)?;
             store
                 .append(author.get_repository(), segments)?
@@ -233,7 +233,7 @@ impl FleetDevice for FullDevice {
             );
         }
         let device = self.open_device()?;
-        let store = device.get_store()?;
+        let store = device.as_local().get_store()?;
         record_foreign_operations(ledger, store, &*store.get_state_or_empty(&id)?)?;
         let entry = register_repository(&device, id)?
             .get_tree()?
@@ -370,9 +370,9 @@ pub fn register_repository(device: &Device, id: RepositoryId) -> Result<Reposito
 /// Applies `writes` to the home that holds the history prefix of `image`, and builds its trees.
 pub fn write_image(home: &Path, image: &DeviceImage, writes: Vec<Write>) -> Result<()> {
     let device = Device::open(home)?;
-    device.get_store()?.load(writes)?;
+    device.as_local().get_store()?.load(writes)?;
     // The sync that brought this history would have created it.
-    device.get_block_store()?;
+    device.as_local().get_block_store()?;
     image
         .authors
         .iter()
@@ -382,7 +382,9 @@ pub fn write_image(home: &Path, image: &DeviceImage, writes: Vec<Write>) -> Resu
 /// Leaves the home as its own commit would: with the author's log recorded and the tree up to date.
 fn complete_commit(device: &Device, author: &Author) -> Result<()> {
     let repository = register_repository(device, author.get_repository())?;
-    repository.set_last_written(author.get_last_written())?;
+    repository
+        .as_local()
+        .set_last_written(author.get_last_written())?;
     repository.get_tree()?;
     Ok(())
 }

@@ -3,10 +3,8 @@
 use std::{collections::BTreeMap, io::Read};
 
 use anyhow::{Context as _, Result};
-use gannet::{
-    Author, Change, Content, Device, FileData, MAX_INLINE_BYTES, TreePath,
-    content::{BlockSink, ContentError, ContentWriter, PreviousVersion},
-};
+use gannet::{Author, Change, Content, Device, FileData, MAX_INLINE_BYTES, TreePath};
+use gannet_content::{BlockSink, ContentError, ContentWriter, PreviousVersion};
 use gannet_core::{BlockId, RepositoryId, VerifiedSegment, block::VerifiedBlock, transfer::Root};
 use gannet_store::{BlockStore, BlockWriter};
 use parking_lot::Mutex;
@@ -89,6 +87,7 @@ pub(super) fn generate_files(
         Ok((
             index,
             Device::open(context.layout.get_home(index))?
+                .as_local()
                 .get_block_store()?
                 .clone(),
         ))

@@ -68,7 +68,7 @@ pub(super) fn generate_history(
         )?;
         Ok(DeviceTarget {
             device_index,
-            store: device.get_store()?.clone(),
+            store: device.as_local().get_store()?.clone(),
             writes: Vec::new(),
             operation_count: 0,
         })

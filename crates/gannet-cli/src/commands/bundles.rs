@@ -164,7 +164,7 @@ fn join_from_bundle(
     let result = read_bundle(context.ui, &repository, path).and_then(|bundle| {
         // Against a part of the history, a current file would look like an edit.
         if bundle.missing_part_number.is_none()
-            && let Some(workdir) = repository.adopt_directory(&directory)?
+            && let Some(workdir) = repository.manage_files().adopt_directory(&directory)?
         {
             return Ok((bundle, Some(workdir), repository));
         }

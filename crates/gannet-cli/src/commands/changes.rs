@@ -171,12 +171,16 @@ pub fn restore_files(context: &mut Context, arguments: &RestoreArguments) -> Res
         .transpose()?;
     let (repository, workdir) = (&target.repository, target.open_workdir()?);
     let report = match &arguments.deleted_since {
-        Some(operation) => repository.restore_deleted(
+        Some(operation) => repository.manage_files().restore_deleted(
             workdir.as_ref(),
             prefix.as_ref(),
             &repository.find_operation(operation)?,
         )?,
-        None => repository.restore(workdir.as_ref(), prefix.as_ref(), source.as_ref())?,
+        None => {
+            repository
+                .manage_files()
+                .restore(workdir.as_ref(), prefix.as_ref(), source.as_ref())?
+        }
     };
     drop(progress);
     print_restore_report(

@@ -11,14 +11,16 @@ use crate::{arguments::ResolveArguments, context::Context, ui::HEADING};
 
 pub fn list_conflicts(context: &mut Context) -> Result<()> {
     let repository = context.get_target()?.repository;
-    repository.update_views()?;
+    repository.manage_files().update_views()?;
     let tree = repository.get_tree()?;
-    let mut authors = repository.create_author_index()?;
+    let mut authors = repository.as_local().create_author_index()?;
     let conflicts = tree.list_conflicts()?;
     let mut list = context.ui.start_list("conflicts");
     for conflict in &conflicts {
         let named_entry = tree.get_file(&conflict.path)?;
-        let details = repository.describe_conflict(&tree, &conflict.path)?;
+        let details = repository
+            .manage_files()
+            .describe_conflict(&tree, &conflict.path)?;
         let base = details.bases.first().map(ToString::to_string);
         let versions = (named_entry.iter().chain(&conflict.copies))
             .map(|entry| Ok((entry, authors.get_name(entry)?)))
@@ -71,12 +73,22 @@ pub fn resolve_conflict(context: &mut Context, arguments: &ResolveArguments) -> 
         preferred_author: arguments.prefer.clone(),
     };
     let workdir = workdir.as_ref();
-    let report = run_with_content(context, repository, || match &arguments.tool {
-        Some(command) => {
-            repository.merge_conflict_with_tool(workdir, &path, &|files| run_tool(command, files))
-        }
-        None if arguments.merge => repository.merge_conflict_with_choices(workdir, &path, &choices),
-        None => repository.resolve_conflict(workdir, &path, kept_copy.as_ref()),
+    let report = run_with_content(context, repository, || {
+        Ok(match &arguments.tool {
+            Some(command) => {
+                repository
+                    .manage_files()
+                    .merge_conflict_with_tool(workdir, &path, &|files| run_tool(command, files))?
+            }
+            None if arguments.merge => repository
+                .manage_files()
+                .merge_conflict_with_choices(workdir, &path, &choices)?,
+            None => {
+                repository
+                    .manage_files()
+                    .resolve_conflict(workdir, &path, kept_copy.as_ref())?
+            }
+        })
     })?;
     print_restore_report(
         context.ui,

@@ -13,7 +13,9 @@ pub fn run_courier_command(context: &mut Context, command: CourierCommand) -> Re
     let repository = context.get_target()?.repository;
     match command {
         CourierCommand::Add { key } => {
-            repository.set_courier(key.parse::<DeviceKey>()?.signing, true)?;
+            repository
+                .as_local()
+                .set_courier(key.parse::<DeviceKey>()?.signing, true)?;
             context.ui.print_note("The courier now runs `gannet clone --bare` with this device's URL from `gannet serve`, and `gannet remote add` with the relay's.");
         }
         CourierCommand::Remove { key } => {
@@ -21,7 +23,7 @@ pub fn run_courier_command(context: &mut Context, command: CourierCommand) -> Re
                 |_| key.trim().to_ascii_lowercase(),
                 |key| key.signing.to_string(),
             );
-            let mut matches = repository.list_couriers()?;
+            let mut matches = repository.as_local().list_couriers()?;
             matches.retain(|courier| {
                 prefix.len() >= MIN_PREFIX_DIGITS && courier.to_string().starts_with(&prefix)
             });
@@ -33,11 +35,17 @@ pub fn run_courier_command(context: &mut Context, command: CourierCommand) -> Re
                     )
                 ));
             };
-            repository.set_courier(courier, false)?;
+            repository.as_local().set_courier(courier, false)?;
         }
         CourierCommand::List => {}
     }
-    let keys = Vec::from_iter(repository.list_couriers()?.iter().map(ToString::to_string));
+    let keys = Vec::from_iter(
+        repository
+            .as_local()
+            .list_couriers()?
+            .iter()
+            .map(ToString::to_string),
+    );
     Ok(context.ui.print_result(json!({"couriers": keys}), |ui| {
         keys.iter().try_for_each(|key| ui.print_line(key))
     })?)

@@ -96,8 +96,12 @@ pub fn print_diff(context: &mut Context, arguments: &DiffArguments) -> Result<()
             (Version::Committed(old), Some(new))
                 if texts.is_none() || io::stdout().is_terminal() =>
             {
-                match target.repository.compare_rows(old, new, MAX_LISTED_ROWS) {
-                    Err(gannet::Error::Workdir(WorkdirError::NotMerged { .. })) => None,
+                match target
+                    .repository
+                    .manage_files()
+                    .compare_rows(old, new, MAX_LISTED_ROWS)
+                {
+                    Err(WorkdirError::NotMerged { .. }) => None,
                     Err(error) if error.is_retryable() => None,
                     result => result?,
                 }

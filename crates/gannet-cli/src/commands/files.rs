@@ -40,6 +40,7 @@ pub fn list_files(context: &mut Context, arguments: &LsArguments) -> Result<()> 
         for (entry, state) in entries.iter().zip(
             target
                 .repository
+                .manage_files()
                 .get_file_states(&entries, workdir.as_ref())?,
         ) {
             let (state, remark) = match state {

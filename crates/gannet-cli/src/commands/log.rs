@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::Result;
-use gannet::{Error as DeviceError, LogEntry, LogEvent, LogOptions, Payload, TreePath};
+use gannet::{LogEntry, LogEvent, LogOptions, Payload, TreePath};
 use serde_json::{Value, json};
 
 use super::members::format_device;
@@ -25,7 +25,7 @@ pub fn print_log(context: &mut Context, arguments: &LogArguments) -> Result<()> 
             || build_json(&entry),
             |ui| print_entry(ui, &entry, options.path.as_ref()),
         )
-        .map_err(|error| DeviceError::Model(gannet::ModelError::Output(error)))
+        .map_err(|error| gannet::ModelError::Output(error).into())
     })?;
     Ok(list.finish()?)
 }

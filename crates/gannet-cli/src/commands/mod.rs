@@ -115,7 +115,11 @@ fn run_device_command(context: &mut Context, command: DeviceCommand) -> Result<(
 
 /// Has a running daemon fetch the earlier version that a command asked for and did not find.
 fn request_absent_content(context: &mut Context, error: &anyhow::Error) {
-    if let Some(DeviceError::Workdir(WorkdirError::ContentPending { .. })) = error.downcast_ref()
+    let error = match error.downcast_ref() {
+        Some(DeviceError::Workdir(error)) => Some(error),
+        _ => error.downcast_ref(),
+    };
+    if let Some(WorkdirError::ContentPending { .. }) = error
         && let Err(error) = daemon::request_sync(&context.device)
     {
         context

@@ -65,7 +65,9 @@ pub fn run_remote_command(context: &mut Context, command: RemoteCommand) -> Resu
             repository.update_config(|config| {
                 let remote = config.remotes.iter_mut().find(|remote| remote.name == name);
                 set_remote(
-                    remote.ok_or(DeviceError::UnknownRemote { name })?,
+                    remote.ok_or(DeviceError::Local(gannet::LocalError::UnknownRemote {
+                        name,
+                    }))?,
                     url.as_ref(),
                     &metering,
                 );

@@ -16,7 +16,10 @@ use crate::{
 
 pub fn pin_files(context: &mut Context, pattern: &str) -> Result<()> {
     let target = context.get_target()?;
-    let selection = target.repository.pin(&resolve_pattern(&target, pattern)?)?;
+    let selection = target
+        .repository
+        .manage_files()
+        .pin(&resolve_pattern(&target, pattern)?)?;
     apply_selection(context, &target, &selection)?;
     context
         .ui
@@ -28,6 +31,7 @@ pub fn unpin_files(context: &mut Context, pattern: &str) -> Result<()> {
     let target = context.get_target()?;
     let selection = target
         .repository
+        .manage_files()
         .unpin(&resolve_pattern(&target, pattern)?)?;
     apply_selection(context, &target, &selection)?;
     context
@@ -41,12 +45,13 @@ pub fn evict_files(context: &mut Context, arguments: &EvictArguments) -> Result<
     let options = build_options(&arguments.eviction);
     let report = target
         .repository
+        .manage_files()
         .evict(
             target.open_workdir()?.as_ref(),
             &resolve_pattern(&target, &arguments.selection.pattern)?,
             &options,
         )
-        .map_err(|error| explain_refusal("nothing was evicted", error))?;
+        .map_err(|error| explain_refusal("nothing was evicted", error.into()))?;
     print_eviction(context.ui, &report, &options)
 }
 
@@ -82,7 +87,7 @@ pub fn leave_repository(
 /// Adds the `outcome` and the next step to a refusal by the custody rule.
 fn explain_refusal(outcome: &str, error: gannet::Error) -> anyhow::Error {
     let hint = match &error {
-        gannet::Error::Workdir(WorkdirError::UnsharedWork(_)) => {
+        gannet::Error::UnsharedWork(_) => {
             "run `gannet sync` first, or pass --force to abandon that work"
         }
         gannet::Error::Workdir(WorkdirError::OnlyCopy { reason, .. }) => match reason {
@@ -103,7 +108,7 @@ fn explain_refusal(outcome: &str, error: gannet::Error) -> anyhow::Error {
 pub fn compact_store(context: &mut Context, arguments: &CompactArguments) -> Result<()> {
     let target = context.get_target()?;
     if arguments.off {
-        target.repository.set_compact(false)?;
+        target.repository.manage_files().set_compact(false)?;
         daemon::request_sync(&context.device)?;
         return Ok(context.ui.print_result(json!({}), |ui| {
             ui.print_line("The next sync fetches the dropped blocks again")
@@ -114,6 +119,7 @@ pub fn compact_store(context: &mut Context, arguments: &CompactArguments) -> Res
         context.ui,
         &target
             .repository
+            .manage_files()
             .compact(&target.require_workdir()?, &options)?,
         &options,
     )

@@ -242,9 +242,9 @@ fn find_remote(
         return Ok(remote.clone());
     }
     if !selector.contains([':', '?', '=']) {
-        bail!(gannet::Error::UnknownRemote {
+        bail!(gannet::Error::Local(gannet::LocalError::UnknownRemote {
             name: selector.to_owned()
-        });
+        }));
     }
     let url = match repositories {
         [repository] if !is_for_all => parse_remote_url(selector, repository)?,

@@ -27,6 +27,7 @@ fn store_ban(device: &Device, peer: &Device) -> String {
     };
     let device = gannet::Device::open(&device.home).unwrap();
     device
+        .as_local()
         .get_block_store()
         .unwrap()
         .write_batch(&batch)

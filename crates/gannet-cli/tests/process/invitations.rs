@@ -48,8 +48,11 @@ fn can_open_next_commit(writer: &Device, link: &str) -> bool {
     writer.write_file(&format!("{}.txt", writer.read_files().len()), "text");
     writer.commit();
     let home = gannet::Device::open(&writer.home).unwrap();
-    let state = home.list_repositories().unwrap()[0].get_state().unwrap();
-    let store = home.get_store().unwrap();
+    let state = home.list_repositories().unwrap()[0]
+        .as_local()
+        .get_state()
+        .unwrap();
+    let store = home.as_local().get_store().unwrap();
     let (_, segment) =
         gannet_core::scan_segments(store, state.get_repository(), 0, state.get_position())
             .last()
@@ -207,7 +210,7 @@ fn relay_serves_only_the_first_redemption_and_an_invitation_writes_nothing_else(
     let bob = join_survey(&environment, "bob", &link);
 
     let home = gannet::Device::open(&finder.home).unwrap();
-    let (store, mut rng) = (home.get_store().unwrap(), rand::rng());
+    let (store, mut rng) = (home.as_local().get_store().unwrap(), rand::rng());
     let id = store.list_repositories().unwrap()[0];
     let epoch = list_epochs(&store.get_state_or_empty(&id).unwrap())[0];
     for is_redemption in [false, true] {

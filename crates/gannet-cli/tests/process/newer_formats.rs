@@ -20,7 +20,7 @@ fn create_extension(role: Role, is_critical: bool) -> Extension {
 pub fn write_operations(device: &Device, build: impl FnOnce(&mut Transaction)) -> WriteOutcome {
     let home = gannet::Device::open(&device.home).unwrap();
     let (store, id) = (
-        home.get_store().unwrap(),
+        home.as_local().get_store().unwrap(),
         home.list_repositories().unwrap()[0].get_id(),
     );
     let (mut author, mut rng) = (

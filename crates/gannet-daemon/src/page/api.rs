@@ -200,6 +200,12 @@ impl ApiError {
     }
 }
 
+impl From<gannet::LocalError> for ApiError {
+    fn from(error: gannet::LocalError) -> Self {
+        Self::Device(error.into())
+    }
+}
+
 impl From<WorkdirError> for ApiError {
     fn from(error: WorkdirError) -> Self {
         Self::Device(error.into())

@@ -6,7 +6,7 @@ use std::{
 };
 
 use gannet::{
-    Conflict, Error, FileEntry, FileSet, Repository, Tree, TreePath,
+    Conflict, FileEntry, FileSet, Repository, Tree, TreePath,
     workdir::{FileState, MergeChoices, MergeError, Workdir, WorkdirError},
 };
 use serde_json::{Value, json};
@@ -38,7 +38,10 @@ type Version = Vec<FileEntry>;
 pub(super) fn list_conflicts(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
     let tree = repository.get_tree()?;
-    let (mut units, mut authors) = (list_units(&tree)?, repository.create_author_index()?);
+    let (mut units, mut authors) = (
+        list_units(&tree)?,
+        repository.as_local().create_author_index()?,
+    );
     units.sort_by_cached_key(|parts| gannet::status::to_sort_key(&parts[0].path));
     let mut rows = Vec::new();
     for parts in units
@@ -67,7 +70,7 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
     let versions = list_versions(&repository, &call.parse("path")?)?;
     let workdir = Workdir::open_configured(&repository).unwrap_or_default();
-    let mut authors = repository.create_author_index()?;
+    let mut authors = repository.as_local().create_author_index()?;
     let texts = Vec::from_iter(versions.iter().map(|parts| read_text(&repository, parts)));
     let mut descriptions = Vec::new();
     for (index, (parts, text)) in versions.iter().zip(&texts).enumerate() {
@@ -85,7 +88,9 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
             .map(|(first, text)| compare_texts(first, text));
         let (entry, states) = (
             &parts[0],
-            repository.get_file_states(parts, workdir.as_ref())?,
+            repository
+                .manage_files()
+                .get_file_states(parts, workdir.as_ref())?,
         );
         descriptions.push(json!({
             "path": entry.path.as_str(),
@@ -100,7 +105,9 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
             "rows": rows,
         }));
     }
-    let details = repository.describe_conflict(&repository.get_tree()?, &call.parse("path")?)?;
+    let details = repository
+        .manage_files()
+        .describe_conflict(&repository.get_tree()?, &call.parse("path")?)?;
     Ok(
         json!({"versions": descriptions, "digest": compute_digest(&versions), "row_conflicts": details.rows}),
     )
@@ -130,21 +137,25 @@ pub(super) fn resolve_conflict(call: &Call) -> ApiResult {
     }
     let workdir = Workdir::open_configured(&repository)?;
     let report = match call.get_text("method") {
-        "merge" => match repository.merge_conflict_with_choices(
+        "merge" => match repository.manage_files().merge_conflict_with_choices(
             workdir.as_ref(),
             &path,
             &parse_choices(call),
         ) {
-            Err(Error::Workdir(WorkdirError::NotMerged {
+            Err(WorkdirError::NotMerged {
                 reason: MergeError::Conflicts(rows),
                 ..
-            })) => return Ok(json!(rows)),
+            }) => return Ok(json!(rows)),
             result => result?,
         },
-        "keep_all" => repository.keep_all_versions(workdir.as_ref(), &path)?,
-        _ => {
-            repository.resolve_conflict(workdir.as_ref(), &path, Some(&call.parse("kept_path")?))?
-        }
+        "keep_all" => repository
+            .manage_files()
+            .keep_all_versions(workdir.as_ref(), &path)?,
+        _ => repository.manage_files().resolve_conflict(
+            workdir.as_ref(),
+            &path,
+            Some(&call.parse("kept_path")?),
+        )?,
     };
     check_checkout(&report.checkout)
 }

@@ -1,7 +1,7 @@
 //! Browsing, selection, history and restoring.
 
 use gannet::{
-    Error, LogEvent, LogOptions, Tree, TreePath,
+    LogEvent, LogOptions, Tree, TreePath,
     status::ListingOptions,
     workdir::{CommitOptions, EvictOptions, Selection, Workdir, WorkdirError},
 };
@@ -83,7 +83,7 @@ pub(super) fn list_history(call: &Call) -> ApiResult {
 pub(super) fn list_changed_rows(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
     let operation = repository.find_operation(call.get_text("operation"))?;
-    Ok(json!(repository.list_changed_rows(
+    Ok(json!(repository.manage_files().list_changed_rows(
         &call.parse("path")?,
         &operation.id,
         MAX_LISTED_ROWS
@@ -100,16 +100,20 @@ pub(super) fn restore_files(call: &Call) -> ApiResult {
     let workdir = Workdir::open_configured(&repository)?;
     let (workdir, path) = (workdir.as_ref(), path.as_ref());
     let report = match (call.get_text("at"), call.get_text("deleted_since")) {
-        _ if call.has_flag("all_deleted") => {
-            repository.restore_all_deleted(workdir, &call.parse("path")?)?
-        }
-        ("", "") => repository.restore(workdir, path, None)?,
-        ("", operation) => {
-            repository.restore_deleted(workdir, path, &repository.find_operation(operation)?)?
-        }
+        _ if call.has_flag("all_deleted") => repository
+            .manage_files()
+            .restore_all_deleted(workdir, &call.parse("path")?)?,
+        ("", "") => repository.manage_files().restore(workdir, path, None)?,
+        ("", operation) => repository.manage_files().restore_deleted(
+            workdir,
+            path,
+            &repository.find_operation(operation)?,
+        )?,
         (operation, _) => {
             let source = repository.get_tree_at(&repository.find_operation(operation)?, path)?;
-            repository.restore(workdir, path, Some(&source))?
+            repository
+                .manage_files()
+                .restore(workdir, path, Some(&source))?
         }
     };
     check_checkout(&report.checkout)?;
@@ -133,8 +137,10 @@ pub(super) fn confirm_deletion(call: &Call) -> ApiResult {
 pub(super) fn pin_files(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
     // A first pin would deselect every other file.
-    if !repository.get_selection()?.is_everything() || repository.get_config()?.defers_content {
-        repository.pin(&build_pattern(call)?)?;
+    if !repository.manage_files().get_selection()?.is_everything()
+        || repository.get_config()?.defers_content
+    {
+        repository.manage_files().pin(&build_pattern(call)?)?;
     }
     Ok(Value::Null)
 }
@@ -149,16 +155,20 @@ pub(super) fn evict_files(call: &Call) -> ApiResult {
         trust_relay: call.has_flag("trust_relay"),
         trust_device: false,
     };
-    let mut result = repository.evict(workdir.as_ref(), &pattern, &options);
+    let mut result = repository
+        .manage_files()
+        .evict(workdir.as_ref(), &pattern, &options);
     let needs_trust = match &result {
-        Err(Error::Workdir(WorkdirError::OnlyCopy { .. })) => true,
+        Err(WorkdirError::OnlyCopy { .. }) => true,
         result => result
             .as_ref()
             .is_ok_and(|report| report.relay_held_count > 0),
     };
     if options.dry_run && needs_trust {
         options.trust_relay = true;
-        result = repository.evict(workdir.as_ref(), &pattern, &options);
+        result = repository
+            .manage_files()
+            .evict(workdir.as_ref(), &pattern, &options);
     }
     let report = result?;
     Ok(
@@ -183,7 +193,7 @@ fn find_absent_ancestor(
     tree: &Tree,
     mut path: Option<TreePath>,
     limit: Option<&TreePath>,
-) -> gannet::Result<Option<TreePath>> {
+) -> Result<Option<TreePath>, gannet::LocalError> {
     let mut absent_path = None;
     while let Some(ancestor) = path.filter(|path| limit.is_none_or(|limit| path.is_within(limit)))
         && tree.iter_files(Some(&ancestor))?.next().is_none()

@@ -101,7 +101,7 @@ pub(super) fn remove_member(call: &Call) -> ApiResult {
         .transpose()?;
     let select_signer = |repository: Repository| match &secret {
         Some(secret)
-            if (repository.get_state())
+            if (repository.as_local().get_state())
                 .is_ok_and(|state| state.get_membership().is_member(&secret.get_peer_key())) =>
         {
             repository.with_recovery_key(secret.clone())

@@ -213,6 +213,7 @@ impl Reporter {
                     (
                         repository.get_id(),
                         repository
+                            .as_local()
                             .get_state()
                             .map_or(0, |state| state.get_position()),
                     )
@@ -302,6 +303,7 @@ impl Reporter {
             let find_member_name = || {
                 let repository = self.services.device.get_repository(&id).ok()??;
                 repository
+                    .as_local()
                     .create_author_index()
                     .ok()?
                     .get_member_name(&remote.url.pin)

@@ -38,7 +38,7 @@ pub(super) fn add_remote(call: &Call) -> ApiResult {
             "The address names another repository, {id:.12}."
         )));
     }
-    repository.update_config(|config| config.add_remote(&url, None).map(drop))?;
+    repository.update_config(|config| Ok(config.add_remote(&url, None).map(drop)?))?;
     Ok(Value::Null)
 }
 
@@ -61,7 +61,7 @@ pub(super) fn set_limits(call: &Call) -> ApiResult {
             .remotes
             .iter_mut()
             .find(|remote| remote.name == name)
-            .ok_or(Error::UnknownRemote { name })?;
+            .ok_or(Error::Local(gannet::LocalError::UnknownRemote { name }))?;
         (
             remote.upload_limit,
             remote.download_limit,
@@ -125,7 +125,7 @@ pub(super) fn leave_repository(call: &Call) -> ApiResult {
         ..EvictOptions::default()
     };
     match call.get_repository()?.leave(&options, call.has_flag("is_forced")) {
-        Err(Error::Workdir(WorkdirError::UnsharedWork(_) | WorkdirError::OnlyCopy { .. })) => Err(ApiError::Question {
+        Err(Error::UnsharedWork(_) | Error::Workdir(WorkdirError::OnlyCopy { .. })) => Err(ApiError::Question {
             text: "Some work has reached no relay. If you leave now, it stays on this device and nobody else gets it.".to_owned(),
             label: "Leave anyway",
             flag: "is_forced".into(),

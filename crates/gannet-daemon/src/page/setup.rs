@@ -165,7 +165,7 @@ fn run_join(
         .iter()
         .filter(|repository| !earlier.contains_key(&repository.get_id()))
     {
-        repository.set_content_deferred(false)?;
+        repository.manage_files().set_content_deferred(false)?;
     }
     crate::request_sync(call.device)?;
     match report.sync.problems.iter().find(|problem| {

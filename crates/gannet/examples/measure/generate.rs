@@ -74,7 +74,7 @@ pub fn generate_homes(shape: &Shape) -> Result<()> {
             },
         )?;
         let segments = generator.segments;
-        source.get_store()?.load([Write::Append {
+        source.as_local().get_store()?.load([Write::Append {
             repository: id,
             segments,
         }])?;

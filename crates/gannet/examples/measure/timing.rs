@@ -48,16 +48,16 @@ pub fn time_calls(home: &Path) -> Result<()> {
         }),
         ("get_file and read_content", &|repository| {
             let entry = repository.get_tree()?.get_file(path)?;
-            entry
-                .map(|entry| repository.read_content(&entry))
+            Ok(entry
+                .map(|entry| repository.manage_files().read_content(&entry))
                 .transpose()
-                .map(drop)
+                .map(drop)?)
         }),
         ("list_files, one directory", &|repository| {
-            repository
+            Ok(repository
                 .get_tree()?
                 .list_files(directory.as_ref())
-                .map(drop)
+                .map(drop)?)
         }),
         ("list_files, all", &|repository| {
             repository.get_tree()?.for_each_file(None, |_| Ok(()))

@@ -10,7 +10,7 @@ use super::{
     BundleDefect, BundleReport,
     format::{BundleReader, RecordKind},
 };
-use crate::{Error, Repository, Result};
+use crate::{Error, LocalError, Repository, Result};
 
 /// The bytes of segments that share one signature batch and one fsync.
 const SEGMENT_BATCH_BYTES: usize = 2 << 20;
@@ -110,8 +110,8 @@ impl Application<'_> {
         self.segment_bytes = 0;
         let state = self.repository.get_state()?;
         let (segments, rejection) = self.verifier.verify(&state, mem::take(&mut self.segments));
-        let rejection = match self.repository.append_segments(segments) {
-            Err(Error::Admission(rejection)) => Some(rejection),
+        let rejection = match self.repository.local.append_segments(segments) {
+            Err(LocalError::Admission(rejection)) => Some(rejection),
             result => {
                 self.report.operation_count += result?;
                 rejection
@@ -166,29 +166,11 @@ impl Application<'_> {
 
     fn flush_blocks(&mut self) -> Result<()> {
         self.block_writer.flush()?;
-        self.repository.register_complete_roots(&self.roots)?;
-        if self.repository.get_selection()?.is_compact() {
+        self.repository.local.register_complete_roots(&self.roots)?;
+        if self.repository.manage_files().get_selection()?.is_compact() {
             // This rebuilds the bases of new deltas from the working files.
-            self.repository.update_wants()?;
-            self.repository.register_complete_roots(&self.roots)?;
-        }
-        Ok(())
-    }
-}
-
-impl Repository {
-    /// Records those of `roots` whose blocks are all held as complete.
-    pub(crate) fn register_complete_roots(&self, roots: &[BlockId]) -> Result<()> {
-        let (id, blocks) = (self.get_id(), self.get_device().get_block_store()?);
-        let mut complete_roots = Vec::new();
-        for (root, is_complete) in roots.iter().zip(blocks.are_complete(&id, roots)?) {
-            if !is_complete {
-                complete_roots.extend(blocks.measure_root(&id, *root)?);
-            }
-        }
-        if !complete_roots.is_empty() {
-            blocks.add_roots(&id, &complete_roots)?;
-            self.get_device().notify_listeners();
+            self.repository.manage_files().update_wants()?;
+            self.repository.local.register_complete_roots(&self.roots)?;
         }
         Ok(())
     }

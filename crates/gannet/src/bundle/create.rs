@@ -20,7 +20,7 @@ use super::{
     format::{BundleReader, BundleWriter, Part, RECORD_OVERHEAD_BYTES, RecordKind, get_part_path},
     inventory::Inventory,
 };
-use crate::{Error, Repository, Result};
+use crate::{Error, LocalError, Repository, Result};
 
 struct Creation<'a> {
     repository: &'a Repository,
@@ -87,7 +87,7 @@ impl Creation<'_> {
         let (repository, id) = (self.repository, self.repository.get_id());
         let device = repository.get_device();
         let (store, blocks) = (device.get_store()?, device.get_block_store()?);
-        if repository.get_selection()?.is_compact() {
+        if repository.manage_files().get_selection()?.is_compact() {
             let mut missing = Vec::new();
             for entry in repository.get_tree()?.iter_block_files()? {
                 missing.extend(
@@ -97,7 +97,7 @@ impl Creation<'_> {
                         .filter(|root| !excluded.has_root(root)),
                 );
             }
-            repository.rebuild_roots(&missing)?;
+            repository.manage_files().rebuild_roots(&missing)?;
         }
         let mut roots = Vec::new();
         blocks.for_each_root(&id, |root| {
@@ -342,7 +342,11 @@ fn check_replaceable(path: &Path) -> Result<()> {
             Err(Error::BundleTargetExists { path: path.into() })
         }
         Ok(_) | Err(Error::Bundle { .. }) => Ok(()),
-        Err(Error::Io { source, .. }) if source.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(Error::Local(LocalError::Io { source, .. }))
+            if source.kind() == io::ErrorKind::NotFound =>
+        {
+            Ok(())
+        }
         Err(error) => Err(error),
     }
 }

@@ -8,12 +8,12 @@ use std::{
 };
 
 use gannet_core::{MemberState, PeerKey, RepositoryId, Role};
+use gannet_local::home::read_json_file;
 use gannet_transport::url::RemoteUrl;
 
 use super::{JoinOptions, JoinReport, Target, join::Joiner, own_devices::list_links};
 use crate::{
     Device, Error, Repository, Result,
-    home::read_json_file,
     member::{find_active_grant, find_sponsor, iter_grants},
     network::EventCallback,
     organization::{NAME_PREFIX, admins::list_named_admins},
@@ -134,18 +134,18 @@ impl Device {
 
     pub(super) fn update_join_record(&self, change: impl FnOnce(&mut JoinRecord)) -> Result<()> {
         let (_lock, path) = (
-            self.get_layout().lock()?,
+            self.local.get_layout().lock()?,
             self.get_home().join(RECORD_FILE_NAME),
         );
         let mut record = self.read_join_record()?;
         change(&mut record);
         let bytes = serde_json::to_vec(&record)
             .map_err(|error| Error::from_io("write", &path)(error.into()))?;
-        replace_private_file(&path, &bytes)
+        Ok(replace_private_file(&path, &bytes)?)
     }
 
     pub(super) fn read_join_record(&self) -> Result<JoinRecord> {
-        read_json_file(&self.get_home().join(RECORD_FILE_NAME))
+        Ok(read_json_file(&self.get_home().join(RECORD_FILE_NAME))?)
     }
 }
 
@@ -197,9 +197,11 @@ pub fn discover(
 
     let open_repository = |id| Repository::new(device.clone(), id);
     let mark_joining = |id, value| {
-        open_repository(id).update_json(IS_JOINING_EXTENSION, |is_joining: &mut bool| {
-            Ok(std::mem::replace(is_joining, value))
-        })
+        open_repository(id)
+            .local
+            .update_json(IS_JOINING_EXTENSION, |is_joining: &mut bool| {
+                Ok(std::mem::replace(is_joining, value))
+            })
     };
     let mut targets = Vec::new();
     for (id, (sponsor, target)) in &offers {
@@ -207,7 +209,7 @@ pub fn discover(
         if accepted(id)
             || (trusted.contains(sponsor)
                 && (repository.get_state()?.get_position() == 0
-                    || repository.read_json(IS_JOINING_EXTENSION)?))
+                    || repository.local.read_json(IS_JOINING_EXTENSION)?))
         {
             mark_joining(*id, true)?;
             targets.push(target.clone());

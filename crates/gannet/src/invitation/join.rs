@@ -13,7 +13,7 @@ use gannet_sync::session::{ExchangeError, Refusal};
 
 use super::{Invitation, InvitationError, Target};
 use crate::{
-    Device, DeviceSecret, Error, ModelError, RemoteConfig, Repository, Result,
+    Device, DeviceSecret, Error, LocalError, ModelError, RemoteConfig, Repository, Result,
     keyring::check_name,
     member::{find_sponsor, iter_grants, list_redemptions},
     network::{self, EventCallback, SyncOptions, SyncProblem, SyncReport},
@@ -147,36 +147,39 @@ impl<'a> Joiner<'a> {
                 .iter()
                 .map(|target| Repository::new(self.device.clone(), target.repository)),
         );
-        self.device.get_registry().update(|configs| {
-            for repository in &repositories {
-                if let std::collections::btree_map::Entry::Vacant(entry) =
-                    configs.entry(repository.get_id())
-                {
-                    let config = entry.insert(Default::default());
-                    config.name = repository
-                        .get_shared_name()?
-                        .filter(|name| check_name(name).is_ok())
-                        .unwrap_or_default();
-                    config.defers_content = self.options.sync.no_content;
-                    let parent = self
-                        .options
-                        .parent_directory
-                        .as_deref()
-                        .filter(|_| !self.administered.contains(&repository.get_id()));
-                    config.working_directory = parent
-                        .map(|parent| create_workdir(repository, parent))
-                        .transpose()?;
+        self.device
+            .get_registry()
+            .try_update(|configs| -> Result<()> {
+                for repository in &repositories {
+                    if let std::collections::btree_map::Entry::Vacant(entry) =
+                        configs.entry(repository.get_id())
+                    {
+                        let config = entry.insert(Default::default());
+                        config.name = repository
+                            .local
+                            .get_shared_name()?
+                            .filter(|name| check_name(name).is_ok())
+                            .unwrap_or_default();
+                        config.defers_content = self.options.sync.no_content;
+                        let parent = self
+                            .options
+                            .parent_directory
+                            .as_deref()
+                            .filter(|_| !self.administered.contains(&repository.get_id()));
+                        config.working_directory = parent
+                            .map(|parent| create_workdir(repository, parent))
+                            .transpose()?;
+                    }
                 }
-            }
-            for (id, remote) in self.list_remotes(targets) {
-                let config = configs.entry(id).or_default();
-                config.add_beside_others(&remote.url);
-                for remote in &mut config.remotes {
-                    remote.operations_only |= self.administered.contains(&id);
+                for (id, remote) in self.list_remotes(targets) {
+                    let config = configs.entry(id).or_default();
+                    config.add_beside_others(&remote.url);
+                    for remote in &mut config.remotes {
+                        remote.operations_only |= self.administered.contains(&id);
+                    }
                 }
-            }
-            Ok(())
-        })?;
+                Ok(())
+            })?;
         let report = network::sync(
             self.device,
             &repositories,
@@ -238,19 +241,20 @@ impl<'a> Joiner<'a> {
         } else {
             &self.options.device_name
         };
+        let device_name = self.device.get_name()?;
         let result =
             (repository.with_recovery_key(secret.clone()).lock()?).run_transaction(|transaction| {
-                Ok(transaction.redeem_invitation(&own_key, [name, &self.device.get_name()?])?)
+                Ok(transaction.redeem_invitation(&own_key, [name, &device_name])?)
             });
         let excess_keys = match result {
-            Err(Error::Model(ModelError::Revoked { .. })) => {
+            Err(LocalError::Model(ModelError::Revoked { .. })) => {
                 return Err(InvitationError::Closed.into());
             }
             result => result?,
         };
-        repository
+        Ok(repository
             .lock()?
-            .run_transaction(|transaction| Ok(transaction.seal_keys(&excess_keys, &own_key)?))
+            .run_transaction(|transaction| Ok(transaction.seal_keys(&excess_keys, &own_key)?))?)
     }
 
     /// Replaces each problem that is a remote's refusal of a key, and returns the repositories concerned.

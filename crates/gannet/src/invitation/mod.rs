@@ -19,13 +19,14 @@ pub use self::{
     link::Invitation,
     recovery::recover,
 };
+use gannet_local::get_unix_time_s;
+
 use crate::{
     Device, ModelError, RemovalOptions, Repository, Result,
     keys::Zeroizing,
     member::{
         decrypt_grant_name, find_active_grant, is_grant_active, iter_grants, list_redemptions,
     },
-    repository::get_unix_time_s,
 };
 
 /// How long an invitation works unless its creator chooses.
@@ -216,7 +217,7 @@ impl Repository {
                 .map(|(key, _)| key);
             summaries.push(InvitationSummary {
                 key: grant.key,
-                name: self.use_keyring(|keyring| {
+                name: self.local.use_keyring(|keyring| {
                     Ok(decrypt_grant_name(history, &state, keyring, grant)?)
                 })?,
                 role: grant.role,
@@ -248,7 +249,11 @@ impl Repository {
     /// late use. It must follow a complete sync with `remote`, which has brought every timely use if that is a relay.
     pub(crate) fn revoke_expired_invitations(&self, remote: &PeerKey) -> Result<()> {
         let state = self.get_state()?;
-        let keys = list_expired_keys(&state, self.get_signer()?, get_unix_time_s().max(0) as u64);
+        let keys = list_expired_keys(
+            &state,
+            self.local.get_signer()?,
+            get_unix_time_s().max(0) as u64,
+        );
         // Only a relay issues tickets.
         if !keys.is_empty()
             && self

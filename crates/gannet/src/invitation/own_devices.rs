@@ -163,7 +163,8 @@ impl Repository {
         })?;
         let excess_keys = (self.with_recovery_key(secret).lock()?)
             .run_transaction(|transaction| Ok(transaction.redeem_invitation(key, [""; 2])?))?;
-        (self.lock()?).run_transaction(|transaction| Ok(transaction.seal_keys(&excess_keys, key)?))
+        Ok((self.lock()?)
+            .run_transaction(|transaction| Ok(transaction.seal_keys(&excess_keys, key)?))?)
     }
 }
 

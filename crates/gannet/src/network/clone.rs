@@ -90,26 +90,10 @@ pub async fn clone_repository_async(
 }
 
 impl Repository {
-    /// Sets [`RepositoryConfig::defers_content`].
-    pub fn set_content_deferred(&self, defers_content: bool) -> Result<()> {
-        let was_deferred = self.update_config(|config| {
-            Ok(std::mem::replace(
-                &mut config.defers_content,
-                defers_content,
-            ))
-        })?;
-        // The commit before a sync rebuilds the wanted content that working files already have.
-        if was_deferred {
-            self.update_wants()
-        } else {
-            Ok(())
-        }
-    }
-
     /// Names the repository on this device as its creator did, once that name is known.
     pub fn adopt_shared_name(&self) -> Result<()> {
         if self.get_state()?.get_position() > 0
-            && let Some(name) = self.get_shared_name()?
+            && let Some(name) = self.local.get_shared_name()?
             && crate::keyring::check_name(&name).is_ok()
         {
             self.update_config(|config| {
@@ -218,7 +202,9 @@ impl PendingClone {
         let (marker, is_occupied) = (Workdir::read_marker(&path)?, self.is_occupied(&path)?);
         if marker != Some(id) {
             // The next commit would publish any file that is already there.
-            if is_occupied && (marker.is_some() || !repository.is_adoptable(&path)?) {
+            if is_occupied
+                && (marker.is_some() || !repository.manage_files().is_adoptable(&path)?)
+            {
                 return Err(NetworkError::DirectoryNotEmpty { path }.into());
             }
             let state_path = path.join(STATE_DIRECTORY_NAME);
@@ -270,6 +256,6 @@ pub(crate) fn choose_directory_name(repository: &Repository) -> Result<String> {
             && !name.starts_with(['.', '-'])
             && !name.contains(|character: char| character.is_control() || "/\\".contains(character))
     };
-    let name = repository.get_shared_name()?.filter(is_safe);
+    let name = repository.local.get_shared_name()?.filter(is_safe);
     Ok(name.unwrap_or_else(|| format!("{:.12}", repository.get_id())))
 }

@@ -142,7 +142,7 @@ fn apply_result(repository: &Repository, remote: &PeerKey, result: &ContactResul
         ContactResult::Failed(ContactFailure {
             kind: FailureKind::Absent | FailureKind::NotMember,
             ..
-        }) => repository.forget_acknowledgements(*remote),
+        }) => Ok(repository.local.forget_acknowledgements(*remote)?),
         _ => Ok(()),
     }
 }

@@ -45,8 +45,11 @@ impl BlockStorage for LazyBlockStorage {
         repository: &RepositoryId,
         ids: &[BlockId],
     ) -> Result<Vec<Root>, BlockStorageError> {
-        let rebuilt = (self.0.get_repository(repository))
-            .and_then(|found| found.map_or(Ok(Vec::new()), |found| found.rebuild_roots(ids)));
+        let rebuilt = (self.0.get_repository(repository)).and_then(|found| {
+            found.map_or(Ok(Vec::new()), |found| {
+                Ok(found.manage_files().rebuild_roots(ids)?)
+            })
+        });
         Ok(rebuilt
             .inspect_err(|error| tracing::warn!(%error, "cannot rebuild compacted content"))
             .unwrap_or_default())
@@ -61,8 +64,12 @@ impl BlockStorage for LazyBlockStorage {
 /// Creates the node of `device` on the current runtime. It does not open the block store.
 pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Node> {
     let identity = Identity::from_seed(&device.get_secret()?.get_signing_seed());
-    let node = Node::new(PartyKind::Device, identity, device.get_replica()?.clone())
-        .with_link_records(device.get_link_records());
+    let node = Node::new(
+        PartyKind::Device,
+        identity,
+        device.local.get_replica()?.clone(),
+    )
+    .with_link_records(device.get_link_records());
     if !has_blocks {
         return Ok(node);
     }
@@ -74,6 +81,7 @@ pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Node> {
         let repository = selector.get_repository(id).ok().flatten();
         repository.is_some_and(|repository| {
             repository
+                .manage_files()
                 .get_selection()
                 .is_ok_and(|selection| selection.is_everything())
                 && repository
@@ -96,7 +104,7 @@ fn update_tree(device: &Device, id: &RepositoryId) -> Result<()> {
     match device.get_repository(id)? {
         Some(repository) if repository.get_state()?.get_position() > 0 => {
             repository.get_tree()?;
-            repository.update_wants()
+            Ok(repository.manage_files().update_wants()?)
         }
         _ => Ok(()),
     }

@@ -12,6 +12,7 @@ use std::{
 };
 
 use gannet_core::RepositoryId;
+use gannet_local::MAX_IDLE_TREES;
 use gannet_node::{
     blocks::{BlockService, Progress},
     driver::{
@@ -29,7 +30,7 @@ use super::{
     CancellationToken,
     workers::{CommitRequest, PassReport, Request, Workers},
 };
-use crate::{ChangeOrigin, Device, Repository, Result, device::MAX_IDLE_TREES};
+use crate::{ChangeOrigin, Device, Repository, Result};
 
 /// A stage of a sync with a relay. Each connection and each later change starts a sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -269,6 +270,7 @@ impl Engine {
         }
         if !completed.is_empty() {
             self.device
+                .local
                 .get_notifier()
                 .notify_listeners(ChangeOrigin::Replication);
         }
@@ -384,7 +386,7 @@ mod tests {
         open_device().init_repository(&options).unwrap();
         let device = open_device();
         let repository = device.list_repositories().unwrap().remove(0);
-        let (id, index_path) = (repository.get_id(), repository.get_index_path());
+        let (id, index_path) = (repository.get_id(), repository.local.get_index_path());
         let (node, recorder) = (
             create_node(&device, true).unwrap(),
             Arc::<Recorder>::default(),

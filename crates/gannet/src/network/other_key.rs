@@ -40,7 +40,7 @@ pub(crate) fn exchange_as(
         let node = Arc::new(Node::new(
             PartyKind::Device,
             identity,
-            device.get_replica()?.clone(),
+            device.local.get_replica()?.clone(),
         ));
         let settings = SyncSettings {
             timeout: options.timeout,

@@ -278,7 +278,8 @@ impl SyncReport {
         self.problems.iter().all(SyncProblem::is_retryable)
     }
 
-    pub(super) fn add_local_problem(&mut self, repository: RepositoryId, source: Error) {
+    pub(super) fn add_local_problem(&mut self, repository: RepositoryId, source: impl Into<Error>) {
+        let source = source.into();
         let is_reported = |problem: &SyncProblem| {
             matches!(problem, SyncProblem::Local { repository: other, source: earlier }
                 if *other == repository && earlier.to_string() == source.to_string())

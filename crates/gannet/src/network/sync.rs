@@ -115,7 +115,7 @@ pub(super) fn sync_once(
         if !options.no_content
             && !options.is_inquiry
             && config.defers_content
-            && let Err(error) = repository.set_content_deferred(false)
+            && let Err(error) = repository.manage_files().set_content_deferred(false)
         {
             report.add_local_problem(id, error);
         }
@@ -331,7 +331,7 @@ impl SyncReport {
             return count_awaited_files(repository, &pending.waiting, self);
         };
         if let Err(error) = checkout.check() {
-            self.add_local_problem(id, error.into());
+            self.add_local_problem(id, error);
         } else if let count @ 1.. = checkout.blocked.len() {
             self.warnings.push(SyncProblem::FilesBlocked {
                 repository: id,
@@ -351,7 +351,10 @@ fn count_awaited_files(
     if waiting.is_empty() {
         return Ok(0);
     }
-    let count = (repository.list_files_without_space(&repository.get_tree()?, waiting)?).len();
+    let count = (repository
+        .manage_files()
+        .list_files_without_space(&repository.get_tree()?, waiting)?)
+    .len();
     if count > 0 {
         let repository = repository.get_id();
         report.files_pending += count as u64;

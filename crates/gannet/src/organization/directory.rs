@@ -355,7 +355,7 @@ impl Organization {
     /// Reads the entries that admins wrote. Of concurrent versions of an entry, the highest counts.
     pub fn read_directory(&self) -> Result<Directory> {
         let mut files = self.0.get_tree()?.list_files(None)?;
-        let (state, mut authors) = (self.0.get_state()?, self.0.create_author_index()?);
+        let (state, mut authors) = (self.0.get_state()?, self.0.local.create_author_index()?);
         let admins = iter_grants(&state)
             .filter(|grant| grant.role == Role::Admin && is_grant_issued(&state, &grant.id));
         let admins = HashSet::<_>::from_iter(admins.map(|grant| grant.key.signing));
@@ -365,7 +365,7 @@ impl Organization {
         for file in files {
             if !file.is_conflict()
                 && admins.contains(&authors.get_author(&file)?)
-                && let Content::Inline(bytes) = self.0.read_content(&file)?
+                && let Content::Inline(bytes) = self.0.manage_files().read_content(&file)?
                 && let Ok(entry) = serde_json::from_slice(&bytes)
             {
                 directory.apply_entry(entry);
@@ -392,9 +392,9 @@ impl Organization {
                 },
             );
         }
-        writer
+        Ok(writer
             .commit(edits.into_values().collect(), "Update the directory")
-            .map(drop)
+            .map(drop)?)
     }
 }
 

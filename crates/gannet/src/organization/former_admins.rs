@@ -38,8 +38,8 @@ impl Repository {
         let (mut ended_keys, mut failures) = (HashSet::new(), Vec::new());
         for (id, name) in directory.repositories {
             let mut repository = Repository::new(self.get_device().clone(), id);
-            if self.get_signer()?.get_public_key() != self.get_device().get_key()? {
-                repository = repository.with_recovery_key(self.get_signer()?.clone());
+            if self.local.get_signer()?.get_public_key() != self.get_device().get_key()? {
+                repository = repository.with_recovery_key(self.local.get_signer()?.clone());
             }
             let mut revoke_keys = || {
                 let state = repository.get_state()?;

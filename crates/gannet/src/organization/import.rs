@@ -98,8 +98,8 @@ impl Organization {
         change: impl FnOnce(&mut Update, &mut Planner) -> Result<Vec<String>>,
     ) -> Result<ReconcileReport> {
         self.require_admin()?;
-        let layout = self.0.get_device().get_layout();
-        let _lock = crate::home::acquire_lock(
+        let layout = self.0.get_device().local.get_layout();
+        let _lock = gannet_local::home::acquire_lock(
             &layout.get_repository_path(&self.0.get_id(), "import-lock"),
         )?;
         let (directory, expiry_s) = (self.read_directory()?, compute_expiry_s(options.lifetime)?);
@@ -156,7 +156,8 @@ impl Organization {
         let (device, mut remotes) = (self.0.get_device(), self.0.get_config()?.remotes);
         // An admin's device could not hold the content of a whole organization.
         (remotes.iter_mut()).for_each(|remote| remote.operations_only = true);
-        let (member_names, own_key) = (self.0.load_member_names()?, device.get_key()?.signing);
+        let (member_names, own_key) =
+            (self.0.local.load_member_names()?, device.get_key()?.signing);
         let repositories = device.create_governed(
             names,
             member_names.get_name(&own_key),

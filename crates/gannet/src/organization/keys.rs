@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use gannet_content::get_thread_pool;
 use gannet_core::{
     ADOPTION, Body, Extension, GrantId, OrganizationKey, RepositoryState, commit_to_successor,
 };
@@ -11,7 +12,6 @@ use super::{Organization, OrganizationError, directory::Entry};
 use crate::{
     Device, DeviceSecret, Error, KEY_FILE_NAME, RemovalOptions, Repository, Result,
     member::{is_grant_active, iter_grants},
-    pool::get_thread_pool,
     read_secret_file, write_secret_file,
 };
 
@@ -25,7 +25,7 @@ pub struct SuccessionKey(DeviceSecret);
 impl SuccessionKey {
     /// Reads the file that [`Device::create_organization`] wrote.
     pub fn read_file(path: &Path) -> Result<Self> {
-        read_secret_file(path).map(Self)
+        Ok(read_secret_file(path).map(Self)?)
     }
 
     /// Fails if the file `path` is inside `key_home`.
@@ -52,7 +52,7 @@ impl SuccessionKey {
         }
         let key = Self(DeviceSecret::generate(&mut rand::rng()));
         Device::open_with_secret(key_home, key.derive_secret(0))?;
-        write_secret_file(&key.0, path).map(|()| key)
+        Ok(write_secret_file(&key.0, path).map(|()| key)?)
     }
 
     /// Returns the public keys in their order of use.
@@ -127,7 +127,7 @@ impl Organization {
             repository.get_id(),
         );
         if !is_governed(&state, &key) {
-            let signer = repository.get_signer()?.get_peer_key();
+            let signer = repository.local.get_signer()?.get_peer_key();
             let founders = [GrantId::for_creator(&id), GrantId::for_recovery_key(&id)];
             let leaders =
                 Vec::from_iter(iter_grants(&state).filter(|grant| grant.issuer.is_none()));
@@ -147,7 +147,7 @@ impl Organization {
                 Ok(transaction.push_body(key.to_body())?)
             })?;
         }
-        repository.maintain_membership()?;
+        repository.local.maintain_membership()?;
         self.write_entries(&[Entry::Repository {
             id,
             name: repository.get_config()?.name,
@@ -191,7 +191,7 @@ fn install_key(
         .filter(|index| index + 1 < keys.len());
     let former_keys = Vec::from_iter(former.map(|index| keys[index].key));
     sign_as(keys.len() - 1).revoke_keys(&former_keys, &RemovalOptions::default(), false)?;
-    repository.maintain_membership()
+    Ok(repository.local.maintain_membership()?)
 }
 
 #[cfg(test)]

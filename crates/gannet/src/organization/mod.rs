@@ -28,9 +28,10 @@ pub use self::{
     rows::Row,
     spreadsheet::parse_rows,
 };
+use gannet_content::get_thread_pool;
+
 use crate::{
     Author, Device, Error, GenesisOptions, RemoteConfig, Repository, RepositoryConfig, Result,
-    pool::get_thread_pool,
 };
 
 /// The name of an organization's directory is this prefix and the organization's name.
@@ -173,8 +174,10 @@ impl Device {
                 &mut rand::rng(),
             )?;
             let repository = Repository::new(self.clone(), author.get_repository());
-            repository.append_segments(segments)?;
-            repository.set_last_written(author.get_last_written())?;
+            repository.local.append_segments(segments)?;
+            repository
+                .local
+                .set_last_written(author.get_last_written())?;
             Ok::<_, Error>(repository)
         };
         let repositories: Vec<_> = get_thread_pool().install(|| {
@@ -206,9 +209,10 @@ impl Organization {
 
     /// Fails unless this device is an admin of the organization, and this build can read all of its directory.
     fn require_admin(&self) -> Result<()> {
-        self.0.check_readable()?;
-        self.0
+        self.0.local.check_readable()?;
+        Ok(self
+            .0
             .lock()?
-            .run_transaction(|transaction| Ok(transaction.require_role(Role::Admin)?))
+            .run_transaction(|transaction| Ok(transaction.require_role(Role::Admin)?))?)
     }
 }

@@ -11,6 +11,7 @@ use std::{
 use gannet_core::{
     Body, DeviceKey, InvitationTerms, MemberState, PeerKey, RepositoryId, RepositoryState, Role,
 };
+use gannet_local::get_unix_time_s;
 
 use super::{
     AccessChange, Directory, OpenInvitation, Person, ReconcileReport, Row,
@@ -21,7 +22,6 @@ use crate::{
     invitation::{Invitation, Target},
     keys::Zeroizing,
     member::{iter_grants, list_redemptions},
-    repository::get_unix_time_s,
 };
 
 /// The names of a person and of its device.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use gannet_content::get_thread_pool;
 use gannet_core::Role;
 use rayon::prelude::*;
 
@@ -16,7 +17,6 @@ use crate::{
     invitation::{DEFAULT_LIFETIME, Invitation},
     list_removal_targets,
     member::{find_active_grant, list_linked_keys},
-    pool::get_thread_pool,
 };
 
 /// How the directory is applied.
@@ -181,7 +181,7 @@ impl Plan {
             self.removals
                 .extend(list_linked_keys(&self.state, &self.removals));
             if let Some(grant) =
-                find_active_grant(&self.state, &revoker.get_signer()?.get_peer_key())
+                find_active_grant(&self.state, &revoker.local.get_signer()?.get_peer_key())
             {
                 self.removals.retain(|key| {
                     let targets = list_removal_targets(

@@ -31,7 +31,7 @@ impl Repository {
     ///
     /// It reads all versions only if a concurrent operation or its content has arrived.
     pub(super) fn purge_concurrent_deltas(&self, releases: &[ActiveRelease]) -> Result<()> {
-        let own_key = self.get_signer()?.get_peer_key();
+        let own_key = self.local.get_signer()?.get_peer_key();
         let own_purges =
             (releases.iter()).filter(|release| release.kind == PURGE && release.author == own_key);
         let purge_positions = Vec::from_iter(own_purges.map(|release| release.position));
@@ -39,7 +39,7 @@ impl Repository {
             return Ok(());
         }
         let (state, mut cursor): (_, PurgeCursor) =
-            (self.get_state()?, self.read_json(CURSOR_EXTENSION)?);
+            (self.get_state()?, self.local.read_json(CURSOR_EXTENSION)?);
         let stored_position = cursor.position;
         let mut roots = self.find_concurrent_roots(&state, &purge_positions, &mut cursor)?;
         let (id, store) = (self.get_id(), self.get_device().get_block_store()?);
@@ -57,10 +57,10 @@ impl Repository {
         } else if cursor.position.abs_diff(stored_position) <= MAX_REREAD_SEGMENTS {
             return Ok(());
         }
-        self.update_json(CURSOR_EXTENSION, |stored| {
+        Ok(self.local.update_json(CURSOR_EXTENSION, |stored| {
             *stored = cursor;
             Ok(())
-        })
+        })?)
     }
 
     /// Advances `cursor`, and returns the roots of the segments that do not descend from the latest
@@ -149,7 +149,7 @@ impl Repository {
                 continue;
             }
             purged_paths.insert(&version.path);
-            if self.rebuild_roots(&[root])?.is_empty() {
+            if self.manage_files().rebuild_roots(&[root])?.is_empty() {
                 absent.push((root, version.size));
                 continue;
             }
@@ -160,7 +160,7 @@ impl Repository {
                 deltas.push(version);
             }
         }
-        self.request_roots(&absent)?;
+        self.manage_files().request_roots(&absent)?;
         let release_ids = self.replace_and_release(PURGE, &deltas)?;
         self.approve_locally(&release_ids)?;
         Ok(absent.into_iter().map(|(root, _)| root).collect())

@@ -131,8 +131,8 @@ impl Repository {
             return Err(Error::ReleaseNotApprovable { id: release.id });
         }
         let ids = Vec::from_iter(releases.iter().map(|release| release.id));
-        let is_own_key =
-            self.get_signer()?.get_peer_key() == self.get_device().get_secret()?.get_peer_key();
+        let is_own_key = self.local.get_signer()?.get_peer_key()
+            == self.get_device().get_secret()?.get_peer_key();
         if !ids.is_empty() && (!is_own_key || self.require_admin().is_ok()) {
             self.lock()?.run_transaction(|transaction| {
                 transaction.require_role(Role::Admin)?;
@@ -204,7 +204,7 @@ impl Repository {
     fn list_releases(&self, state: &RepositoryState) -> Result<Vec<ActiveRelease>> {
         let mut releases = state.list_releases(self.get_history()?)?;
         if releases.iter().any(|release| !release.is_approved) {
-            let settings: ReleaseSettings = self.read_json(SETTINGS_EXTENSION)?;
+            let settings: ReleaseSettings = self.local.read_json(SETTINGS_EXTENSION)?;
             for release in &mut releases {
                 release.is_approved |= settings.approved_ids.contains(&release.id.0);
             }
@@ -213,14 +213,17 @@ impl Repository {
     }
 
     fn approve_locally(&self, ids: &[OperationId]) -> Result<()> {
-        self.update_json(SETTINGS_EXTENSION, |settings: &mut ReleaseSettings| {
-            settings.approved_ids.extend(ids.iter().map(|id| id.0));
-            Ok(())
-        })
+        Ok(self
+            .local
+            .update_json(SETTINGS_EXTENSION, |settings: &mut ReleaseSettings| {
+                settings.approved_ids.extend(ids.iter().map(|id| id.0));
+                Ok(())
+            })?)
     }
 
     /// Fails unless the signer is an admin that may change the repository.
     pub fn require_admin(&self) -> Result<()> {
-        (self.lock()?).run_transaction(|transaction| Ok(transaction.require_role(Role::Admin)?))
+        Ok((self.lock()?)
+            .run_transaction(|transaction| Ok(transaction.require_role(Role::Admin)?))?)
     }
 }

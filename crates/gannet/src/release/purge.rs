@@ -99,12 +99,12 @@ impl Repository {
         if options.dry_run {
             return Ok(report);
         }
-        self.request_roots(&Vec::from_iter(
+        self.manage_files().request_roots(&Vec::from_iter(
             unexamined
                 .iter()
                 .filter_map(|version| Some((version.get_root()?, version.size))),
         ))?;
-        self.require_custody(&dependent)?;
+        self.manage_files().require_custody(&dependent)?;
         let kept = versions
             .iter()
             .rev()

@@ -5,15 +5,16 @@ use std::{
     io, thread,
 };
 
+use gannet_content::read_blocks;
 use gannet_core::{
     ActiveRelease, ExtensionKind, MemberState, OperationId, PURGE, REPLACEMENT, Role,
 };
+use gannet_local::get_unix_time_s;
 use gannet_model::release::FileVersion;
 
 use crate::{
     Change, CommitSequence, ContentRef, FileData, Repository, Result, VersionRef,
-    content::{ContentError, Importer, read_blocks},
-    repository::get_unix_time_s,
+    content::{ContentError, Importer},
 };
 
 const MESSAGE: &str = "Store without purged content";
@@ -31,7 +32,7 @@ impl Repository {
         let roots =
             store.find_released_roots(self.get_history()?, &*self.get_state()?, releases)?;
         let (own_key, released) = (
-            self.get_signer()?.get_peer_key(),
+            self.local.get_signer()?.get_peer_key(),
             self.list_released_references()?,
         );
         let (versions, mut deltas) = (self.list_all_versions()?, Vec::new());
@@ -62,8 +63,12 @@ impl Repository {
             return Ok(());
         }
         let delta_roots = Vec::from_iter(deltas.iter().filter_map(|version| version.get_root()));
-        let complete =
-            HashSet::from_iter(self.rebuild_roots(&delta_roots)?.iter().map(|root| root.id));
+        let complete = HashSet::from_iter(
+            self.manage_files()
+                .rebuild_roots(&delta_roots)?
+                .iter()
+                .map(|root| root.id),
+        );
         deltas.retain(|version| version.has_root_in(&complete));
         self.replace_and_release(REPLACEMENT, &deltas).map(drop)
     }
@@ -102,7 +107,7 @@ impl Repository {
             earlier.push((version, file));
         }
         importer.flush()?;
-        writer.run_transaction(|transaction| {
+        Ok(writer.run_transaction(|transaction| {
             let (mut sequence, time_s) = (CommitSequence::default(), get_unix_time_s());
             for (path, copies) in copies {
                 let mut commit = |file, supersedes| {
@@ -127,7 +132,7 @@ impl Repository {
                 }
             }
             Ok(sequence.finish(transaction).map(drop)?)
-        })
+        })?)
     }
 
     /// Stores the content of `version` whole, or as a delta of `previous`.
@@ -143,7 +148,7 @@ impl Repository {
         // The base of a delta must be readable.
         previous.map(|_| importer.flush_blocks()).transpose()?;
         let (blocks, previous) = (
-            self.get_blocks()?,
+            self.local.get_blocks()?,
             previous.map(|file| (file.content.to_ref(), file.size)),
         );
         let (content, size) = thread::scope(|scope| -> Result<_> {

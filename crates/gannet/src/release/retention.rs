@@ -1,11 +1,12 @@
 //! Releases earlier versions by age and count.
 
 use gannet_core::RELEASE;
+use gannet_local::get_unix_time_s;
 use gannet_model::release::select_expired;
 use serde::{Deserialize, Serialize};
 
 use super::{ReleaseSettings, SETTINGS_EXTENSION, VersionTotals};
-use crate::{Repository, Result, repository::get_unix_time_s};
+use crate::{Repository, Result};
 
 const SECONDS_PER_DAY: i64 = 86_400;
 
@@ -22,6 +23,7 @@ impl Repository {
     /// Returns the policy that this device applies. With none, it releases nothing.
     pub fn get_retention(&self) -> Result<Option<RetentionPolicy>> {
         Ok(self
+            .local
             .read_json::<ReleaseSettings>(SETTINGS_EXTENSION)?
             .retention)
     }
@@ -29,10 +31,12 @@ impl Repository {
     /// Sets the policy that this device applies once a day, starting in a day. A policy needs the admin role.
     pub fn set_retention(&self, policy: Option<RetentionPolicy>) -> Result<()> {
         policy.map(|_| self.require_admin()).transpose()?;
-        self.update_json(SETTINGS_EXTENSION, |settings: &mut ReleaseSettings| {
-            (settings.retention, settings.retention_applied_at) = (policy, get_unix_time_s());
-            Ok(())
-        })
+        Ok(self
+            .local
+            .update_json(SETTINGS_EXTENSION, |settings: &mut ReleaseSettings| {
+                (settings.retention, settings.retention_applied_at) = (policy, get_unix_time_s());
+                Ok(())
+            })?)
     }
 
     /// Releases the versions beyond `policy` that are not released yet, unless `dry_run` is set, and returns their totals.
@@ -54,7 +58,7 @@ impl Repository {
 
     /// Applies this device's policy if it was last applied a day ago.
     pub(crate) fn apply_due_retention(&self) -> Result<()> {
-        let settings: ReleaseSettings = self.read_json(SETTINGS_EXTENSION)?;
+        let settings: ReleaseSettings = self.local.read_json(SETTINGS_EXTENSION)?;
         let is_due =
             get_unix_time_s().abs_diff(settings.retention_applied_at) >= SECONDS_PER_DAY as u64;
         // A device that is no longer an admin keeps syncing.

@@ -38,11 +38,11 @@ impl Repository {
             return Ok(Vec::new());
         }
         let releases = create_releases(self.get_history()?, &*self.get_state()?, kind, versions)?;
-        self.lock()?.run_transaction(|transaction| {
+        Ok(self.lock()?.run_transaction(|transaction| {
             transaction.require_role(kind.role)?;
             (releases.iter().flat_map(Release::to_bodies))
                 .map(|body| Ok(transaction.push_body(body)?.id))
                 .collect()
-        })
+        })?)
     }
 }

@@ -10,14 +10,13 @@ use std::{
 use bytes::Bytes;
 use gannet_core::{OperationId, Role};
 
-use super::{
-    Repository,
-    writer::{convert_to_unix_ns, get_unix_time_s, overwrite_files},
-};
+use super::Repository;
 use crate::{
-    Base, Content, ContentRef, Edit, Error, FileData, MAX_INLINE_BYTES, Result, Tree, TreePath,
-    content::Importer, payload::NANOSECONDS_PER_SECOND,
+    Base, CommitSequence, Content, ContentRef, Edit, Error, FileData, MAX_INLINE_BYTES, Result,
+    Transaction, Tree, TreePath, content::Importer, derive_changes,
+    payload::NANOSECONDS_PER_SECOND,
 };
+use gannet_local::{convert_to_unix_ns, get_unix_time_s};
 
 /// One operation of [`Repository::apply`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,8 +52,8 @@ impl Repository {
     /// Returns the versions that `path` showed as of the operation whose id starts with `operation_prefix`.
     /// There are none if the file did not exist then.
     pub fn find_base(&self, path: &TreePath, operation_prefix: &str) -> Result<Base> {
-        if let Some(base) =
-            (operation_prefix.parse().ok()).and_then(|token| self.find_view_base(path, &token))
+        if let Some(base) = (operation_prefix.parse().ok())
+            .and_then(|token| self.manage_files().find_view_base(path, &token))
         {
             return Ok(base);
         }
@@ -86,7 +85,7 @@ impl Repository {
         }
         let mut writer = self.lock()?;
         let tree = self.get_tree()?;
-        writer.run_transaction(|transaction| {
+        writer.try_run_transaction(|transaction| {
             transaction.require_role(Role::Writer)?;
             let epoch_key = transaction.get_epoch_key()?;
             // Whole seconds cost four bytes less in each operation.
@@ -128,7 +127,7 @@ impl Repository {
                             }),
                         }
                     });
-            let operation_ids = overwrite_files(transaction, &tree, files, message)?;
+            let operation_ids = overwrite_files(transaction, self, &tree, files, message)?;
             importer.as_ref().map(Importer::flush).transpose()?;
             Ok(operation_ids)
         })
@@ -149,8 +148,11 @@ impl VersionImporter<'_> {
         let previous = match self.imported.get(path) {
             Some(version) => self.importer.flush_blocks().map(|()| Some(*version))?,
             None => (self.tree.get_file(path)?).map(|entry| {
-                self.repository
-                    .select_delta_base(&entry.base, entry.content, entry.size)
+                self.repository.manage_files().select_delta_base(
+                    &entry.base,
+                    entry.content,
+                    entry.size,
+                )
             }),
         };
         let previous = previous.as_ref().map(|(content, size)| (content, *size));
@@ -226,4 +228,40 @@ fn import_file(
         mtime_ns,
         executable,
     })
+}
+
+/// Adds one operation per file to `transaction`, on top of `tree`. An edit with no base replaces what is visible.
+fn overwrite_files(
+    transaction: &mut Transaction,
+    repository: &Repository,
+    tree: &Tree,
+    files: impl Iterator<Item = Result<Edit>>,
+    message: &str,
+) -> Result<Vec<OperationId>> {
+    let time_s = get_unix_time_s();
+    let mut written_bases = HashMap::<TreePath, Option<Base>>::new();
+    let mut sequence = CommitSequence::default();
+    for item in files {
+        let Edit { path, file, base } = item?;
+        let base = match written_bases.insert(path.clone(), None) {
+            _ if base.is_some() => base,
+            Some(base) => base,
+            None => tree.get_file(&path)?.map(|entry| entry.base),
+        };
+        let source_path = path.clone();
+        let edits = [Edit { path, file, base }];
+        transaction.lineages = repository.manage_files().derive_lineages(&edits)?;
+        let changes = derive_changes(edits)?;
+        if let Some(version) = sequence.commit_changes(transaction, changes, message, time_s)? {
+            let versions = vec![version];
+            written_bases.insert(
+                source_path.clone(),
+                Some(Base {
+                    source_path,
+                    versions,
+                }),
+            );
+        }
+    }
+    Ok(sequence.finish(transaction)?)
 }

@@ -103,7 +103,7 @@ impl TreeSubscription {
 
     fn take_completed_files(&mut self) -> Result<Vec<FileEntry>> {
         let contents = self.incomplete.iter().map(|entry| &entry.content);
-        let mut is_complete = self.repository.check_contents(contents)?.into_iter();
+        let mut is_complete = self.repository.local.check_contents(contents)?.into_iter();
         let completed = (self.incomplete).extract_if(.., |_| is_complete.next() == Some(true));
         Ok(completed.collect())
     }

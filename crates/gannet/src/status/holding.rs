@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use gannet_content::MAX_UNCHUNKED_BYTES;
 use gannet_core::{Coverage, PeerKey, RepositoryState, scan_entries};
 use gannet_model::custody::{UnheldWork, classify_unheld};
 use gannet_sync::session::Refusal;
@@ -10,10 +11,7 @@ use serde::Serialize;
 use super::{
     AuthorIndex, Problem, ProblemFile, ProblemKind, Status, serialization::serialize_text,
 };
-use crate::{
-    FileEntry, Repository, Result, Tree, content::MAX_UNCHUNKED_BYTES, network::FailureKind,
-    workdir::Workdir,
-};
+use crate::{FileEntry, Repository, Result, Tree, network::FailureKind, workdir::Workdir};
 
 /// The files whose acknowledgements are read at once.
 const PAGE_LENGTH: usize = 4096;
@@ -46,53 +44,25 @@ pub struct RemoteStatus {
 }
 
 impl Repository {
-    /// Returns the configured remotes, then any other relay that holds operations, without their counts.
+    /// Returns the status of each known remote, without its counts.
     pub(crate) fn list_known_remotes(&self, state: &RepositoryState) -> Result<Vec<RemoteStatus>> {
-        let (id, store) = (self.get_id(), self.get_device().get_store()?);
-        let configs = self.get_config()?.remotes.into_iter();
-        let mut keys: Vec<_> = configs
-            .map(|config| (config.url.pin, Some(config)))
-            .collect();
-        for key in store.list_remotes(&id)? {
-            if keys.iter().all(|(other, _)| *other != key) {
-                keys.push((key, None));
+        let remotes = self.local.list_known_remotes(state)?.into_iter();
+        Ok(Vec::from_iter(remotes.map(|remote| {
+            let (key, config) = (remote.key, remote.config);
+            let daily_budget = config.as_ref().and_then(|config| config.daily_budget);
+            RemoteStatus {
+                traffic: self.get_device().read_traffic(&key, daily_budget),
+                has_reported_removal: remote.has_reported_removal,
+                name: config.map_or_else(|| format!("{key:.12}"), |config| config.name),
+                key,
+                is_relay: remote.is_relay,
+                is_over_quota: remote.is_over_quota,
+                operations_not_held: 0,
+                blocks_not_held: 0,
+                synced_at: None,
+                held: remote.held,
             }
-        }
-        let mut remotes = Vec::new();
-        for (key, config) in keys {
-            let checkpoint = store.get_checkpoint(&key, &id)?;
-            // Only a relay issues tickets.
-            let (held, is_relay) = (
-                checkpoint.get_held(store, state)?,
-                checkpoint.ticket.is_some(),
-            );
-            if config.is_some() || (is_relay && held != Coverage::default()) {
-                let has_reported_removal = config
-                    .as_ref()
-                    .is_some_and(|config| config.has_reported_removal);
-                // What a remote stored in the session that it refused is behind the cutoff.
-                let held = if has_reported_removal {
-                    Coverage::new(held.get_position())
-                } else {
-                    held
-                };
-                remotes.push(RemoteStatus {
-                    traffic: self
-                        .get_device()
-                        .read_traffic(&key, config.as_ref().and_then(|config| config.daily_budget)),
-                    has_reported_removal,
-                    name: config.map_or_else(|| format!("{key:.12}"), |config| config.name),
-                    key,
-                    is_relay,
-                    is_over_quota: checkpoint.is_over_quota,
-                    operations_not_held: 0,
-                    blocks_not_held: 0,
-                    synced_at: None,
-                    held,
-                });
-            }
-        }
-        Ok(remotes)
+        })))
     }
 
     /// Adds the remotes, and the work that no relay holds, to `status`.
@@ -158,7 +128,7 @@ impl Repository {
             repository: self,
             workdir,
             status,
-            authors: self.create_author_index()?,
+            authors: self.local.create_author_index()?,
             relay_keys,
             unheld_depths: HashMap::new(),
         };
@@ -186,7 +156,7 @@ impl Repository {
                 .unheld_depths
                 .insert(entry.position, entry.first_depth + held_count);
         }
-        let is_inline = |entry: &Result<FileEntry>| !matches!(entry, Ok(entry) if entry.content.get_root().is_some());
+        let is_inline = |entry: &Result<FileEntry, _>| !matches!(entry, Ok(entry) if entry.content.get_root().is_some());
         let mut files = tree
             .iter_files_after(position)?
             .filter(is_inline)
@@ -195,7 +165,7 @@ impl Repository {
             let page = files
                 .by_ref()
                 .take(PAGE_LENGTH)
-                .collect::<Result<Vec<_>>>()?;
+                .collect::<Result<Vec<_>, _>>()?;
             if page.is_empty() {
                 break;
             }

@@ -104,7 +104,7 @@ impl Repository {
             Search::new(&options.search),
         );
         let (mut totals, mut files) = (BTreeMap::<String, ListedDirectory>::new(), Vec::new());
-        let selection = self.get_selection()?;
+        let selection = self.manage_files().get_selection()?;
         for entry in tree.iter_files(directory)? {
             let entry = entry?;
             let Some(name) = entry.path.get(name_start..) else {
@@ -162,9 +162,9 @@ impl Repository {
             .skip(file_offset)
             .take(options.limit - directories.len()))
         .filter_map(|(_, path)| tree.get_file(path).transpose())
-        .collect::<Result<Vec<_>>>()?;
+        .collect::<Result<Vec<_>, _>>()?;
         let (states, mut locate_file) = (
-            self.get_file_states(&entries, workdir)?,
+            self.manage_files().get_file_states(&entries, workdir)?,
             self.create_locator(workdir)?,
         );
         let obstacles = self.find_obstacles(&tree, workdir, entries.iter().zip(&states))?;

@@ -64,7 +64,7 @@ pub struct Holder {
 
 impl Repository {
     /// Calls `visit` with the location of each file at or below `prefix`, in path order. It needs no network.
-    pub fn for_each_location<E: From<crate::Error>>(
+    pub fn for_each_location<E: From<crate::Error> + From<crate::LocalError>>(
         &self,
         workdir: Option<&Workdir>,
         prefix: Option<&TreePath>,
@@ -79,7 +79,10 @@ impl Repository {
         &self,
         workdir: Option<&Workdir>,
     ) -> Result<impl FnMut(FileEntry) -> Result<FileLocation>> {
-        let (remotes, mut authors) = (self.list_possible_holders()?, self.create_author_index()?);
+        let (remotes, mut authors) = (
+            self.list_possible_holders()?,
+            self.local.create_author_index()?,
+        );
         let store = self.get_device().get_block_store()?;
         let (state, devices, is_asked) = (
             self.get_state()?,
@@ -107,7 +110,7 @@ impl Repository {
             let is_with_author = author != authors.get_own_key()
                 && state.get_membership().is_member(&author)
                 && holders.iter().all(|holder| holder.key != author);
-            let is_here = self.is_content_complete(&entry.content)?
+            let is_here = self.local.is_content_complete(&entry.content)?
                 || workdir.map_or(Ok(false), |workdir| workdir.has_file(&entry))?;
             Ok(FileLocation {
                 size: entry.size,
@@ -134,7 +137,7 @@ impl Repository {
         );
         let (known, mut authors) = (
             self.list_known_remotes(&state)?,
-            self.create_author_index()?,
+            self.local.create_author_index()?,
         );
         let mut holders = BTreeMap::new();
         for key in store.list_remotes(&id)? {
@@ -174,8 +177,7 @@ impl crate::Device {
         &self,
         duration: std::time::Duration,
     ) -> Result<Vec<Repository>> {
-        let start_s =
-            crate::repository::get_unix_time_s().saturating_sub_unsigned(duration.as_secs());
+        let start_s = gannet_local::get_unix_time_s().saturating_sub_unsigned(duration.as_secs());
         let (mut answers, mut repositories) = (BTreeMap::new(), Vec::new());
         for (id, config) in self
             .get_registry()

@@ -7,7 +7,7 @@ use crate::{ExcludedChange, Repository, Result, Tree, member::iter_grants};
 
 impl Repository {
     pub(super) fn examine_members(&self, tree: &Tree, status: &mut Status) -> Result<()> {
-        let (state, mut authors) = (self.get_state()?, self.create_author_index()?);
+        let (state, mut authors) = (self.get_state()?, self.local.create_author_index()?);
         let mut excluded = self.list_excluded_changes(tree)?;
         if !excluded.is_empty() {
             status.add_operations(ProblemKind::ExcludedByRemoval, status.operations_revoked);
@@ -17,7 +17,7 @@ impl Repository {
             .iter()
             .find(|remote| remote.has_reported_removal);
         if let Some(remote) = reporter.filter(|_| status.role.is_some()) {
-            excluded.extend(self.list_unshared_changes(&remote.key)?);
+            excluded.extend(self.local.list_unshared_changes(&remote.key)?);
         }
         for ExcludedChange {
             change,

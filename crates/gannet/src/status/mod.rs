@@ -3,7 +3,6 @@
 //! A new state takes a variant of [`ProblemKind`] and a call of [`Status::add_problem`], which also
 //! sets the [`Verdict`].
 
-mod authors;
 mod contacts;
 mod holding;
 mod listing;
@@ -16,26 +15,24 @@ mod serialization;
 use std::{path::PathBuf, time::SystemTime};
 
 use gannet_core::{MemberState, PURGE, PeerKey, RepositoryId};
-use gannet_store::filesystem::DiskSpace;
 use serde::Serialize;
 
 use self::serialization::*;
 pub use self::{
-    authors::AuthorIndex,
     holding::RemoteStatus,
     listing::{DeletedEntry, ListedDirectory, ListedFile, Listing, ListingOptions, to_sort_key},
     locations::{FileLocation, Holder},
     problem::{Problem, ProblemFile, ProblemKind, Verdict},
 };
 use crate::{
-    Conflict, Device, Error, LostVersion, NewMember, Repository, RepositoryConfig, Result, Tree,
-    TreePath,
+    Conflict, LostVersion, NewMember, Repository, RepositoryConfig, Result, Tree, TreePath,
     history::Effectiveness,
     workdir::{
         BlockedFile, Notice, Scope, SkipReason, SkippedPath, UncommittedChange, Workdir,
         WorkdirError,
     },
 };
+pub use gannet_local::AuthorIndex;
 
 /// The state of a repository on this device. Computing it needs no network. Its serialization is
 /// the output of `gannet status --json`.
@@ -173,9 +170,7 @@ impl Repository {
             return Ok(None);
         };
         let workdir = match Workdir::open(self, root) {
-            Err(Error::Workdir(
-                WorkdirError::MissingMarker { .. } | WorkdirError::WrongRepository { .. },
-            )) => {
+            Err(WorkdirError::MissingMarker { .. } | WorkdirError::WrongRepository { .. }) => {
                 status.add_problem(
                     Problem::new(ProblemKind::WorkingDirectoryMissing).with_detail(root.display()),
                 );
@@ -215,7 +210,7 @@ impl Repository {
             MemberState::Member { role, .. } => status.role = Some(role),
             MemberState::Revoked => status.add_problem(Problem::new(ProblemKind::Removed)),
             // A courier has no grant and no key by design.
-            MemberState::Unknown if self.is_carried()? => return Ok(()),
+            MemberState::Unknown if self.local.is_carried()? => return Ok(()),
             MemberState::Unknown => status.add_problem(Problem::new(ProblemKind::GrantMissing)),
         }
         let reporter = status
@@ -234,7 +229,7 @@ impl Repository {
         status.operations_pending = tree.count_pending_operations();
         status.add_operations(ProblemKind::WaitingForKey, status.operations_pending);
         status.operations_revoked = Effectiveness::new(&state).count_excluded(&state);
-        status.operations_unsupported = self.count_unsupported_operations(tree)?;
+        status.operations_unsupported = self.local.count_unsupported_operations(tree)?;
         status.add_operations(
             ProblemKind::NeedsNewerRelease,
             status.operations_unsupported,
@@ -268,7 +263,7 @@ impl Repository {
         status.lost_versions = lost_versions;
 
         let conflicts = tree.list_conflicts()?;
-        let mut authors = self.create_author_index()?;
+        let mut authors = self.local.create_author_index()?;
         for conflict in &conflicts {
             let (mut names, mut size) = (Vec::new(), 0);
             for entry in tree
@@ -421,14 +416,5 @@ impl Status {
         self.uncommitted.truncate(length);
         self.skipped.truncate(length);
         self.blocked.truncate(length);
-    }
-}
-
-impl Device {
-    /// Returns how many more bytes of blocks the home takes, or `u64::MAX` if that cannot be measured.
-    pub(crate) fn measure_available_bytes(&self) -> u64 {
-        DiskSpace::measure(self.get_home()).map_or(u64::MAX, |space| {
-            space.free_bytes.saturating_sub(space.get_reserve_bytes())
-        })
     }
 }

@@ -16,7 +16,9 @@ impl Repository {
                 tree.get_file(path)?.map_or(0, |entry| entry.size),
             ))
         };
-        let paths_without_space = self.list_files_without_space(tree, &pending.waiting)?;
+        let paths_without_space = self
+            .manage_files()
+            .list_files_without_space(tree, &pending.waiting)?;
         let is_over_budget = !pending.waiting.is_empty() && self.is_stopped_by_budget()?;
         let mut files = Vec::new();
         for path in &pending.waiting {

@@ -1,16 +1,10 @@
 //! The serialization of the ids, paths and list items in a status.
 
-use std::{
-    fmt::{self, Display},
-    path::PathBuf,
-};
+use std::{fmt::Display, path::PathBuf};
 
 use serde::{Serialize, Serializer};
 
-use crate::{
-    Conflict, LostVersion,
-    workdir::{BlockedFile, ChangeKind, SkippedPath, UncommittedChange},
-};
+use crate::{Conflict, LostVersion};
 
 pub fn serialize_text<S: Serializer>(
     value: &impl Display,
@@ -59,56 +53,12 @@ pub fn serialize_conflicts<S: Serializer>(
 
 impl Serialize for LostVersion {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serialize_fields(
-            serializer,
-            &[
-                ("repository_id", &self.repository),
-                ("path", &self.path),
-                ("operation_id", &self.operation),
-            ],
-        )
+        serializer.collect_map([
+            ("repository_id", self.repository.to_string()),
+            ("path", self.path.to_string()),
+            ("operation_id", self.operation.to_string()),
+        ])
     }
-}
-
-impl Serialize for UncommittedChange {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serialize_fields(serializer, &[("path", &self.path), ("change", &self.kind)])
-    }
-}
-
-impl Serialize for SkippedPath {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serialize_fields(
-            serializer,
-            &[("path", &self.path), ("reason", &self.reason)],
-        )
-    }
-}
-
-impl Serialize for BlockedFile {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serialize_fields(
-            serializer,
-            &[("path", &self.path), ("reason", &self.reason)],
-        )
-    }
-}
-
-impl Display for ChangeKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Added => "added",
-            Self::Modified => "modified",
-            Self::Deleted => "deleted",
-        })
-    }
-}
-
-fn serialize_fields<S: Serializer>(
-    serializer: S,
-    fields: &[(&str, &dyn Display)],
-) -> Result<S::Ok, S::Error> {
-    serializer.collect_map(fields.iter().map(|(name, value)| (name, value.to_string())))
 }
 
 pub(super) fn serialize_notices<S: Serializer>(

@@ -57,7 +57,11 @@ fn apply_updates() -> (Vec<VerifiedSegment>, BTreeMap<TreePath, Content>) {
         ITEM_COUNT
     );
     (
-        list_segments(repository.get_device().get_store().unwrap(), id, &empty),
+        list_segments(
+            repository.get_device().as_local().get_store().unwrap(),
+            id,
+            &empty,
+        ),
         expected,
     )
 }
@@ -65,9 +69,12 @@ fn apply_updates() -> (Vec<VerifiedSegment>, BTreeMap<TreePath, Content>) {
 fn assert_files(segments: Vec<VerifiedSegment>, expected: &BTreeMap<TreePath, Content>) {
     let (_home, repository) = create_replica(segments);
     let entries = repository.get_tree().unwrap().list_files(None).unwrap();
-    let files = entries
-        .iter()
-        .map(|entry| (entry.path.clone(), repository.read_content(entry).unwrap()));
+    let files = entries.iter().map(|entry| {
+        (
+            entry.path.clone(),
+            repository.manage_files().read_content(entry).unwrap(),
+        )
+    });
     assert_eq!(BTreeMap::from_iter(files), *expected);
     let log = repository.list_log(&LogOptions::default()).unwrap();
     let is_update = |event: &LogEvent| matches!(event, LogEvent::Changed(payload) if payload.message == "Hourly readings");

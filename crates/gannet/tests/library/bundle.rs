@@ -239,7 +239,12 @@ fn damaged_block_leaves_its_file_incomplete_and_the_other_blocks_stored() {
         .list_files(None)
         .unwrap()
         .remove(0);
-    assert!(!repository.is_content_complete(&entry.content).unwrap());
+    assert!(
+        !repository
+            .as_local()
+            .is_content_complete(&entry.content)
+            .unwrap()
+    );
     assert_eq!(fixture.apply_bytes(&bytes).unwrap().block_count, 1);
     assert!(fixture.target.read_file("large") == fixture.content);
 }
@@ -280,6 +285,9 @@ fn creating_a_bundle_does_not_replace_a_path_that_cannot_be_read() {
     fs::remove_file(&path).unwrap();
     std::os::unix::fs::symlink(&path, &path).unwrap();
     let result = source.repository.create_bundle(&path, &|_| {});
-    assert!(matches!(result, Err(Error::Io { .. })), "{result:?}");
+    assert!(
+        matches!(result, Err(Error::Local(gannet::LocalError::Io { .. }))),
+        "{result:?}"
+    );
     assert!(path.is_symlink());
 }

@@ -45,9 +45,13 @@ fn large_backlog_is_written_in_parts_and_keeps_only_the_latest_versions() {
             Ok(())
         })
         .unwrap();
-        let segments = list_segments(&node.history, id, &repository.get_state().unwrap());
+        let segments = list_segments(
+            &node.history,
+            id,
+            &repository.as_local().get_state().unwrap(),
+        );
         append_segments(&repository, segments);
-        assert!(repository.prefetch_tree().unwrap());
+        assert!(repository.as_local().prefetch_tree().unwrap());
         let has_index = home.path().join(format!("repositories/{id}.tree")).exists();
         // A round adds 56 MB of runs, and the third fills the spill file.
         assert_eq!(has_index, round == 2, "round {round}");

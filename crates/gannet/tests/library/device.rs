@@ -48,7 +48,7 @@ fn damaged_key_file_is_reported_and_kept() {
     fs::write(home.path().join("device.key"), "damaged").unwrap();
     assert!(matches!(
         Device::open(&home).unwrap().get_key(),
-        Err(Error::InvalidSecretFile { .. })
+        Err(Error::Local(gannet::LocalError::InvalidSecretFile { .. }))
     ));
     assert_eq!(
         fs::read(home.path().join("device.key")).unwrap(),
@@ -76,7 +76,7 @@ fn concurrent_handles_extend_one_log_without_conflicts() {
             });
         }
     });
-    let state = home.repository.get_state().unwrap();
+    let state = home.repository.as_local().get_state().unwrap();
     assert_eq!(
         (
             state.get_branches().len(),
@@ -100,7 +100,7 @@ fn repository_is_found_by_id_prefix_or_unambiguous_name() {
     }
     assert!(matches!(
         device.find_repository(""),
-        Err(Error::UnknownRepository { .. })
+        Err(Error::Local(gannet::LocalError::UnknownRepository { .. }))
     ));
     device
         .init_repository(&InitOptions {
@@ -110,7 +110,7 @@ fn repository_is_found_by_id_prefix_or_unambiguous_name() {
         .unwrap();
     assert!(matches!(
         device.find_repository("survey"),
-        Err(Error::AmbiguousRepository { .. })
+        Err(Error::Local(gannet::LocalError::AmbiguousRepository { .. }))
     ));
 }
 
@@ -119,13 +119,13 @@ fn registry_keeps_tokens_and_tolerates_a_bom_and_crlf() {
     let mut home = Home::init_repository();
     let add_remote = |url, name| {
         home.repository
-            .update_config(|config| config.add_remote(&url, name).map(drop))
+            .update_config(|config| Ok(config.add_remote(&url, name).map(drop)?))
     };
     add_remote(create_url(1, 1, "&token=secret"), Some("relay")).unwrap();
     add_remote(create_url(2, 1, ""), Some("relay")).unwrap();
     assert!(matches!(
         add_remote(create_url(3, 2, ""), Some("relay")),
-        Err(Error::DuplicateRemote { .. })
+        Err(Error::Local(gannet::LocalError::DuplicateRemote { .. }))
     ));
     home.reopen_after(|directory| {
         let path = directory.join("repositories.json");
@@ -160,9 +160,16 @@ fn only_a_relay_checkpoint_counts_as_held() {
     let add_checkpoint = |pin: u8, ticket| -> PeerKey {
         let url = create_url(pin.into(), pin, "");
         repository
-            .update_config(|config| config.add_remote(&url, Some(&pin.to_string())).map(drop))
+            .update_config(|config| {
+                Ok(config.add_remote(&url, Some(&pin.to_string())).map(drop)?)
+            })
             .unwrap();
-        let local_cursor = repository.get_state().unwrap().get_totals().cursor;
+        let local_cursor = repository
+            .as_local()
+            .get_state()
+            .unwrap()
+            .get_totals()
+            .cursor;
         let checkpoint = Checkpoint {
             local_cursor,
             ticket,
@@ -175,6 +182,7 @@ fn only_a_relay_checkpoint_counts_as_held() {
         };
         repository
             .get_device()
+            .as_local()
             .get_store()
             .unwrap()
             .write(vec![write])
@@ -267,7 +275,12 @@ fn log_names_authors_and_flags_revoked_operations_whose_content_stays_readable()
     let member = creator.add_device(Role::Writer, "Morag");
     member.pull_from(&creator);
     assert_eq!(
-        member.repository.get_shared_name().unwrap().as_deref(),
+        member
+            .repository
+            .as_local()
+            .get_shared_name()
+            .unwrap()
+            .as_deref(),
         Some("survey")
     );
     let revoked = member
@@ -411,7 +424,15 @@ fn copied_home_and_its_original_converge_without_a_manual_step() {
     assert_eq!(original.export_history(), copy.export_history());
     assert_eq!(copy.list_paths(), ["a", "b"]);
     // The two branches of the fork, and one new log per copy.
-    assert_eq!(copy.repository.get_state().unwrap().get_branches().len(), 4);
+    assert_eq!(
+        copy.repository
+            .as_local()
+            .get_state()
+            .unwrap()
+            .get_branches()
+            .len(),
+        4
+    );
 }
 
 #[test]

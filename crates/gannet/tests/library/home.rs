@@ -103,7 +103,12 @@ impl Home {
 
     pub fn pull_from(&self, other: &Home) {
         let (store, id) = (
-            other.repository.get_device().get_store().unwrap(),
+            other
+                .repository
+                .get_device()
+                .as_local()
+                .get_store()
+                .unwrap(),
             self.repository.get_id(),
         );
         append_segments(
@@ -129,7 +134,7 @@ pub fn create_item(path: &str, content: impl Into<bytes::Bytes>) -> ApplyItem {
 }
 
 pub fn append_segments(repository: &Repository, segments: Vec<VerifiedSegment>) {
-    let store = repository.get_device().get_store().unwrap();
+    let store = repository.get_device().as_local().get_store().unwrap();
     assert_eq!(
         store
             .append(repository.get_id(), segments)

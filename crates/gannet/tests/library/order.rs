@@ -142,7 +142,7 @@ fn any_delivery_order_matches_the_reference_in_the_index() {
         for batch in shuffled.chunk_by(|_, _| rng.random_bool(0.5)) {
             append_segments(&repository, batch.to_vec());
             if batch.len() % 2 == 0 {
-                repository.prefetch_tree().unwrap();
+                repository.as_local().prefetch_tree().unwrap();
                 continue;
             }
             if batch.len() > 3 {
@@ -168,7 +168,11 @@ fn any_delivery_order_matches_the_reference_in_the_index() {
         assert_past(&repository, &reference, number, seed, &mut rng);
         for entry in files.values() {
             assert_eq!(
-                repository.read_content(entry).unwrap().to_ref(),
+                repository
+                    .manage_files()
+                    .read_content(entry)
+                    .unwrap()
+                    .to_ref(),
                 entry.content
             );
         }
@@ -397,10 +401,10 @@ fn assert_past(
             );
         }
         assert_tree(
-            repository.get_device().get_store().unwrap(),
+            repository.get_device().as_local().get_store().unwrap(),
             &past,
             &reference.rewind(operation.id),
-            &repository.get_state().unwrap(),
+            &repository.as_local().get_state().unwrap(),
             number,
             seed,
         );

@@ -58,6 +58,7 @@ fn index_that_is_ahead_of_a_restored_history_is_rebuilt() {
     assert!(
         !backup
             .repository
+            .as_local()
             .is_cursor_valid(&tree.get_cursor().unwrap())
             .unwrap()
     );
@@ -65,6 +66,7 @@ fn index_that_is_ahead_of_a_restored_history_is_rebuilt() {
     assert_eq!(
         backup
             .repository
+            .as_local()
             .find_missing_versions(versions)
             .unwrap()
             .len(),

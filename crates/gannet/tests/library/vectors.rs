@@ -9,9 +9,10 @@ use bytes::Bytes;
 use data_encoding::HEXLOWER;
 use gannet::{
     Base, BlockContent, Change, Content, DeviceSecret, EpochKey, FileData, Keyring, Payload, Tree,
-    TreePath, VersionRef,
-    content::{BlockSink, BlockSource, ContentError, ContentWriter, PreviousVersion, read_blocks},
-    decrypt_repository_name, export_history, list_members,
+    TreePath, VersionRef, decrypt_repository_name, export_history, list_members,
+};
+use gannet_content::{
+    BlockSink, BlockSource, ContentError, ContentWriter, PreviousVersion, read_blocks,
 };
 use gannet_core::{
     BlockId, Body, Checkpoint, Encoded, Genesis, Grant, GrantId, History, InvitationTerms, Locator,
@@ -236,7 +237,7 @@ fn index_rows_keep_their_encodings() {
     assert_vector("base_and_locator", encoded);
 }
 
-#[path = "../../src/content/memory_blocks.rs"]
+#[path = "../../../gannet-content/src/memory_blocks.rs"]
 mod memory_blocks;
 use memory_blocks::MemoryBlocks;
 

@@ -24,6 +24,7 @@ fn subscription_reports_a_file_again_when_its_content_arrives() {
         let changes = subscription.wait_for_changes(Duration::ZERO).unwrap();
         let contents = changes.iter().flatten().flat_map(|(_, file)| file);
         (bob.repository
+            .as_local()
             .check_contents(contents.map(|entry| &entry.content)))
         .unwrap()
     };

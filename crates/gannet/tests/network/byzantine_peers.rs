@@ -186,8 +186,8 @@ fn corrupt_peer_is_banned_and_an_honest_one_supplies_the_file() {
     );
     let device = mallory.get_device();
     let storage = Storage {
-        history: Arc::new(device.get_store().unwrap().clone()),
-        blocks: Arc::new(device.get_block_store().unwrap().clone()),
+        history: Arc::new(device.as_local().get_store().unwrap().clone()),
+        blocks: Arc::new(device.as_local().get_block_store().unwrap().clone()),
     };
     let identity = Identity::from_seed(&device.get_secret().unwrap().get_signing_seed());
     let peer = faults

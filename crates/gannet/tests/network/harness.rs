@@ -229,6 +229,7 @@ impl Member {
 
     pub fn count_operations(&self) -> u64 {
         self.repository
+            .as_local()
             .get_state()
             .unwrap()
             .get_totals()

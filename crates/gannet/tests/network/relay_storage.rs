@@ -194,6 +194,7 @@ fn one_failed_read_reveals_every_block_of_a_lost_pack() {
     let workdir = Workdir::open(&alice.repository, &alice.directory).unwrap();
     let eviction = alice
         .repository
+        .manage_files()
         .evict(Some(&workdir), "video", &TRUST_RELAY);
     assert_eq!(eviction.unwrap().file_count, 1);
     carol.sync_ok();
@@ -218,7 +219,7 @@ fn compacted_device_refills_a_wiped_relay_from_its_working_files() {
     let relay = environment.start_relay("relay");
     let (alice, url) = (upload_video(&environment, &relay), relay.get_url().clone());
     let count_block_bytes = || {
-        let store = alice.get_device().get_block_store().unwrap();
+        let store = alice.get_device().as_local().get_block_store().unwrap();
         store.get_usage().unwrap().byte_count
     };
     // A removal starts a new key epoch, so the newest key does not reproduce the blocks.
@@ -229,7 +230,11 @@ fn compacted_device_refills_a_wiped_relay_from_its_working_files() {
     removal.unwrap();
     let count_not_held = || alice.repository.get_status().unwrap().blocks_not_held;
     let workdir = Workdir::open(&alice.repository, &alice.directory).unwrap();
-    alice.repository.compact(&workdir, &TRUST_RELAY).unwrap();
+    alice
+        .repository
+        .manage_files()
+        .compact(&workdir, &TRUST_RELAY)
+        .unwrap();
     alice.sync_ok();
     let manifest_bytes = count_block_bytes();
     assert!(manifest_bytes < 4096);

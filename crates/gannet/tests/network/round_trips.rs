@@ -172,7 +172,7 @@ fn device_that_selects_files_or_skips_content_is_sent_no_block() {
     let [alice, bob] = environment.create_pair(&gate.url);
     for no_content in [true, false] {
         if !no_content {
-            bob.repository.unpin("*.bin").unwrap();
+            bob.repository.manage_files().unpin("*.bin").unwrap();
         }
         alice.commit_file("counts.bin", generate_bytes(no_content.into(), FILE_BYTES));
         alice.sync_ok();

@@ -182,7 +182,7 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate_directories(
         "directories: copy only the parts of a set that differ",
-        "gannet/src/tree/file_sets.rs",
+        "gannet-local/src/tree/file_sets.rs",
         [
             "|other| copied_operations.contains(&other.operation)",
             "|other| !other.has_same_content(&named)",

@@ -62,7 +62,7 @@ pub fn read_recovery_secret(home: &Path) -> Result<DeviceSecret> {
 
 fn list_members(context: &mut Context, repository: &Repository) -> Result<()> {
     let (members, own_key) = (repository.list_members()?, context.device.get_key()?);
-    let names = repository.load_member_names()?;
+    let names = repository.as_local().load_member_names()?;
     // The notice only repeats if this fails, such as on a full disk.
     let _ = repository.acknowledge_members(true);
     let (mut devices, unshared) = (

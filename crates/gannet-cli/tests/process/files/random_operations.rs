@@ -1,6 +1,6 @@
 //! Seeded random file operations on three devices, with syncs and kills in between.
 
-#[path = "../../../../gannet/src/workdir/tests/edit_log.rs"]
+#[path = "../../../../gannet-workdir/src/tests/edit_log.rs"]
 mod edit_log;
 
 use gannet_disk::{Disk, Fault};

@@ -436,7 +436,7 @@ impl Authorizer for MemberAccess {
 
 impl Policy for MemberAccess {
     fn get_unix_time_s(&self) -> u64 {
-        crate::repository::get_unix_time_s().max(0) as u64
+        gannet_local::get_unix_time_s().max(0) as u64
     }
 
     fn get_access(&self, repository: &RepositoryId, _ticket: Option<&Ticket>) -> Access {

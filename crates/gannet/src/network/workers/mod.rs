@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify, time::sleep_until};
 
 pub use self::pass::{CommitRequest, PassReport};
+use gannet_local::MAX_IDLE_TREES;
+
 use self::pass::{OpenRepository, Worker};
 use super::{SyncProgress, engine::Engine};
-use crate::device::MAX_IDLE_TREES;
 
 /// The most passes that run at once. Their heavy work shares the library's thread pool.
 const MAX_THREAD_COUNT: usize = 6;

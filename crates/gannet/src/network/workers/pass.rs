@@ -113,7 +113,9 @@ impl OpenRepository {
     fn set_index_writes_deferred(&mut self, is_deferred: bool) {
         if std::mem::replace(&mut self.defers_index_writes, is_deferred) != is_deferred {
             let repository = &self.repository;
-            (repository.get_device()).set_index_writes_deferred(repository.get_id(), is_deferred);
+            (repository.get_device())
+                .local
+                .set_index_writes_deferred(repository.get_id(), is_deferred);
         }
     }
 
@@ -268,7 +270,7 @@ impl Pass<'_> {
         // Nothing can be committed until the first operations of a clone have arrived. A watcher retries.
         if engine.is_live() || self.has_history() {
             self.report.commit = self.open.use_workdir(|workdir| {
-                workdir.commit(&CommitOptions {
+                Ok(workdir.commit(&CommitOptions {
                     scope: request.scope.as_ref(),
                     allow_mass_deletion: request.allow_mass_deletion,
                     is_before_sync: true,
@@ -278,12 +280,18 @@ impl Pass<'_> {
                         report_progress(engine, id, SyncPhase::Commit, progress)
                     }),
                     ..CommitOptions::default()
-                })
+                })?)
             });
         }
         self.report.commit_end = Some(Instant::now());
         if !engine.is_live() {
-            self.report.maintenance_error = self.open.repository.maintain_membership().err();
+            self.report.maintenance_error = self
+                .open
+                .repository
+                .local
+                .maintain_membership()
+                .err()
+                .map(Error::from);
         } else if matches!(&self.report.commit, Some(Ok(commit)) if !commit.operation_ids.is_empty())
         {
             // A history that cannot be read fails the update next.
@@ -300,7 +308,7 @@ impl Pass<'_> {
                 .get_state()
                 .is_ok_and(|state| state.has_releases())
         };
-        let last_written = has_releases().then(|| repository.get_last_written());
+        let last_written = has_releases().then(|| repository.local.get_last_written());
         let result = repository
             .apply_due_retention()
             .and_then(|()| repository.apply_releases());
@@ -314,7 +322,7 @@ impl Pass<'_> {
         if let Some(blocks) = self.engine.node.get_blocks() {
             blocks.refresh(self.id);
         }
-        let has_written = last_written != Some(repository.get_last_written());
+        let has_written = last_written != Some(repository.local.get_last_written());
         self.report.has_unsent_releases |= has_written && !self.engine.is_live();
         if has_written && self.engine.is_live() {
             // A history that cannot be read fails the next update.
@@ -326,7 +334,9 @@ impl Pass<'_> {
     fn maintain_membership(&mut self) {
         let repository = &self.open.repository;
         let result = repository
+            .local
             .maintain_membership()
+            .map_err(Error::from)
             .and_then(|()| repository.adopt_announced_relays());
         self.report.maintenance_error = result.err();
     }
@@ -348,7 +358,7 @@ impl Pass<'_> {
             // Writing the index or the files after each batch of a catch-up would rewrite most of them each time.
             self.worker.is_catching_up = !request.ends_catch_up
                 && size.operation_count >= previous_count + CATCH_UP_OPERATION_COUNT
-                && (repository.prefetch_tree()? || engine.is_exchanging(&self.id));
+                && (repository.local.prefetch_tree()? || engine.is_exchanging(&self.id));
             if !self.worker.is_catching_up {
                 repository.get_tree()?;
                 engine
@@ -376,7 +386,7 @@ impl Pass<'_> {
         }
         if let Some(blocks) = engine.node.get_blocks() {
             repository.reinstate_referenced_roots()?;
-            repository.update_wants()?;
+            repository.manage_files().update_wants()?;
             blocks.refresh(self.id);
         }
         self.worker.updated = Some(size);
@@ -392,14 +402,15 @@ impl Pass<'_> {
         let is_receiving =
             (engine.node.get_blocks()).is_some_and(|blocks| blocks.is_receiving(&id));
         let report_progress = |progress| report_progress(engine, id, SyncPhase::Checkout, progress);
-        self.report.checkout = (self.open)
-            .use_workdir(|workdir| workdir.checkout_with(Some(&report_progress), !is_receiving));
+        self.report.checkout = (self.open).use_workdir(|workdir| {
+            Ok(workdir.checkout_with(Some(&report_progress), !is_receiving)?)
+        });
         let pause = self
             .end
             .checkout_pause
             .insert(PAUSE_PER_CHECKOUT_DURATION * start_time.elapsed());
-        self.worker.is_compact =
-            (self.open.repository.get_selection()).is_ok_and(|selection| selection.is_compact());
+        self.worker.is_compact = (self.open.repository.manage_files().get_selection())
+            .is_ok_and(|selection| selection.is_compact());
         self.worker.is_checkout_incomplete = self.report.checkout.is_some();
         if let Some(Ok(checkout)) = &self.report.checkout {
             *pause = (*pause).min(MAX_PAUSE_PER_WAITING_FILE * checkout.waiting.len() as u32);

@@ -3,16 +3,15 @@
 use std::{collections::HashMap, ops::ControlFlow, time::Duration};
 
 use gannet_core::PeerKey;
+use gannet_local::{get_unix_time_s, home::read_json_file};
 use gannet_model::custody::get_segment_author;
 
 use crate::{
     Device, Repository, Result,
     history::{OperationView, list_entries_at, visit_descending},
-    home::read_json_file,
     keyring::check_name,
     member::{DeviceDetails, map_device_details},
     replace_private_file,
-    repository::get_unix_time_s,
 };
 
 /// The latest segments that are searched beside the last one of each log, which may change no file.
@@ -69,15 +68,18 @@ impl Device {
     }
 
     fn read_activity_record(&self) -> Result<ActivityRecord> {
-        read_json_file(&self.get_home().join(RECORD_FILE_NAME))
+        Ok(read_json_file(&self.get_home().join(RECORD_FILE_NAME))?)
     }
 
     fn update_activity_record(&self, change: impl FnOnce(&mut ActivityRecord)) -> Result<()> {
-        let _lock = self.get_layout().lock()?;
+        let _lock = self.local.get_layout().lock()?;
         let mut record = self.read_activity_record()?;
         change(&mut record);
         let bytes = serde_json::to_vec(&record).expect("strings and numbers always serialize");
-        replace_private_file(&self.get_home().join(RECORD_FILE_NAME), &bytes)
+        Ok(replace_private_file(
+            &self.get_home().join(RECORD_FILE_NAME),
+            &bytes,
+        )?)
     }
 }
 
@@ -85,8 +87,9 @@ impl Repository {
     /// Returns the name, the join time and the last known activity of each device that has or had a grant.
     pub fn list_device_details(&self) -> Result<HashMap<PeerKey, DeviceDetails>> {
         let (history, state) = (self.get_history()?, self.get_state()?);
-        let mut devices =
-            self.use_keyring(|keyring| Ok(map_device_details(history, &state, keyring)?))?;
+        let mut devices = self
+            .local
+            .use_keyring(|keyring| Ok(map_device_details(history, &state, keyring)?))?;
         for (key, time_s) in self.list_last_change_times()? {
             let details = devices.entry(key).or_default();
             details.active_at = details.active_at.max(Some(time_s));
@@ -96,7 +99,7 @@ impl Repository {
 
     /// Records that this device is active now, and unless it is empty, its `name`.
     pub(crate) fn report_device(&self, name: &str) -> Result<()> {
-        (self.lock()?).run_transaction(|transaction| Ok(transaction.report_device(name)?))
+        Ok((self.lock()?).run_transaction(|transaction| Ok(transaction.report_device(name)?))?)
     }
 
     /// Reports this device unless its last activity is within `recent`, and returns the time of that activity.
@@ -128,7 +131,7 @@ impl Repository {
             .map(|branch| branch.last_position);
         let entries = list_entries_at(history, &state, positions.chain(recent).collect())?;
         let mut times = HashMap::new();
-        self.use_keyring(|keyring| {
+        self.local.use_keyring(|keyring| {
             visit_descending(history, &state, entries, &mut |operation: OperationView| {
                 let author = get_segment_author(&state, operation.entry);
                 if !times.contains_key(&author)

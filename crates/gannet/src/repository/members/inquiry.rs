@@ -65,9 +65,11 @@ impl Device {
             .problems
             .retain(|problem| !matches!(problem, network::SyncProblem::FilesPending { .. }));
         for (repository, position) in asked.iter().zip(positions).filter(|_| report.is_complete()) {
-            repository.update_json(ASKED_EXTENSION, |asked: &mut u64| {
-                Ok(std::mem::replace(asked, position))
-            })?;
+            repository
+                .local
+                .update_json(ASKED_EXTENSION, |asked: &mut u64| {
+                    Ok(std::mem::replace(asked, position))
+                })?;
         }
         Ok(report)
     }
@@ -76,8 +78,8 @@ impl Device {
 impl Repository {
     /// Returns a function that tells whether the relays were asked about a file that this device lacks.
     pub(crate) fn create_inquiry_check(&self) -> Result<impl Fn(&FileEntry) -> bool + use<>> {
-        let (config, selection) = (self.get_config()?, self.get_selection()?);
-        let asked_position: u64 = self.read_json(ASKED_EXTENSION)?;
+        let (config, selection) = (self.get_config()?, self.manage_files().get_selection()?);
+        let asked_position: u64 = self.local.read_json(ASKED_EXTENSION)?;
         let is_fetching = exchanges_content(&config) && !config.defers_content;
         Ok(move |entry: &FileEntry| {
             config.remotes.is_empty()

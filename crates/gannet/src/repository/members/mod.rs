@@ -1,9 +1,6 @@
 //! Granting and revoking access.
 
 mod activity;
-mod compatibility;
-mod couriers;
-mod excluded;
 mod inquiry;
 mod new_members;
 mod notices;
@@ -11,50 +8,27 @@ mod relays;
 mod removal;
 mod silence;
 
-use gannet_core::{DeviceKey, MemberState, Role};
+use gannet_core::{DeviceKey, Role};
 
 pub use self::{
     activity::ACTIVITY_INTERVAL,
-    excluded::ExcludedChange,
     new_members::NewMember,
     removal::{Removal, RemovalRequest},
     silence::SilentDevice,
 };
 use super::Repository;
 use crate::{
-    Member, ModelError, Result, decrypt_repository_name, list_members,
-    member::{MemberNames, find_active_grant, list_linked_keys},
+    Member, ModelError, Result, list_members,
+    member::{find_active_grant, list_linked_keys},
 };
 
 impl Repository {
     /// Returns every device that has or had a grant, highest rank first.
     pub fn list_members(&self) -> Result<Vec<Member>> {
         let state = self.get_state()?;
-        self.use_keyring(|keyring| Ok(list_members(self.get_history()?, &state, keyring)?))
-    }
-
-    /// Decrypts the name of every device.
-    pub fn load_member_names(&self) -> Result<MemberNames> {
-        let state = self.get_state()?;
-        self.use_keyring(|keyring| Ok(MemberNames::new(self.get_history()?, &state, keyring)?))
-    }
-
-    /// Returns this device's relation to the repository, as far as its history shows.
-    pub fn get_member_state(&self) -> Result<MemberState> {
-        let key = self.0.device.get_secret()?.get_peer_key();
-        Ok(self.get_state()?.get_membership().get_member_state(&key))
-    }
-
-    /// Returns the name that the creator gave the repository, if it has one and it has arrived.
-    pub fn get_shared_name(&self) -> Result<Option<String>> {
-        let state = self.get_state()?;
-        self.use_keyring(|keyring| {
-            Ok(decrypt_repository_name(
-                self.get_history()?,
-                &state,
-                keyring,
-            )?)
-        })
+        Ok(self
+            .local
+            .use_keyring(|keyring| Ok(list_members(self.local.get_history()?, &state, keyring)?))?)
     }
 
     /// Gives the member `key` the `role`, and lowers the devices that it linked to at most that role, offline.
@@ -69,7 +43,7 @@ impl Repository {
             .iter()
             .filter_map(|key| find_active_grant(&state, &key.signing));
         let lowered = Vec::from_iter(grants.chain([own]).filter(|grant| grant.role > role));
-        writer.run_transaction(|transaction| {
+        Ok(writer.run_transaction(|transaction| {
             if own.role < role {
                 transaction.add_member(&own.key, role, "")?;
             }
@@ -77,7 +51,7 @@ impl Repository {
                 .iter()
                 .try_for_each(|grant| transaction.lower_role(&grant.key, role))?;
             Ok(own.role < role || !lowered.is_empty())
-        })
+        })?)
     }
 
     /// Gives the device `key` the `role` and every epoch key, offline. `name` may be empty.
@@ -103,9 +77,9 @@ impl Repository {
                 role: actual,
             }
             .into()),
-            _ => writer.run_transaction(|transaction| {
+            _ => Ok(writer.run_transaction(|transaction| {
                 Ok(transaction.add_member(key, role, name).map(|_| true)?)
-            }),
+            })?),
         }
     }
 }

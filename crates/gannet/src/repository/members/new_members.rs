@@ -47,7 +47,7 @@ impl Repository {
         else {
             return Ok(Vec::new());
         };
-        let cursors: NoticeCursors = self.read_json(CURSORS_EXTENSION)?;
+        let cursors: NoticeCursors = self.local.read_json(CURSORS_EXTENSION)?;
         let is_new = |(grant, sponsor): &(&GrantRecord, &GrantRecord)| {
             let seen_count = if sponsor.role == Role::Admin {
                 cursors.reported_count
@@ -66,7 +66,7 @@ impl Repository {
         if grants.is_empty() {
             return Ok(Vec::new());
         }
-        let names = self.load_member_names()?;
+        let names = self.local.load_member_names()?;
         let members = grants.into_iter().map(|(grant, sponsor)| NewMember {
             key: grant.key.to_string(),
             name: names.get_name(&grant.key.signing).to_owned(),
@@ -95,13 +95,15 @@ impl Repository {
         {
             return Ok(());
         }
-        self.update_json(CURSORS_EXTENSION, |cursors: &mut NoticeCursors| {
-            cursors.reported_count = record_count;
-            if is_review {
-                cursors.reviewed_count = record_count;
-            }
-            Ok(())
-        })
+        Ok(self
+            .local
+            .update_json(CURSORS_EXTENSION, |cursors: &mut NoticeCursors| {
+                cursors.reported_count = record_count;
+                if is_review {
+                    cursors.reviewed_count = record_count;
+                }
+                Ok(())
+            })?)
     }
 }
 

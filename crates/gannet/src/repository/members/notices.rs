@@ -1,10 +1,11 @@
 //! What follows the arrival of a repository's operations, by a sync or a bundle.
 
+use gannet_core::MemberState;
+
 use crate::{
     Error, ModelError, Repository,
     network::{SyncProblem, SyncReport},
 };
-use gannet_core::MemberState;
 
 impl SyncReport {
     /// Adopts the relays that `repository` announces, and reports the operations that this device cannot read.
@@ -17,7 +18,7 @@ impl SyncReport {
         };
         let results = [
             repository.adopt_announced_relays(),
-            repository.check_readable(),
+            repository.local.check_readable().map_err(Error::from),
         ];
         for source in results.into_iter().filter_map(Result::err) {
             let problems = match source {

@@ -6,7 +6,7 @@ use gannet_core::{Body, DeviceKey, Extension, MemberState, MembershipRecord, Rol
 use gannet_transport::url::RemoteUrl;
 
 use super::removal::is_record_held;
-use crate::{Device, RemoteConfig, Repository, RepositoryConfig, Result, kinds::RELAY_ADDRESS};
+use crate::{Device, LocalError, RemoteConfig, Repository, Result, kinds::RELAY_ADDRESS};
 
 /// The file that maps each announced URL that this device has seen to whether it added a remote for it.
 const ANNOUNCED_EXTENSION: &str = "announced";
@@ -34,14 +34,14 @@ impl Device {
                 }))?)
             })?;
         }
-        self.get_registry().update(|configs| {
+        Ok(self.get_registry().update(|configs| {
             for repository in repositories {
                 configs
                     .entry(repository.get_id())
                     .and_modify(|config| _ = config.add_beside_others(url));
             }
             Ok(())
-        })
+        })?)
     }
 
     /// Calls `change` with the remotes of each repository that has one with this name or URL, and with its index, in one
@@ -77,45 +77,18 @@ impl Device {
         if changes.is_empty() {
             // The text after `?` may hold a token.
             let name = name_or_url.split('?').next().unwrap_or_default().to_owned();
-            return Err(crate::Error::UnknownRemote { name });
+            return Err(LocalError::UnknownRemote { name }.into());
         }
         for (id, removed_pin) in &changes {
             removed_pin
-                .map(|pin| Repository::new(self.clone(), *id).forget_acknowledgements(pin))
+                .map(|pin| {
+                    Repository::new(self.clone(), *id)
+                        .local
+                        .forget_acknowledgements(pin)
+                })
                 .transpose()?;
         }
         Ok(changes.into_iter().map(|(id, _)| id).collect())
-    }
-}
-
-impl RepositoryConfig {
-    /// Adds a remote for `url` under a free name, unless one has its address. Returns whether it did.
-    pub(crate) fn add_beside_others(&mut self, url: &RemoteUrl) -> bool {
-        if let Some(known) = self.remotes.iter_mut().find(|other| other.has_address(url)) {
-            known.url.token = url.token.clone().or(known.url.token.take());
-            return false;
-        }
-        let mut remote = RemoteConfig::new(url);
-        while self.remotes.iter().any(|other| other.name == remote.name) {
-            remote.name += "-new";
-        }
-        // A move must not lift the limits that the user set for a metered link.
-        let same_relay = self.remotes.iter().find(|other| other.url.pin == url.pin);
-        if let Some(old) = same_relay.or(self.remotes.first()) {
-            (
-                remote.operations_only,
-                remote.upload_limit,
-                remote.download_limit,
-                remote.daily_budget,
-            ) = (
-                old.operations_only,
-                old.upload_limit,
-                old.download_limit,
-                old.daily_budget,
-            );
-        }
-        self.remotes.push(remote);
-        true
     }
 }
 
@@ -126,7 +99,7 @@ impl Repository {
         let Some(announcements) = self.list_announcements()? else {
             return Ok(());
         };
-        let seen: BTreeMap<String, bool> = self.read_json(ANNOUNCED_EXTENSION)?;
+        let seen: BTreeMap<String, bool> = self.local.read_json(ANNOUNCED_EXTENSION)?;
         let urls = self.select_valid_urls(&announcements, &seen)?;
         let latest = urls.iter().rev().take(MAX_ANNOUNCED_COUNT);
         let new_urls = Vec::from_iter(latest.filter(|url| !seen.contains_key(&url.to_string())));
@@ -146,10 +119,10 @@ impl Repository {
             }
             Ok(())
         })?;
-        self.update_json(ANNOUNCED_EXTENSION, |seen| {
+        Ok(self.local.update_json(ANNOUNCED_EXTENSION, |seen| {
             *seen = kept;
             Ok(())
-        })
+        })?)
     }
 
     /// Returns the addresses of the relays that `keys` announced, and no other admin.
@@ -232,7 +205,7 @@ impl Repository {
             if let Body::Extension(body) = &record.body
                 && body.kind == RELAY_ADDRESS
             {
-                let text = self.use_keyring(|keyring| {
+                let text = self.local.use_keyring(|keyring| {
                     Ok(keyring.decrypt_field(history, &state, &body.data)?)
                 })?;
                 let url = (text.filter(|_| state.is_effective(record.point)))

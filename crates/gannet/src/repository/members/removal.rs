@@ -97,7 +97,8 @@ impl Repository {
     ) -> Result<Removal> {
         let state = self.get_state()?;
         if request.includes_linked
-            && let Some(revoker) = find_active_grant(&state, &self.get_signer()?.get_peer_key())
+            && let Some(revoker) =
+                find_active_grant(&state, &self.local.get_signer()?.get_peer_key())
         {
             let check_key = |key: &DeviceKey| {
                 list_removal_targets(&state, revoker, key.signing, &request.options)
@@ -140,7 +141,9 @@ impl Repository {
     ) -> Result<RemovalPlan> {
         self.lock()?
             .append_transaction(|transaction| match is_dry_run {
-                true => Ok((transaction.plan_removal(keys, options)?, Vec::new())),
+                true => {
+                    Ok::<_, crate::Error>((transaction.plan_removal(keys, options)?, Vec::new()))
+                }
                 false => Ok(transaction.remove_members(keys, options)?),
             })
     }

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gannet_core::PeerKey;
+use gannet_local::get_unix_time_s;
 use serde::Serialize;
 
-use crate::{Device, Repository, Result, repository::get_unix_time_s};
+use crate::{Device, Repository, Result};
 
 /// A current member of some repositories, with what all of them know about it. Times are Unix times.
 #[derive(Clone, Debug, Default, Serialize)]

@@ -1,0 +1,204 @@
+//! Rebuilds blocks from a working file, which may be their only other copy.
+//!
+//! Encryption is deterministic, so the same chunk under the same key epoch gives the same block.
+//! Each block is stored only if it has the id that its parent states.
+
+use std::{
+    collections::HashSet,
+    io::{self, Read, Seek, SeekFrom},
+    ops::Range,
+};
+
+use gannet_core::{BlockId, block::VerifiedBlock};
+use gannet_model::{BlockContent, keys::Zeroizing};
+
+use super::{
+    BlockSink, BlockSource, ContentError, ContentWriter, PreviousVersion,
+    block::{BlockReference, derive_block_secret, reseal_chunk},
+    delta::{Chain, Layout, deflate::TokenChain},
+    manifest::TreeIterator,
+};
+
+/// The most spans of a file that are searched for the bytes of its data blocks.
+const MAX_SPANS: usize = 1 << 20;
+
+/// One block of a version.
+enum Part<'a> {
+    /// A manifest or a delta.
+    Parent(BlockId),
+    /// A data block, and the ranges of the file that form its plaintext unless a delta removed some.
+    Chunk(&'a BlockReference, Option<&'a [Range<u64>]>),
+}
+
+/// Stores nothing, and holds the blocks for which its function returns `true`.
+pub struct TrialSink<F>(pub F);
+
+/// Returns the blocks of `content` that [`rebuild_blocks`] cannot derive from a file.
+pub fn list_retained_blocks(
+    source: &dyn BlockSource,
+    content: &BlockContent,
+    size: u64,
+) -> Result<HashSet<BlockId>, ContentError> {
+    let mut retained = HashSet::new();
+    visit_parts(source, content, size, |part| {
+        retained.extend(match part {
+            Part::Parent(id) => Some(id),
+            Part::Chunk(block, ranges) => ranges.is_none().then_some(block.link.id),
+        });
+        Ok(true)
+    })?;
+    Ok(retained)
+}
+
+/// Puts the missing blocks of `content` into `sink`, and returns whether `file` gave them all.
+/// `secrets` are the content secrets of the key epochs that they may belong to.
+pub fn rebuild_blocks(
+    source: &dyn BlockSource,
+    sink: &dyn BlockSink,
+    secrets: &[[u8; 32]],
+    content: &BlockContent,
+    size: u64,
+    file: &mut (impl Read + Seek),
+) -> Result<bool, ContentError> {
+    let block_secrets = Zeroizing::new(Vec::from_iter(secrets.iter().map(derive_block_secret)));
+    let rebuilt = visit_parts(source, content, size, |part| match part {
+        Part::Chunk(block, ranges) if !sink.has_block(&block.link.id)? => {
+            let chunk = ranges.and_then(|ranges| read_ranges(file, ranges).ok());
+            let sealed = chunk.and_then(|chunk| reseal_chunk(&block_secrets, &chunk, &block.key));
+            match sealed.filter(|sealed| sealed.block.get_id() == block.link.id) {
+                Some(sealed) => sink.put_block(&sealed.block).map(|()| true),
+                None => Ok(false),
+            }
+        }
+        _ => Ok(true),
+    });
+    match rebuilt {
+        Err(ContentError::MissingBlock { .. }) => {
+            rewrite_tree(source, sink, secrets, content, size, file)
+        }
+        Err(ContentError::InvalidBlock { .. }) => Ok(false),
+        result => result,
+    }
+}
+
+/// Rebuilds content that lacks a manifest, which works if one key epoch wrote all of it.
+fn rewrite_tree(
+    source: &dyn BlockSource,
+    sink: &dyn BlockSink,
+    secrets: &[[u8; 32]],
+    content: &BlockContent,
+    size: u64,
+    file: &mut (impl Read + Seek),
+) -> Result<bool, ContentError> {
+    let previous = PreviousVersion::load(source, content, size)?;
+    for secret in secrets {
+        for is_padded in [true, false] {
+            let mut reproduce = |sink: &dyn BlockSink| {
+                let writer = ContentWriter::new(sink, secret);
+                let writer = if is_padded {
+                    writer
+                } else {
+                    writer.without_padding()
+                };
+                let written = (file.rewind().map_err(ContentError::Input))
+                    .and_then(|()| writer.write_blocks(&mut file.by_ref().take(size), &previous));
+                match written {
+                    Err(ContentError::Input(_)) => Ok(false),
+                    written => written.map(|(written, _)| written == *content),
+                }
+            };
+            if reproduce(&TrialSink(|id: &BlockId| sink.has_block(id)))? {
+                return reproduce(sink);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Calls `visit` for each block of `content` until it returns `false`, and returns whether it never did.
+fn visit_parts(
+    source: &dyn BlockSource,
+    content: &BlockContent,
+    size: u64,
+    mut visit: impl FnMut(Part) -> Result<bool, ContentError>,
+) -> Result<bool, ContentError> {
+    let chain = TokenChain::load(source, content, size)?;
+    let token_delta_ids = chain.list_delta_ids();
+    if !token_delta_ids.is_empty() {
+        // No range of the file is in a data block of the base.
+        let mut layout = Layout::load(source, &chain.base, chain.base_size)?;
+        layout.parent_ids.extend(token_delta_ids);
+        layout.pieces = Default::default();
+        return visit_layout(&layout, visit);
+    }
+    let Some(manifest) = Chain::load(source, content, size)?.into_root_manifest() else {
+        return visit_layout(&Layout::load(source, content, size)?, visit);
+    };
+    let mut is_running = visit(Part::Parent(content.root))?;
+    let (mut tree, mut offset) = (TreeIterator::new(source, manifest), 0);
+    while is_running && let Some((level, block)) = tree.read_next()? {
+        is_running = if level == 0 {
+            let range = offset..offset + block.size;
+            offset = range.end;
+            visit(Part::Chunk(&block, Some(std::slice::from_ref(&range))))?
+        } else {
+            visit(Part::Parent(block.link.id))?
+        };
+    }
+    Ok(is_running)
+}
+
+fn visit_layout(
+    layout: &Layout,
+    mut visit: impl FnMut(Part) -> Result<bool, ContentError>,
+) -> Result<bool, ContentError> {
+    let Layout {
+        sources, pieces, ..
+    } = layout;
+    for id in &layout.parent_ids {
+        if !visit(Part::Parent(*id))? {
+            return Ok(false);
+        }
+    }
+    let spans = sources.iter_spans(pieces, 0..pieces.get_size());
+    let mut spans: Vec<_> = spans.take(MAX_SPANS).collect();
+    spans.sort_unstable_by_key(|span| (span.chunk_index, span.chunk_offset));
+    let mut spans = spans.into_iter().peekable();
+    for (index, block) in sources.chunks.iter().enumerate() {
+        let (mut ranges, mut covered_length) = (Vec::new(), 0);
+        while let Some(span) = spans.next_if(|span| span.chunk_index == index) {
+            let chunk_range = span.get_chunk_range();
+            if chunk_range.contains(&covered_length) {
+                let start = span.content_offset + (covered_length - chunk_range.start) as u64;
+                ranges.push(start..span.content_offset + u64::from(span.length));
+                covered_length = chunk_range.end;
+            }
+        }
+        let is_covered = covered_length as u64 == block.size;
+        if !visit(Part::Chunk(block, is_covered.then_some(&ranges)))? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn read_ranges(file: &mut (impl Read + Seek), ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    for range in ranges {
+        let start = bytes.len();
+        bytes.resize(start + (range.end - range.start) as usize, 0);
+        file.seek(SeekFrom::Start(range.start))?;
+        file.read_exact(&mut bytes[start..])?;
+    }
+    Ok(bytes)
+}
+
+impl<F: Fn(&BlockId) -> Result<bool, ContentError> + Sync> BlockSink for TrialSink<F> {
+    fn put_block(&self, _: &VerifiedBlock) -> Result<(), ContentError> {
+        Ok(())
+    }
+
+    fn has_block(&self, id: &BlockId) -> Result<bool, ContentError> {
+        self.0(id)
+    }
+}

@@ -1,0 +1,352 @@
+//! Reading the tree, inline content and the history.
+
+use std::{collections::BTreeSet, io::Write, ops::ControlFlow, sync::Arc};
+
+use gannet_core::{
+    BlockId, Body, Locator, MemberState, Origin, RepositoryState, StorageError, list_entry_page,
+};
+use gannet_model::{
+    Base, Content, ContentRef, LogEntry, LogEvent, Payload, TreePath, VersionRef,
+    decrypt_repository_name,
+    history::{
+        Direction, Effectiveness, OperationView, create_log_entry, export_history,
+        find_missing_versions, find_operation, list_entries_at, visit_canonical, visit_descending,
+    },
+    member::MemberNames,
+    payload::find_batch_start,
+};
+use gannet_workdir_rules::VersionGraph;
+
+use super::LocalRepository;
+use crate::{
+    CONFLICT_MARKER, FileDifference, FileEntry, Result, Tree, TreeCursor, tree::TreeIndex,
+};
+
+/// The decrypted operations that a repository handle keeps. Files of one commit are mostly read in order.
+const MAX_RECENT_PAYLOADS: usize = 16;
+
+/// Selects the entries of [`LocalRepository::list_log`].
+#[derive(Clone, Debug, Default)]
+pub struct LogOptions {
+    /// Only operations that change this path, or one below it.
+    pub path: Option<TreePath>,
+    /// At most this many entries.
+    pub limit: Option<usize>,
+}
+
+impl LocalRepository {
+    /// Returns a snapshot of the visible files, after bringing the tree index up to date.
+    pub fn get_tree(&self) -> Result<Tree> {
+        self.take_index().into_tree(self)
+    }
+
+    /// Does the reading and decryption of the next [`LocalRepository::get_tree`] while operations are still
+    /// arriving. Returns false if the tree is up to date without that call.
+    pub fn prefetch_tree(&self) -> Result<bool> {
+        let mut index = self.take_index();
+        let (id, path, history) = (&self.0.id, self.get_index_path(), self.get_history()?);
+        let result = self.use_keyring(|keyring| {
+            let is_pending = index.prefetch(&path, history, id, keyring)?;
+            if is_pending && !self.0.device.has_room_for_prefetch() {
+                index.write_index(&path, history, id, keyring)?;
+            }
+            Ok(is_pending)
+        });
+        match result {
+            Ok(true) => {
+                self.store_idle_index(index);
+                return Ok(true);
+            }
+            Ok(false) => {}
+            // The update repairs the index or reports the error.
+            Err(_) => index = TreeIndex::default(),
+        }
+        index.into_tree(self).map(|_| false)
+    }
+
+    /// Returns the files as of `operation`: the tree of it and its ancestors.
+    ///
+    /// With `prefix`, only the files at or below it are meaningful, which is cheaper.
+    pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
+        let (tree, history, state) = (self.get_tree()?, self.get_history()?, self.get_state()?);
+        // A conflict copy derives from another path.
+        let mut prefix = prefix.filter(|path| !path.contains(CONFLICT_MARKER));
+        // A part of a file set is named and restored along with the others.
+        if let Some(path) = prefix
+            && tree.was_in_file_set(path)?
+        {
+            prefix = None;
+        }
+        self.use_keyring(|keyring| tree.rewind(history, &state, keyring, operation, prefix))
+    }
+
+    /// Returns how the current tree differs from that as of `operation`, at or below `prefix`.
+    pub fn diff(
+        &self,
+        operation: &Locator,
+        prefix: Option<&TreePath>,
+    ) -> Result<Vec<FileDifference>> {
+        self.get_tree()?
+            .diff(&self.get_tree_at(operation, prefix)?, prefix)
+    }
+
+    /// Returns [`Tree::load_version_graph`] of `tree`, which is of this repository.
+    pub fn load_version_graph(&self, tree: &Tree, base: &Base) -> Result<VersionGraph> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        self.use_keyring(|keyring| tree.load_version_graph(history, &state, keyring, base))
+    }
+
+    /// Returns [`Tree::find_version`] of `tree`, which is of this repository.
+    pub fn find_version(
+        &self,
+        tree: &Tree,
+        path: &TreePath,
+        version: &VersionRef,
+    ) -> Result<Option<FileEntry>> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        self.use_keyring(|keyring| tree.find_version(history, &state, keyring, path, version))
+    }
+
+    /// Returns the one operation whose id starts with the hexadecimal digits `prefix`.
+    pub fn find_operation(&self, prefix: &str) -> Result<Locator> {
+        Ok(find_operation(
+            self.get_history()?,
+            &*self.get_state()?,
+            prefix,
+        )?)
+    }
+
+    /// Returns the content of `entry`, which must come from a tree of this repository on this device
+    /// and must not be a merged view.
+    pub fn read_version_content(&self, entry: &FileEntry) -> Result<Content> {
+        let expected = match entry.content {
+            ContentRef::Blocks(blocks) => return Ok(Content::Blocks(blocks)),
+            inline => inline,
+        };
+        let find_content = |payload: Arc<Payload>| {
+            let changes = &payload.changes;
+            let index = changes
+                .binary_search_by(|change| change.path.cmp(&entry.base.source_path))
+                .ok()?;
+            let content = changes[index].file.as_ref()?.content.clone();
+            (content.to_ref() == expected).then_some(content)
+        };
+        self.read_payload(entry)?
+            .and_then(find_content)
+            .ok_or_else(|| {
+                let (path, version) = (&entry.path, entry.version);
+                StorageError::new(format!("the history lacks version {version} of {path:?}")).into()
+            })
+    }
+
+    /// Returns the operations that `options` selects, newest first, in the same order on every device.
+    pub fn list_log(&self, options: &LogOptions) -> Result<Vec<LogEntry>> {
+        let mut entries = Vec::new();
+        self.for_each_log_entry(options, |entry| {
+            entries.push(entry);
+            Ok(())
+        })?;
+        Ok(entries)
+    }
+
+    /// Calls `visit` for each entry of [`LocalRepository::list_log`], in bounded memory.
+    pub fn for_each_log_entry(
+        &self,
+        options: &LogOptions,
+        mut visit: impl FnMut(LogEntry) -> Result<()>,
+    ) -> Result<()> {
+        let list_positions = |path| self.get_tree()?.list_change_positions(path);
+        let positions = options.path.as_ref().map(list_positions).transpose()?;
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (effectiveness, names) = (Effectiveness::new(&state), self.load_member_names()?);
+        let mut remaining_count = options.limit.unwrap_or(usize::MAX);
+        self.use_keyring(|keyring| {
+            let visit_operation = &mut |operation: OperationView| {
+                if remaining_count == 0 {
+                    return Ok(ControlFlow::Break(()));
+                }
+                let payload = operation.decrypt(history, &state, keyring)?;
+                let changes_path = |path: &TreePath| match &payload {
+                    Some(Ok(payload)) => payload
+                        .changes
+                        .iter()
+                        .any(|change| change.path.is_within(path)),
+                    _ => false,
+                };
+                if options.path.as_ref().is_none_or(changes_path) {
+                    remaining_count -= 1;
+                    visit(create_log_entry(
+                        &operation,
+                        payload,
+                        &state,
+                        &effectiveness,
+                        &names,
+                    ))?;
+                }
+                Ok(ControlFlow::Continue(()))
+            };
+            match positions {
+                Some(positions) => {
+                    let entries = list_entries_at(history, &state, positions)?;
+                    visit_descending(history, &state, entries, visit_operation)
+                }
+                None => visit_canonical(history, &state, Direction::Descending, visit_operation),
+            }
+        })
+    }
+
+    /// Visits the operation, path, root and size of each file version that is stored in blocks, newest first.
+    pub fn for_each_block_version(
+        &self,
+        mut visit: impl FnMut(&LogEntry, &TreePath, BlockId, u64),
+    ) -> Result<()> {
+        self.for_each_log_entry(&LogOptions::default(), |entry| {
+            let LogEvent::Changed(payload) = &entry.event else {
+                return Ok(());
+            };
+            for change in &payload.changes {
+                if let Some(file) = &change.file
+                    && let Content::Blocks(content) = &file.content
+                {
+                    visit(&entry, &change.path, content.root, file.size);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Streams the canonical history to `output`, and returns the number of operations.
+    pub fn export_history(&self, output: &mut dyn Write) -> Result<u64> {
+        Ok(export_history(
+            self.get_history()?,
+            &*self.get_state()?,
+            output,
+        )?)
+    }
+
+    /// Returns whether the history still starts with what it held at `cursor`. A restored home does not.
+    pub fn is_cursor_valid(&self, cursor: &TreeCursor) -> Result<bool> {
+        Ok(self
+            .get_state()?
+            .has_cursor(self.get_history()?, &cursor.history)?)
+    }
+
+    /// Returns those of `versions` whose operations this device does not hold. It scans the history's index.
+    pub fn find_missing_versions(
+        &self,
+        versions: impl IntoIterator<Item = VersionRef>,
+    ) -> Result<BTreeSet<VersionRef>> {
+        Ok(find_missing_versions(
+            self.get_history()?,
+            &*self.get_state()?,
+            versions.into_iter().collect(),
+        )?)
+    }
+
+    fn take_index(&self) -> TreeIndex {
+        let mut index = self
+            .0
+            .device
+            .take_idle_index(&self.0.id)
+            .unwrap_or_default();
+        index.is_write_deferred = self.0.device.are_index_writes_deferred(&self.0.id);
+        index
+    }
+
+    fn read_payload(&self, entry: &FileEntry) -> Result<Option<Arc<Payload>>> {
+        let cache = &self.0.recent_payloads;
+        if let Some((_, payload)) = cache.lock().iter().rfind(|(id, _)| *id == entry.version) {
+            return Ok(Some(payload.clone()));
+        }
+        let payload = self
+            .decrypt_stored(&*self.get_state()?, entry)?
+            .map(Arc::new);
+        if let Some(payload) = &payload {
+            let mut payloads = cache.lock();
+            if payloads.len() == MAX_RECENT_PAYLOADS {
+                payloads.pop_front();
+            }
+            payloads.push_back((entry.version, payload.clone()));
+        }
+        Ok(payload)
+    }
+
+    /// Decrypts the operation of `entry` without hashing its segment, so its superseded versions may
+    /// be placeholders. The caller checks the content's hash.
+    fn decrypt_stored(
+        &self,
+        state: &RepositoryState,
+        entry: &FileEntry,
+    ) -> Result<Option<Payload>> {
+        let (history, position) = (self.get_history()?, entry.position);
+        let stored = list_entry_page(history, &self.0.id, position - 1, position, 1)?;
+        let segments = history.read_segments(&self.0.id, &stored)?;
+        let find_operation = || {
+            let (stored, segment) = (stored.first()?, segments.first()?);
+            let index = (entry.base.versions.first()?.depth).checked_sub(stored.first_depth)?;
+            Some((stored, segment, segment.bodies.get(..=index as usize)?))
+        };
+        let Some((stored, segment, bodies @ [.., Body::Changes(changes)])) = find_operation()
+        else {
+            return Ok(None);
+        };
+        let index = bodies.len() - 1;
+        let Some(start) = find_batch_start(bodies) else {
+            let segment = &history.read_hashed(&self.0.id, stored)?;
+            let operation = OperationView {
+                entry: stored,
+                segment,
+                index,
+            };
+            return self.use_keyring(|keyring| {
+                Ok(operation
+                    .decrypt(history, state, keyring)?
+                    .and_then(Result::ok))
+            });
+        };
+        // The nonce depends on the previous operation's log and sequence number, not on its id.
+        let origin = match start {
+            0 => segment.origin,
+            _ => Origin::After(Locator {
+                sequence: stored.first_sequence + start as u64 - 1,
+                ..state.get_branch(stored.branch).tip
+            }),
+        };
+        let key =
+            self.use_keyring(|keyring| Ok(keyring.get_key(history, state, &changes.epoch)?))?;
+        let (Some(key), Body::Changes(first)) = (key, &bodies[start]) else {
+            return Ok(None);
+        };
+        let payload = match index - start {
+            0 => key.decrypt_payload(&origin, changes),
+            index => (key.decrypt_batch(&origin, first)).and_then(|batch| {
+                batch.read_payload(index, &changes.roots, VersionRef::for_unwritten)
+            }),
+        };
+        Ok(payload.ok())
+    }
+
+    /// Decrypts the name of every device.
+    pub fn load_member_names(&self) -> Result<MemberNames> {
+        let state = self.get_state()?;
+        self.use_keyring(|keyring| Ok(MemberNames::new(self.get_history()?, &state, keyring)?))
+    }
+
+    /// Returns this device's relation to the repository, as far as its history shows.
+    pub fn get_member_state(&self) -> Result<MemberState> {
+        let key = self.0.device.get_secret()?.get_peer_key();
+        Ok(self.get_state()?.get_membership().get_member_state(&key))
+    }
+
+    /// Returns the name that the creator gave the repository, if it has one and it has arrived.
+    pub fn get_shared_name(&self) -> Result<Option<String>> {
+        let state = self.get_state()?;
+        self.use_keyring(|keyring| {
+            Ok(decrypt_repository_name(
+                self.get_history()?,
+                &state,
+                keyring,
+            )?)
+        })
+    }
+}

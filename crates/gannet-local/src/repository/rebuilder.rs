@@ -1,0 +1,105 @@
+//! Stores the blocks that working files reproduce.
+
+use std::{collections::HashSet, fs::File};
+
+use gannet_content::{TrialSink, derive_content_secret, list_retained_blocks, rebuild_blocks};
+use gannet_core::BlockId;
+use gannet_model::{BlockContent, EpochKey, keyring::list_epochs, keys::Zeroizing};
+
+use crate::{Importer, LocalRepository, Result};
+
+/// Rebuilds the content of any number of files with one flush. Its user holds the repository's writer.
+pub struct ContentRebuilder<'a> {
+    repository: &'a LocalRepository,
+    secrets: Zeroizing<Vec<[u8; 32]>>,
+    /// `None` if this device has no epoch key.
+    sink: Option<Importer>,
+    rebuilt_roots: Vec<BlockId>,
+}
+
+impl LocalRepository {
+    /// Returns the blocks of `content` that [`Self::rebuild_content`] needs beside a working file:
+    /// manifests, deltas, and the data blocks of a base from which a delta removed bytes.
+    pub fn list_retained_blocks(
+        &self,
+        content: &BlockContent,
+        size: u64,
+    ) -> Result<HashSet<BlockId>> {
+        Ok(list_retained_blocks(&self.get_blocks()?, content, size)?)
+    }
+
+    /// Runs [`ContentRebuilder::rebuild_content`] for one file, and flushes.
+    pub fn rebuild_content(&self, content: &BlockContent, size: u64, file: &File) -> Result<bool> {
+        let mut rebuilder = self.create_rebuilder()?;
+        let is_rebuilt = rebuilder.rebuild_content(content, size, file)?;
+        rebuilder.flush().map(|()| is_rebuilt)
+    }
+
+    /// Returns a rebuilder with every epoch key that this device holds.
+    pub fn create_rebuilder(&self) -> Result<ContentRebuilder<'_>> {
+        let keys = self.list_epoch_keys()?;
+        Ok(ContentRebuilder {
+            repository: self,
+            secrets: Zeroizing::new(keys.iter().map(derive_content_secret).collect()),
+            sink: keys
+                .first()
+                .map(|key| Importer::new(self, key))
+                .transpose()?,
+            rebuilt_roots: Vec::new(),
+        })
+    }
+
+    /// Returns each epoch key that this device holds, newest first.
+    fn list_epoch_keys(&self) -> Result<Vec<EpochKey>> {
+        (list_epochs(&*self.get_state()?).iter())
+            .filter_map(|epoch| self.get_epoch_key(epoch).transpose())
+            .collect()
+    }
+}
+
+impl ContentRebuilder<'_> {
+    /// Stores the missing blocks of `content` that `file` reproduces, and returns whether `content`
+    /// is complete after [`Self::flush`]. `file` may have grown.
+    pub fn rebuild_content(
+        &mut self,
+        content: &BlockContent,
+        size: u64,
+        mut file: &File,
+    ) -> Result<bool> {
+        let (Some(sink), source) = (&self.sink, self.repository.get_blocks()?) else {
+            return Ok(false);
+        };
+        let is_rebuilt = rebuild_blocks(&source, sink, &self.secrets, content, size, &mut file)?;
+        self.rebuilt_roots
+            .extend(is_rebuilt.then_some(content.root));
+        Ok(is_rebuilt)
+    }
+
+    /// Returns whether `file` reproduces every block of `content` that is not in `retained`. It stores nothing.
+    pub fn can_rebuild(
+        &self,
+        content: &BlockContent,
+        size: u64,
+        mut file: &File,
+        retained: &HashSet<BlockId>,
+    ) -> Result<bool> {
+        let (source, sink) = (
+            self.repository.get_blocks()?,
+            TrialSink(|id: &BlockId| Ok(retained.contains(id))),
+        );
+        Ok(rebuild_blocks(
+            &source,
+            &sink,
+            &self.secrets,
+            content,
+            size,
+            &mut file,
+        )?)
+    }
+
+    /// Makes the blocks durable, and records the rebuilt roots as complete.
+    pub fn flush(self) -> Result<()> {
+        self.sink.as_ref().map(Importer::flush_blocks).transpose()?;
+        self.repository.register_complete_roots(&self.rebuilt_roots)
+    }
+}

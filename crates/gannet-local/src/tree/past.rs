@@ -1,0 +1,101 @@
+//! Earlier states of paths, from the positions at which each path was changed.
+
+use gannet_core::{History, Locator, RepositoryState};
+use gannet_model::{
+    Keyring, TreePath,
+    history::{Ancestry, Effectiveness, OperationView, list_entries_at, read_segments_at},
+};
+
+use super::{
+    Tree,
+    delta::{ChangeBuffer, Merge},
+    overlay::merge_into,
+    pages::{Filter, list_archived_positions},
+    state::PathState,
+};
+use crate::Result;
+
+impl Tree {
+    /// Returns the tree of `operation` and its ancestors. `self` must reflect that operation.
+    ///
+    /// With `prefix`, only the paths at or below it are rewound. It reads only the segments that change
+    /// a path which a later or concurrent operation also changes. The operations of the log of
+    /// `operation` count even if they are revoked, so that their content can be read.
+    pub fn rewind(
+        mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        keyring: &mut Keyring,
+        operation: &Locator,
+        prefix: Option<&TreePath>,
+    ) -> Result<Self> {
+        let effectiveness = Effectiveness::new(state);
+        let ancestry = Ancestry::find(history, state, operation)?;
+        let unchanged_position = match effectiveness.contains(ancestry.point) {
+            true => ancestry.complete_position,
+            false => 0,
+        };
+        let (mut delta, mut positions) = (ChangeBuffer::default(), Vec::new());
+        for item in
+            self.scan(prefix.map_or(Filter::ChangedAfter(unchanged_position), Filter::Within))?
+        {
+            let (path, path_state) = item?;
+            if path_state.changed_position > unchanged_position {
+                self.collect_positions(&path, path_state, &mut positions)?;
+                delta.add_path(path);
+            }
+        }
+        let mut entries = list_entries_at(history, state, positions)?;
+        entries.retain(|entry| ancestry.coverage.count_covered(entry) > 0);
+        for segment in read_segments_at(history, state, &entries) {
+            let (entry, segment) = segment?;
+            let count = ancestry.coverage.count_covered(&entry) as usize;
+            for ancestor in OperationView::iter_segment(&entry, &segment).take(count) {
+                if let Some(Ok(mut payload)) = ancestor.decrypt(history, state, keyring)? {
+                    let is_effective = ancestor.get_locator().log == operation.log
+                        || effectiveness.contains(ancestor.get_point());
+                    payload
+                        .changes
+                        .retain(|change| delta.has_path(&change.path));
+                    delta.add_operation(&ancestor, payload, is_effective);
+                }
+            }
+        }
+        // The result no longer follows the history, so the device must not reuse it.
+        self.owner = None;
+        self.layout.take();
+        let mut states = std::mem::take(&mut self.overlay.states);
+        merge_into(
+            &mut states,
+            Merge::new_replacing(delta)?,
+            self.get_connection(),
+            usize::MAX,
+        )?;
+        self.overlay.states = states;
+        Ok(self)
+    }
+
+    /// Returns the positions of the segments that change `prefix` or a path below it, in any order.
+    pub(crate) fn list_change_positions(&self, prefix: &TreePath) -> Result<Vec<u64>> {
+        let mut positions = Vec::new();
+        for item in self.scan(Filter::Within(prefix))? {
+            let (path, state) = item?;
+            self.collect_positions(&path, state, &mut positions)?;
+        }
+        Ok(positions)
+    }
+
+    pub(super) fn collect_positions(
+        &self,
+        path: &str,
+        state: PathState,
+        positions: &mut Vec<u64>,
+    ) -> Result<()> {
+        positions.extend(state.earlier_positions);
+        positions.extend((state.changed_position > 0).then_some(state.changed_position));
+        if let (Some(connection), true) = (self.get_connection(), state.has_archived_positions) {
+            positions.extend(self.check(list_archived_positions(connection, path))?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,504 @@
+//! Brings the working directory up to date with the tree.
+
+use std::{io::Write, iter::Peekable};
+
+use gannet_content::{ContentError, MAX_PARALLEL_FILE_BYTES, get_thread_pool};
+use gannet_local::{FileEntry, RepositoryBlocks, TreeCursor};
+use gannet_model::{Content, FileSet, TreePath};
+use gannet_store::filesystem::DiskSpace;
+use rayon::prelude::*;
+
+use super::{
+    Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
+    access_times::mark_unread,
+    deletions::DeletionCounter,
+    destination::{Inspector, OldFile},
+    error::CheckoutError,
+    file_sets::{fail_whole_sets, sort_keeping_sets},
+    filesystem::{DirectoryCache, FileStat, set_mtime},
+    install::should_sync_separately,
+    merge::ViewScope,
+    plan::{Plan, Task},
+    record::Record,
+    staged_output::StagedOutput,
+    state::{StateUpdate, Variable},
+};
+use crate::{ManageFiles, Result};
+
+/// The most files that share one set of fsyncs.
+const MAX_BATCH_FILES: usize = 8192;
+/// The content after which a batch ends, which bounds the space that old and new files take together.
+const MAX_BATCH_BYTES: u64 = 256 << 20;
+/// The space that a file is assumed to take beyond its size.
+const FILE_OVERHEAD_BYTES: u64 = 4096;
+
+/// What a checkout did. Call [`CheckoutReport::check`] to learn whether the user must act.
+#[derive(Clone, Debug, Default)]
+pub struct CheckoutReport {
+    /// The number of files created or replaced.
+    pub written_count: usize,
+    /// The number of files removed.
+    pub removed_count: usize,
+    /// The selected files whose content is not all here yet.
+    pub waiting: Vec<TreePath>,
+    /// The paths that something on this device keeps from being updated.
+    pub blocked: Vec<BlockedFile>,
+    /// The number of blocked paths that lack disk space.
+    pub out_of_space_count: usize,
+    root: std::path::PathBuf,
+    /// The number of replaced or removed files whose blocks were stored first.
+    preserved_count: usize,
+}
+
+/// A path that a checkout left as it was. Each later checkout tries again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockedFile {
+    /// The path.
+    pub path: TreePath,
+    /// The cause, for people.
+    pub reason: String,
+}
+
+impl CheckoutReport {
+    /// Fails if the disk is full.
+    pub fn check(&self) -> Result<(), WorkdirError> {
+        match self.out_of_space_count {
+            0 => Ok(()),
+            count => Err(WorkdirError::DiskFull {
+                root: self.root.clone(),
+                count,
+            }),
+        }
+    }
+
+    fn add_error(&mut self, path: TreePath, error: &CheckoutError) {
+        self.out_of_space_count += usize::from(matches!(error, CheckoutError::DiskFull));
+        match error {
+            CheckoutError::MissingContent => self.waiting.push(path),
+            _ => self.blocked.push(BlockedFile {
+                path,
+                reason: error.to_string(),
+            }),
+        }
+    }
+}
+
+impl Workdir {
+    /// Writes the tree's changes to the directory. A file appears only complete and verified, and
+    /// one with an uncommitted edit is left alone.
+    pub fn checkout(&self, progress: Option<ProgressCallback>) -> Result<CheckoutReport> {
+        self.checkout_with(progress, true)
+    }
+
+    /// Like [`Self::checkout`]. Without `uses_intermediate_versions`, a file that waits for content stays as it is.
+    pub fn checkout_with(
+        &self,
+        progress: Option<ProgressCallback>,
+        uses_intermediate_versions: bool,
+    ) -> Result<CheckoutReport> {
+        let locked = self.lock()?;
+        // A view of only some of the live versions is an intermediate version too.
+        let scope = match uses_intermediate_versions {
+            true => ViewScope::Present,
+            false => ViewScope::Complete,
+        };
+        let report = locked.checkout_with(progress, uses_intermediate_versions, scope)?;
+        if let Err(error) = locked.drop_rebuilt_blocks() {
+            tracing::warn!(%error, "cannot drop the blocks that were rebuilt for a remote");
+        }
+        Ok(report)
+    }
+}
+
+impl Locked<'_> {
+    pub(super) fn checkout(&self, progress: Option<ProgressCallback>) -> Result<CheckoutReport> {
+        self.checkout_with(progress, false, ViewScope::Present)
+    }
+
+    fn checkout_with(
+        &self,
+        progress: Option<ProgressCallback>,
+        uses_intermediate_versions: bool,
+        scope: ViewScope,
+    ) -> Result<CheckoutReport> {
+        let workdir = self.workdir;
+        (workdir.repository)
+            .manage_files()
+            .update_views_for(&workdir.create_base_source(), scope)?;
+        let tree = workdir.get_tree()?;
+        let Plan {
+            mut tasks,
+            waiting,
+            mut update,
+            cursor,
+            has_lost_bases,
+            has_withheld_records,
+            mtimes_ns,
+        } = workdir.plan_checkout(&tree)?;
+        // Removals free names and space, and small files should not wait for large ones.
+        sort_keeping_sets(
+            &mut tasks,
+            |task| &task.path,
+            |task| task.size.map(|size| size > MAX_PARALLEL_FILE_BYTES),
+        );
+        let sizes = tasks.iter().filter_map(|task| task.size);
+        let progress = ProgressCounter::new(progress.unwrap_or(&|_| {}), sizes);
+        // A directory with a new marker must not be pruned with its last file.
+        workdir.state.apply(&StateUpdate {
+            directories: std::mem::take(&mut update.directories),
+            ..StateUpdate::default()
+        })?;
+        let mut deletions = DeletionCounter::default();
+        let tasks = tasks.into_iter().map(|task| {
+            let task = workdir.load_task(&tree, task)?;
+            deletions.add_task(&tree, &task).map(|()| task)
+        });
+        let mut report =
+            self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
+        report.waiting.extend(waiting);
+        deletions.store_notice(workdir)?;
+        self.check_out_directories()?;
+
+        if has_lost_bases {
+            update
+                .variables
+                .push((Variable::HasLostBases, Some(Vec::new())));
+        }
+        self.update_timestamps(&mtimes_ns, &mut update);
+        workdir.state.apply(&update)?;
+        if has_withheld_records {
+            workdir.state.apply(&workdir.plan_checkout(&tree)?.update)?;
+        }
+        if report.preserved_count > 0 && !report.waiting.is_empty() {
+            // A waiting file may have the content that was just stored, under its new name.
+            let earlier = std::mem::replace(
+                &mut report,
+                self.checkout_with(None, uses_intermediate_versions, scope)?,
+            );
+            report.written_count += earlier.written_count;
+            report.removed_count += earlier.removed_count;
+        } else if uses_intermediate_versions && !report.waiting.is_empty() && !has_lost_bases {
+            report.written_count += self.check_out_intermediate_versions(&tree, &report.waiting)?;
+        }
+        Ok(report)
+    }
+
+    /// Runs `tasks`, which are no part of a checkout. Removals come first and large files last.
+    pub(super) fn run_tasks(
+        &self,
+        tasks: impl IntoIterator<Item = Task>,
+    ) -> Result<CheckoutReport> {
+        self.run_batches(tasks.into_iter().map(Ok), None, &ProgressCounter::default())
+    }
+
+    /// `cursor` covers every record that will exist afterwards, if any cursor does.
+    fn run_batches(
+        &self,
+        tasks: impl Iterator<Item = Result<Task>>,
+        cursor: Option<&TreeCursor>,
+        progress: &ProgressCounter,
+    ) -> Result<CheckoutReport> {
+        let mut report = CheckoutReport {
+            root: self.workdir.root_path.clone(),
+            ..CheckoutReport::default()
+        };
+        let mut tasks = tasks.peekable();
+        while let Some(first) = tasks.next() {
+            let batch = take_batch(first?, &mut tasks)?;
+            let mut update = StateUpdate::default();
+            match cursor {
+                Some(cursor) => update.cover_records(cursor, false),
+                None => update.variables.push((Variable::RecordCursor, None)),
+            }
+            self.run_batch(&batch, update, progress, &mut report)?;
+        }
+        Ok(report)
+    }
+
+    fn run_batch(
+        &self,
+        tasks: &[Task],
+        mut update: StateUpdate,
+        progress: &ProgressCounter,
+        report: &mut CheckoutReport,
+    ) -> Result<()> {
+        let workdir = self.workdir;
+        let has_blocks = tasks
+            .iter()
+            .filter_map(|task| task.entry.as_ref())
+            .any(|entry| entry.content.get_root().is_some());
+        let blocks = has_blocks
+            .then(|| workdir.repository.get_blocks())
+            .transpose()?;
+        let stager = Stager {
+            blocks: blocks.as_ref(),
+            locked: self,
+            clock_ns: self.read_clock_ns()?,
+            is_syncing: should_sync_separately(
+                tasks.iter().filter(|task| task.entry.is_some()).count(),
+            ),
+            progress,
+        };
+        let space = DiskSpace::measure(&workdir.root_path)
+            .map_err(workdir.describe_io("read the free space of"))?;
+        let mut available_bytes = space.free_bytes.saturating_sub(space.get_reserve_bytes());
+        let mut inspector = Inspector::new(workdir, stager.clock_ns)?;
+        let mut set_errors = workdir.inspect_other_parts(&mut inspector, tasks)?;
+        let mut directories = DirectoryCache::new(&workdir.root);
+        let mut jobs = Vec::new();
+        let mut failures = Vec::new();
+        for task in tasks {
+            let inspected = match task.has_lost_base {
+                true => Err(CheckoutError::UncommittedEdit),
+                false => inspector.inspect_destination(&task.path, task.record.as_deref()),
+            };
+            let inspected = set_errors.remove(&task.path).map_or(inspected, Err);
+            let inspected = match &inspected {
+                Ok(Some(old)) => {
+                    (workdir.find_use(&mut directories, task, old, stager.clock_ns)?)
+                        .map_or(inspected, Err)
+                }
+                _ => inspected,
+            };
+            let required_bytes = task.get_size().saturating_add(FILE_OVERHEAD_BYTES);
+            match (inspected, &task.entry) {
+                (Err(error), _) => failures.push((task, error)),
+                (Ok(None), _) if task.has_moved_base => {
+                    failures.push((task, CheckoutError::UncommittedEdit))
+                }
+                (Ok(None), None) => {
+                    update.records.push((task.path.clone(), None));
+                    update.settled.push(task.path.clone());
+                }
+                (Ok(old), None) => jobs.push((task, old)),
+                (Ok(_), Some(_)) if required_bytes > available_bytes => {
+                    failures.push((task, CheckoutError::DiskFull))
+                }
+                (Ok(old), Some(_)) => {
+                    available_bytes -= required_bytes;
+                    jobs.push((task, old));
+                }
+            }
+        }
+        // Each holds a directory open, which Windows would then not remove.
+        drop((inspector, directories));
+        let replaced = jobs
+            .iter()
+            .filter_map(|(task, old)| old.as_ref().map(|_| *task));
+        let mut preservation = self.preserve_last_copies(&Vec::from_iter(replaced))?;
+        report.preserved_count += preservation.stored_count;
+        jobs.retain(|(task, _)| {
+            let error = preservation.errors.remove(&task.path);
+            error.map(|error| failures.push((task, error))).is_none()
+        });
+        fail_whole_sets(&mut jobs, &mut failures);
+        let mut steps = Vec::new();
+        for (slot, (&(task, old), staged)) in jobs.iter().zip(stager.stage_all(&jobs)?).enumerate()
+        {
+            match staged.map(|new| self.installer.create_step(&task.path, slot, old, new)) {
+                Ok(mut step) => {
+                    step.unread_base = (task.record.as_ref().zip(step.new.as_ref()))
+                        .map(|(old, new)| (&old.base.versions, new.earlier_bases.iter().next()))
+                        .filter(|(base, newest)| *newest != Some(base))
+                        .map(|(base, _)| base.clone());
+                    steps.push((task, step));
+                }
+                Err(error) => failures.push((task, error)),
+            }
+        }
+        fail_whole_sets(&mut steps, &mut failures);
+        sort_keeping_sets(&mut steps, |(task, _)| &task.path, |_| ());
+        let (step_tasks, steps): (Vec<_>, Vec<_>) = steps.into_iter().unzip();
+        if let Some(blocks) = &blocks
+            && failures
+                .iter()
+                .any(|(_, error)| matches!(error, CheckoutError::MissingContent))
+        {
+            blocks.recheck_roots()?;
+        }
+        update.pending.extend(
+            failures
+                .iter()
+                .map(|(task, error)| (task.path.clone(), error.to_reason())),
+        );
+        let outcomes = self
+            .installer
+            .install(steps, stager.is_syncing, stager.clock_ns, update)?;
+        for (task, outcome) in step_tasks.into_iter().zip(outcomes) {
+            match (outcome, &task.entry) {
+                (Ok(()), Some(_)) => report.written_count += 1,
+                (Ok(()), None) => report.removed_count += 1,
+                (Err(error), _) => failures.push((task, error)),
+            }
+        }
+        for (task, error) in failures {
+            if task.entry.is_none() && matches!(error, CheckoutError::UncommittedEdit) {
+                // The edit keeps its record, but the deleted or purged version must not stay on disk.
+                workdir.state.unread_links.remove(&task.path);
+            }
+            report.add_error(task.path.clone(), &error);
+        }
+        Ok(())
+    }
+}
+
+/// A task that passed inspection, with the file that it replaces.
+type Job<'a> = (&'a Task, Option<OldFile>);
+
+/// Writes new files into the staging directory.
+struct Stager<'a> {
+    locked: &'a Locked<'a>,
+    clock_ns: i64,
+    is_syncing: bool,
+    /// `None` if all content is inline, so that the block store need not be opened.
+    blocks: Option<&'a RepositoryBlocks>,
+    progress: &'a ProgressCounter<'a>,
+}
+
+impl Stager<'_> {
+    /// Stages each job's file in the slot of the job's index.
+    fn stage_all(&self, jobs: &[Job]) -> Result<Vec<Result<Option<Record>, CheckoutError>>> {
+        let repository = &self.locked.workdir.repository;
+        let contents = jobs.iter().map(|(task, _)| {
+            task.entry
+                .as_ref()
+                .filter(|entry| !entry.is_view())
+                .map(|entry| repository.manage_files().read_content(entry))
+                .transpose()
+        });
+        let contents = contents.collect::<Result<Vec<_>>>()?;
+        let stage = |slot: usize| match (&jobs[slot].0.entry, &contents[slot]) {
+            (Some(entry), content) => {
+                let (task, old) = jobs[slot];
+                let earlier_bases = self.locked.workdir.derive_earlier_bases(task)?;
+                let staged = self.stage(slot, entry, content.as_ref(), old)?;
+                Ok(staged.map(|record| {
+                    Some(Record {
+                        earlier_bases,
+                        ..record
+                    })
+                }))
+            }
+            _ => Ok(Ok(None)),
+        };
+        // A large file needs the whole pool. So may a view, whose merge waits for threads that use it.
+        let stage_if_small = |(slot, (task, _)): (usize, &Job)| {
+            let is_view = task.entry.as_ref().is_some_and(FileEntry::is_view);
+            (task.get_size() <= MAX_PARALLEL_FILE_BYTES && !is_view)
+                .then(|| stage(slot))
+                .transpose()
+        };
+        let staged = jobs.par_iter().enumerate().map(stage_if_small);
+        let staged = get_thread_pool().install(|| staged.collect::<Result<Vec<_>>>())?;
+        (staged.into_iter().enumerate())
+            .map(|(slot, staged)| staged.map_or_else(|| stage(slot), Ok))
+            .collect()
+    }
+
+    fn stage(
+        &self,
+        slot: usize,
+        entry: &FileEntry,
+        content: Option<&Content>,
+        old: Option<OldFile>,
+    ) -> Result<Result<Record, CheckoutError>> {
+        let name = slot.to_string();
+        let error = match self.write_file(&name, entry, content, old) {
+            Ok(stat) => {
+                let database = self.locked.installer.read_staged_fields(&name, entry.size);
+                return Ok(Ok(Record {
+                    database,
+                    ..Record::new(entry, stat)
+                }));
+            }
+            Err(error) => error,
+        };
+        // The file may not exist, and the staging directory is emptied later in any case.
+        let _ = self.locked.installer.staging.remove_file(&name);
+        Ok(Err(match error {
+            ContentError::Input(error) | ContentError::Output(error) => error.into(),
+            ContentError::MissingBlock { .. } => CheckoutError::MissingContent,
+            ContentError::Storage(_) => return Err(WorkdirError::from(error)),
+            ContentError::InvalidBlock { .. } | ContentError::DigestMismatch { .. } => {
+                CheckoutError::InvalidContent(error.to_string())
+            }
+        }))
+    }
+
+    /// `content` is `None` for a view.
+    fn write_file(
+        &self,
+        name: &str,
+        entry: &FileEntry,
+        content: Option<&Content>,
+        old: Option<OldFile>,
+    ) -> Result<FileStat, ContentError> {
+        let workdir = self.locked.workdir;
+        let file = self
+            .locked
+            .installer
+            .staging
+            .create_file(name, entry.executable)
+            .map_err(ContentError::Output)?;
+        (workdir.root)
+            .inherit_attributes(&entry.path, &file, entry.executable)
+            .map_err(ContentError::Output)?;
+        let mut output = StagedOutput::new(&file, self.progress);
+        let database = old.and_then(|(_, database)| database);
+        match content {
+            None => (workdir.stage_view(entry, database, name, &mut output))
+                .map_err(ContentError::Output)?,
+            Some(Content::Inline(bytes)) => {
+                output.write_all(bytes).map_err(ContentError::Output)?
+            }
+            Some(Content::Blocks(content)) => workdir.stage_blocks(
+                self.blocks.expect("the batch has a file in blocks"),
+                (entry, content),
+                database,
+                name,
+                &mut output,
+            )?,
+        }
+        output.finish().map_err(ContentError::Output)?;
+        // A time that the file system cannot represent is no reason to withhold the file.
+        let _ = set_mtime(&file, entry.mtime_ns).and_then(|()| mark_unread(&file));
+        let synced = if self.is_syncing && !self.locked.installer.is_copied_in_place(name, old) {
+            file.sync_all()
+        } else {
+            Ok(())
+        };
+        synced
+            .and_then(|()| FileStat::read(&file))
+            // The file may have only the changed pages of a database.
+            .map(|stat| FileStat {
+                size: entry.size,
+                ..stat
+            })
+            .map_err(ContentError::Output)
+    }
+}
+
+/// Returns a batch of `first` and as many of `tasks` as fit.
+fn take_batch(
+    first: Task,
+    tasks: &mut Peekable<impl Iterator<Item = Result<Task>>>,
+) -> Result<Vec<Task>> {
+    let (mut total_bytes, is_removal) = (first.get_size(), first.entry.is_none());
+    let mut fits = |task: &Task| {
+        total_bytes = task.get_size().saturating_add(total_bytes);
+        // Removals get their own batch: a write may need the name or the space that they free.
+        total_bytes <= MAX_BATCH_BYTES && task.entry.is_none() == is_removal
+    };
+    let mut batch = vec![first];
+    while let Some(task) = tasks.next_if(|task| {
+        task.as_ref().is_ok_and(|task| {
+            fits(task) && batch.len() < MAX_BATCH_FILES
+                || FileSet::is_shared(&batch[batch.len() - 1].path, &task.path)
+        })
+    }) {
+        batch.push(task?);
+    }
+    // A file set may have small parts after a large one.
+    batch.sort_by_key(|task| task.get_size() > MAX_PARALLEL_FILE_BYTES);
+    Ok(batch)
+}

@@ -1,0 +1,519 @@
+//! Records the working directory's changes as operations.
+
+mod missing_files;
+mod rewrites;
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    sync::OnceLock,
+    time::Duration,
+};
+
+use gannet_content::{Digest, MAX_PARALLEL_FILE_BYTES, get_thread_pool};
+use gannet_core::OperationId;
+use gannet_local::TreeCursor;
+use gannet_model::{Content, ContentRef, Edit, FileSet, MAX_INLINE_BYTES, TreePath};
+use gannet_workdir_rules::EarlierBases;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use super::{
+    Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
+    commit_recovery::{WrittenFile, encode_journal, sync_working_files},
+    examine::{Alternatives, ExaminationResult, Examiner},
+    file_sets::{reconcile_results, sort_keeping_sets},
+    filesystem::DirectoryCache,
+    reach_fault_point,
+    record::Record,
+    renames::RenameSources,
+    scan::Candidate,
+    scope::Scope,
+    state::{StateUpdate, Variable},
+    versions::LiveVersions,
+    walk::{SkipReason, SkippedPath},
+};
+use crate::Result;
+
+/// The memory for edits and inline content, above which a commit becomes several transactions.
+const MAX_BATCH_MEMORY_BYTES: u64 = 32 << 20;
+/// The memory that an edit takes beside its inline content.
+const EDIT_OVERHEAD_BYTES: u64 = 1024;
+/// The file content after which a transaction ends, so that an interrupted commit keeps its progress.
+const MAX_BATCH_CONTENT_BYTES: u64 = 4 << 30;
+/// A commit of this many files also updates the tree index, which would otherwise delay the next command.
+const MIN_INDEXED_COMMIT_FILES: usize = 1000;
+/// The most repeated scans of one commit, so that continuous deletions do not stall it.
+const MAX_DELETION_RESCANS: usize = 3;
+
+/// What a commit records, and how.
+#[derive(Clone, Copy, Default)]
+pub struct CommitOptions<'a> {
+    /// A description for the log.
+    pub message: Option<&'a str>,
+    /// The part of the directory to examine, or `None` for all of it.
+    pub scope: Option<&'a Scope>,
+    /// Confirms the deletion of whatever files are missing.
+    pub allow_mass_deletion: bool,
+    /// Confirms the deletion of the files of the [`super::HeldDeletion`] with this id, and of no others.
+    pub confirmed_deletion: Option<&'a str>,
+    /// A directory that is committed as it is now, although a drive was mounted or unmounted there.
+    pub accepted_mount: Option<&'a TreePath>,
+    /// Whether a sync follows. Files whose versions a restored home has lost then wait for that
+    /// sync, which usually brings the versions back.
+    pub is_before_sync: bool,
+    /// Whether a merge follows. An edit of a conflict copy then leaves the plain file's version as it is.
+    pub is_before_merge: bool,
+    /// If set, a scan that finds further files missing is repeated after this time, so that a recursive
+    /// deletion in progress reaches the mass deletion check whole.
+    pub deletion_rescan_delay: Option<Duration>,
+    /// Whether a modification time that is set seconds after a save belongs to that save, for a
+    /// caller that may have committed between the two steps. Otherwise the time alone is no edit.
+    pub includes_late_timestamps: bool,
+    /// Receives the bytes read.
+    pub progress: Option<ProgressCallback<'a>>,
+}
+
+/// What a commit did. Call [`CommitReport::check`] to learn whether the user must act.
+#[derive(Clone, Debug, Default)]
+pub struct CommitReport {
+    /// The operations written, in order. There are none if nothing changed.
+    pub operation_ids: Vec<OperationId>,
+    /// The number of files added or modified.
+    pub written_count: usize,
+    /// The number of files recorded as deleted.
+    pub deleted_count: usize,
+    /// The number of empty directories added or removed.
+    pub directory_count: usize,
+    /// The files that needed no operation, because the repository already has them.
+    pub adopted_paths: Vec<TreePath>,
+    /// The number of missing files whose deletion awaits confirmation.
+    pub held_deletion_count: usize,
+    /// What was left out.
+    pub skipped: Vec<SkippedPath>,
+}
+
+impl CommitReport {
+    /// Fails if a path could not be read or stored, or a mass deletion awaits confirmation.
+    pub fn check(&self) -> Result<(), WorkdirError> {
+        let mut failed = self
+            .skipped
+            .iter()
+            .filter(|skipped| skipped.reason.is_error());
+        match (failed.next(), self.held_deletion_count) {
+            (Some(first), _) => Err(WorkdirError::NotCommitted {
+                first: first.clone(),
+                count: 1 + failed.count(),
+            }),
+            (None, 0) => Ok(()),
+            (None, count) => Err(WorkdirError::MassDeletion { count }),
+        }
+    }
+
+    /// Returns the paths that were being written, which a later commit should examine again.
+    pub fn list_deferred(&self) -> impl Iterator<Item = &str> {
+        let deferred = self
+            .skipped
+            .iter()
+            .filter(|skipped| skipped.reason == SkipReason::BeingWritten);
+        deferred.map(|skipped| skipped.path.as_str())
+    }
+}
+
+impl Workdir {
+    /// Records the changed files durably. Each version is a state that its file really had: a file
+    /// that is being written is left for a later commit.
+    pub fn commit(&self, options: &CommitOptions) -> Result<CommitReport> {
+        let locked = self.lock()?;
+        if options.scope.is_none_or(Scope::is_all) {
+            // Unlinking changes a file's ctime, which the scan that follows then records.
+            locked.remove_unneeded_links()?;
+        }
+        let mut report = locked.commit(options, true)?;
+        // After a failure the content is fetched instead.
+        let _ = locked.store_adopted_content(&report.adopted_paths);
+        if options.is_before_sync && options.scope.is_none_or(Scope::is_all) {
+            // The commit stands. Whatever this cannot rebuild, such as on a reader, stays wanted from holders.
+            let _ = locked.refill_blocks();
+            if let Ok(replaced) = locked.replace_lost_roots() {
+                report.operation_ids.extend(replaced.operation_ids);
+                report.written_count += replaced.written_count;
+            }
+        }
+        Ok(report)
+    }
+}
+
+impl Locked<'_> {
+    pub(super) fn commit(
+        &self,
+        options: &CommitOptions,
+        includes_deletions: bool,
+    ) -> Result<CommitReport> {
+        self.commit_forcing(options, includes_deletions, BTreeSet::new())
+    }
+
+    /// Like [`Self::commit`], but the files at `forced_paths` get a version even if they are unchanged.
+    pub(super) fn commit_forcing(
+        &self,
+        options: &CommitOptions,
+        includes_deletions: bool,
+        mut forced_paths: BTreeSet<TreePath>,
+    ) -> Result<CommitReport> {
+        let workdir = self.workdir;
+        let lost_bases = workdir.find_lost_bases()?;
+        let is_waiting = !lost_bases.is_empty()
+            && options.is_before_sync
+            && workdir
+                .state
+                .get_variable(Variable::HasLostBases)?
+                .is_none();
+        if !is_waiting {
+            forced_paths.extend(lost_bases.iter().cloned());
+        }
+        let forced_paths = &forced_paths;
+        let run_scan = || {
+            workdir.scan_accepting(
+                options.scope.unwrap_or(&Scope::all()),
+                forced_paths,
+                options.accepted_mount,
+            )
+        };
+        let (mut scan, mut missing_count, mut rescan_count) = (run_scan()?, 0, 0);
+        while let Some(delay) = options.deletion_rescan_delay
+            && scan.missing.len() > missing_count
+            && rescan_count < MAX_DELETION_RESCANS
+        {
+            std::thread::sleep(delay);
+            reach_fault_point()?;
+            (missing_count, rescan_count) = (scan.missing.len(), rescan_count + 1);
+            scan = run_scan()?;
+        }
+        if !includes_deletions {
+            scan.missing.clear();
+        }
+        if let Some(mount_points) = &scan.mount_points {
+            workdir.write_mount_points(mount_points)?;
+        }
+        self.add_set_parts(&mut scan)?;
+        let report = CommitReport {
+            skipped: std::mem::take(&mut scan.skipped),
+            ..CommitReport::default()
+        };
+        if scan.is_empty() {
+            return Ok(report);
+        }
+        // Small files go first, so that notes are saved before a video is read.
+        sort_keeping_sets(
+            &mut scan.candidates,
+            |candidate| &candidate.path,
+            |candidate| candidate.stat.size > MAX_PARALLEL_FILE_BYTES,
+        );
+        let sizes = scan.candidates.iter().map(|candidate| candidate.stat.size);
+        let unmatched_deletions = count_digests(&scan.missing);
+        let mut committer = Committer {
+            examiner: Examiner {
+                workdir,
+                clock_ns: self.read_clock_ns()?,
+                progress: ProgressCounter::new(options.progress.unwrap_or(&|_| {}), sizes),
+                includes_late_timestamps: options.includes_late_timestamps,
+                writer: Mutex::new(None),
+                importer: OnceLock::new(),
+                missing_digests: unmatched_deletions.keys().copied().collect(),
+                rename_sources: RenameSources::new(if scan.candidates.is_empty() {
+                    &[]
+                } else {
+                    &scan.missing
+                }),
+            },
+            options,
+            lost_bases: &lost_bases,
+            forced_paths,
+            versions: LiveVersions::new(workdir.get_tree()?)?,
+            unmatched_deletions,
+            missing_executables: (scan.missing.iter())
+                .filter(|(_, record)| record.executable)
+                .map(|(_, record)| *record.content.get_digest())
+                .collect(),
+            batch: Batch::default(),
+            report,
+        };
+        let mut remaining = scan.candidates.as_slice();
+        while !remaining.is_empty() {
+            committer.write_batch()?;
+            let batch;
+            (batch, remaining) = remaining.split_at(measure_batch(remaining));
+            committer.add_candidates(batch)?;
+        }
+        committer.add_deletions(scan.missing)?;
+        if includes_deletions && committer.report.held_deletion_count == 0 {
+            let (tree, batch) = (&committer.versions.tree, &mut committer.batch);
+            let edits = workdir.derive_marker_edits(
+                tree,
+                scan.directories,
+                &batch.edits,
+                &mut batch.update,
+            )?;
+            batch.edits.extend(edits);
+        }
+        committer.write_batch()?;
+        let batch = &mut committer.batch;
+        batch.edits = workdir.record_omitted_files(scan.omitted, &mut batch.update)?;
+        committer.write_batch()?;
+        let Committer {
+            report,
+            versions,
+            examiner,
+            ..
+        } = committer;
+        drop((versions, examiner, scan.candidates));
+        if report.written_count + report.deleted_count >= MIN_INDEXED_COMMIT_FILES {
+            // The commit is saved, and the next command repeats whatever fails here.
+            let _ = workdir.get_tree().and_then(|tree| self.refresh_plan(&tree));
+        }
+        Ok(report)
+    }
+}
+
+struct Committer<'a> {
+    examiner: Examiner<'a>,
+    options: &'a CommitOptions<'a>,
+    lost_bases: &'a BTreeSet<TreePath>,
+    forced_paths: &'a BTreeSet<TreePath>,
+    /// The tree as it was before the commit.
+    versions: LiveVersions,
+    /// The number of missing files with each content, less the new files with it: a rename is no loss.
+    unmatched_deletions: HashMap<Digest, u64>,
+    /// The contents of the missing executable files, which keep their flag in a rename where modes are not stored.
+    missing_executables: HashSet<Digest>,
+    batch: Batch,
+    report: CommitReport,
+}
+
+/// One transaction's edits, and the state changes that follow it.
+#[derive(Default)]
+struct Batch {
+    edits: Vec<Edit>,
+    /// For each edit that writes a file, in order.
+    files: Vec<WrittenFile>,
+    update: StateUpdate,
+}
+
+impl Committer<'_> {
+    fn add_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
+        let examiner = &self.examiner;
+        let jobs = candidates
+            .iter()
+            .map(|candidate| Ok((candidate, self.list_alternatives(candidate)?)))
+            .collect::<Result<Vec<_>>>()?;
+        let (small, large) = jobs.split_at(
+            jobs.iter()
+                .take_while(|(candidate, _)| candidate.stat.size <= MAX_PARALLEL_FILE_BYTES)
+                .count(),
+        );
+        let create_cache = || DirectoryCache::new(&examiner.workdir.root);
+        let results =
+            (small.par_iter()).map_init(create_cache, |directories, (candidate, alternatives)| {
+                examiner.examine(directories, candidate, alternatives)
+            });
+        let mut results = get_thread_pool().install(|| results.collect::<Result<Vec<_>>>())?;
+        for (candidate, alternatives) in large {
+            results.push(examiner.examine(&mut create_cache(), candidate, alternatives)?);
+        }
+        reconcile_results(examiner, candidates, &mut results)?;
+        for (candidate, result) in candidates.iter().zip(results) {
+            self.add_result(candidate, result)?;
+        }
+        Ok(())
+    }
+
+    fn list_alternatives(&self, candidate: &Candidate) -> Result<Alternatives> {
+        let record = candidate.record.as_ref();
+        // A file that was moved over an equal one needs its own version: that of its source is
+        // being deleted, and another device may have deleted that of its target.
+        let is_move_target = record.is_some_and(|record| {
+            !record.stat.matches_after_rename(&candidate.stat)
+                && self
+                    .unmatched_deletions
+                    .contains_key(record.content.get_digest())
+        });
+        // A live base must be superseded, which takes an operation.
+        let adoptable = match record {
+            Some(record) if self.versions.is_live(&record.base)? => Vec::new(),
+            _ => self
+                .versions
+                .list_unclaimed(&candidate.path, &self.examiner.workdir.state)?,
+        };
+        Ok(Alternatives {
+            adoptable,
+            needs_version: is_move_target || self.forced_paths.contains(&candidate.path),
+        })
+    }
+
+    fn add_result(&mut self, candidate: &Candidate, result: ExaminationResult) -> Result<()> {
+        let path = candidate.path.clone();
+        let batch = &mut self.batch;
+        match result {
+            ExaminationResult::Unchanged(record) => batch.update.records.push((path, Some(record))),
+            ExaminationResult::Adopted(record) => {
+                self.report.adopted_paths.push(path.clone());
+                batch.update.pending.push((path.clone(), None));
+                batch.update.records.push((path, Some(record)));
+            }
+            ExaminationResult::Changed {
+                mut file,
+                digest,
+                stat,
+                database,
+                stale_base,
+            } => {
+                file.executable |=
+                    !candidate.has_modes && self.missing_executables.contains(&digest);
+                if candidate.record.is_none()
+                    && let Some(count) = self.unmatched_deletions.get_mut(&digest)
+                {
+                    *count = count.saturating_sub(1);
+                }
+                let content = match file.content {
+                    Content::Inline(_) => ContentRef::Inline { hash: digest },
+                    Content::Blocks(content) => ContentRef::Blocks(content),
+                };
+                let base = (candidate.record.as_ref()).map(|record| match &stale_base {
+                    Some(stale_base) => stale_base.to_base(&record.base),
+                    None => record.base.clone(),
+                });
+                batch.files.push(WrittenFile {
+                    path: path.clone(),
+                    content,
+                    executable: file.executable,
+                    stat,
+                    database,
+                    earlier_bases: EarlierBases::default(),
+                    stale_base,
+                });
+                batch.edits.push(Edit {
+                    path,
+                    file: Some(file),
+                    base,
+                });
+            }
+            ExaminationResult::Skipped(reason) => self.report.skipped.push(SkippedPath {
+                path: path.to_string(),
+                reason,
+            }),
+            ExaminationResult::Vanished => {}
+        }
+        Ok(())
+    }
+
+    fn write_batch(&mut self) -> Result<()> {
+        if !self.options.is_before_merge {
+            self.add_rewrites()?;
+        }
+        let Batch {
+            edits,
+            files,
+            mut update,
+        } = std::mem::take(&mut self.batch);
+        let workdir = self.examiner.workdir;
+        if edits.is_empty() && update.records.is_empty() {
+            return Ok(workdir.state.apply(&update)?);
+        }
+        if !edits.is_empty() {
+            self.report.written_count += files.len();
+            let marker_count = edits
+                .iter()
+                .filter(|edit| edit.path.is_directory_marker())
+                .count();
+            self.report.directory_count += marker_count;
+            self.report.deleted_count += edits.len() - files.len() - marker_count;
+            let commit = std::thread::scope(|scope| {
+                scope.spawn(|| sync_working_files(workdir, &files, self.examiner.clock_ns));
+                if let Some(importer) = self.examiner.importer.get() {
+                    let roots: HashSet<_> = files
+                        .iter()
+                        .filter_map(|file| file.content.get_root())
+                        .collect();
+                    importer.flush_selected(|root| roots.contains(root))?;
+                }
+                workdir.state.set_variable(
+                    Variable::CommitJournal,
+                    Some(encode_journal(&edits, &files)),
+                )?;
+                reach_fault_point()?;
+                self.examiner.use_writer(|writer| {
+                    Ok(writer.commit(edits, self.options.message.unwrap_or(""))?)
+                })
+            })?;
+            reach_fault_point()?;
+            self.report.operation_ids.extend(commit.operation_ids);
+            let mut bases = commit.bases;
+            for WrittenFile {
+                path,
+                content,
+                executable,
+                stat,
+                database,
+                earlier_bases,
+                stale_base,
+            } in files
+            {
+                let base = bases
+                    .remove(&path)
+                    .expect("a commit returns the base of each file that it wrote");
+                if let Some(stale_base) =
+                    stale_base.filter(|_| FileSet::find(&path).is_none_or(|set| set.is_main(&path)))
+                {
+                    // The versions are saved, so a notice that does not fit the disk fails nothing.
+                    let _ = workdir.add_notice(stale_base.into_notice(&path, &base.versions[0]));
+                }
+                update.records.push((
+                    path,
+                    Some(Record {
+                        base,
+                        content,
+                        executable,
+                        stat,
+                        database,
+                        earlier_bases,
+                    }),
+                ));
+            }
+            update.variables.push((Variable::CommitJournal, None));
+        }
+        update.cover_records(
+            &TreeCursor::from_history(workdir.repository.get_state()?.get_totals().cursor),
+            !self.lost_bases.is_empty(),
+        );
+        Ok(workdir.state.apply(&update)?)
+    }
+}
+
+/// Returns how many of `candidates`, at least one, go into the next transaction.
+fn measure_batch(candidates: &[Candidate]) -> usize {
+    let (mut memory_bytes, mut content_bytes) = (0, 0);
+    let fitting = candidates.iter().take_while(|candidate| {
+        let size = candidate.stat.size;
+        memory_bytes += EDIT_OVERHEAD_BYTES
+            + if size <= MAX_INLINE_BYTES as u64 {
+                size
+            } else {
+                0
+            };
+        content_bytes = size.saturating_add(content_bytes);
+        memory_bytes <= MAX_BATCH_MEMORY_BYTES && content_bytes <= MAX_BATCH_CONTENT_BYTES
+    });
+    let count = fitting.count().max(1);
+    let later_pairs = candidates[count - 1..].windows(2);
+    count
+        + later_pairs
+            .take_while(|pair| FileSet::is_shared(&pair[0].path, &pair[1].path))
+            .count()
+}
+
+fn count_digests(files: &[(TreePath, Record)]) -> HashMap<Digest, u64> {
+    let mut counts = HashMap::new();
+    for (_, record) in files {
+        *counts.entry(*record.content.get_digest()).or_default() += 1;
+    }
+    counts
+}

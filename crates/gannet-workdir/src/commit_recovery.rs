@@ -1,0 +1,161 @@
+//! Keeps a crash during or just after a commit from looking like an edit.
+//!
+//! The operations and the records are in different databases. A journal, written before the
+//! operations and cleared with the records, lists the paths whose records may be behind.
+
+use std::collections::BTreeSet;
+
+use gannet_core::codec::{DecodeError, Reader, Writer};
+use gannet_local::FileEntry;
+use gannet_model::{ContentRef, Edit, TreePath};
+use gannet_workdir_rules::EarlierBases;
+
+use super::{
+    Locked, Workdir,
+    database::VolatileFields,
+    filesystem::{DirectoryCache, FileStat, list_ancestors, split_path, sync_file_system},
+    install::should_sync_separately,
+    record::{Fingerprint, Record, decode_stat, encode_stat},
+    saves::StaleBase,
+    state::{StateUpdate, Variable},
+    versions::{LiveVersions, find_equal_entry},
+};
+use crate::Result;
+
+/// The age at which the kernel has written a change to disk by itself.
+const WRITEBACK_TIME_NS: i64 = 60_000_000_000;
+
+/// A file that a commit writes, whose record lacks only the base.
+pub(super) struct WrittenFile {
+    pub path: TreePath,
+    pub content: ContentRef,
+    pub executable: bool,
+    pub stat: FileStat,
+    pub database: Option<VolatileFields>,
+    pub earlier_bases: EarlierBases,
+    pub stale_base: Option<Box<StaleBase>>,
+}
+
+/// What the journal keeps of a written file: its version's fingerprint, and its metadata.
+type JournalFile = (Fingerprint, FileStat);
+
+impl Locked<'_> {
+    /// Brings the records of an interrupted commit up to date, if its operations were written.
+    pub(super) fn recover_commit(&self) -> Result<()> {
+        let state = &self.workdir.state;
+        let Some(changes) = state.decode_variable(Variable::CommitJournal, decode_journal)? else {
+            return Ok(());
+        };
+        let versions = LiveVersions::new(self.workdir.get_tree()?)?;
+        let records = state.get_records(changes.iter().map(|(path, _)| path.as_str()))?;
+        let mut update = StateUpdate::default();
+        for ((path, file), record) in changes.into_iter().zip(records) {
+            let old_base = record.as_ref().map(|record| &record.base);
+            let record = match file {
+                None if old_base.map_or(Ok(false), |base| versions.is_live(base))? => continue,
+                None => None,
+                // The old base stays live after a stale save, so only the new version shows the commit.
+                Some((fingerprint, stat)) => {
+                    let mut entries = versions.list_unclaimed(&path, state)?;
+                    // A merge since the crash hides the new version among its members.
+                    if entries.iter().any(FileEntry::is_view) {
+                        entries.extend(versions.tree.list_live_entries(&path)?);
+                    }
+                    match find_equal_entry(&entries, &fingerprint, true) {
+                        Some(entry) if !old_base.is_some_and(|base| base.overlaps(&entry.base)) => {
+                            Some(Record::new(entry, stat))
+                        }
+                        _ => continue,
+                    }
+                }
+            };
+            update.records.push((path.clone(), record));
+            update.pending.push((path, None));
+        }
+        update.variables.extend([
+            (Variable::CommitJournal, None),
+            (Variable::RecordCursor, None),
+        ]);
+        Ok(state.apply(&update)?)
+    }
+}
+
+/// Returns the journal of a commit of `edits`, which write `files`.
+pub(super) fn encode_journal(edits: &[Edit], files: &[WrittenFile]) -> Vec<u8> {
+    let deletions = edits
+        .iter()
+        .filter(|edit| edit.file.is_none())
+        .map(|edit| (&edit.path, None));
+    let changes: Vec<_> = files
+        .iter()
+        .map(|file| (&file.path, Some(file)))
+        .chain(deletions)
+        .collect();
+    let mut journal = Vec::new();
+    journal.write_list(&changes, |output, (path, file)| {
+        output.write_bytes(path.as_bytes());
+        output.write_option(*file, |output, file| {
+            Fingerprint {
+                digest: *file.content.get_digest(),
+                executable: file.executable,
+            }
+            .encode(output);
+            encode_stat(output, &file.stat);
+        });
+    });
+    journal
+}
+
+pub(super) fn decode_journal(
+    reader: &mut Reader,
+) -> Result<Vec<(TreePath, Option<JournalFile>)>, DecodeError> {
+    let decode_file = |reader: &mut Reader| {
+        Ok((
+            Fingerprint::decode(reader)?,
+            decode_stat(&reader.read_array()?),
+        ))
+    };
+    reader.read_list("change count", reader.len(), |reader| {
+        Ok((
+            TreePath::decode(reader)?,
+            reader.read_option("file flag", decode_file)?,
+        ))
+    })
+}
+
+/// Makes the recently written `files` durable. Otherwise power loss could truncate or remove one
+/// after its version was saved, and the next commit would publish that as an edit.
+pub(super) fn sync_working_files(workdir: &Workdir, files: &[WrittenFile], clock_ns: i64) {
+    let is_recent = |file: &&WrittenFile| {
+        file.stat == file.stat.to_untrusted()
+            || clock_ns.saturating_sub(file.stat.ctime_ns) < WRITEBACK_TIME_NS
+    };
+    let paths: Vec<_> = files
+        .iter()
+        .filter(is_recent)
+        .map(|file| file.path.as_str())
+        .collect();
+    let parents: BTreeSet<_> = paths
+        .iter()
+        .flat_map(|path| list_ancestors(path))
+        .map(|path| split_path(path).0)
+        .collect();
+    // The versions are safe in the store either way, so a failure does not fail the commit.
+    if !should_sync_separately(paths.len().max(parents.len())) {
+        let _ = sync_file_system(&workdir.root);
+        return;
+    }
+    let mut directories = DirectoryCache::new(&workdir.root);
+    for path in paths {
+        let _ = directories
+            .open_parent(path)
+            .and_then(|(directory, _)| workdir.open_guarded(directory, path))
+            .and_then(|file| gannet_platform::sync_read_only_file(&file));
+    }
+    for parent in parents {
+        let _ = workdir
+            .root
+            .open_descendant(parent)
+            .and_then(|directory| directory.sync());
+    }
+}

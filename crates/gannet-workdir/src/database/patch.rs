@@ -1,0 +1,258 @@
+//! Updates a database by writing only the pages that its new version changes, in one transaction.
+//!
+//! The staging slot then holds those pages, and a second file their indexes. The result is verified
+//! against the version's digest before anything is written.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::{self, Read, Seek, Write},
+    path::PathBuf,
+};
+
+use gannet_content::{ChangedPages, ContentError, read_blocks};
+use gannet_local::{FileEntry, RepositoryBlocks};
+use gannet_model::{BlockContent, ContentRef};
+use gannet_platform::FileExt;
+use rusqlite::Connection;
+
+use super::{
+    Database, Header, ReplacedDatabase, SideFile, convert_error,
+    header::{HEADER_BYTES, JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE},
+    install::convert_busy,
+    open_connection,
+    state::{MAX_PAGE_MEMORY_BYTES, Pages, open_page_table},
+    wal::read_word,
+};
+use crate::{
+    ManageFiles, Workdir, destination::CleanFile, error::CheckoutError, filesystem::split_path,
+    record::Record,
+};
+
+/// SQLite uses the page at this offset for locks, and never stores it.
+const LOCK_PAGE_OFFSET: u64 = 1 << 30;
+
+impl Workdir {
+    /// Writes `content`, which is that of `entry`, to `output`, the staged file `slot`. For an update
+    /// of the database `replaced`, it may write only the changed pages.
+    pub(crate) fn stage_blocks(
+        &self,
+        blocks: &RepositoryBlocks,
+        (entry, content): (&FileEntry, &BlockContent),
+        replaced: Option<ReplacedDatabase>,
+        slot: &str,
+        output: &mut impl Write,
+    ) -> Result<(), ContentError> {
+        if let Some(changes) =
+            replaced.and_then(|replaced| find_changes(blocks, &replaced, content, entry.size))
+        {
+            changes.read_pages(blocks, |_, page| {
+                output.write_all(page).map_err(ContentError::Output)
+            })?;
+            return (self.write_indexes(slot, &changes.indexes)).map_err(ContentError::Output);
+        }
+        // An earlier batch that installed nothing may have left one.
+        if replaced.is_some() {
+            let _ = fs::remove_file(self.get_index_path(slot));
+        }
+        read_blocks(blocks, content, entry.size, output)
+    }
+
+    /// Like [`Self::stage_blocks`], for the view `entry`.
+    pub(crate) fn stage_view(
+        &self,
+        entry: &FileEntry,
+        replaced: Option<ReplacedDatabase>,
+        slot: &str,
+        output: &mut impl Write,
+    ) -> io::Result<()> {
+        let mut view = self
+            .repository
+            .manage_files()
+            .open_view(entry)
+            .map_err(io::Error::other)?;
+        if let Some(replaced) = replaced {
+            if let Some((page_bytes, indexes)) = self.compare_view(entry, view.get_ref(), &replaced)
+            {
+                let mut page = vec![0; page_bytes as usize];
+                for index in &indexes {
+                    (view.get_ref()).read_exact_at(&mut page, index * page_bytes)?;
+                    output.write_all(&page)?;
+                }
+                return self.write_indexes(slot, &indexes);
+            }
+            // An earlier batch that installed nothing may have left one.
+            let _ = fs::remove_file(self.get_index_path(slot));
+        }
+        view.rewind()?;
+        io::copy(&mut view, output).map(drop)
+    }
+
+    /// Like [`find_changes`], with the page size. A view has no piece table, so its file `view` is
+    /// compared with the database.
+    fn compare_view(
+        &self,
+        entry: &FileEntry,
+        view: &File,
+        replaced: &ReplacedDatabase,
+    ) -> Option<(u64, BTreeSet<u64>)> {
+        let (page_bytes, max_bytes) = replaced.get_patch_limits(entry.size)?;
+        let header = Header::read(view).ok()??;
+        // Without the fields, the database's digest cannot be verified before the patch.
+        if replaced.fields.is_none() || !replaced.accepts_patch(&header, entry.size) {
+            return None;
+        }
+        let directory = self.root.open_descendant(split_path(&entry.path).0).ok()?;
+        let database = Database::open(self, &directory, &entry.path, entry.size).ok()??;
+        let compare_pages =
+            |flags| database.visit_state(flags, |state| state.list_changed_pages(view, page_bytes));
+        let mut indexes = database.read_with_flags(compare_pages).ok()??;
+        indexes.push(0);
+        (indexes.len() as u64 * page_bytes <= max_bytes)
+            .then(|| (page_bytes, BTreeSet::from_iter(indexes)))
+    }
+
+    fn write_indexes(&self, slot: &str, indexes: &BTreeSet<u64>) -> io::Result<()> {
+        let bytes = indexes.iter().flat_map(|index| index.to_le_bytes());
+        fs::write(self.get_index_path(slot), Vec::from_iter(bytes))
+    }
+
+    /// Returns whether the staged file `slot` has only the changed pages of a database.
+    pub(crate) fn is_patch(&self, slot: &str) -> bool {
+        self.get_index_path(slot).exists()
+    }
+
+    fn get_index_path(&self, slot: &str) -> PathBuf {
+        self.get_staging_path().join(format!("{slot}.indexes"))
+    }
+
+    pub(super) fn read_patch(&self, slot: &str, page_bytes: u64) -> io::Result<Pages> {
+        let mut file = File::open(self.get_staging_path().join(slot))?;
+        let indexes = fs::read(self.get_index_path(slot))?;
+        let pages = indexes.as_chunks().0.iter().map(|index| {
+            let mut page = vec![0; page_bytes as usize];
+            file.read_exact(&mut page)?;
+            Ok((u64::from_le_bytes(*index) * page_bytes, page))
+        });
+        pages.collect()
+    }
+}
+
+impl Database<'_> {
+    /// Returns whether SQLite can write single pages of the database.
+    pub(super) fn can_patch(&self) -> bool {
+        let is_readable = |flags| {
+            Ok(open_page_table(&open_connection(
+                &self.absolute_path,
+                flags,
+            )?))
+        };
+        (self.get_stat(SideFile::Wal)).is_none_or(|wal| wal.size <= MAX_PAGE_MEMORY_BYTES)
+            && self.read_with_flags(is_readable).unwrap_or(false)
+    }
+
+    /// Commits the patch in `slot` through `connection`, if the database has the version `old` and
+    /// then has that of `new`. After an error nothing has changed.
+    pub(super) fn apply_patch(
+        &self,
+        connection: &Connection,
+        slot: &str,
+        (old, replaced): (&CleanFile, &ReplacedDatabase),
+        new: &Record,
+    ) -> Result<(), CheckoutError> {
+        let execute =
+            |sql| (connection.execute_batch(sql).map_err(convert_error)).map_err(convert_busy);
+        let page_bytes = replaced
+            .writable_page_bytes
+            .ok_or(CheckoutError::UncommittedEdit)?;
+        let mut patch = self.workdir.read_patch(slot, page_bytes)?;
+        // No commit can come between the checks and the writes. Closing the connection rolls back.
+        execute("BEGIN IMMEDIATE")?;
+        let mut state = (self.read_state(connection)?).ok_or(CheckoutError::DatabaseBusy)?;
+        if state.compute_digest(replaced.fields.as_ref())? != old.fingerprint.digest
+            || !self.has_name()
+        {
+            return Err(CheckoutError::UncommittedEdit);
+        }
+        let mut header = [0; HEADER_BYTES];
+        state.read_range(0, &mut header)?;
+        let mut old_page = vec![0; page_bytes as usize];
+        let mut unchanged_offsets = Vec::new();
+        for (offset, page) in patch.range(1..state.get_size()) {
+            state.read_range(*offset, &mut old_page)?;
+            unchanged_offsets.extend((old_page == *page).then_some(*offset));
+        }
+        unchanged_offsets
+            .iter()
+            .for_each(|offset| _ = patch.remove(offset));
+        state.apply_patch(patch.clone(), new.stat.size);
+        if state.compute_digest(None)? != *new.content.get_digest() {
+            let reason = "its content does not match its stated digest";
+            return Err(CheckoutError::InvalidContent(reason.into()));
+        }
+        // Connections keep their journal mode, and read the schema again. The commit advances the counters.
+        let first_page = patch.get_mut(&0).expect("a patch has the first page");
+        for range in [JOURNAL_MODE_RANGE, 24..28, 92..96] {
+            first_page[range.clone()].copy_from_slice(&header[range]);
+        }
+        first_page[28..32].copy_from_slice(&((new.stat.size / page_bytes) as u32).to_be_bytes());
+        let cookie = read_word(&header, SCHEMA_COOKIE_RANGE.start).wrapping_add(1);
+        first_page[SCHEMA_COOKIE_RANGE].copy_from_slice(&cookie.to_be_bytes());
+        patch.remove(&LOCK_PAGE_OFFSET);
+        let write_pages = || {
+            let mut insert =
+                connection.prepare("INSERT INTO temp.pages (pgno, data) VALUES (?, ?)")?;
+            // The first page goes last, since it describes the others.
+            let mut pages = patch.iter().rev();
+            pages.try_for_each(|(offset, page)| {
+                insert
+                    .execute(((offset / page_bytes) as i64 + 1, page))
+                    .map(drop)
+            })
+        };
+        write_pages().map_err(convert_error).map_err(convert_busy)?;
+        execute("COMMIT")
+    }
+}
+
+impl ReplacedDatabase {
+    /// Returns the page size and the most bytes of a patch, if one can extend the database to `size` bytes.
+    fn get_patch_limits(&self, size: u64) -> Option<(u64, u64)> {
+        let ((_, old_size), page_bytes) = (self.patchable_version?, self.writable_page_bytes?);
+        (size >= old_size && size.is_multiple_of(page_bytes))
+            .then_some((page_bytes, MAX_PAGE_MEMORY_BYTES.min(size / 2)))
+    }
+
+    /// Returns whether a patch can give the database the content that has `header` and `size` bytes.
+    fn accepts_patch(&self, header: &Header, size: u64) -> bool {
+        // With auto-vacuum, the commit could move pages into the free ones.
+        header.is_valid_for(size)
+            && self.writable_page_bytes == Some(header.get_page_bytes())
+            && (!self.has_auto_vacuum || read_word(&header.0, 36) == 0)
+    }
+}
+
+/// Returns the pages to write, with the first, unless copying all of `new` is necessary or about as cheap.
+fn find_changes(
+    blocks: &RepositoryBlocks,
+    replaced: &ReplacedDatabase,
+    new: &BlockContent,
+    size: u64,
+) -> Option<ChangedPages> {
+    let (ContentRef::Blocks(old), old_size) = replaced.patchable_version? else {
+        return None;
+    };
+    let (page_bytes, max_bytes) = replaced.get_patch_limits(size)?;
+    // Whatever fails here fails again, and is reported, when all of it is read.
+    let mut changes =
+        ChangedPages::find(blocks, (&old, old_size), (new, size), page_bytes, max_bytes).ok()??;
+    let (mut indexes, mut header) = (std::mem::replace(&mut changes.indexes, [0].into()), None);
+    changes
+        .read_pages(blocks, |_, page| {
+            header = Header::parse(page);
+            Ok(())
+        })
+        .ok()?;
+    changes.indexes.append(&mut indexes);
+    replaced.accepts_patch(&header?, size).then_some(changes)
+}

@@ -1,0 +1,564 @@
+//! Reads one changed file for a commit, and decides whether what was read is consistent.
+
+pub(super) mod growing;
+
+use std::{
+    collections::HashSet,
+    fs::File,
+    io::{self, Read, Seek},
+    sync::OnceLock,
+};
+
+use gannet_content::{ContentError, Digest, MAX_UNCHUNKED_BYTES, PreviousVersion, compute_digest};
+use gannet_local::{FileEntry, Importer, LocalError, RepositoryWriter};
+use gannet_model::{BlockContent, Content, ContentRef, FileData, MAX_INLINE_BYTES};
+use parking_lot::Mutex;
+
+use super::{
+    ProgressCounter, Workdir,
+    database::{self, Database, Header, Snapshot, VolatileFields},
+    filesystem::{DirectoryCache, FileStat, has_writer, is_absent},
+    record::{Fingerprint, Record},
+    renames::RenameSources,
+    saves::{SavedFile, StaleBase},
+    scan::Candidate,
+    versions::find_equal_entry,
+    walk::SkipReason,
+};
+use crate::{ManageFiles, Result, WorkdirError};
+
+/// A file that a process has open for writing is deferred until it has not changed for this long.
+const SETTLING_TIME_NS: i64 = 2_000_000_000;
+/// How long after a save a program may still set its modification time.
+const LATE_TIMESTAMP_WINDOW_NS: u64 = 10_000_000_000;
+/// A modification time further from the change time than this was set explicitly.
+const MIN_EXPLICIT_TIME_OFFSET_NS: u64 = 100_000_000;
+
+/// What a commit does with one [`Candidate`].
+pub(super) enum ExaminationResult {
+    /// Only the metadata changed.
+    Unchanged(Record),
+    /// The tree already has this content at this path.
+    Adopted(Record),
+    /// The file is a new version.
+    Changed {
+        file: FileData,
+        digest: Digest,
+        stat: FileStat,
+        database: Option<VolatileFields>,
+        /// Present if it was saved from a buffer that predates its record's version.
+        stale_base: Option<Box<StaleBase>>,
+    },
+    Skipped(SkipReason),
+    /// The file disappeared after the scan. The next scan decides what that means.
+    Vanished,
+}
+
+/// What the tree and the history say about a [`Candidate`].
+pub(super) struct Alternatives {
+    /// The versions that the file may adopt if it has their content.
+    pub adoptable: Vec<FileEntry>,
+    /// Whether the file must be committed even if it is unchanged.
+    pub needs_version: bool,
+}
+
+/// Reads the files of one commit. It may be shared between threads.
+pub(super) struct Examiner<'a> {
+    pub workdir: &'a Workdir,
+    pub clock_ns: i64,
+    /// See [`super::CommitOptions::includes_late_timestamps`].
+    pub includes_late_timestamps: bool,
+    pub progress: ProgressCounter<'a>,
+    /// Taken at the first real change, so that a reader, or a sync with no edit, needs no key.
+    pub writer: Mutex<Option<RepositoryWriter>>,
+    pub importer: OnceLock<Importer>,
+    pub rename_sources: RenameSources,
+    /// The contents of the tracked files that are missing.
+    pub missing_digests: HashSet<Digest>,
+}
+
+/// The bytes of one version: the first `stat.size` of `file`.
+#[derive(Clone, Copy)]
+struct Source<'a> {
+    file: &'a File,
+    /// The metadata to record.
+    stat: FileStat,
+    /// Whether reading fails as soon as `file` has other metadata than `stat`.
+    requires_stat: bool,
+}
+
+enum Failure {
+    Read(io::Error),
+    Unstable,
+    Fatal(WorkdirError),
+}
+
+impl Examiner<'_> {
+    pub fn examine(
+        &self,
+        directories: &mut DirectoryCache,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Result<ExaminationResult> {
+        match self.read_consistently(directories, candidate, alternatives) {
+            Ok(result) => Ok(result),
+            Err(Failure::Unstable) => Ok(ExaminationResult::Skipped(SkipReason::BeingWritten)),
+            Err(Failure::Read(error)) if is_absent(&error) => Ok(ExaminationResult::Vanished),
+            Err(Failure::Read(error)) if error.kind() == io::ErrorKind::StorageFull => Ok(
+                ExaminationResult::Skipped(SkipReason::OutOfSpace(error.to_string())),
+            ),
+            Err(Failure::Read(error)) => Ok(ExaminationResult::Skipped(SkipReason::Unreadable(
+                error.to_string(),
+            ))),
+            Err(Failure::Fatal(WorkdirError::Local(LocalError::Content(
+                ContentError::Storage(error),
+            )))) if error.is_out_of_space() => Ok(ExaminationResult::Skipped(
+                SkipReason::OutOfSpace(error.to_string()),
+            )),
+            Err(Failure::Fatal(error)) => Err(error),
+        }
+    }
+
+    /// Runs `action` with the repository's writer, which stays locked until the commit ends.
+    pub fn use_writer<T>(
+        &self,
+        action: impl FnOnce(&mut RepositoryWriter) -> Result<T>,
+    ) -> Result<T> {
+        let mut slot = self.writer.lock();
+        let writer = slot
+            .take()
+            .map_or_else(|| self.workdir.repository.lock(), Ok)?;
+        action(slot.insert(writer))
+    }
+
+    fn read_consistently(
+        &self,
+        directories: &mut DirectoryCache,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Result<ExaminationResult, Failure> {
+        let (directory, name) = directories.open_parent(&candidate.path)?;
+        // Asked first, since reading the file may change its access time.
+        let is_unread = candidate.record.as_ref().is_some_and(|record| {
+            !record.earlier_bases.is_empty()
+                && (self.workdir.open_guarded(directory, &candidate.path)).is_ok_and(|file| {
+                    self.workdir
+                        .was_never_read(&candidate.path, &file, &record.stat)
+                })
+        });
+        if let Some(database) = Database::open(
+            self.workdir,
+            directory,
+            &candidate.path,
+            candidate.stat.size,
+        )? {
+            let mut result = database.read_snapshot(self.clock_ns, |snapshot| {
+                let file = snapshot.file;
+                let result = self.read_database(snapshot, candidate, alternatives)?;
+                self.add_stale_base(result, file, candidate, is_unread)
+            })??;
+            if let ExaminationResult::Unchanged(record) | ExaminationResult::Adopted(record) =
+                &mut result
+            {
+                database.align_header(record);
+            }
+            return Ok(result);
+        }
+        let (file, stat) = directory.open_file(name)?;
+        if stat.size != candidate.stat.size && Header::read(&file)?.is_some() {
+            // It became a database after the scan.
+            return Err(Failure::Unstable);
+        }
+        let result = match self.read_whole_file(&file, stat, candidate, alternatives, is_unread) {
+            Err(Failure::Unstable) => self.read_prefix(&file, candidate, alternatives)?,
+            result => return result,
+        };
+        self.add_stale_base(result, &file, candidate, is_unread)
+    }
+
+    /// Adds to `result`, which was read from `file`, the base that it came from.
+    fn add_stale_base(
+        &self,
+        mut result: ExaminationResult,
+        file: &File,
+        candidate: &Candidate,
+        is_update_unread: bool,
+    ) -> Result<ExaminationResult, Failure> {
+        if let ExaminationResult::Changed {
+            digest,
+            stat,
+            stale_base,
+            ..
+        } = &mut result
+            && let Some(record) = &candidate.record
+        {
+            let saved = SavedFile {
+                file,
+                size: stat.size,
+                digest,
+                record,
+                is_update_unread,
+                has_missing_source: self.missing_digests.contains(digest),
+            };
+            *stale_base = self.workdir.find_stale_base(&saved)?.map(Box::new);
+        }
+        Ok(result)
+    }
+
+    fn read_whole_file(
+        &self,
+        mut file: &File,
+        stat: FileStat,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+        is_update_unread: bool,
+    ) -> Result<ExaminationResult, Failure> {
+        if stat.ctime_ns.abs_diff(self.clock_ns.max(stat.ctime_ns)) < SETTLING_TIME_NS as u64
+            && has_writer(file)
+        {
+            return Err(Failure::Unstable);
+        }
+        let source = Source {
+            file,
+            stat,
+            requires_stat: true,
+        };
+        let (result, digest) = self.read_source(source, candidate, alternatives)?;
+        let result = self.add_stale_base(result, file, candidate, is_update_unread)?;
+        if stat.is_racy(self.clock_ns) {
+            // A write in the same clock tick would not show in the metadata.
+            file.rewind()?;
+            if Fingerprint::compute(file, &stat)?.digest != digest {
+                return Err(Failure::Unstable);
+            }
+        }
+        match FileStat::read(file)? == stat {
+            true => Ok(result),
+            false => Err(Failure::Unstable),
+        }
+    }
+
+    fn read_database(
+        &self,
+        Snapshot { file, stat }: Snapshot,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Result<ExaminationResult, Failure> {
+        let workdir = self.workdir;
+        let record_fields = (candidate.record.iter())
+            .filter(|record| record.stat.size == stat.size)
+            .filter_map(|record| workdir.find_volatile_fields(record));
+        let entry_fields = (alternatives.adoptable.iter())
+            .filter(|entry| entry.size == stat.size)
+            .filter_map(|entry| workdir.repository.manage_files().read_content(entry).ok())
+            .filter_map(|content| workdir.read_volatile_fields(&content, stat.size));
+        for fields in record_fields.chain(entry_fields) {
+            let digest = database::compute_digest(file, Some(&fields))?;
+            if let Some(result) = self.match_existing(digest, stat, candidate, alternatives) {
+                self.progress.add_bytes(stat.size);
+                return Ok(result.with_database(Some(fields)));
+            }
+        }
+        let fields = Header::read(file)?.map(|header| header.get_volatile_fields());
+        let source = Source {
+            file,
+            stat,
+            requires_stat: false,
+        };
+        let (result, _) = self.read_source(source, candidate, alternatives)?;
+        Ok(result.with_database(fields))
+    }
+
+    fn read_source(
+        &self,
+        mut source: Source,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Result<(ExaminationResult, Digest), Failure> {
+        source.file.rewind()?;
+        match source.stat.size <= MAX_UNCHUNKED_BYTES as u64 {
+            true => self.read_small_file(source, candidate, alternatives),
+            false => self.read_large_file(source, candidate, alternatives),
+        }
+    }
+
+    fn read_small_file(
+        &self,
+        Source { file, stat, .. }: Source,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Result<(ExaminationResult, Digest), Failure> {
+        let mut bytes = Vec::with_capacity(stat.size as usize);
+        if file.take(stat.size).read_to_end(&mut bytes)? as u64 != stat.size {
+            return Err(Failure::Unstable);
+        }
+        self.progress.add_bytes(stat.size);
+        let digest = compute_digest(&bytes);
+        if let Some(result) = self.match_existing(digest, stat, candidate, alternatives) {
+            return Ok((result, digest));
+        }
+        let content = if bytes.len() <= MAX_INLINE_BYTES {
+            Content::Inline(bytes.into())
+        } else if let Some(content) = self.find_stored_content(stat.size, &digest)? {
+            Content::Blocks(content)
+        } else {
+            let previous = self.load_previous(candidate, file)?;
+            let writer = self.get_importer()?.get_writer();
+            Content::Blocks(writer.write_small_file(&bytes, &digest, &previous)?)
+        };
+        Ok((
+            self.describe_change(content, digest, stat, candidate),
+            digest,
+        ))
+    }
+
+    fn read_large_file(
+        &self,
+        source @ Source { mut file, stat, .. }: Source,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Result<(ExaminationResult, Digest), Failure> {
+        let record = candidate.record.as_ref();
+        // Hashing alone is several times faster than storing, so it goes first if it may suffice.
+        if record.is_some_and(|record| record.stat.size == stat.size)
+            || alternatives
+                .adoptable
+                .iter()
+                .any(|entry| entry.size == stat.size)
+            || self
+                .workdir
+                .state
+                .has_content_of_size(stat.size)
+                .map_err(WorkdirError::from)?
+        {
+            let digest = compute_prefix_digest(file, stat.size)?;
+            let result = match self.match_existing(digest, stat, candidate, alternatives) {
+                None => (self.find_stored_content(stat.size, &digest)?).map(|content| {
+                    self.describe_change(Content::Blocks(content), digest, stat, candidate)
+                }),
+                result => result,
+            };
+            if let Some(result) = result {
+                self.progress.add_bytes(stat.size);
+                return Ok((result, digest));
+            }
+        }
+        let previous = self.load_previous(candidate, file)?;
+        file.rewind()?;
+        let mut input = StableInput {
+            source,
+            progress: &self.progress,
+            remaining_bytes: stat.size,
+        };
+        let (content, _) = self
+            .get_importer()?
+            .get_writer()
+            .write_blocks(&mut input, &previous)?;
+        Ok((
+            self.describe_change(Content::Blocks(content), content.digest, stat, candidate),
+            content.digest,
+        ))
+    }
+
+    fn match_existing(
+        &self,
+        digest: Digest,
+        stat: FileStat,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Option<ExaminationResult> {
+        let fingerprint = Fingerprint {
+            digest,
+            executable: stat.executable,
+        };
+        let has_late_timestamp = self.includes_late_timestamps
+            && stat.mtime_ns.abs_diff(stat.ctime_ns) > MIN_EXPLICIT_TIME_OFFSET_NS
+            && candidate.record.as_ref().is_some_and(|record| {
+                record.stat.mtime_ns != stat.mtime_ns
+                    && record.stat.mtime_ns.abs_diff(stat.ctime_ns) < LATE_TIMESTAMP_WINDOW_NS
+            });
+        let stat = stat.to_cached(self.clock_ns);
+        match &candidate.record {
+            Some(record)
+                if record.get_fingerprint() == fingerprint
+                    && !alternatives.needs_version
+                    && !(has_late_timestamp && alternatives.adoptable.is_empty()) =>
+            {
+                Some(ExaminationResult::Unchanged(Record {
+                    stat,
+                    ..record.clone()
+                }))
+            }
+            _ => find_equal_entry(&alternatives.adoptable, &fingerprint, candidate.has_modes)
+                .map(|entry| ExaminationResult::Adopted(Record::new(entry, stat))),
+        }
+    }
+
+    fn describe_change(
+        &self,
+        content: Content,
+        digest: Digest,
+        stat: FileStat,
+        candidate: &Candidate,
+    ) -> ExaminationResult {
+        let executable = match &candidate.record {
+            Some(record) if record.stat.executable == stat.executable => record.executable,
+            _ => stat.executable && candidate.has_modes,
+        };
+        ExaminationResult::Changed {
+            file: FileData {
+                content,
+                size: stat.size,
+                mtime_ns: stat.mtime_ns,
+                executable,
+            },
+            digest,
+            stat: stat.to_cached(self.clock_ns),
+            database: None,
+            stale_base: None,
+        }
+    }
+
+    /// Returns the blocks of an earlier file with the same content, from any key epoch.
+    fn find_stored_content(&self, size: u64, digest: &Digest) -> Result<Option<BlockContent>> {
+        match self.workdir.state.find_content(size, digest)? {
+            Some(content)
+                if self
+                    .workdir
+                    .repository
+                    .is_content_complete(&ContentRef::Blocks(content))? =>
+            {
+                Ok(Some(content))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Loads the version that `file` was edited from, and may change the offset of `file`.
+    fn load_previous(&self, candidate: &Candidate, file: &File) -> Result<PreviousVersion<'_>> {
+        let (importer, repository) = (self.get_importer()?, &self.workdir.repository);
+        let version = (candidate.record.as_ref()).map(|record| (&record.content, record.stat.size));
+        // On a compacted device, a file that has only grown still holds its previous version.
+        if let Some((content @ ContentRef::Blocks(blocks), size)) = version
+            && !repository.is_content_complete(content)?
+        {
+            repository.rebuild_content(blocks, size, file)?;
+        }
+        let find_source = || {
+            self.rename_sources.find_source(
+                importer.get_source(),
+                (&candidate.path, file),
+                candidate.stat.size,
+            )
+        };
+        let base = (candidate.record.as_ref()).map(|record| {
+            repository.manage_files().select_delta_base(
+                &record.base,
+                record.content,
+                record.stat.size,
+            )
+        });
+        let version = base.as_ref().map(|(content, size)| (content, *size));
+        Ok(importer.load_previous(version.or_else(find_source))?)
+    }
+
+    pub fn get_importer(&self) -> Result<&Importer> {
+        match self.importer.get() {
+            Some(importer) => Ok(importer),
+            None => self.use_writer(|writer| match self.importer.get() {
+                Some(importer) => Ok(importer),
+                None => {
+                    let importer =
+                        Importer::new(&self.workdir.repository, &writer.get_epoch_key()?)?;
+                    Ok(self.importer.get_or_init(|| importer))
+                }
+            }),
+        }
+    }
+}
+
+impl ExaminationResult {
+    fn with_database(mut self, fields: Option<VolatileFields>) -> Self {
+        match &mut self {
+            Self::Unchanged(record) | Self::Adopted(record) => record.database = fields,
+            Self::Changed { database, .. } => *database = fields,
+            Self::Skipped(_) | Self::Vanished => {}
+        }
+        self
+    }
+}
+
+/// Returns the metadata of the file of `candidate` if it still has the content of its record.
+pub(super) fn find_unchanged_stat(
+    workdir: &Workdir,
+    directories: &mut DirectoryCache,
+    candidate: &Candidate,
+) -> Option<FileStat> {
+    let (record, size) = (candidate.record.as_ref()?, candidate.stat.size);
+    let (directory, name) = directories.open_parent(&candidate.path).ok()?;
+    if let Some(database) = Database::open(workdir, directory, &candidate.path, size).ok()? {
+        // Only a commit may trust the metadata again, since it also aligns the header.
+        return (database.find_unchanged_stat(record).ok()?).map(FileStat::to_untrusted);
+    }
+    if size != record.stat.size {
+        return None;
+    }
+    let (file, stat) = directory.open_file(name).ok()?;
+    (Fingerprint::compute(&file, &stat).ok()? == record.get_fingerprint()).then_some(stat)
+}
+
+/// Returns the digest of the first `length` bytes of `file`.
+pub(super) fn compute_prefix_digest(mut file: &File, length: u64) -> io::Result<Digest> {
+    file.rewind()?;
+    let mut hasher = blake3::Hasher::new();
+    Ok(hasher.update_reader(file.take(length))?.finalize().into())
+}
+
+/// Yields exactly the bytes of a [`Source`], and fails as soon as they are known to have changed.
+struct StableInput<'a> {
+    source: Source<'a>,
+    progress: &'a ProgressCounter<'a>,
+    remaining_bytes: u64,
+}
+
+impl Read for StableInput<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Source {
+            file,
+            stat,
+            requires_stat,
+        } = self.source;
+        let length = file.take(self.remaining_bytes).read(buffer)?;
+        let is_short = length == 0 && self.remaining_bytes > 0 && !buffer.is_empty();
+        if is_short || requires_stat && FileStat::read(file)? != stat {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.remaining_bytes -= length as u64;
+        self.progress.add_bytes(length as u64);
+        Ok(length)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::WouldBlock => Self::Unstable,
+            _ => Self::Read(error),
+        }
+    }
+}
+
+impl From<WorkdirError> for Failure {
+    fn from(error: WorkdirError) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+impl From<ContentError> for Failure {
+    fn from(error: ContentError) -> Self {
+        match error {
+            ContentError::Input(error) => error.into(),
+            error => Self::Fatal(error.into()),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Commits a prefix of a file that a process keeps appending to, such as an instrument's log.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek, SeekFrom},
+    time::{Duration, Instant},
+};
+
+use gannet_content::Digest;
+use gannet_core::codec::{DecodeError, Reader, Writer};
+use gannet_model::FileSet;
+use parking_lot::Mutex;
+
+use super::{Alternatives, ExaminationResult, Examiner, Failure, Source, compute_prefix_digest};
+use crate::{
+    WorkdirError,
+    filesystem::{FileStat, has_writer},
+    scan::Candidate,
+    state::Variable,
+    text::is_text_file,
+};
+
+/// The extensions of formats with a trailer or a length in the header, of which a prefix cannot be opened.
+const WHOLE_FILE_EXTENSIONS: [&str; 34] = [
+    "7z", "docx", "geojson", "gml", "gpkg", "gpx", "h5", "heic", "html", "ipynb", "jpeg", "jpg",
+    "json", "kml", "kmz", "las", "laz", "m4a", "mov", "mp4", "nc", "ods", "odt", "parquet", "pdf",
+    "png", "pptx", "qgz", "svg", "tif", "tiff", "xlsx", "xml", "zip",
+];
+/// How far from the end of a text the last line break is looked for.
+const MAX_LINE_BYTES: u64 = 1 << 20;
+/// How long a file that does not extend its last version must have only grown.
+const MIN_OBSERVATION_NS: u64 = 5_000_000_000;
+/// A file that grows faster is taken for a copy in progress, until [`MAX_COPY_NS`] has passed.
+const MAX_LOG_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_COPY_NS: u64 = 600_000_000_000;
+/// How long a commit waits for a writer that may be about to close the file.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_OBSERVATIONS: usize = 1024;
+
+/// What an earlier commit saw of a file that was being written.
+#[derive(Clone, Copy)]
+pub struct Observation {
+    inode: u64,
+    clock_ns: i64,
+    size: u64,
+    digest: Digest,
+}
+
+impl Examiner<'_> {
+    /// Reads `file`, which is being written, up to its current size or its last complete line.
+    /// Fails with [`Failure::Unstable`] unless the writer only appends.
+    pub(super) fn read_prefix(
+        &self,
+        file: &File,
+        candidate: &Candidate,
+        alternatives: &Alternatives,
+    ) -> Result<ExaminationResult, Failure> {
+        let extension = candidate.path.rsplit_once('.').unwrap_or_default().1;
+        let is_set_part = FileSet::find(&candidate.path).is_some_and(|set| {
+            (set.list_main_paths().iter()).any(|path| self.workdir.root_path.join(&**path).exists())
+        });
+        if is_set_part || WHOLE_FILE_EXTENSIONS.contains(&extension.to_lowercase().as_str()) {
+            return Err(Failure::Unstable);
+        }
+        let stat = match candidate.record.is_some() && is_text_file(file)? {
+            true => FileStat::read(file)?,
+            false => read_stat_when_closed(file)?,
+        };
+        // Decided after `stat`, because a binary file counts as text while it is empty.
+        let line_end = match is_text_file(file)? {
+            true => find_last_line_end(file, stat.size)?,
+            false => None,
+        };
+        let size = line_end.unwrap_or(stat.size);
+        let is_appended = match candidate
+            .record
+            .as_ref()
+            .filter(|record| record.stat.size > 0)
+        {
+            Some(record) if record.is_prefix_of(file)? => size > record.stat.size,
+            None if line_end.is_some() => true,
+            // A log that started again looks like a save in progress at first.
+            _ => self.has_only_grown(file, &stat)?,
+        };
+        if !is_appended {
+            return Err(Failure::Unstable);
+        }
+        let source = Source {
+            file,
+            stat: FileStat {
+                size,
+                ..stat.to_untrusted()
+            },
+            requires_stat: false,
+        };
+        let (result, digest) = self.read_source(source, candidate, alternatives)?;
+        match compute_prefix_digest(file, size)? == digest {
+            true => Ok(result),
+            false => Err(Failure::Unstable),
+        }
+    }
+
+    /// Returns whether `file` has grown like a log since an earlier commit observed it. If it has
+    /// changed otherwise, or was never observed, this starts an observation.
+    fn has_only_grown(&self, file: &File, stat: &FileStat) -> Result<bool, Failure> {
+        static UPDATE_LOCK: Mutex<()> = Mutex::new(());
+        let state = &self.workdir.state;
+        let load = || -> Result<_, WorkdirError> {
+            let observations =
+                state.decode_variable(Variable::GrowingFiles, decode_observations)?;
+            Ok(observations.unwrap_or_default())
+        };
+        if let Some(earlier) = load()?.iter().find(|earlier| earlier.inode == stat.inode)
+            && (1..=stat.size).contains(&earlier.size)
+        {
+            let elapsed_ns = self.clock_ns.abs_diff(earlier.clock_ns);
+            let max_growth_bytes = match elapsed_ns {
+                ..MIN_OBSERVATION_NS => 0,
+                MAX_COPY_NS.. => u64::MAX,
+                _ => elapsed_ns / 1_000_000_000 * MAX_LOG_BYTES_PER_SECOND,
+            };
+            if !(1..=max_growth_bytes).contains(&(stat.size - earlier.size)) {
+                return Ok(false);
+            }
+            if compute_prefix_digest(file, earlier.size)? == earlier.digest {
+                return Ok(true);
+            }
+        }
+        let observation = Observation {
+            inode: stat.inode,
+            clock_ns: self.clock_ns,
+            size: stat.size,
+            digest: compute_prefix_digest(file, stat.size)?,
+        };
+        let _guard = UPDATE_LOCK.lock();
+        let mut observations = load()?;
+        observations.retain(|earlier| earlier.inode != stat.inode);
+        observations.insert(0, observation);
+        observations.truncate(MAX_OBSERVATIONS);
+        let mut bytes = Vec::new();
+        bytes.write_list(&observations, |output, observation| {
+            output.write_varint(observation.inode);
+            output.write_varint(observation.clock_ns as u64);
+            output.write_varint(observation.size);
+            output.write_raw(&observation.digest);
+        });
+        (state.set_variable(Variable::GrowingFiles, Some(bytes))).map_err(WorkdirError::from)?;
+        Ok(false)
+    }
+}
+
+pub fn decode_observations(reader: &mut Reader) -> Result<Vec<Observation>, DecodeError> {
+    reader.read_list("observation count", MAX_OBSERVATIONS, |reader| {
+        Ok(Observation {
+            inode: reader.read_varint()?,
+            clock_ns: reader.read_varint()? as i64,
+            size: reader.read_varint()?,
+            digest: reader.read_array()?,
+        })
+    })
+}
+
+/// Returns the metadata of `file` at a moment without a writer, which is a record boundary if the
+/// writer opens it for each record. After [`CLOSE_TIMEOUT`] it returns the current metadata.
+fn read_stat_when_closed(file: &File) -> io::Result<FileStat> {
+    let start = Instant::now();
+    loop {
+        let stat = FileStat::read(file)?;
+        if !has_writer(file) && FileStat::read(file)? == stat || start.elapsed() >= CLOSE_TIMEOUT {
+            return Ok(stat);
+        }
+        std::thread::sleep(CLOSE_POLL_INTERVAL);
+    }
+}
+
+/// Returns the offset after the last line break in the first `size` bytes of `file`.
+fn find_last_line_end(mut file: &File, size: u64) -> io::Result<Option<u64>> {
+    let start = file.seek(SeekFrom::Start(size.saturating_sub(MAX_LINE_BYTES)))?;
+    let mut tail = Vec::new();
+    file.take(size - start).read_to_end(&mut tail)?;
+    let find_last = |expected| tail.iter().rposition(|byte| *byte == expected);
+    let index = find_last(b'\n').or_else(|| find_last(b'\r'));
+    Ok(index.map(|index| start + index as u64 + 1))
+}

@@ -1,0 +1,156 @@
+//! Commits all parts of a set, or none.
+
+use std::collections::{BTreeSet, HashSet};
+
+use gannet_model::{FileSet, TreePath};
+
+use super::shapefile;
+use crate::{
+    Locked, Result, SkipReason, SkippedPath,
+    examine::{Alternatives, ExaminationResult, Examiner},
+    filesystem::{DirectoryCache, FileStat, Node, has_writer, split_path},
+    scan::{Candidate, Scan},
+};
+
+/// A set that looks partly written is committed as it is once it is closed and has not changed for this long.
+const INCONSISTENT_SET_TIMEOUT_NS: i64 = 30_000_000_000;
+/// A set that has lost a required part is taken to be in the middle of a save for this long after a change.
+const INCOMPLETE_SET_TIMEOUT_NS: i64 = 2_000_000_000;
+
+impl Locked<'_> {
+    /// Makes every tracked part of each changed set a candidate, or defers the set if a save is in progress.
+    pub(crate) fn add_set_parts(&self, scan: &mut Scan) -> Result<()> {
+        let workdir = self.workdir;
+        let changed_paths: HashSet<_> = (scan.candidates.iter())
+            .filter(|candidate| FileSet::find(&candidate.path).is_some())
+            .map(|candidate| candidate.path.clone())
+            .collect();
+        let sets: BTreeSet<_> = changed_paths
+            .iter()
+            .filter_map(|p| FileSet::find(p))
+            .collect();
+        let mut directories = DirectoryCache::new(&workdir.root);
+        let mut deferred_paths = HashSet::new();
+        for set in sets {
+            if !(set.list_main_paths().iter()).any(|p| read_stat(&mut directories, p).is_some()) {
+                continue;
+            }
+            let (paths, has_modes) = (set.list_paths(), workdir.has_modes());
+            let records = (workdir.state).get_records(paths.iter().map(TreePath::as_str))?;
+            let (mut parts, mut is_incomplete) = (Vec::new(), false);
+            for (path, record) in paths.iter().zip(records) {
+                if record.is_some() || changed_paths.contains(path) {
+                    match read_stat(&mut directories, path) {
+                        Some(stat) => parts.push(Candidate::new(path, stat, record, has_modes)),
+                        None => is_incomplete |= set.is_required(path),
+                    }
+                }
+            }
+            if self.is_being_saved(&parts, is_incomplete)? {
+                scan.skipped.extend(parts.iter().map(|part| SkippedPath {
+                    path: part.path.to_string(),
+                    reason: SkipReason::BeingWritten,
+                }));
+                deferred_paths.extend(paths);
+            } else {
+                parts.retain(|part| !changed_paths.contains(&part.path));
+                scan.candidates.extend(parts);
+            }
+        }
+        (scan.candidates).retain(|candidate| !deferred_paths.contains(&candidate.path));
+        (scan.missing).retain(|(path, _)| !deferred_paths.contains(path));
+        Ok(())
+    }
+
+    fn is_being_saved(&self, parts: &[Candidate], is_incomplete: bool) -> Result<bool> {
+        let open = |part: &Candidate| {
+            let (parent, name) = split_path(&part.path);
+            let directory = self.workdir.root.open_descendant(parent).ok()?;
+            Some(directory.open_file(name).ok()?.0)
+        };
+        let open_by_extension = |expected: &str| {
+            open(parts.iter().find(|part| {
+                let extension = part.path.rsplit('.').next();
+                extension.is_some_and(|extension| extension.eq_ignore_ascii_case(expected))
+            })?)
+        };
+        let change_ns = parts.iter().map(|part| part.stat.ctime_ns).max();
+        let age_ns = (self.read_clock_ns()?).abs_diff(change_ns.unwrap_or(0)) as i64;
+        let is_open = parts.iter().filter_map(open).any(|file| has_writer(&file));
+        Ok(
+            is_incomplete && (is_open || age_ns < INCOMPLETE_SET_TIMEOUT_NS)
+                || (is_open || age_ns < INCONSISTENT_SET_TIMEOUT_NS)
+                    && shapefile::is_inconsistent(open_by_extension),
+        )
+    }
+}
+
+/// Makes the `results` on `candidates`, in which the parts of a set are adjacent, agree within each set.
+pub fn reconcile_results(
+    examiner: &Examiner,
+    candidates: &[Candidate],
+    mut results: &mut [ExaminationResult],
+) -> Result<()> {
+    let mut directories = DirectoryCache::new(&examiner.workdir.root);
+    for parts in candidates.chunk_by(|left, right| FileSet::is_shared(&left.path, &right.path)) {
+        let part_results;
+        (part_results, results) = results.split_at_mut(parts.len());
+        if let Some(set) = FileSet::find(&parts[0].path)
+            && parts.len() > 1
+            && parts.iter().any(|part| set.is_main(&part.path))
+        {
+            reconcile_set(examiner, &mut directories, &set, parts, part_results)?;
+        }
+    }
+    Ok(())
+}
+
+fn reconcile_set(
+    examiner: &Examiner,
+    directories: &mut DirectoryCache,
+    set: &FileSet,
+    parts: &[Candidate],
+    results: &mut [ExaminationResult],
+) -> Result<()> {
+    let is_changed =
+        |result: &ExaminationResult| matches!(result, ExaminationResult::Changed { .. });
+    if !results.iter().any(is_changed) {
+        return Ok(());
+    }
+    // One operation wrote all parts, so the base that one part shows is that of each.
+    let set_stale_base = (parts.iter().zip(&*results)).find_map(|(part, result)| match result {
+        ExaminationResult::Changed { stale_base, .. } if set.holds_data(&part.path) => {
+            stale_base.clone()
+        }
+        _ => None,
+    });
+    let alternatives = Alternatives {
+        adoptable: Vec::new(),
+        needs_version: true,
+    };
+    for (part, result) in parts.iter().zip(&mut *results) {
+        if matches!(
+            result,
+            ExaminationResult::Unchanged(_) | ExaminationResult::Adopted(_)
+        ) {
+            *result = examiner.examine(directories, part, &alternatives)?;
+        }
+        if let ExaminationResult::Changed { stale_base, .. } = result {
+            stale_base.clone_from(&set_stale_base);
+        }
+    }
+    let is_stable = |part: &Candidate| read_stat(directories, &part.path) == Some(part.stat);
+    if !(results.iter().all(is_changed) && parts.iter().all(is_stable)) {
+        for result in results.iter_mut().filter(|result| is_changed(result)) {
+            *result = ExaminationResult::Skipped(SkipReason::BeingWritten);
+        }
+    }
+    Ok(())
+}
+
+fn read_stat(directories: &mut DirectoryCache, path: &str) -> Option<FileStat> {
+    match directories.get_node(path) {
+        Ok(Some(Node::File(stat))) => Some(stat),
+        _ => None,
+    }
+}

@@ -1,0 +1,127 @@
+//! Keeps a checkout from replacing a file that an application is using.
+
+use std::{collections::HashMap, time::Duration};
+
+use gannet_content::Digest;
+use gannet_platform::{FileUse, get_file_use, is_database_open, read_path_metadata};
+use parking_lot::Mutex;
+
+use super::{
+    Workdir,
+    destination::OldFile,
+    error::CheckoutError,
+    filesystem::{Directory, DirectoryCache, has_writer, split_path},
+    plan::Task,
+};
+use crate::{ManageFiles, Result};
+
+/// How long a lock file counts after its last change, while no process has it or its file open.
+const CLOSED_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same where the operating system does not tell which files are open.
+const UNVERIFIED_LOCK_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
+
+/// For each database, the old and new digest of the last update whose rows showed that it may reuse keys.
+/// A retry then stages nothing while the database is open.
+#[derive(Default)]
+pub(super) struct DeferredUpdates(Mutex<HashMap<String, [Digest; 2]>>);
+
+impl DeferredUpdates {
+    pub fn insert(&self, path: &str, digests: [Digest; 2]) {
+        self.0.lock().insert(path.to_owned(), digests);
+    }
+
+    fn contains(&self, path: &str, digests: [Digest; 2]) -> bool {
+        self.0.lock().get(path) == Some(&digests)
+    }
+}
+
+impl Workdir {
+    /// Returns why the file `old`, which `task` replaces or removes, must stay for now.
+    pub(super) fn find_use(
+        &self,
+        directories: &mut DirectoryCache,
+        task: &Task,
+        (_, database): &OldFile,
+        clock_ns: i64,
+    ) -> Result<Option<CheckoutError>> {
+        let Ok((directory, _)) = directories.open_parent(&task.path) else {
+            return Ok(None);
+        };
+        if database.is_some() {
+            // An application may hold the keys of rows, which such an update can give to other rows.
+            if let (Some(record), Some(entry)) = (&task.record, &task.entry)
+                && let Ok(file) = self.open_guarded(directory, &task.path)
+                && get_file_use(&file) != FileUse::Closed
+            {
+                let digests = [record.content, entry.content].map(|content| *content.get_digest());
+                let repository = &self.repository;
+                if self.deferred_updates.contains(&task.path, digests)
+                    || !(repository.load_version_graph(&repository.get_tree()?, &record.base)?)
+                        .is_linear_update(&record.base.versions, &entry.base.versions)
+                        && repository
+                            .manage_files()
+                            .may_change_keys(&record.base, &entry.base)?
+                {
+                    return Ok(is_database_open(&file).then_some(CheckoutError::DatabaseOpen));
+                }
+            }
+            return Ok(None);
+        }
+        self.find_lock(directory, &task.path, clock_ns)
+    }
+
+    /// Returns [`CheckoutError::Locked`] if a lock file marks `path`, which is in `directory`, as open.
+    pub(super) fn find_lock(
+        &self,
+        directory: &Directory,
+        path: &str,
+        clock_ns: i64,
+    ) -> Result<Option<CheckoutError>> {
+        let (parent, name) = split_path(path);
+        let parent_path = self.root_path.join(parent);
+        for lock_name in list_lock_names(name) {
+            let Ok(metadata) = read_path_metadata(&parent_path.join(&lock_name)) else {
+                continue;
+            };
+            let file_use = (self.open_guarded(directory, path))
+                .map_or(FileUse::Unknown, |file| get_file_use(&file));
+            let timeout = match file_use {
+                FileUse::Open => Duration::MAX,
+                _ if (directory.open_file(&lock_name)).is_ok_and(|(file, _)| has_writer(&file)) => {
+                    Duration::MAX
+                }
+                FileUse::Closed => CLOSED_LOCK_TIMEOUT,
+                FileUse::Unknown => UNVERIFIED_LOCK_TIMEOUT,
+            };
+            let age_ns = clock_ns.abs_diff(metadata.mtime_ns);
+            let lock_path = [&path[..path.len() - name.len()], &lock_name].concat();
+            // A synced file, such as `Cargo.lock`, is no application's lock.
+            if Duration::from_nanos(age_ns) < timeout
+                && self.state.get_record(&lock_path)?.is_none()
+            {
+                return Ok(Some(CheckoutError::Locked(lock_name)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Returns the names with which applications mark the file `name` as open.
+fn list_lock_names(name: &str) -> [String; 9] {
+    let skip_characters = |count| name.chars().skip(count).collect::<String>();
+    let stem = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
+    [
+        // LibreOffice.
+        format!(".~lock.{name}#"),
+        // Microsoft Office. Word shortens a long name.
+        format!("~${name}"),
+        format!("~${}", skip_characters(1)),
+        format!("~${}", skip_characters(2)),
+        // Vim and nano, Emacs, Kate, AutoCAD, and others.
+        format!(".{}.swp", name.strip_prefix('.').unwrap_or(name)),
+        format!(".#{name}"),
+        format!(".{name}.kate-swp"),
+        format!("{stem}.dwl"),
+        format!("{name}.lock"),
+    ]
+}

@@ -1,0 +1,230 @@
+//! `.gannetignore` files and the built-in rules, with git's syntax and precedence.
+
+use std::{
+    io::{self, Read},
+    sync::{Arc, LazyLock},
+};
+
+use gannet_model::TreePath;
+use gix_ignore::glob::{Pattern, pattern::Case, wildmatch};
+
+use super::{
+    Workdir,
+    filesystem::{Directory, is_absent, split_path},
+};
+use crate::ManageFiles;
+
+/// The name of the file that lists what a commit leaves out of its directory and those below.
+pub const IGNORE_FILE_NAME: &str = ".gannetignore";
+/// The largest ignore file.
+const MAX_IGNORE_FILE_BYTES: u64 = 1 << 20;
+/// The directories in which version control systems keep a checkout's state.
+const VERSION_CONTROL_NAMES: [&str; 5] = [".git", ".hg", ".svn", ".jj", ".bzr"];
+
+static BUILT_IN_RULES: LazyLock<Arc<RuleFile>> =
+    LazyLock::new(|| RuleFile::parse(include_bytes!("built_in.gannetignore"), "", None));
+
+/// The rules that apply in one directory.
+#[derive(Clone)]
+pub(super) struct IgnoreRules {
+    nearest: Option<Arc<RuleFile>>,
+    case: Case,
+}
+
+/// The rules of one ignore file, linked to those of the nearest ancestor that has one.
+struct RuleFile {
+    patterns: Vec<Pattern>,
+    /// The length of the directory's path with its trailing separator.
+    prefix_length: usize,
+    parent: Option<Arc<RuleFile>>,
+}
+
+/// Applies the user's rules, without the built-in ones, to paths that need not exist.
+pub(super) struct MissingPathMatcher<'a> {
+    workdir: &'a Workdir,
+    /// The ancestors of the last path from the root down, with their rules, or `None` for an ignored one.
+    ancestors: Vec<(String, Option<IgnoreRules>)>,
+}
+
+impl IgnoreRules {
+    /// Returns the built-in rules, which any ignore file overrides.
+    pub fn new(is_name_folding: bool) -> Self {
+        Self {
+            nearest: Some(BUILT_IN_RULES.clone()),
+            case: if is_name_folding {
+                Case::Fold
+            } else {
+                Case::Sensitive
+            },
+        }
+    }
+
+    /// Returns the rules of `directory`, which is at `path`, given that `self` are those of its parent.
+    pub fn enter_directory(&self, directory: &Directory, path: &str) -> io::Result<Self> {
+        Ok(self.extend(read_ignore_file(directory)?, path))
+    }
+
+    /// Returns whether `path`, relative to the root, is ignored. The nearest file with a matching
+    /// rule decides, by its last such rule.
+    pub fn is_ignored(&self, path: &str, is_directory: bool) -> bool {
+        std::iter::successors(self.nearest.as_deref(), |file| file.parent.as_deref())
+            .find_map(|file| {
+                let path = &path[file.prefix_length..];
+                let name_index = path.rfind('/').map(|index| index + 1);
+                file.patterns.iter().rfind(|pattern| {
+                    pattern.matches_repo_relative_path(
+                        path.into(),
+                        name_index,
+                        Some(is_directory),
+                        self.case,
+                        wildmatch::Mode::NO_MATCH_SLASH_LITERAL,
+                    )
+                })
+            })
+            .is_some_and(|pattern| !pattern.is_negative())
+    }
+
+    fn extend(&self, content: Option<Vec<u8>>, directory: &str) -> Self {
+        let parent = self.nearest.clone();
+        Self {
+            nearest: match content {
+                Some(content) => Some(RuleFile::parse(&content, directory, parent)),
+                None => parent,
+            },
+            case: self.case,
+        }
+    }
+}
+
+impl RuleFile {
+    fn parse(content: &[u8], directory: &str, parent: Option<Arc<Self>>) -> Arc<Self> {
+        let mut text = decode_text(content);
+        // Elsewhere a carriage return is part of a rule, as in the common `Icon[\r]`.
+        if !text.contains('\n') {
+            text = text.replace('\r', "\n");
+        }
+        let lines = gix_ignore::parse(text.as_bytes(), false);
+        Arc::new(Self {
+            patterns: lines.map(|(pattern, ..)| pattern).collect(),
+            prefix_length: directory.len() + usize::from(!directory.is_empty()),
+            parent,
+        })
+    }
+}
+
+impl<'a> MissingPathMatcher<'a> {
+    pub fn new(workdir: &'a Workdir) -> Self {
+        Self {
+            workdir,
+            ancestors: Vec::new(),
+        }
+    }
+
+    /// Returns whether `path` or one of its directories is ignored. Sorted paths are fastest.
+    pub fn is_ignored(&mut self, path: &str, is_directory: bool) -> io::Result<bool> {
+        let rules = self.load_rules(split_path(path).0, path.matches('/').count())?;
+        Ok(rules.is_none_or(|rules| rules.is_ignored(path, is_directory)))
+    }
+
+    fn load_rules(&mut self, directory: &str, depth: usize) -> io::Result<Option<IgnoreRules>> {
+        if let Some((path, rules)) = self.ancestors.get(depth)
+            && path == directory
+        {
+            return Ok(rules.clone());
+        }
+        let inherited = match depth {
+            0 => Some(IgnoreRules {
+                nearest: None,
+                ..IgnoreRules::new(self.workdir.is_name_folding())
+            }),
+            _ => (self.load_rules(split_path(directory).0, depth - 1)?)
+                .filter(|rules| !rules.is_ignored(directory, true)),
+        };
+        let rules = match inherited {
+            Some(rules) => Some(rules.extend(self.read_rules(directory)?, directory)),
+            None => None,
+        };
+        self.ancestors.truncate(depth);
+        self.ancestors.push((directory.to_owned(), rules.clone()));
+        Ok(rules)
+    }
+
+    /// Returns the ignore file of `directory`. One that went missing along with the path still applies.
+    fn read_rules(&self, directory: &str) -> io::Result<Option<Vec<u8>>> {
+        let content = match self.workdir.root.open_descendant(directory) {
+            Err(error) if is_absent(&error) => None,
+            result => read_ignore_file(&result?)?,
+        };
+        match content {
+            None => self
+                .read_committed_rules(directory)
+                .map_err(io::Error::other),
+            content => Ok(content),
+        }
+    }
+
+    fn read_committed_rules(&self, directory: &str) -> crate::Result<Option<Vec<u8>>> {
+        let path = format!("{directory}/{IGNORE_FILE_NAME}");
+        let path = TreePath::new_unchecked(path.trim_start_matches('/'));
+        if self.workdir.state.get_record(&path)?.is_none() {
+            return Ok(None);
+        }
+        let (repository, mut content) = (&self.workdir.repository, Vec::new());
+        let entry = repository.get_tree()?.get_file(&path)?;
+        if let Some(entry) = entry.filter(|entry| entry.size <= MAX_IGNORE_FILE_BYTES) {
+            repository
+                .manage_files()
+                .write_content(&entry, &mut content)?;
+        }
+        Ok(Some(content))
+    }
+}
+
+/// Returns whether `path` is, or is inside, the state of a version control checkout. That state is
+/// valid only as a whole and names programs to run, so it is neither committed nor checked out.
+pub(super) fn is_version_control_path(path: &str) -> bool {
+    (path.starts_with('.') || path.contains("/."))
+        && path.split('/').any(|name| {
+            (VERSION_CONTROL_NAMES.iter()).any(|reserved| name.eq_ignore_ascii_case(reserved))
+        })
+}
+
+pub(super) fn is_ignore_file(path: &TreePath) -> bool {
+    path.get_name() == IGNORE_FILE_NAME
+}
+
+fn read_ignore_file(directory: &Directory) -> io::Result<Option<Vec<u8>>> {
+    let file = match directory.open_file(IGNORE_FILE_NAME) {
+        Err(error) if is_absent(&error) => return Ok(None),
+        result => result?.0,
+    };
+    let mut bytes = Vec::new();
+    match file
+        .take(MAX_IGNORE_FILE_BYTES + 1)
+        .read_to_end(&mut bytes)? as u64
+    {
+        ..=MAX_IGNORE_FILE_BYTES => Ok(Some(bytes)),
+        _ => Err(io::Error::other(format!(
+            "it is larger than {MAX_IGNORE_FILE_BYTES} bytes"
+        ))),
+    }
+}
+
+/// Decodes UTF-8, or the encoding that a byte order mark names.
+fn decode_text(bytes: &[u8]) -> String {
+    let decode_utf16 = |bytes: &[u8], decode_unit: fn([u8; 2]) -> u16| {
+        let units: Vec<_> = bytes
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(decode_unit)
+            .collect();
+        String::from_utf16_lossy(&units)
+    };
+    match bytes {
+        [0xff, 0xfe, text @ ..] => decode_utf16(text, u16::from_le_bytes),
+        [0xfe, 0xff, text @ ..] => decode_utf16(text, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, text @ ..] | text => String::from_utf8_lossy(text).into_owned(),
+    }
+}

@@ -1,0 +1,563 @@
+//! Moves staged files into the working directory, and old files out of it, without losing an edit.
+//!
+//! A batch runs in this order, and each arrow is a point of durability:
+//!
+//! ```text
+//! stage new files -> write the journal -> rename -> write the records, clear the journal -> empty staging
+//! ```
+//!
+//! A replaced or removed file moves into the staging directory, and is checked again there. Where
+//! the file system has neither an atomic exchange nor hard links, a copy does, unless the file is large and unmodified.
+//! After a crash or an I/O error, what each staging slot holds tells how far its step got.
+//! A database is updated in place instead, and its slot is emptied once that has committed.
+
+mod groups;
+pub(super) mod recovery;
+
+use std::{fs::File, io, path::PathBuf};
+
+use gannet_core::{OperationId, codec::Writer};
+use gannet_local::tree::format_conflict_path;
+use gannet_model::{FileSet, STATE_DIRECTORY_NAME, TreePath, VersionRef};
+use gannet_platform::{FileUse, get_file_use};
+
+use super::{
+    Workdir,
+    database::{Database, Header, ReplacedDatabase, VolatileFields, is_database_size},
+    destination::{CleanFile, Destinations, OldFile, remove_empty_tree},
+    error::CheckoutError,
+    filesystem::{
+        CAN_SYNC_FILE_SYSTEM, Directory, FileStat, Node, has_writer, is_absent, sync_file_system,
+    },
+    reach_fault_point,
+    record::{Fingerprint, Record},
+    state::{StateUpdate, Variable},
+};
+use crate::{Result, WorkdirError};
+
+const STAGING_DIRECTORY_NAME: &str = "staging";
+/// The most files or directories that are fsynced one by one. More share one sync of the file system.
+const MAX_SEPARATE_SYNCS: usize = 32;
+
+/// The path's new record, or why the step changed nothing.
+type StepOutcome = Result<Option<Record>, CheckoutError>;
+
+/// One path's change.
+pub(super) struct Step {
+    pub path: TreePath,
+    /// The step's file name in the staging directory.
+    pub slot: usize,
+    /// The file to replace or remove.
+    pub old: Option<CleanFile>,
+    /// The staged file, or `None` for a removal.
+    pub new: Option<Record>,
+    /// The base of `old`, if the earlier bases of `new` omit it because nothing had read `old`.
+    pub unread_base: Option<Vec<VersionRef>>,
+    /// Present if `old` is a database.
+    database: Option<ReplacedDatabase>,
+    /// Whether the staged file is copied into that database instead of being renamed.
+    is_in_place: bool,
+}
+
+/// What a destination or a staging slot holds.
+#[derive(Default)]
+struct FileIdentity {
+    is_present: bool,
+    /// `None` unless it is a readable regular file.
+    fingerprint: Option<Fingerprint>,
+    has_writer: bool,
+    has_modes: bool,
+}
+
+impl FileIdentity {
+    /// Returns whether this is the file `expected`, or with `None` whether it is no file.
+    fn has_content(&self, expected: Option<Fingerprint>) -> bool {
+        let to_key = |found: Fingerprint| (found.digest, found.executable && self.has_modes);
+        self.fingerprint.map(to_key) == expected.map(to_key)
+    }
+}
+
+/// The staging directory, opened under the working directory's lock.
+pub(super) struct Installer<'a> {
+    workdir: &'a Workdir,
+    pub staging: Directory,
+}
+
+/// Returns whether `count` files or directories should each get their own fsync.
+pub(super) fn should_sync_separately(count: usize) -> bool {
+    count <= MAX_SEPARATE_SYNCS || !CAN_SYNC_FILE_SYSTEM
+}
+
+impl Workdir {
+    pub(super) fn get_staging_path(&self) -> PathBuf {
+        (self.root_path.join(STATE_DIRECTORY_NAME)).join(STAGING_DIRECTORY_NAME)
+    }
+}
+
+impl<'a> Installer<'a> {
+    /// Opens the staging directory, finishes an interrupted batch, and leaves the directory empty.
+    pub fn open(workdir: &'a Workdir) -> Result<Self> {
+        let state_directory = &workdir.state_directory;
+        let staging = (|| {
+            if state_directory.create_child(STAGING_DIRECTORY_NAME)? {
+                state_directory.sync()?;
+            }
+            state_directory.open_child(STAGING_DIRECTORY_NAME)
+        })();
+        let installer = Self {
+            workdir,
+            staging: staging.map_err(workdir.describe_io("open the staging directory of"))?,
+        };
+        installer.recover()?;
+        installer.clear_staging()?;
+        Ok(installer)
+    }
+
+    /// Returns the header fields of the staged file `slot` of `size` bytes, if it is a database.
+    pub fn read_staged_fields(&self, slot: &str, size: u64) -> Option<VolatileFields> {
+        let (file, _) = is_database_size(size)
+            .then(|| self.staging.open_file(slot))?
+            .ok()?;
+        Some(Header::read(&file).ok()??.get_volatile_fields())
+    }
+
+    /// Returns the step that replaces `old` at `path` with `new`, which is staged in `slot`.
+    pub fn create_step(
+        &self,
+        path: &TreePath,
+        slot: usize,
+        old: Option<OldFile>,
+        new: Option<Record>,
+    ) -> Step {
+        Step {
+            path: path.clone(),
+            slot,
+            old: old.map(|(file, _)| file),
+            new,
+            unread_base: None,
+            database: old.and_then(|(_, database)| database),
+            is_in_place: self.is_copied_in_place(&slot.to_string(), old),
+        }
+    }
+
+    /// Returns whether the staged file `slot` will be copied into `old`, so that it need not be durable itself.
+    pub fn is_copied_in_place(&self, slot: &str, old: Option<OldFile>) -> bool {
+        old.and_then(|(_, database)| database)
+            .is_some_and(|database| {
+                self.workdir.is_patch(slot)
+                    || (self.staging.open_file(slot))
+                        .is_ok_and(|(file, _)| database.accepts_backup(&file))
+            })
+    }
+
+    /// Runs `steps`, whose new files are staged, and applies `update` along with their records.
+    /// `is_synced` says whether each staged file has had its own fsync.
+    ///
+    /// Returns the outcome of each step. A step that was blocked is recorded as pending.
+    pub fn install(
+        &self,
+        steps: Vec<Step>,
+        is_synced: bool,
+        clock_ns: i64,
+        mut update: StateUpdate,
+    ) -> Result<Vec<Result<(), CheckoutError>>> {
+        let state = &self.workdir.state;
+        if steps.is_empty() {
+            state.apply(&update)?;
+            return Ok(Vec::new());
+        }
+        match is_synced {
+            true => self.staging.sync(),
+            false => sync_file_system(&self.staging),
+        }
+        .map_err(self.workdir.describe_io("sync the new files of"))?;
+        reach_fault_point()?;
+        let mut journal = Vec::new();
+        journal.write_list(&steps, recovery::encode_step);
+        state.set_variable(Variable::InstallJournal, Some(journal))?;
+        state.sync()?;
+        reach_fault_point()?;
+
+        let mut destinations = Destinations::new(self.workdir);
+        let mut outcomes = Vec::with_capacity(steps.len());
+        for group in steps.chunk_by(|left, right| FileSet::is_shared(&left.path, &right.path)) {
+            let unknown = group.iter().map(|_| None).collect();
+            // An error here leaves the journal in place, so that the staged files are not discarded.
+            let results = self.run_group(group, unknown, &mut destinations, clock_ns)?;
+            for (Step { path, .. }, result) in group.iter().zip(results) {
+                outcomes.push(match result {
+                    Ok(record) => {
+                        if record.is_some() {
+                            destinations.retain_parents(path);
+                        }
+                        update.settled.push(path.clone());
+                        update.records.push((path.clone(), record));
+                        Ok(())
+                    }
+                    Err(error) => {
+                        update.pending.push((path.clone(), error.to_reason()));
+                        Err(error)
+                    }
+                });
+            }
+        }
+        reach_fault_point()?;
+        self.finish(destinations, update)?;
+        reach_fault_point()?;
+        self.clear_staging()?;
+        Ok(outcomes)
+    }
+
+    fn run_step(
+        &self,
+        step: &Step,
+        destinations: &mut Destinations,
+        clock_ns: i64,
+    ) -> Result<StepOutcome> {
+        let slot = step.slot.to_string();
+        let (directory, name) = match destinations.prepare_parent(&step.path) {
+            Ok(parent) => parent,
+            Err(error) => return Ok(Err(error)),
+        };
+        if step.is_in_place {
+            return self.update_database(step, &slot, directory);
+        }
+        // An application may have opened the file while the new one was staged.
+        if let (Some(_), None) = (&step.old, &step.database)
+            && let Some(error) = self.workdir.find_lock(directory, &step.path, clock_ns)?
+        {
+            return Ok(Err(error));
+        }
+        let old = match self.prepare_rename(step, directory, name) {
+            Ok(old) => old,
+            Err(error) => return Ok(Err(error)),
+        };
+        let staged_link = (step.old.and(step.new.as_ref()))
+            .and_then(|new| self.workdir.stage_unread_link(&slot, new));
+        reach_fault_point()?;
+        if let Err(error) = self.swap_files(step, old.as_ref(), &slot, directory, name) {
+            return Ok(Err(error));
+        }
+        reach_fault_point()?;
+        if let Some(old) = &old
+            && let Err(error) = self.check_displaced(&slot, old)
+        {
+            let error = match error {
+                CheckoutError::Io(error) if !is_caused_by_edit(&error) => {
+                    return Err(self.describe_check_failure(&step.path, error));
+                }
+                error => error,
+            };
+            let new = step.new.as_ref().map(Record::get_fingerprint);
+            if self.restore_displaced_file(&step.path, &slot, new, destinations)? {
+                return Ok(Err(error));
+            }
+            return Ok(Ok(step.new.clone().map(invalidate_stat)));
+        }
+        let Some(mut record) = step.new.clone() else {
+            destinations.prune_parents(&step.path);
+            return Ok(Ok(None));
+        };
+        // A program may have loaded the old file since the new one was staged. It has no name any more,
+        // so its access time is final once it has no other descriptor.
+        if let Some((base, old)) = step.unread_base.as_ref().zip(old)
+            && !(self.staging.open_file(&slot)).is_ok_and(|(file, _)| {
+                get_file_use(&file) != FileUse::Open
+                    && self.workdir.was_never_read(&step.path, &file, &old.stat)
+            })
+        {
+            record.earlier_bases = record.earlier_bases.with_replaced(base, false);
+        }
+        if let Some(staged_link) = staged_link {
+            // This changes the ctime, so it precedes the stat. A failure only loses the proof.
+            let _ = (self.workdir.state.unread_links).insert(&step.path, &staged_link);
+        }
+        record.stat = match directory.get_node(name) {
+            Ok(Some(Node::File(stat))) if stat.matches_after_rename(&record.stat) => {
+                stat.to_cached(clock_ns)
+            }
+            _ => record.stat.to_untrusted(),
+        };
+        Ok(Ok(Some(record)))
+    }
+
+    fn update_database(
+        &self,
+        step: &Step,
+        slot: &str,
+        directory: &Directory,
+    ) -> Result<StepOutcome> {
+        let (Some(old), Some(replaced), Some(new)) = (&step.old, &step.database, &step.new) else {
+            unreachable!("an update in place has a database and a staged file");
+        };
+        reach_fault_point()?;
+        let updated = (self.open_database(step, directory, old))
+            .and_then(|database| database.update_in_place(slot, (old, replaced), new));
+        reach_fault_point()?;
+        Ok(updated.map(|()| {
+            // Recovery compares the content if the slot is still there.
+            let _ = self.staging.remove_file(slot);
+            Some(invalidate_stat(new.clone()))
+        }))
+    }
+
+    fn open_database<'b>(
+        &'b self,
+        step: &'b Step,
+        directory: &'b Directory,
+        old: &CleanFile,
+    ) -> Result<Database<'b>, CheckoutError> {
+        Database::open(self.workdir, directory, &step.path, old.stat.size)?
+            .ok_or(CheckoutError::UncommittedEdit)
+    }
+
+    /// Makes the last check before the step's rename, and returns the file that it will displace.
+    fn prepare_rename(
+        &self,
+        step: &Step,
+        directory: &Directory,
+        name: &str,
+    ) -> Result<Option<CleanFile>, CheckoutError> {
+        let old = match (&step.old, &step.database) {
+            (Some(old), Some(replaced)) => {
+                Some((self.open_database(step, directory, old)?).prepare_rename((old, replaced))?)
+            }
+            (old, _) => *old,
+        };
+        if let Some(old) = &old {
+            check_unmodified(directory, name, old, |stat| *stat == old.stat)?;
+        }
+        // SQLite would apply the log of a deleted database to the new one.
+        if (step.new.as_ref()).is_some_and(|new| is_database_size(new.stat.size))
+            && step.database.is_none()
+            && (old.is_some() || directory.get_node(name)?.is_none())
+        {
+            self.workdir.remove_side_files(directory, &step.path)?;
+        }
+        Ok(old)
+    }
+
+    /// Performs the step's one rename. After an error nothing has moved.
+    fn swap_files(
+        &self,
+        step: &Step,
+        old: Option<&CleanFile>,
+        slot: &str,
+        directory: &Directory,
+        name: &str,
+    ) -> Result<(), CheckoutError> {
+        let renamed = match (old, &step.new) {
+            (Some(old), Some(_)) => (self.staging).exchange(slot, directory, name, |file| {
+                check_displaced_file(file, old).is_err()
+            }),
+            (Some(_), None) => directory.rename_new(name, &self.staging, slot),
+            (None, _) => match self.staging.rename_new(slot, directory, name) {
+                Err(_) if matches!(directory.get_node(name), Ok(Some(Node::Directory))) => {
+                    remove_empty_tree(directory, name, 0).map_err(|_| CheckoutError::Directory)?;
+                    self.staging.rename_new(slot, directory, name)
+                }
+                result => result,
+            },
+        };
+        Ok(renamed?)
+    }
+
+    /// Checks the file that a step displaced, which no process can open by its name any more.
+    fn check_displaced(&self, slot: &str, old: &CleanFile) -> Result<(), CheckoutError> {
+        if self.staging.get_node(slot)?.is_none() {
+            // The exchange could not keep it.
+            return Ok(());
+        }
+        check_displaced_file(&self.staging.open_file(slot)?.0, old)
+    }
+
+    /// Returns the user's file in `slot` to `path`, where the file with fingerprint `new` was put.
+    /// Returns whether it did. If both were edited, the one in `slot` gets a new name instead.
+    fn restore_displaced_file(
+        &self,
+        path: &TreePath,
+        slot: &str,
+        new: Option<Fingerprint>,
+        destinations: &mut Destinations,
+    ) -> Result<bool> {
+        let is_restored = self.reverse_rename(path, slot, new, destinations)?;
+        if !is_restored {
+            self.save_under_new_name(path, slot, destinations)?;
+        }
+        Ok(is_restored)
+    }
+
+    /// Like [`Self::restore_displaced_file`], but leaves the file in `slot` if `path` is edited or in use.
+    fn reverse_rename(
+        &self,
+        path: &TreePath,
+        slot: &str,
+        new: Option<Fingerprint>,
+        destinations: &mut Destinations,
+    ) -> Result<bool> {
+        let is_unused = |directory: &Directory, name| -> Result<bool> {
+            let found = self.identify_file(directory, name, path)?;
+            Ok(new.is_some() && found.has_content(new) && !found.has_writer)
+        };
+        if let Some((directory, name)) = self.prepare_parent(path, destinations)? {
+            if self.staging.rename_new(slot, directory, name).is_ok() {
+                return Ok(true);
+            }
+            let is_replaceable = is_unused(directory, name)?;
+            reach_fault_point()?;
+            if is_replaceable && (self.staging.exchange(slot, directory, name, |_| true)).is_ok() {
+                reach_fault_point()?;
+                if !matches!(self.staging.get_node(slot), Ok(None))
+                    && !is_unused(&self.staging, slot)?
+                {
+                    self.save_under_new_name(path, slot, destinations)?;
+                }
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the directory of `path` and the file's name, or `None` if the user has made it unusable.
+    fn prepare_parent<'d, 'p>(
+        &self,
+        path: &'p TreePath,
+        destinations: &'d mut Destinations,
+    ) -> Result<Option<(&'d Directory, &'p str)>> {
+        match destinations.prepare_parent(path) {
+            Err(CheckoutError::Io(error)) if !is_caused_by_edit(&error) => {
+                Err(self.describe_check_failure(path, error))
+            }
+            result => Ok(result.ok()),
+        }
+    }
+
+    /// Reads what `name` holds. It is the destination or the staging slot of the step for `path`.
+    fn identify_file(&self, directory: &Directory, name: &str, path: &str) -> Result<FileIdentity> {
+        let mut identity = FileIdentity {
+            is_present: true,
+            fingerprint: None,
+            has_writer: false,
+            has_modes: self.workdir.has_modes(),
+        };
+        let result = directory.get_node(name).and_then(|node| {
+            identity.is_present = node.is_some();
+            if identity.is_present {
+                let (file, stat) = directory.open_file(name)?;
+                identity.has_writer = has_writer(&file);
+                identity.fingerprint = Some(Fingerprint::compute(&file, &stat)?);
+            }
+            Ok(())
+        });
+        match result {
+            Err(error) if !is_caused_by_edit(&error) => {
+                Err(self.describe_check_failure(path, error))
+            }
+            _ => Ok(identity),
+        }
+    }
+
+    /// The error leaves the journal in place, so the next command repeats the check.
+    fn describe_check_failure(&self, path: &str, error: io::Error) -> WorkdirError {
+        WorkdirError::from_io("check the update of", &self.workdir.root_path.join(path))(error)
+    }
+
+    fn save_under_new_name(
+        &self,
+        path: &TreePath,
+        slot: &str,
+        destinations: &mut Destinations,
+    ) -> Result<()> {
+        let new_path = format_conflict_path(path, &OperationId(rand::random()), 0);
+        let name = new_path.get_name();
+        match self.prepare_parent(path, destinations)? {
+            Some((directory, _)) if self.staging.rename_new(slot, directory, name).is_ok() => {
+                Ok(())
+            }
+            _ => {
+                destinations.changed_directories.insert(String::new());
+                (self.staging.rename_new(slot, &self.workdir.root, name)).map_err(
+                    self.workdir
+                        .describe_io("return an edited file from the staging directory to"),
+                )
+            }
+        }
+    }
+
+    /// Makes the renames durable, then replaces the journal with `update`.
+    fn finish(&self, destinations: Destinations, mut update: StateUpdate) -> Result<()> {
+        destinations.finish()?;
+        (self.staging.sync()).map_err(self.workdir.describe_io("sync the staging directory of"))?;
+        update.variables.push((Variable::InstallJournal, None));
+        self.workdir.state.apply(&update)?;
+        Ok(self.workdir.state.sync()?)
+    }
+
+    /// Deletes the staged files, none of which a journal refers to.
+    pub fn clear_staging(&self) -> Result<(), WorkdirError> {
+        (self.staging.list_names())
+            .and_then(|names| {
+                names
+                    .iter()
+                    .try_for_each(|name| match self.staging.remove_file(name) {
+                        // A command that does not hold the lock removes its own database snapshot.
+                        Err(error) if is_absent(&error) => Ok(()),
+                        result => result,
+                    })
+            })
+            .map_err(self.workdir.describe_io("empty the staging directory of"))
+    }
+}
+
+/// Fails unless `name` has no writer and still has the content of `old`, which `is_same_stat` can vouch for.
+fn check_unmodified(
+    directory: &Directory,
+    name: &str,
+    old: &CleanFile,
+    is_same_stat: impl FnOnce(&FileStat) -> bool,
+) -> Result<(), CheckoutError> {
+    check_open_file(&directory.open_file(name)?.0, old, is_same_stat)
+}
+
+/// Like [`check_unmodified`], for `file` after a rename.
+fn check_displaced_file(file: &File, old: &CleanFile) -> Result<(), CheckoutError> {
+    let is_trusted = old.stat != old.stat.to_untrusted();
+    check_open_file(file, old, |stat| {
+        is_trusted && stat.matches_after_rename(&old.stat)
+    })
+}
+
+fn check_open_file(
+    file: &File,
+    old: &CleanFile,
+    is_same_stat: impl FnOnce(&FileStat) -> bool,
+) -> Result<(), CheckoutError> {
+    // The writer check comes first: once it passes, the metadata reflects every earlier writer.
+    if has_writer(file) {
+        return Err(CheckoutError::OpenForWriting);
+    }
+    let stat = FileStat::read(file)?;
+    if is_same_stat(&stat) || Fingerprint::compute(file, &stat)? == old.fingerprint {
+        Ok(())
+    } else {
+        Err(CheckoutError::UncommittedEdit)
+    }
+}
+
+/// Returns whether `error` shows that the user replaced a file or changed its permissions. Any other
+/// error, such as a lack of descriptors, says nothing about the file.
+fn is_caused_by_edit(error: &io::Error) -> bool {
+    // No file has a name that the file system rejects.
+    is_absent(error)
+        || matches!(
+            error.kind(),
+            io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidFilename
+        )
+}
+
+fn invalidate_stat(record: Record) -> Record {
+    Record {
+        stat: record.stat.to_untrusted(),
+        ..record
+    }
+}

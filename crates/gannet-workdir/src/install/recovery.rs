@@ -1,0 +1,158 @@
+//! The journal of a batch of steps, and how the next command finishes a batch that was interrupted.
+
+use std::io;
+
+use gannet_core::codec::{DecodeError, Reader, Writer};
+use gannet_model::{FileSet, TreePath};
+
+use super::{FileIdentity, Installer, Step, StepOutcome, invalidate_stat, is_caused_by_edit};
+use crate::{
+    Result,
+    database::Database,
+    destination::{CleanFile, Destinations},
+    error::CheckoutError,
+    filesystem::{DirectoryCache, FileStat, list_ancestors, split_path},
+    record::{Fingerprint, Record},
+    state::{StateUpdate, Variable},
+};
+
+/// What the journal keeps of a [`Step`].
+pub struct JournalEntry {
+    path: TreePath,
+    slot: usize,
+    old: Option<Fingerprint>,
+    new: Option<Record>,
+    is_in_place: bool,
+}
+
+impl Installer<'_> {
+    pub(super) fn recover(&self) -> Result<()> {
+        let Some(entries) = self
+            .workdir
+            .state
+            .decode_variable(Variable::InstallJournal, |reader| {
+                reader.read_list("step count", reader.len(), decode_entry)
+            })?
+        else {
+            return Ok(());
+        };
+        let mut destinations = Destinations::new(self.workdir);
+        let mut update = StateUpdate::default();
+        update.variables.push((Variable::RecordCursor, None));
+        for group in entries.chunk_by(|left, right| FileSet::is_shared(&left.path, &right.path)) {
+            let outcomes = self.recover_group(group, &mut destinations)?;
+            for (JournalEntry { path, .. }, outcome) in group.iter().zip(outcomes) {
+                // The interrupted process may not have synced its renames, or the directories it created.
+                let parents = list_ancestors(path).map(|path| split_path(path).0.to_owned());
+                destinations.changed_directories.extend(parents);
+                destinations.prune_parents(path);
+                if let Some(Ok(record)) = outcome {
+                    update.records.push((path.clone(), record));
+                }
+                update.pending.push((path.clone(), None));
+            }
+        }
+        self.finish(destinations, update)
+    }
+
+    /// Completes the steps of one file or file set if any has taken effect. Returns the outcome of
+    /// each, or `None` if it is left to the next checkout.
+    fn recover_group(
+        &self,
+        entries: &[JournalEntry],
+        destinations: &mut Destinations,
+    ) -> Result<Vec<Option<StepOutcome>>> {
+        let mut outcomes = Vec::new();
+        for entry in entries {
+            let is_done = self.has_taken_effect(entry, destinations)?;
+            outcomes.push(is_done.then(|| Ok(entry.new.clone().map(invalidate_stat))));
+        }
+        if outcomes.iter().all(Option::is_none) {
+            return Ok(outcomes);
+        }
+        let mut steps = Vec::new();
+        for (entry, outcome) in entries.iter().zip(&mut outcomes) {
+            let new = entry.new.as_ref().map(Record::get_fingerprint);
+            if outcome.is_none()
+                && !(self.identify_file(&self.staging, &entry.slot.to_string(), &entry.path)?)
+                    .has_content(new)
+            {
+                *outcome = Some(Err(CheckoutError::MissingContent));
+            }
+            let stat = FileStat::default().to_untrusted();
+            let old = entry
+                .old
+                .map(|fingerprint| (CleanFile { fingerprint, stat }, None));
+            steps.push(self.create_step(&entry.path, entry.slot, old, entry.new.clone()));
+        }
+        let outcomes = self.run_group(&steps, outcomes, destinations, i64::MIN)?;
+        Ok(outcomes.into_iter().map(Some).collect())
+    }
+
+    /// Decides whether an interrupted step's rename happened, and saves any edit that it displaced.
+    fn has_taken_effect(
+        &self,
+        entry: &JournalEntry,
+        destinations: &mut Destinations,
+    ) -> Result<bool> {
+        let slot = entry.slot.to_string();
+        if let Some(new) = entry.new.as_ref().filter(|_| entry.is_in_place) {
+            // In doubt the old record stays, which at worst makes the next commit a conflict.
+            return Ok(matches!(self.staging.get_node(&slot), Ok(None))
+                || self.has_database_version(&entry.path, new).unwrap_or(false));
+        }
+        let new = entry.new.as_ref().map(Record::get_fingerprint);
+        let staged = self.identify_file(&self.staging, &slot, &entry.path)?;
+        let is_displaced_edit = staged.is_present
+            && entry.old.is_some()
+            && (new.is_none() || !staged.has_content(new))
+            && (staged.has_writer || !staged.has_content(entry.old));
+        if is_displaced_edit {
+            return Ok(!self.restore_displaced_file(&entry.path, &slot, new, destinations)?);
+        }
+        let current = match DirectoryCache::new(&self.workdir.root).open_parent(&entry.path) {
+            Ok((directory, name)) => self.identify_file(directory, name, &entry.path)?,
+            Err(error) if is_caused_by_edit(&error) => FileIdentity::default(),
+            Err(error) => return Err(self.describe_check_failure(&entry.path, error)),
+        };
+        // The destination is asked first, since power loss may keep half of a rename. In doubt the
+        // old record stays: the step is then repeated, where the new one could commit a reversal.
+        let is_edited_after_rename = !current.has_content(entry.old)
+            && !staged.has_content(new)
+            && (staged.fingerprint.is_some() || current.fingerprint.is_some());
+        Ok(current.has_content(new) || is_edited_after_rename)
+    }
+
+    fn has_database_version(&self, path: &TreePath, record: &Record) -> io::Result<bool> {
+        let directory = self.workdir.root.open_descendant(split_path(path).0)?;
+        match Database::open(self.workdir, &directory, path, record.stat.size)? {
+            Some(database) => Ok(database.find_unchanged_stat(record)?.is_some()),
+            None => Ok(false),
+        }
+    }
+}
+
+pub(super) fn encode_step(output: &mut Vec<u8>, step: &Step) {
+    output.write_bytes(step.path.as_bytes());
+    output.write_varint(step.slot as u64);
+    output.write_u8(u8::from(step.old.is_some()) + u8::from(step.is_in_place));
+    if let Some(old) = &step.old {
+        old.fingerprint.encode(output);
+    }
+    output.write_option(step.new.as_ref(), |output, new| new.encode(output));
+}
+
+pub fn decode_entry(reader: &mut Reader) -> Result<JournalEntry, DecodeError> {
+    let (path, slot) = (TreePath::decode(reader)?, reader.read_varint()? as usize);
+    // 0: no old file; 1: it is renamed; 2: it is updated in place.
+    let old_kind = reader.read_u8()?;
+    Ok(JournalEntry {
+        path,
+        slot,
+        is_in_place: old_kind == 2,
+        old: (old_kind > 0)
+            .then(|| Fingerprint::decode(reader))
+            .transpose()?,
+        new: reader.read_option("new file flag", Record::decode)?,
+    })
+}

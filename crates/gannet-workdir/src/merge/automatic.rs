@@ -1,0 +1,255 @@
+//! Decides which concurrent versions a device shows as one view.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gannet_core::{BlockId, OperationId};
+use gannet_local::{BaseSource, HeldFile, LocalRepository, Tree, tree::compute_view_token};
+use gannet_merge::{Format, MergeError, Refusal, VersionId};
+use gannet_model::{Content, TreePath, VersionRef};
+use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    store::ViewDirectory,
+    versions::{PathVersions, to_version_ids},
+    views::to_base,
+};
+use crate::{FileManager, ManageFiles, Result};
+
+/// The file in a repository's root whose gitignore patterns turn automatic merging on, or with `!` off.
+pub const MERGE_FILE_NAME: &str = ".gannetmerge";
+/// Another release may merge what this one refuses.
+const OUTCOMES_NAME: &str = concat!("outcomes-", env!("CARGO_PKG_VERSION"));
+
+/// The result of the last automatic merge of a path.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Outcome {
+    /// The live versions at that time, ascending.
+    live: Vec<VersionId>,
+    /// The members of the view, if there is one. It leaves out the versions whose content is absent.
+    members: Vec<VersionId>,
+    /// The content that a merge of all `live` versions waits for.
+    missing_roots: Vec<[u8; 32]>,
+    /// Whether content is missing, and no [`ViewScope::Present`] merge has ended.
+    is_postponed: bool,
+    pub refusal: Option<Refusal>,
+}
+
+/// What is merged while the content of some live version is missing.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ViewScope {
+    /// Nothing, so that a merge does not delay the transfer that makes it obsolete.
+    Complete,
+    /// The versions that are on this device.
+    Present,
+}
+
+/// By path. A path stays listed while its working file holds a view.
+type Outcomes = BTreeMap<String, Outcome>;
+
+/// Which paths are merged automatically. `None` turns it off for all.
+pub(super) struct MergeSetting(Option<Gitignore>);
+
+impl MergeSetting {
+    /// Reads the highest version of [`MERGE_FILE_NAME`], so that all devices agree.
+    pub fn load(repository: &LocalRepository, tree: &Tree) -> Result<Self> {
+        let entries = tree.list_live_entries(&TreePath::new_unchecked(MERGE_FILE_NAME))?;
+        let bytes = match entries
+            .first()
+            .map(|entry| repository.manage_files().read_content(entry))
+            .transpose()?
+        {
+            Some(Content::Inline(bytes)) if !bytes.contains(&0) => bytes,
+            Some(_) => return Ok(Self(None)),
+            None => Default::default(),
+        };
+        let (text, mut builder) = (String::from_utf8_lossy(&bytes), GitignoreBuilder::new("."));
+        let is_valid = (text.trim_start_matches('\u{feff}').lines())
+            .all(|line| builder.add_line(None, line).is_ok());
+        Ok(Self(builder.build().ok().filter(|_| is_valid)))
+    }
+
+    /// Returns why `path` is not merged automatically, if it is not.
+    pub fn find_exclusion(&self, path: &TreePath) -> Option<&'static str> {
+        let Some(matcher) = &self.0 else {
+            return Some(
+                ".gannetmerge has an invalid pattern, is not UTF-8 or is larger than 4096 bytes",
+            );
+        };
+        match matcher.matched_path_or_any_parents(path.as_str(), false) {
+            ignore::Match::Whitelist(_) => Some(".gannetmerge turns automatic merging off for it"),
+            ignore::Match::None if !Format::has_rows(path) => Some(
+                "only GeoPackage, CSV and TSV files are merged automatically, unless .gannetmerge lists others",
+            ),
+            _ => None,
+        }
+    }
+}
+
+impl FileManager<'_> {
+    /// Merges the concurrent versions of each selected file that is merged automatically, so that later
+    /// trees show their view. The next sync fetches what a merge lacks. Checkouts do the same.
+    pub fn update_views(&self) -> Result<()> {
+        self.update_views_for(&self.create_base_source(), ViewScope::Present)
+    }
+
+    /// Like [`Self::update_views`], for the working files of `bases`.
+    pub(crate) fn update_views_for(&self, bases: &dyn BaseSource, scope: ViewScope) -> Result<()> {
+        let (tree, directory) = (
+            self.repository.get_tree()?,
+            ViewDirectory::new(self.repository),
+        );
+        let (concurrent, old) = (
+            tree.list_concurrent_versions()?,
+            read_outcomes(self.repository),
+        );
+        if concurrent.is_empty() && old.is_empty() {
+            return Ok(());
+        }
+        let (setting, selection) = (
+            MergeSetting::load(self.repository, &tree)?,
+            self.get_selection()?,
+        );
+        drop(tree);
+        let mut new = Outcomes::new();
+        for entries in concurrent {
+            let path = &entries[0].path;
+            if setting.find_exclusion(path).is_some()
+                || !entries.iter().all(|entry| selection.contains(entry))
+                    && bases.get_held_file(path)?.is_none()
+            {
+                continue;
+            }
+            let live = to_version_ids(entries.iter().flat_map(|entry| &entry.base.versions));
+            let mut outcome = old.get(path.as_str()).cloned().unwrap_or_default();
+            // The first attempt may rebuild missing content from a working file.
+            for _ in 0..2 {
+                if outcome.is_postponed && scope == ViewScope::Present
+                    || !self.is_outcome_current(path, &outcome, &live)?
+                {
+                    outcome = self.merge_automatically(path, &live, bases, scope)?;
+                }
+            }
+            new.insert(path.to_string(), outcome);
+        }
+        let mut used_tokens = BTreeSet::<OperationId>::new();
+        for name in BTreeSet::from_iter(old.keys().chain(new.keys()).cloned()) {
+            let path = TreePath::new(&*name)?;
+            used_tokens.extend(
+                new.get(&name)
+                    .map(|outcome| compute_view_token(&to_base(&path, &outcome.members))),
+            );
+            if let Some(held) = bases
+                .get_held_file(&path)?
+                .filter(|held| held.base.versions.len() > 1)
+            {
+                used_tokens.insert(compute_view_token(&held.base));
+                new.entry(name).or_default();
+            }
+        }
+        if new != old {
+            let store = directory.lock()?;
+            let mut tokens = store.directory.list_tokens();
+            tokens.retain(|token| !used_tokens.contains(token));
+            store.remove_views(&tokens);
+            store.write_cached(OUTCOMES_NAME, &new)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the view that has the name `path` while its live versions are `live`.
+    pub(crate) fn find_current_view(
+        &self,
+        path: &TreePath,
+        live: &[VersionRef],
+    ) -> Option<HeldFile> {
+        self.find_view(&to_base(path, &self.find_outcome(path, live)?.members))
+    }
+
+    /// Returns the paths whose merge waits for content, after [`ViewScope::Complete`].
+    pub(crate) fn list_postponed_merges(&self) -> BTreeSet<String> {
+        let outcomes = read_outcomes(self.repository).into_iter();
+        (outcomes.filter_map(|(path, outcome)| outcome.is_postponed.then_some(path))).collect()
+    }
+
+    pub(super) fn find_outcome(&self, path: &TreePath, live: &[VersionRef]) -> Option<Outcome> {
+        read_outcomes(self.repository)
+            .remove(path.as_str())
+            .filter(|outcome| outcome.live == to_version_ids(live))
+    }
+
+    fn is_outcome_current(
+        &self,
+        path: &TreePath,
+        outcome: &Outcome,
+        live: &[VersionId],
+    ) -> Result<bool> {
+        let roots = Vec::from_iter(outcome.missing_roots.iter().copied().map(BlockId));
+        Ok(outcome.live == live
+            && (outcome.members.is_empty()
+                || self.find_view(&to_base(path, &outcome.members)).is_some())
+            && (roots.is_empty()
+                || !self
+                    .repository
+                    .get_device()
+                    .get_block_store()?
+                    .are_complete(&self.repository.get_id(), &roots)?
+                    .contains(&true)))
+    }
+
+    fn merge_automatically(
+        &self,
+        path: &TreePath,
+        live: &[VersionId],
+        bases: &dyn BaseSource,
+        scope: ViewScope,
+    ) -> Result<Outcome> {
+        let mut versions = PathVersions::load(self.repository, path)?;
+        versions.add_other_files(live)?;
+        let store = ViewDirectory::new(self.repository).lock()?;
+        let mut outcome = Outcome {
+            live: live.to_vec(),
+            ..Outcome::default()
+        };
+        match store.load_view(&versions, live) {
+            Ok(_) => outcome.members = live.to_vec(),
+            Err(MergeError::Refused(refusal)) => outcome.refusal = Some(refusal),
+            Err(MergeError::Io(error)) => {
+                tracing::warn!(%error, ?path, "cannot merge the concurrent versions");
+                outcome.live.clear();
+            }
+            Err(MergeError::MissingContent(missing)) => {
+                // A version that is still on its author's uplink must not keep the others apart.
+                let held = bases
+                    .get_held_file(path)?
+                    .filter(|held| held.base.source_path == *path);
+                let held = to_version_ids(held.iter().flat_map(|held| &held.base.versions));
+                let mut present = versions
+                    .history
+                    .collect_ancestors(live.iter().copied(), None);
+                present
+                    .retain(|id| held.contains(id) || live.contains(id) && !missing.contains(id));
+                let members = versions.history.select_latest(present);
+                versions.awaited = missing;
+                if scope == ViewScope::Present
+                    && members != live
+                    && versions.history.has_different_contents(&members)
+                    && store.load_view(&versions, &members).is_ok()
+                {
+                    outcome.members = members;
+                }
+                outcome.is_postponed = scope == ViewScope::Complete
+                    || outcome.members.is_empty() && versions.check_awaited().is_err();
+                drop(store);
+                outcome.missing_roots = versions.request_versions(&versions.awaited)?;
+            }
+        }
+        Ok(outcome)
+    }
+}
+
+fn read_outcomes(repository: &LocalRepository) -> Outcomes {
+    ViewDirectory::new(repository)
+        .read_cached(OUTCOMES_NAME)
+        .unwrap_or_default()
+}

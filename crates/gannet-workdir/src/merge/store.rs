@@ -1,0 +1,132 @@
+//! The directory in the device's home that caches a repository's merges. All of it can be computed again.
+
+use std::{fs, io, path::PathBuf, time::Duration};
+
+use gannet_core::OperationId;
+use gannet_local::{
+    LocalRepository,
+    home::{acquire_lock, read_json_file, replace_private_file},
+};
+use gannet_store::filesystem::{DiskSpace, LockedFile};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Result, WorkdirError};
+
+pub(crate) const VIEWS_EXTENSION: &str = "views";
+/// The content of views, by token.
+const CONTENT_DIRECTORY: &str = "content";
+/// Small values, one JSON file each.
+const CACHE_DIRECTORY: &str = "cache";
+const TEMPORARY_DIRECTORY: &str = "temporary";
+const MAX_CACHED_AGE: Duration = Duration::from_secs(200 * 24 * 3600);
+
+/// Read access, which needs no lock.
+pub(super) struct ViewDirectory(PathBuf);
+
+/// Exclusive access. Whoever also needs the repository's writer takes that first.
+pub(super) struct ViewStore {
+    pub directory: ViewDirectory,
+    /// It is empty at first, and is removed with the lock.
+    pub temporary_directory: PathBuf,
+    _lock: LockedFile,
+}
+
+impl ViewDirectory {
+    pub fn new(repository: &LocalRepository) -> Self {
+        let layout = repository.get_device().get_layout();
+        Self(layout.get_repository_path(&repository.get_id(), VIEWS_EXTENSION))
+    }
+
+    pub fn lock(self) -> Result<ViewStore> {
+        let lock = acquire_lock(&self.0.join("lock"))?;
+        let temporary_directory = self.0.join(TEMPORARY_DIRECTORY);
+        // It exists only after a crash.
+        let _ = fs::remove_dir_all(&temporary_directory);
+        for path in
+            [CONTENT_DIRECTORY, CACHE_DIRECTORY, TEMPORARY_DIRECTORY].map(|name| self.0.join(name))
+        {
+            fs::create_dir_all(&path).map_err(WorkdirError::from_io("create", &path))?;
+        }
+        Ok(ViewStore {
+            directory: self,
+            temporary_directory,
+            _lock: lock,
+        })
+    }
+
+    pub fn get_content_path(&self, token: &OperationId) -> PathBuf {
+        self.0.join(CONTENT_DIRECTORY).join(token.to_string())
+    }
+
+    /// Returns the tokens of the views whose content is stored.
+    pub fn list_tokens(&self) -> Vec<OperationId> {
+        let entries = self.iter_entries(CONTENT_DIRECTORY);
+        entries
+            .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+            .collect()
+    }
+
+    /// Returns `None` if the value `name` is absent or damaged.
+    pub fn read_cached<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        read_json_file(&self.0.join(CACHE_DIRECTORY).join(name)).ok()?
+    }
+
+    fn iter_entries(&self, name: &str) -> impl Iterator<Item = fs::DirEntry> {
+        fs::read_dir(self.0.join(name))
+            .into_iter()
+            .flatten()
+            .flatten()
+    }
+}
+
+impl ViewStore {
+    pub fn write_cached(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let bytes = serde_json::to_vec(value).expect("every key is a string");
+        Ok(replace_private_file(
+            &self.directory.0.join(CACHE_DIRECTORY).join(name),
+            &bytes,
+        )?)
+    }
+
+    /// Removes the content of the views `tokens`, and the cached values above their maximum age.
+    pub fn remove_views(&self, tokens: &[OperationId]) {
+        let is_expired = |entry: &fs::DirEntry| {
+            let modified = entry.metadata().and_then(|metadata| metadata.modified());
+            modified.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > MAX_CACHED_AGE))
+                && !self
+                    .directory
+                    .0
+                    .join(CONTENT_DIRECTORY)
+                    .join(entry.file_name())
+                    .exists()
+        };
+        let expired = self
+            .directory
+            .iter_entries(CACHE_DIRECTORY)
+            .filter(is_expired);
+        let contents = tokens
+            .iter()
+            .map(|token| self.directory.get_content_path(token));
+        // The next call tries again.
+        (contents.chain(expired.map(|entry| entry.path())))
+            .for_each(|path| _ = fs::remove_file(path));
+    }
+
+    /// Fails unless `required_bytes` fit on the disk beside its reserve.
+    pub fn check_space(&self, required_bytes: u64) -> io::Result<()> {
+        let space = DiskSpace::measure(&self.temporary_directory)?;
+        match required_bytes <= space.free_bytes.saturating_sub(space.get_reserve_bytes()) {
+            true => Ok(()),
+            false => Err(io::Error::new(
+                io::ErrorKind::StorageFull,
+                format!("the merge needs {required_bytes} bytes of free disk space"),
+            )),
+        }
+    }
+}
+
+impl Drop for ViewStore {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.temporary_directory);
+    }
+}

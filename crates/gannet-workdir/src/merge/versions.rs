@@ -1,0 +1,364 @@
+//! The versions of one path, as the merge engine reads them.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, BufWriter, Seek, SeekFrom, Write},
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::Path,
+};
+
+use gannet_content::{ChangedPages, ContentError, MAX_PARALLEL_FILE_BYTES, read_blocks};
+use gannet_core::OperationId;
+use gannet_local::{FileEntry, LocalError, LocalRepository, LogOptions};
+use gannet_merge::{
+    Format, History, Lineage, MergeError, MergeOptions, Provenance, Refusal, SQLITE_MAGIC, Version,
+    VersionId, VersionStore,
+};
+use gannet_model::{Content, FileData, LogEvent, TreePath, VersionRef};
+use parking_lot::Mutex;
+
+use super::store::ViewStore;
+use crate::{ManageFiles, Result, database::hash_file, staged_output::MAX_WRITE_BYTES};
+
+/// The unit in which a version is patched. It divides the usual page sizes of a database.
+const PATCH_PAGE_BYTES: u64 = 1024;
+
+/// Every version of a path that this device can decrypt.
+pub(super) struct PathVersions<'a> {
+    repository: &'a LocalRepository,
+    pub path: &'a TreePath,
+    pub history: History,
+    pub files: BTreeMap<VersionId, (OperationId, FileData)>,
+    /// The absent versions that a partial merge leaves out. It is cancelled when one of them arrives.
+    pub awaited: Vec<VersionId>,
+    /// The paths of the versions that [`Self::add_other_files`] put into `files`.
+    other_files: Vec<(String, VersionId)>,
+    /// Held while blocks are decrypted, since each reader has its own buffers.
+    read_lock: Mutex<()>,
+}
+
+fn to_version_id(&VersionRef { depth, id_prefix }: &VersionRef) -> VersionId {
+    VersionId { depth, id_prefix }
+}
+
+/// Returns the ids of `versions` in ascending order.
+pub(super) fn to_version_ids<'a>(
+    versions: impl IntoIterator<Item = &'a VersionRef>,
+) -> Vec<VersionId> {
+    let mut ids = Vec::from_iter(versions.into_iter().map(to_version_id));
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
+impl<'a> PathVersions<'a> {
+    pub fn load(repository: &'a LocalRepository, path: &'a TreePath) -> Result<Self, LocalError> {
+        let (mut history, mut files) = (History::default(), BTreeMap::new());
+        let options = LogOptions {
+            path: Some(path.clone()),
+            ..LogOptions::default()
+        };
+        repository.for_each_log_entry(&options, |entry| {
+            if let LogEvent::Changed(payload) = &entry.event
+                && let Ok(index) = payload
+                    .changes
+                    .binary_search_by(|change| change.path.cmp(path))
+                && let Some(file) = &payload.changes[index].file
+            {
+                let (id, key) = (
+                    to_version_id(&VersionRef::new(entry.depth, &entry.locator.id)),
+                    entry.author.signing,
+                );
+                let version = Version {
+                    parents: to_version_ids(&payload.changes[index].supersedes),
+                    author: Some(entry.author_name)
+                        .filter(|name| !name.is_empty())
+                        .unwrap_or_else(|| format!("{key:.12}")),
+                    device: key.0,
+                    digest: *file.content.to_ref().get_digest(),
+                    provenance: match payload.find_lineage(index) {
+                        Some(bytes) => {
+                            Lineage::decode(bytes).map_or(Provenance::OnView, Provenance::Recorded)
+                        }
+                        None => Provenance::Unstated,
+                    },
+                };
+                history.0.insert(id, version);
+                files.insert(id, (entry.locator.id, file.clone()));
+            }
+            Ok(())
+        })?;
+        Ok(Self {
+            repository,
+            path,
+            history,
+            files,
+            awaited: Vec::new(),
+            other_files: Vec::new(),
+            read_lock: Mutex::default(),
+        })
+    }
+
+    /// Adds `entry`, which has another path, to [`Self::files`], and returns its id there.
+    pub fn add_entry(&mut self, entry: &FileEntry) -> Result<VersionId> {
+        // The same operation may have written a version of `self.path`.
+        let name = [entry.path.as_bytes(), &entry.version.0].concat();
+        let id = VersionId {
+            id_prefix: xxhash_rust::xxh3::xxh3_128(&name).to_le_bytes(),
+            ..to_version_id(&entry.base.versions[0])
+        };
+        let file = FileData {
+            content: self.repository.manage_files().read_content(entry)?,
+            size: entry.size,
+            mtime_ns: entry.mtime_ns,
+            executable: entry.executable,
+        };
+        self.files.insert(id, (entry.version, file));
+        Ok(id)
+    }
+
+    /// Has a merge of the databases `heads` look for their keys in each selected GeoPackage, CSV and TSV
+    /// file that was written after their common ancestor.
+    pub fn add_other_files(&mut self, heads: &[VersionId]) -> Result<()> {
+        let Some(&VersionId { depth, id_prefix }) = self.history.find_bases(heads).first() else {
+            return Ok(());
+        };
+        if Format::detect(self.path, &[]) == Format::Csv {
+            return Ok(());
+        }
+        let (tree, selection) = (
+            self.repository.get_tree()?,
+            self.repository.manage_files().get_selection()?,
+        );
+        let base =
+            self.repository
+                .find_version(&tree, self.path, &VersionRef { depth, id_prefix })?;
+        let mut paths = tree.list_paths_changed_after(base.map_or(0, |base| base.position))?;
+        paths.retain(|path| path != self.path && Format::has_rows(path));
+        for path in &paths {
+            for entry in tree.list_live_entries(path)? {
+                if entry.base.versions[0].depth > depth && selection.contains(&entry) {
+                    let id = self.add_entry(&entry)?;
+                    self.other_files.push((path.to_string(), id));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the format of the first of `heads` that is on this device.
+    pub fn detect_format(&self, heads: &[VersionId]) -> Format {
+        let mut head = [0; SQLITE_MAGIC.len()];
+        for id in heads {
+            // The call fails once `head` is full, which ends the reading.
+            let _ = self.write_version(id, &mut &mut head[..]);
+            if head[0] != 0 {
+                break;
+            }
+        }
+        Format::detect(self.path, &head)
+    }
+
+    /// Creates the file `output` with the merge of `heads`.
+    pub fn merge_heads(
+        &self,
+        store: &ViewStore,
+        heads: &[VersionId],
+        options: MergeOptions,
+        output: &Path,
+    ) -> Result<Lineage, MergeError> {
+        let sizes = heads
+            .iter()
+            .filter_map(|id| Some(self.files.get(id)?.1.size));
+        // The heads, two ancestors and the result are on disk at once.
+        store.check_space(
+            sizes
+                .max()
+                .unwrap_or(0)
+                .saturating_mul(heads.len() as u64 + 3),
+        )?;
+        let merge = || {
+            (self.detect_format(heads)).merge(
+                &self.history,
+                &Contents(self, store),
+                heads,
+                options,
+                output,
+            )
+        };
+        // Received versions are merged in every sync, so a panic would stop this device for good.
+        catch_unwind(AssertUnwindSafe(merge)).unwrap_or_else(|_| {
+            Err(Refusal::Unreadable("the merge failed with an internal error".to_owned()).into())
+        })
+    }
+
+    /// Returns the lineage of the database `new` with `old` as its only parent, if both can be read.
+    pub fn compare_databases(
+        &self,
+        store: &ViewStore,
+        old: VersionId,
+        new: VersionId,
+    ) -> Option<Lineage> {
+        Format::Sqlite
+            .compare_versions(&self.history, &Contents(self, store), [old, new])
+            .ok()
+    }
+
+    /// Returns the version of `heads` that a file with `lineage` differs least from.
+    pub fn find_primary(&self, heads: &[VersionId], lineage: &Lineage) -> Option<&FileData> {
+        Some(
+            &self
+                .files
+                .get(heads.iter().find(|id| lineage.has_primary(id))?)?
+                .1,
+        )
+    }
+
+    /// Rebuilds `missing` from working files where it can, and has the next sync fetch the others.
+    /// Returns all their roots. The caller must hold neither the repository's writer nor its views.
+    pub fn request_versions(&self, missing: &[VersionId]) -> Result<Vec<[u8; 32]>> {
+        let files = missing.iter().map(|id| &self.files[id].1);
+        let roots = Vec::from_iter(
+            files.filter_map(|file| Some((file.content.to_ref().get_root()?, file.size))),
+        );
+        self.repository.manage_files().request_roots(&roots)?;
+        (self.repository)
+            .manage_files()
+            .rebuild_roots(&Vec::from_iter(roots.iter().map(|(root, _)| *root)))?;
+        Ok(roots.iter().map(|(root, _)| root.0).collect())
+    }
+
+    /// Creates the file `path` with the content of the version `id`.
+    pub fn write_file(&self, id: &VersionId, path: &Path) -> io::Result<()> {
+        let _guard = self.read_lock.lock();
+        let mut output = BufWriter::with_capacity(1 << 18, BoundedWriter(File::create(path)?));
+        self.write_version(id, &mut output)?;
+        output.flush()
+    }
+
+    /// Creates the file `path` with the content of the version `id`, from a copy of `similar_path`, which has
+    /// that of `similar_id`. Returns `None` if they differ in too many pages, and after any failure.
+    fn write_patched_copy(
+        &self,
+        (id, path): (&VersionId, &Path),
+        (similar_id, similar_path): (&VersionId, &Path),
+    ) -> Option<()> {
+        let [old, new] = [similar_id, id].map(|id| {
+            let (_, file) = self.files.get(id)?;
+            match &file.content {
+                Content::Blocks(content) => Some((content, file.size)),
+                Content::Inline(_) => None,
+            }
+        });
+        let (content, size) = new.filter(|(_, size)| {
+            *size > MAX_PARALLEL_FILE_BYTES && size.is_multiple_of(PATCH_PAGE_BYTES)
+        })?;
+        let blocks = self.repository.get_blocks().ok()?;
+        let changes = {
+            let _guard = self.read_lock.lock();
+            ChangedPages::find(&blocks, old?, (content, size), PATCH_PAGE_BYTES, size / 16)
+                .ok()??
+        };
+        fs::copy(similar_path, path).ok()?;
+        let mut file = File::options().read(true).write(true).open(path).ok()?;
+        file.set_len(size).ok()?;
+        let guard = self.read_lock.lock();
+        let write_page = |index, page: &[u8]| {
+            (file.seek(SeekFrom::Start(index * PATCH_PAGE_BYTES)))
+                .and_then(|_| file.write_all(page))
+                .map_err(ContentError::Output)
+        };
+        changes.read_pages(&blocks, write_page).ok()?;
+        drop((changes, guard));
+        (hash_file(&file).ok()? == content.digest).then_some(())
+    }
+
+    pub fn list_missing(&self, ids: &[VersionId]) -> Vec<VersionId> {
+        // The base of a delta is readable even if this device never asked for that version.
+        let is_present = |id: &VersionId| {
+            self.is_complete(id) || self.write_version(id, &mut io::sink()).is_ok()
+        };
+        ids.iter().copied().filter(|id| !is_present(id)).collect()
+    }
+
+    /// Fails if one of [`Self::awaited`] has arrived.
+    pub fn check_awaited(&self) -> io::Result<()> {
+        match self.awaited.iter().any(|id| self.is_complete(id)) {
+            true => Err(io::Error::other("another version arrived during the merge")),
+            false => Ok(()),
+        }
+    }
+
+    fn is_complete(&self, id: &VersionId) -> bool {
+        let content = self.files[id].1.content.to_ref();
+        (self.repository.is_content_complete(&content)).unwrap_or(false)
+    }
+
+    fn write_version(&self, id: &VersionId, output: &mut impl Write) -> io::Result<()> {
+        let (_, file) = self.files.get(id).ok_or(io::ErrorKind::NotFound)?;
+        match &file.content {
+            Content::Inline(bytes) => output.write_all(bytes),
+            Content::Blocks(content) => {
+                let blocks = self.repository.get_blocks().map_err(io::Error::other)?;
+                read_blocks(&blocks, content, file.size, output).map_err(io::Error::other)
+            }
+        }
+    }
+}
+
+/// Writes at most [`MAX_WRITE_BYTES`] in each system call.
+struct BoundedWriter(File);
+
+impl Write for BoundedWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(&bytes[..bytes.len().min(MAX_WRITE_BYTES)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+struct Contents<'a>(&'a PathVersions<'a>, &'a ViewStore);
+
+impl VersionStore for Contents<'_> {
+    fn list_missing(&self, versions: &[VersionId]) -> io::Result<Vec<VersionId>> {
+        Ok(self.0.list_missing(versions))
+    }
+
+    fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()> {
+        self.0.check_awaited()?;
+        (self.1).check_space(self.0.files.get(version).map_or(0, |(_, file)| file.size))?;
+        self.0.write_file(version, path)
+    }
+
+    fn write_similar_content(
+        &self,
+        version: &VersionId,
+        path: &Path,
+        similar: (&VersionId, &Path),
+    ) -> io::Result<()> {
+        self.0.check_awaited()?;
+        // Whatever failed fails again, and is reported, when all of it is read.
+        (self.0.write_patched_copy((version, path), similar))
+            .map_or_else(|| self.0.write_file(version, path), Ok)
+    }
+
+    fn get_other_files(&self) -> &[(String, VersionId)] {
+        &self.0.other_files
+    }
+
+    fn get_temporary_directory(&self) -> &Path {
+        &self.1.temporary_directory
+    }
+
+    fn get_cached_lineage(&self, key: u128) -> Option<Lineage> {
+        self.1.directory.read_cached(&format!("{key:x}"))
+    }
+
+    fn cache_lineage(&self, key: u128, lineage: &Lineage) {
+        // Without it, the next merge compares the versions again.
+        let _ = self.1.write_cached(&format!("{key:x}"), lineage);
+    }
+}

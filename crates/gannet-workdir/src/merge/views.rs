@@ -1,0 +1,283 @@
+//! Views: merges that a device shows without writing an operation, and the edits that are made on them.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use gannet_core::{BlockId, OperationId};
+use gannet_local::{FileEntry, HeldFile, Importer, LocalError, Tree, tree::compute_view_token};
+use gannet_merge::{Lineage, MergeError, MergeOptions, VersionId};
+use gannet_model::{Base, BlockContent, Content, ContentRef, Edit, FileData, TreePath, VersionRef};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    convert_error,
+    store::{ViewDirectory, ViewStore},
+    versions::{PathVersions, to_version_ids},
+};
+use crate::{FileManager, Result, WorkdirError, database};
+
+/// What is cached of a view beside its content.
+#[derive(Serialize, Deserialize)]
+pub(super) struct View {
+    /// Ascending.
+    members: Vec<VersionId>,
+    digest: [u8; 32],
+    size: u64,
+    executable: bool,
+    lineage: Lineage,
+    /// The root, key and digest of the primary member, and its size, unless it is inline.
+    delta_base: Option<([[u8; 32]; 3], u64)>,
+}
+
+/// Returns the base of a file at `path` that holds the view of `members`, which are ascending.
+pub(super) fn to_base(path: &TreePath, members: &[VersionId]) -> Base {
+    let versions = members
+        .iter()
+        .rev()
+        .map(|&VersionId { depth, id_prefix }| VersionRef { depth, id_prefix });
+    Base {
+        source_path: path.clone(),
+        versions: versions.collect(),
+    }
+}
+
+fn hash_file(path: &Path) -> io::Result<[u8; 32]> {
+    database::hash_file(&File::open(path)?)
+}
+
+impl ViewDirectory {
+    fn read_view(&self, base: &Base) -> Option<View> {
+        (base.versions.len() > 1)
+            .then(|| self.read_cached(&compute_view_token(base).to_string()))?
+    }
+}
+
+impl ViewStore {
+    /// Returns the view of `members` and the path of its verified content. It merges them if necessary.
+    pub(super) fn load_view(
+        &self,
+        versions: &PathVersions,
+        members: &[VersionId],
+    ) -> Result<(View, PathBuf), MergeError> {
+        let base = to_base(versions.path, members);
+        let token = compute_view_token(&base);
+        let path = self.directory.get_content_path(&token);
+        if let Some(view) = self.directory.read_view(&base)
+            && hash_file(&path).is_ok_and(|digest| digest == view.digest)
+        {
+            return Ok((view, path));
+        }
+        let output = self.temporary_directory.join(token.to_string());
+        let lineage = versions.merge_heads(self, members, MergeOptions::AUTOMATIC, &output)?;
+        let primary = versions.find_primary(members, &lineage);
+        let view = View {
+            members: members.to_vec(),
+            digest: hash_file(&output)?,
+            size: fs::metadata(&output)?.len(),
+            executable: primary.is_some_and(|file| file.executable),
+            delta_base: primary.and_then(|file| match file.content {
+                Content::Blocks(BlockContent { root, key, digest }) => {
+                    Some(([root.0, key, digest], file.size))
+                }
+                Content::Inline(_) => None,
+            }),
+            lineage,
+        };
+        fs::rename(output, &path)?;
+        self.write_cached(&token.to_string(), &view)
+            .map_err(io::Error::other)?;
+        Ok((view, path))
+    }
+}
+
+impl FileManager<'_> {
+    /// Returns what a file with `base` holds, if that is a view that this device has computed.
+    pub(crate) fn find_view(&self, base: &Base) -> Option<HeldFile> {
+        let View {
+            digest,
+            size,
+            executable,
+            ..
+        } = ViewDirectory::new(self.repository).read_view(base)?;
+        Some(HeldFile {
+            base: base.clone(),
+            content: ContentRef::Inline { hash: digest },
+            size,
+            executable,
+        })
+    }
+
+    /// Returns the base of the view of `path` whose [`FileEntry::version`] is `token`.
+    pub fn find_view_base(&self, path: &TreePath, token: &OperationId) -> Option<Base> {
+        let view: View = ViewDirectory::new(self.repository).read_cached(&token.to_string())?;
+        Some(to_base(path, &view.members)).filter(|base| compute_view_token(base) == *token)
+    }
+
+    /// Returns the entry of a file with `base`, which may be a view and need not be current.
+    pub(crate) fn find_base_entry(&self, tree: &Tree, base: &Base) -> Result<Option<FileEntry>> {
+        let Some(highest) = base.versions.first() else {
+            return Ok(None);
+        };
+        let entry = self
+            .repository
+            .find_version(tree, &base.source_path, highest)?;
+        Ok(match self.find_view(base) {
+            Some(view) => entry.map(|entry| view.into_view_entry(entry)),
+            None => entry,
+        })
+    }
+
+    /// Returns the content and size to store an edit against, given those of the file with `base`.
+    /// For a view that is one of its members, since no other device has the view's bytes.
+    pub fn select_delta_base(
+        &self,
+        base: &Base,
+        content: ContentRef,
+        size: u64,
+    ) -> (ContentRef, u64) {
+        let view = (content.get_root().is_none() && base.versions.len() > 1)
+            .then(|| ViewDirectory::new(self.repository).read_view(base));
+        match view.flatten().and_then(|view| view.delta_base) {
+            Some(([root, key, digest], size)) => (
+                ContentRef::Blocks(BlockContent {
+                    root: BlockId(root),
+                    key,
+                    digest,
+                }),
+                size,
+            ),
+            None => (content, size),
+        }
+    }
+
+    /// Opens the verified content of `entry`, which is a view.
+    pub(crate) fn open_view(&self, entry: &FileEntry) -> Result<io::BufReader<File>> {
+        let (store, path) = (
+            ViewDirectory::new(self.repository).lock()?,
+            &entry.base.source_path,
+        );
+        let (content_path, expected) = (
+            store.directory.get_content_path(&entry.version),
+            entry.content.get_digest(),
+        );
+        if !hash_file(&content_path).is_ok_and(|digest| digest == *expected) {
+            let view = store.load_view(
+                &PathVersions::load(self.repository, path)?,
+                &to_version_ids(&entry.base.versions),
+            );
+            if view.map_err(|error| convert_error(path, error))?.0.digest != *expected {
+                return Err(WorkdirError::ContentPending { path: path.clone() });
+            }
+        }
+        let file =
+            File::open(&content_path).map_err(WorkdirError::from_io("open", &content_path))?;
+        Ok(io::BufReader::with_capacity(1 << 18, file))
+    }
+
+    /// Returns the content of `entry`, which must come from a tree of this repository on this device.
+    /// It fails for a view that is too large to be inline.
+    pub fn read_content(&self, entry: &FileEntry) -> Result<Content> {
+        if entry.content.get_root().is_some() || !entry.is_view() {
+            return Ok(self.repository.read_version_content(entry)?);
+        }
+        let (path, mut bytes) = (entry.path.as_str().as_ref(), Vec::new());
+        if entry.size > gannet_model::MAX_INLINE_BYTES as u64 {
+            return Err(WorkdirError::from_io("read", path)(io::Error::other(
+                "a merged view has no blocks, and can only be streamed",
+            )));
+        }
+        self.write_content(entry, &mut bytes)?;
+        Ok(Content::Inline(bytes.into()))
+    }
+
+    /// Stores the content of the view `entry`, so that a version can have it.
+    pub(crate) fn import_view(&self, importer: &Importer, entry: &FileEntry) -> Result<Content> {
+        let (previous, size) = self.select_delta_base(&entry.base, entry.content, entry.size);
+        Ok(importer
+            .import_version(&mut self.open_view(entry)?, Some((&previous, size)))?
+            .0)
+    }
+
+    /// Returns the encoded lineage of each of `edits` that was made on a view. Their content must be readable.
+    pub fn derive_lineages(
+        &self,
+        edits: &[Edit],
+    ) -> Result<BTreeMap<TreePath, Vec<u8>>, LocalError> {
+        let mut lineages = BTreeMap::new();
+        for Edit { path, file, base } in edits {
+            if let (Some(file), Some(base)) = (file, base)
+                && base.versions.len() > 1
+                && base.source_path == *path
+            {
+                let (versions, members) = (
+                    PathVersions::load(self.repository, path)?,
+                    to_version_ids(&base.versions),
+                );
+                if versions.history.has_different_contents(&members) {
+                    // An empty lineage tells other devices to compute it, so no failure stops the commit.
+                    let lineage = self.derive_lineage(versions, &members, file);
+                    lineages.insert(
+                        path.clone(),
+                        lineage.map_or(Vec::new(), |lineage| lineage.encode()),
+                    );
+                }
+            }
+        }
+        Ok(lineages)
+    }
+
+    fn derive_lineage(
+        &self,
+        mut versions: PathVersions,
+        members: &[VersionId],
+        file: &FileData,
+    ) -> Result<Lineage, MergeError> {
+        let store = ViewDirectory::new(self.repository)
+            .lock()
+            .map_err(io::Error::other)?;
+        let (view, view_path) = store.load_view(&versions, members)?;
+        let (id, path) = (
+            VersionId {
+                depth: u64::MAX,
+                id_prefix: [0; 16],
+            },
+            store.temporary_directory.join("edited"),
+        );
+        versions
+            .files
+            .insert(id, (OperationId([0; 32]), file.clone()));
+        store.check_space(file.size)?;
+        versions.write_file(&id, &path)?;
+        Ok(view
+            .lineage
+            .append_edit(&versions.detect_format(members).compare(&view_path, &path)?))
+    }
+
+    /// Returns whether updating a database from `old` to `new` may give a row another key, or a key another row.
+    pub(crate) fn may_change_keys(&self, old: &Base, new: &Base) -> Result<bool> {
+        let (versions, store) = (
+            PathVersions::load(self.repository, &old.source_path)?,
+            ViewDirectory::new(self.repository).lock()?,
+        );
+        let files = [old, new].map(|base| {
+            (
+                to_version_ids(&base.versions),
+                store.directory.read_view(base),
+            )
+        });
+        if (files.iter()).any(|(members, view)| {
+            view.is_none() && versions.history.has_different_contents(members)
+        }) {
+            return Ok(true);
+        }
+        let files = (files.each_ref())
+            .map(|(members, view)| (&members[..], view.as_ref().map(|view| &view.lineage)));
+        Ok(versions.history.may_change_keys(files, |old, new| {
+            versions.compare_databases(&store, old, new)
+        }))
+    }
+}

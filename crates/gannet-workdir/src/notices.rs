@@ -1,0 +1,197 @@
+//! Events that the user should learn of, also if a daemon handled them.
+
+use std::{
+    fmt,
+    time::{Duration, SystemTime},
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Workdir, state::Variable};
+use crate::Result;
+
+/// How long a notice is listed.
+const NOTICE_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The most notices of one kind. The oldest is dropped first.
+const MAX_NOTICES_PER_KIND: usize = 20;
+/// The fewest received deletions that are worth a notice.
+const MIN_REPORTED_DELETIONS: usize = 10;
+
+/// Something that a commit or a checkout did, and that the user may want to undo.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Notice {
+    /// A checkout removed many files that another device deleted. [`gannet_local::LocalRepository::restore_deleted`] undoes that.
+    FilesDeleted {
+        /// The number of files.
+        file_count: usize,
+        /// One of them.
+        first_path: String,
+        /// A prefix of the id of the first operation that deleted some.
+        operation_id: String,
+        /// The Lamport depth of that operation.
+        depth: u64,
+    },
+    /// A file was saved from an earlier version, so the updates since then were kept beside the save.
+    StaleSave {
+        /// The file.
+        path: String,
+        /// A prefix of the id of the operation that records the save.
+        operation_id: String,
+        /// The number of lines or rows of those updates that the save lacks, as far as its format shows them.
+        record_count: usize,
+        /// The first of them.
+        records: Vec<String>,
+    },
+    /// Tracked files that an ignore rule matches were removed here. They stay in the repository.
+    IgnoredFilesKept {
+        /// The number of files.
+        file_count: usize,
+        /// One of them.
+        first_path: String,
+    },
+}
+
+impl Notice {
+    /// Returns false for a notice that is stored only because later events may add to it.
+    pub(super) fn is_significant(&self) -> bool {
+        !matches!(
+            self,
+            Self::FilesDeleted {
+                file_count: ..MIN_REPORTED_DELETIONS,
+                ..
+            }
+        )
+    }
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::FilesDeleted {
+                file_count,
+                first_path,
+                ..
+            } => {
+                write!(
+                    formatter,
+                    "Received the deletion of {file_count} files, such as {first_path:?}"
+                )
+            }
+            Self::StaleSave {
+                path,
+                record_count,
+                records,
+                ..
+            } => {
+                write!(
+                    formatter,
+                    "{path:?} was saved without a change that it had received, so that change was kept"
+                )?;
+                match *record_count {
+                    0 => Ok(()),
+                    count if count == records.len() => write!(formatter, ": {records:?}"),
+                    count => write!(formatter, ": {count} records, such as {records:?}"),
+                }
+            }
+            Self::IgnoredFilesKept {
+                file_count: 1,
+                first_path,
+            } => {
+                write!(
+                    formatter,
+                    "The ignored file {first_path:?} was removed on this device only"
+                )
+            }
+            Self::IgnoredFilesKept {
+                file_count,
+                first_path,
+            } => {
+                write!(
+                    formatter,
+                    "{file_count} ignored files, such as {first_path:?}, were removed on this device only"
+                )
+            }
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredNotice {
+    notice: Notice,
+    time: SystemTime,
+    is_reported: bool,
+}
+
+impl Workdir {
+    /// Returns the notices of the last week, oldest first.
+    pub fn list_notices(&self) -> Result<Vec<Notice>> {
+        let notices = self.read_notices()?.into_iter();
+        Ok(notices
+            .map(|stored| stored.notice)
+            .filter(Notice::is_significant)
+            .collect())
+    }
+
+    /// Returns the notices that no earlier call returned. It may repeat one while another command is running.
+    pub fn take_new_notices(&self) -> Result<Vec<Notice>> {
+        if self.read_notices()?.iter().all(|stored| stored.is_reported) {
+            return Ok(Vec::new());
+        }
+        let locked = self.try_lock()?;
+        let (mut notices, mut new_notices) = (self.read_notices()?, Vec::new());
+        for stored in notices.iter_mut().filter(|stored| !stored.is_reported) {
+            stored.is_reported = true;
+            new_notices.push(stored.notice.clone());
+        }
+        if locked.is_some() {
+            self.write_notices(&notices)?;
+        }
+        Ok(new_notices)
+    }
+
+    /// Stores `notice`. The caller holds the lock.
+    pub(super) fn add_notice(&self, notice: Notice) -> Result<()> {
+        let mut notices = self.read_notices()?;
+        let kind = std::mem::discriminant(&notice);
+        let is_same_kind = |stored: &StoredNotice| std::mem::discriminant(&stored.notice) == kind;
+        if notices.iter().filter(|stored| is_same_kind(stored)).count() >= MAX_NOTICES_PER_KIND
+            && let Some(index) = notices.iter().position(is_same_kind)
+        {
+            notices.remove(index);
+        }
+        notices.push(StoredNotice {
+            is_reported: !notice.is_significant(),
+            notice,
+            time: SystemTime::now().max(SystemTime::UNIX_EPOCH),
+        });
+        self.write_notices(&notices)
+    }
+
+    /// Removes the notices that `matches` accepts, given their age. The caller holds the lock.
+    pub(super) fn remove_notices(
+        &self,
+        mut matches: impl FnMut(&Notice, Duration) -> bool,
+    ) -> Result<()> {
+        let mut notices = self.read_notices()?;
+        notices
+            .retain(|stored| !matches(&stored.notice, stored.time.elapsed().unwrap_or_default()));
+        self.write_notices(&notices)
+    }
+
+    /// Notices are advisory, so a value that cannot be decoded counts as none.
+    fn read_notices(&self) -> Result<Vec<StoredNotice>> {
+        let bytes = self.state.get_variable(Variable::Notices)?;
+        let values = bytes.and_then(|bytes| serde_json::from_slice::<Vec<_>>(&bytes).ok());
+        let mut notices: Vec<StoredNotice> = (values.into_iter().flatten())
+            .filter_map(|value| serde_json::from_value(value).ok())
+            .collect();
+        notices.retain(|stored| stored.time.elapsed().unwrap_or_default() < NOTICE_LIFETIME);
+        Ok(notices)
+    }
+
+    fn write_notices(&self, notices: &[StoredNotice]) -> Result<()> {
+        let bytes = serde_json::to_vec(notices).expect("no time precedes the Unix epoch");
+        Ok(self.state.set_variable(Variable::Notices, Some(bytes))?)
+    }
+}

@@ -1,0 +1,311 @@
+//! Rebuilds dropped or damaged blocks from working files, which may be their only other copy.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    fs::File,
+};
+
+use gannet_core::{
+    BlockId,
+    transfer::{BlockStorage, Root},
+};
+use gannet_local::FileEntry;
+use gannet_model::{BlockContent, ContentRef, TreePath, custody::Trust};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    CommitOptions, CommitReport, Locked, Scope, Workdir, filesystem::DirectoryCache, record::Record,
+};
+use crate::{FileManager, ManageFiles, Result};
+
+pub(super) const REFILL_EXTENSION: &str = "refill";
+
+/// A checked-out file whose content is in blocks.
+pub(super) struct WorkingFile {
+    pub path: TreePath,
+    pub content: BlockContent,
+    pub size: u64,
+    is_database: bool,
+}
+
+/// The result of rebuilding the blocks of one [`WorkingFile`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RebuildOutcome {
+    Complete,
+    /// The file is missing or modified, or does not give the same blocks.
+    Mismatch,
+    OutOfSpace,
+}
+
+/// The options of the last compaction, and what was rebuilt for remotes since.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct RefillState {
+    trust_relay: bool,
+    trust_device: bool,
+    /// The roots to drop again once they are acknowledged.
+    rebuilt_roots: HashSet<[u8; 32]>,
+}
+
+impl WorkingFile {
+    /// Returns `None` if the content of `record` is inline.
+    pub fn new(path: &TreePath, record: &Record) -> Option<Self> {
+        let ContentRef::Blocks(content) = record.content else {
+            return None;
+        };
+        Some(Self {
+            path: path.clone(),
+            content,
+            size: record.stat.size,
+            is_database: record.is_database(),
+        })
+    }
+
+    /// Opens the file, unless it is a database: closing one would release this process's locks on it.
+    pub fn open(&self, directories: &mut DirectoryCache) -> Option<File> {
+        let (directory, name) = directories
+            .open_parent(&self.path)
+            .ok()
+            .filter(|_| !self.is_database)?;
+        Some(directory.open_file(name).ok()?.0)
+    }
+}
+
+impl FileManager<'_> {
+    /// Completes those of `roots` that a working file reproduces, so that they can be sent, and
+    /// returns the complete ones. A compacted device drops them again once they are acknowledged.
+    pub fn rebuild_roots(&self, roots: &[BlockId]) -> Result<Vec<Root>> {
+        // An absent or unmounted working directory has nothing to rebuild from.
+        if let Ok(Some(workdir)) = Workdir::open_configured(self.repository) {
+            let requested = roots.iter().copied().collect();
+            let files = self.select_incomplete(workdir.list_source_files(requested)?)?;
+            let outcomes = workdir.rebuild_files(&files)?;
+            if outcomes.contains(&RebuildOutcome::Complete) {
+                let rebuilt = (files.iter().zip(outcomes))
+                    .filter(|(_, outcome)| *outcome == RebuildOutcome::Complete);
+                self.update_refill_state(|state| {
+                    state
+                        .rebuilt_roots
+                        .extend(rebuilt.map(|(file, _)| file.content.root.0))
+                })?;
+            }
+        }
+        let (id, store) = (
+            self.repository.get_id(),
+            self.repository.get_device().get_block_store()?,
+        );
+        let (mut complete, mut superseded) = (Vec::new(), HashSet::new());
+        for (root, is_complete) in roots.iter().zip(store.are_complete(&id, roots)?) {
+            match is_complete {
+                true => complete.extend(store.measure_root(&id, *root)?),
+                false => _ = superseded.insert(*root),
+            }
+        }
+        // Remotes are asked again only about current versions.
+        if !superseded.is_empty() {
+            for entry in self.repository.get_tree()?.iter_block_files()? {
+                entry?
+                    .content
+                    .get_root()
+                    .map(|root| superseded.remove(&root));
+            }
+        }
+        if !superseded.is_empty() {
+            store.forget_released_roots(&id, &Vec::from_iter(superseded))?;
+        }
+        Ok(complete)
+    }
+
+    /// Returns the `trust` of the last compaction, which also governs the checkouts after it.
+    pub(super) fn get_compaction_trust(&self) -> Result<Trust> {
+        let state: RefillState = self.repository.read_json(REFILL_EXTENSION)?;
+        Ok(Trust {
+            relay: state.trust_relay,
+            device: state.trust_device,
+        })
+    }
+
+    /// Records a compaction with `trust`.
+    pub(super) fn set_compaction_trust(&self, trust: Trust) -> Result<()> {
+        self.update_refill_state(|state| {
+            (state.trust_relay, state.trust_device) = (trust.relay, trust.device)
+        })
+    }
+
+    /// Returns those of `files` that lack a block.
+    pub(super) fn select_incomplete(
+        &self,
+        mut files: Vec<WorkingFile>,
+    ) -> Result<Vec<WorkingFile>> {
+        let contents: Vec<_> = files
+            .iter()
+            .map(|file| ContentRef::Blocks(file.content))
+            .collect();
+        let mut is_complete = self.repository.check_contents(&contents)?.into_iter();
+        files.retain(|_| is_complete.next() == Some(false));
+        Ok(files)
+    }
+
+    fn update_refill_state(&self, change: impl FnOnce(&mut RefillState)) -> Result<()> {
+        Ok(self.repository.update_json(REFILL_EXTENSION, |state| {
+            change(state);
+            Ok(())
+        })?)
+    }
+}
+
+impl Workdir {
+    /// Returns the roots that the checked-out files are based on.
+    pub fn list_working_roots(&self) -> Result<Vec<BlockId>> {
+        let files = self.list_working_files(|_| true)?;
+        Ok(files.iter().map(|file| file.content.root).collect())
+    }
+
+    /// Returns the checked-out files whose root satisfies `is_selected`.
+    pub(super) fn list_working_files(
+        &self,
+        is_selected: impl Fn(&BlockId) -> bool,
+    ) -> Result<Vec<WorkingFile>> {
+        let mut files = Vec::new();
+        self.state.for_each_record(|path, record| {
+            files.extend(
+                WorkingFile::new(&path, &record).filter(|file| is_selected(&file.content.root)),
+            );
+        })?;
+        Ok(files)
+    }
+
+    /// Returns the checked-out files that have the content of one of `roots`, even under another root.
+    fn list_source_files(&self, mut roots: HashSet<BlockId>) -> Result<Vec<WorkingFile>> {
+        let mut files = self.list_working_files(|root| roots.contains(root))?;
+        for file in &files {
+            roots.remove(&file.content.root);
+        }
+        if roots.is_empty() {
+            return Ok(files);
+        }
+        for entry in self.repository.get_tree()?.iter_block_files()? {
+            let entry = entry?;
+            if (entry.content.get_root()).is_some_and(|root| roots.contains(&root))
+                && let Some(mut record) = self.state.get_record(&entry.path)?
+                && record.has_content_of(&entry)
+            {
+                record.content = entry.content;
+                files.extend(WorkingFile::new(&entry.path, &record));
+            }
+        }
+        Ok(files)
+    }
+
+    /// Stores the missing blocks of each of `files` durably. It takes the repository's writer.
+    pub(super) fn rebuild_files(&self, files: &[WorkingFile]) -> Result<Vec<RebuildOutcome>> {
+        if files.is_empty() {
+            return Ok(Vec::new());
+        }
+        let _writer = self.repository.lock()?;
+        let mut rebuilder = self.repository.create_rebuilder()?;
+        let mut available_bytes = self.repository.get_device().measure_available_bytes();
+        let (mut directories, mut outcomes) = (DirectoryCache::new(&self.root), Vec::new());
+        for file in files {
+            outcomes.push(match file.open(&mut directories) {
+                Some(_) if file.size > available_bytes => RebuildOutcome::OutOfSpace,
+                Some(opened) if rebuilder.rebuild_content(&file.content, file.size, &opened)? => {
+                    available_bytes -= file.size;
+                    RebuildOutcome::Complete
+                }
+                _ => RebuildOutcome::Mismatch,
+            });
+        }
+        rebuilder.flush()?;
+        Ok(outcomes)
+    }
+}
+
+impl Locked<'_> {
+    /// Rebuilds the wanted content that a working file has, such as what was lost to damage.
+    pub(super) fn refill_blocks(&self) -> Result<()> {
+        let (workdir, id) = (self.workdir, self.workdir.repository.get_id());
+        let store = workdir.repository.get_device().get_block_store()?;
+        // This also turns reported damage into wants.
+        store.are_complete(&id, &[])?;
+        if store
+            .list_wants(&id, None, 1)
+            .is_ok_and(|wants| wants.is_empty())
+        {
+            return Ok(());
+        }
+        let damaged: HashSet<_> = store.list_damaged_roots(&id)?.into_iter().collect();
+        let files = match workdir
+            .repository
+            .manage_files()
+            .get_selection()?
+            .is_compact()
+        {
+            true if damaged.is_empty() => return Ok(()),
+            true => workdir.list_working_files(|root| damaged.contains(root))?,
+            false => workdir.list_working_files(|_| true)?,
+        };
+        workdir
+            .rebuild_files(&workdir.repository.manage_files().select_incomplete(files)?)
+            .map(drop)
+    }
+
+    /// Commits again each working file whose version lost blocks here that no remote is known to hold.
+    /// A delta cannot be rebuilt from the file, and the new version has a root that stands alone.
+    pub(super) fn replace_lost_roots(&self) -> Result<CommitReport> {
+        let (workdir, repository) = (self.workdir, &self.workdir.repository);
+        let store = repository.get_device().get_block_store()?;
+        let damaged = store.list_damaged_roots(&repository.get_id())?;
+        if damaged.is_empty() {
+            return Ok(CommitReport::default());
+        }
+        let lost = &HashSet::from_iter(damaged.iter().copied())
+            - &repository.manage_files().select_uploaded(&damaged)?;
+        let (tree, mut paths) = (repository.get_tree()?, BTreeSet::new());
+        for file in workdir.list_working_files(|root| lost.contains(root))? {
+            let is_current = |entry: FileEntry| {
+                !entry.is_conflict() && entry.content == ContentRef::Blocks(file.content)
+            };
+            if tree.get_file(&file.path)?.is_some_and(is_current) {
+                paths.insert(file.path);
+            }
+        }
+        drop(tree);
+        if paths.is_empty() {
+            return Ok(CommitReport::default());
+        }
+        let options = CommitOptions {
+            message: Some("Store lost content again"),
+            scope: Some(&Scope::from_paths(paths.iter().map(TreePath::as_str))),
+            is_before_sync: true,
+            ..CommitOptions::default()
+        };
+        self.commit_forcing(&options, false, paths)
+    }
+
+    /// On a compacted device, drops the blocks that were rebuilt for a remote and are acknowledged.
+    pub(super) fn drop_rebuilt_blocks(&self) -> Result<()> {
+        let repository = &self.workdir.repository;
+        let state: RefillState = repository.read_json(REFILL_EXTENSION)?;
+        if state.rebuilt_roots.is_empty()
+            || !repository.manage_files().get_selection()?.is_compact()
+        {
+            return Ok(());
+        }
+        let roots: Vec<_> = state.rebuilt_roots.into_iter().map(BlockId).collect();
+        let uploaded: HashSet<_> = repository.manage_files().select_uploaded(&roots)?;
+        if !uploaded.is_empty() {
+            self.compact_roots(
+                Some(&uploaded),
+                repository.manage_files().get_compaction_trust()?,
+                false,
+            )?;
+            repository.manage_files().update_refill_state(|state| {
+                state
+                    .rebuilt_roots
+                    .retain(|root| !uploaded.contains(&BlockId(*root)))
+            })?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! Deletes the blocks that only released roots reach.
+
+use std::collections::HashSet;
+
+use gannet_core::BlockId;
+use gannet_local::LocalRepository;
+use gannet_model::custody::{Removal, Trust};
+
+use super::{EvictReport, Workdir};
+use crate::{ManageFiles, Result};
+
+/// The blocks whose lengths are read at once.
+const BLOCK_PAGE_LENGTH: usize = 16_384;
+
+/// The roots that one call releases. The caller holds the repository's writer until it has applied them.
+#[derive(Default)]
+pub(super) struct Release {
+    released_roots: HashSet<BlockId>,
+    /// The roots that the call concerns and the custody rule keeps.
+    retained_roots: Vec<BlockId>,
+    /// The blocks of released roots that a working file does not give.
+    kept_blocks: HashSet<BlockId>,
+}
+
+impl Release {
+    /// Releases each of `roots` of which the custody rule requires no copy.
+    pub fn add_removable(
+        &mut self,
+        repository: &LocalRepository,
+        roots: &[BlockId],
+        trust: Trust,
+    ) -> Result<()> {
+        let store = repository.get_device().get_block_store()?;
+        let is_complete = store.are_complete(&repository.get_id(), roots)?;
+        let is_present = store.has_blocks(&repository.get_id(), roots)?;
+        for (index, custody) in repository
+            .manage_files()
+            .get_custodies(roots)?
+            .into_iter()
+            .enumerate()
+        {
+            // Incomplete content is no copy.
+            let is_allowed =
+                !is_complete[index] || custody.check_removal(Removal::Everything, trust).is_ok();
+            if is_present[index] {
+                self.add_root(roots[index], is_allowed, HashSet::new());
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases `root`, apart from `kept_blocks`, if `is_allowed`. Otherwise counts it as retained.
+    pub fn add_root(&mut self, root: BlockId, is_allowed: bool, kept_blocks: HashSet<BlockId>) {
+        if is_allowed {
+            self.released_roots.insert(root);
+            self.kept_blocks.extend(kept_blocks);
+        } else {
+            self.retained_roots.push(root);
+        }
+    }
+
+    /// Deletes the blocks unless `dry_run` is set, and adds their bytes and the retained ones to `report`.
+    pub fn apply(
+        self,
+        repository: &LocalRepository,
+        workdir: Option<&Workdir>,
+        dry_run: bool,
+        report: &mut EvictReport,
+    ) -> Result<()> {
+        let (id, store) = (
+            repository.get_id(),
+            repository.get_device().get_block_store()?,
+        );
+        let collect_blocks = |roots: &mut dyn Iterator<Item = &BlockId>| -> Result<_> {
+            let mut blocks = HashSet::new();
+            for root in roots {
+                store.collect_reachable(&id, *root, &mut blocks)?;
+            }
+            Ok(blocks)
+        };
+        let retained = collect_blocks(&mut self.retained_roots.iter())?;
+        let mut unused = &collect_blocks(&mut self.released_roots.iter())? - &self.kept_blocks;
+        let mut current_roots = HashSet::new();
+        for entry in repository.get_tree()?.iter_block_files()? {
+            current_roots.extend(entry?.content.get_root());
+        }
+        if !unused.is_empty() {
+            let mut roots = current_roots.clone();
+            store.for_each_root(&id, |root| Ok(_ = roots.insert(root.id)))?;
+            if let Some(workdir) = workdir {
+                roots.extend(
+                    workdir
+                        .list_working_files(|_| true)?
+                        .iter()
+                        .map(|file| file.content.root),
+                );
+            }
+            unused = &unused - &collect_blocks(&mut roots.difference(&self.released_roots))?;
+        }
+        let mut last_block = None;
+        while !unused.is_empty() || !retained.is_empty() {
+            let page = store.list_blocks(&id, last_block.as_ref(), BLOCK_PAGE_LENGTH)?;
+            for (block, length) in &page {
+                report.freed_bytes += if unused.contains(block) { *length } else { 0 };
+                report.retained_bytes += if retained.contains(block) { *length } else { 0 };
+            }
+            match page.last() {
+                Some((block, _)) if page.len() == BLOCK_PAGE_LENGTH => last_block = Some(*block),
+                _ => break,
+            }
+        }
+        if !dry_run && !self.released_roots.is_empty() {
+            // Remotes are asked only about current versions.
+            let (current, earlier): (Vec<_>, Vec<_>) = self
+                .released_roots
+                .iter()
+                .partition(|root| current_roots.contains(root));
+            store.release_roots(&id, &current)?;
+            store.forget_roots(&id, &earlier)?;
+            store.delete_blocks(&id, &Vec::from_iter(unused))?;
+        }
+        Ok(())
+    }
+}

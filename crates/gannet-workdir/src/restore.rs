@@ -1,0 +1,462 @@
+//! Restores earlier versions and resolves conflicts. Both commit first, so neither can discard an edit.
+
+use std::collections::HashMap;
+
+use gannet_core::OperationId;
+use gannet_local::{FileEntry, Tree};
+use gannet_model::{Base, Edit, FileData, FileSet, TreePath};
+
+use super::{
+    CheckoutReport, CommitOptions, CommitReport, Locked, MergeChoices, MergeError, SkipReason,
+    ToolFiles, Workdir, WorkdirError, file_sets::RestoredSets, merge::EditedCopy, plan::Task,
+    scope::Scope, state::StateUpdate, versions::LiveVersions,
+};
+use crate::{FileManager, ManageFiles, Result};
+
+/// The most restored files in one transaction, which bounds the inline content in memory.
+pub(super) const MAX_BATCH_FILES: usize = 8192;
+
+/// What a restore or a conflict resolution did.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreReport {
+    /// The operations that record it.
+    pub operation_ids: Vec<OperationId>,
+    /// The number of files that it changed or brought back.
+    pub file_count: usize,
+    /// The update of the working directory that followed, if there is one.
+    pub checkout: CheckoutReport,
+}
+
+/// What a path in conflict gets as its content.
+#[derive(Clone, Copy)]
+enum Resolution<'a> {
+    /// That of this conflict copy, or what the path contains now.
+    Keep(Option<&'a TreePath>),
+    /// The edits of all versions.
+    Merge(&'a MergeChoices),
+    /// The result of a merge program.
+    Tool(&'a dyn Fn(&ToolFiles) -> std::io::Result<()>),
+}
+
+impl FileManager<'_> {
+    /// Makes the files at or below `path` (`None` for all) as they are in the tree `source`, as a new
+    /// commit. Files that `source` lacks are kept.
+    ///
+    /// With no `source`, it brings back the files whose deletion is not committed, with the earlier ones of
+    /// a mass deletion that awaits confirmation. If nothing is at `path` any more, it brings back all that was.
+    pub fn restore(
+        &self,
+        workdir: Option<&Workdir>,
+        path: Option<&TreePath>,
+        source: Option<&Tree>,
+    ) -> Result<RestoreReport> {
+        let locked = workdir.map(Workdir::lock).transpose()?;
+        let list_paths = |tree: &Tree| -> Result<_> {
+            let mut entries = tree.list_files(path)?;
+            if let Some(set) = path.and_then(|path| FileSet::find(path)) {
+                entries.extend(tree.list_set_parts(&set)?);
+                entries.sort_by(|left, right| left.path.cmp(&right.path));
+                entries.dedup_by(|left, right| left.path == right.path);
+            }
+            Ok((entries, tree.list_marked_directories(path)?))
+        };
+        let (entries, directories) = match source {
+            Some(source) => list_paths(source)?,
+            None => list_paths(&self.repository.get_tree()?)?,
+        };
+        let name = path.map_or(".", TreePath::as_str);
+        let (message, is_absent) = (
+            format!("Restore {name:.200}"),
+            entries.is_empty() && directories.is_empty(),
+        );
+        let mut report = RestoreReport::default();
+        if source.is_none() {
+            let burst = workdir
+                .map(Workdir::list_burst_deletions)
+                .transpose()?
+                .unwrap_or_default();
+            let is_included =
+                |deleted: &TreePath| is_absent && path.is_some() || burst.contains(deleted);
+            if is_absent || !burst.is_empty() {
+                report = self.undo_committed_deletions(path, 0, &is_included, &message)?;
+            }
+        }
+        if is_absent && report.operation_ids.is_empty() {
+            return Err(WorkdirError::NoSuchFile { path: name.into() });
+        }
+        let scope = Scope::from_paths([path.map_or("", TreePath::as_str)]);
+        let sets;
+        let mut restored = Vec::new();
+        if let Some(source) = source {
+            if let Some(locked) = &locked {
+                locked.save_edits(&scope, false)?;
+            }
+            let tree = self.repository.get_tree()?;
+            for entry in &entries {
+                let current = tree.get_file(&entry.path)?;
+                let is_equal = |current: &FileEntry| {
+                    current.content.get_digest() == entry.content.get_digest()
+                        && current.executable == entry.executable
+                };
+                if !current.as_ref().is_some_and(is_equal) {
+                    restored.push((entry, current.map(|current| current.base)));
+                }
+            }
+            sets = RestoredSets::find(restored.iter().map(|(entry, _)| *entry), source, &tree)?;
+            restored.retain(|(entry, _)| !sets.contains(entry));
+            restored.splice(
+                ..0,
+                sets.parts.iter().map(|(part, base)| (part, base.clone())),
+            );
+            let mut set_deletions = sets.deletions.clone();
+            let markers = (directories.iter())
+                .filter_map(|directory| tree.derive_marker_creation(directory).transpose())
+                .collect::<Result<Vec<_>, _>>()?;
+            drop(tree);
+            self.require_contents(restored.iter().map(|(entry, _)| *entry))?;
+            (report.operation_ids).extend(
+                self.repository
+                    .lock()?
+                    .commit(markers, &message)?
+                    .operation_ids,
+            );
+            for batch in restored.chunks(MAX_BATCH_FILES) {
+                let mut edits = self.copy_entries(
+                    batch
+                        .iter()
+                        .map(|(entry, base)| (*entry, &entry.path, base.clone())),
+                )?;
+                edits.append(&mut set_deletions);
+                report.operation_ids.extend(
+                    self.repository
+                        .lock()?
+                        .commit(edits, &message)?
+                        .operation_ids,
+                );
+            }
+        }
+        report.file_count += restored.len();
+        if let Some(locked) = &locked {
+            let mut missing_paths = Vec::new();
+            let scan = (locked.workdir).scan_accepting(&scope, &Default::default(), path)?;
+            locked.workdir.undo_directory_removals(scan.directories)?;
+            let omitted_paths = scan.omitted.into_iter().map(|file| file.path);
+            for path in (scan.missing.into_iter().map(|(path, _)| path)).chain(omitted_paths) {
+                if entries
+                    .binary_search_by(|entry| entry.path.cmp(&path))
+                    .is_ok()
+                {
+                    let is_counted = restored
+                        .binary_search_by(|(entry, _)| entry.path.cmp(&path))
+                        .is_ok();
+                    report.file_count += usize::from(!is_counted);
+                    missing_paths.push(path);
+                }
+            }
+            report.checkout = locked.undo_deletions(missing_paths)?;
+        }
+        Ok(report)
+    }
+
+    /// Ends the conflict at `path`: it keeps what `path` contains now, or the conflict copy `kept_copy`.
+    /// The other versions stay in the history.
+    pub fn resolve_conflict(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        kept_copy: Option<&TreePath>,
+    ) -> Result<RestoreReport> {
+        self.end_conflict(workdir, path, Resolution::Keep(kept_copy))
+    }
+
+    /// Ends the conflict at `path`, with a merge of its versions: by row for databases, CSV and TSV
+    /// files, and by line for other text. Unless the result is certainly right, the conflict stays.
+    pub fn merge_conflict(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+    ) -> Result<RestoreReport> {
+        self.merge_conflict_with_choices(workdir, path, &MergeChoices::default())
+    }
+
+    /// Like [`Self::merge_conflict`], but `choices` decide the rows and cells that contradict each other.
+    pub fn merge_conflict_with_choices(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        choices: &MergeChoices,
+    ) -> Result<RestoreReport> {
+        self.end_conflict(workdir, path, Resolution::Merge(choices))
+    }
+
+    /// Ends the conflict at `path` with what `run_tool` leaves in [`ToolFiles::merged`]. It is called once
+    /// for each conflict copy. If it fails, the conflict stays.
+    pub fn merge_conflict_with_tool(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        run_tool: &dyn Fn(&ToolFiles) -> std::io::Result<()>,
+    ) -> Result<RestoreReport> {
+        self.end_conflict(workdir, path, Resolution::Tool(run_tool))
+    }
+
+    fn end_conflict(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        resolution: Resolution,
+    ) -> Result<RestoreReport> {
+        let locked = workdir.map(Workdir::lock).transpose()?;
+        let versions = LiveVersions::new(self.repository.get_tree()?)?;
+        let copies = versions.get_conflict_copies(path).to_vec();
+        let deletions: HashMap<_, _> = (versions.tree.list_conflicts()?.into_iter())
+            .filter_map(|conflict| Some((conflict.path, conflict.deletion?)))
+            .collect();
+        // The parts of a file set are resolved together.
+        let mut other_copies: Vec<_> = versions.tree.iter_set_copies(path)?.cloned().collect();
+        other_copies.retain(|copy| copy.base.source_path != *path);
+        let set = FileSet::find(path).filter(|set| {
+            (copies.iter().chain(&other_copies)).any(|copy| set.is_main(&copy.base.source_path))
+                && !other_copies.is_empty()
+                || set
+                    .list_main_paths()
+                    .iter()
+                    .any(|path| deletions.contains_key(path))
+        });
+        let kept_copy = match resolution {
+            Resolution::Keep(copy) => copy.filter(|copy| *copy != path),
+            _ if set.is_some() => {
+                let reason = MergeError::Unreadable(
+                    "it is one part of a set of files that change together".to_owned(),
+                );
+                return Err(WorkdirError::NotMerged {
+                    path: path.clone(),
+                    reason,
+                });
+            }
+            _ => None,
+        };
+        // Recording a view as a version ends the conflict for the devices that do not merge.
+        let is_view = (versions.tree.get_file(path)?).is_some_and(|entry| entry.is_view());
+        match (copies.first(), kept_copy) {
+            (None, _) if !deletions.contains_key(path) && !is_view => {
+                return Err(WorkdirError::NoConflict { path: path.clone() });
+            }
+            (Some(copy), _) if set.is_none() && versions.tree.get_file(path)?.is_none() => {
+                return Err(WorkdirError::DirectoryConflict {
+                    path: path.clone(),
+                    copy: copy.path.clone(),
+                });
+            }
+            (_, Some(kept)) if copies.iter().all(|copy| copy.path != *kept) => {
+                return Err(WorkdirError::NotAConflictCopy {
+                    path: path.clone(),
+                    copy: kept.clone(),
+                });
+            }
+            _ => drop(versions),
+        }
+        let (part_paths, copies) = match set {
+            Some(set) => (set.list_paths(), [copies, other_copies].concat()),
+            None => (vec![path.clone()], copies),
+        };
+        let paths: Vec<_> = copies
+            .iter()
+            .map(|copy| &copy.path)
+            .chain(&part_paths)
+            .collect();
+        let mut report = RestoreReport {
+            file_count: copies.len(),
+            ..RestoreReport::default()
+        };
+        let mut shown_base = None;
+        if let Some(locked) = &locked {
+            // One operation with edits of several copies would not tell what each was edited from.
+            let group_length = match resolution {
+                Resolution::Keep(_) => paths.len(),
+                _ => 1,
+            };
+            for paths in paths.chunks(group_length) {
+                let options = CommitOptions {
+                    scope: Some(&Scope::from_paths(paths.iter().map(|path| path.as_str()))),
+                    allow_mass_deletion: true,
+                    is_before_merge: !matches!(resolution, Resolution::Keep(_)),
+                    ..CommitOptions::default()
+                };
+                let commit = locked.commit(&options, true)?;
+                let mut skipped = commit.skipped.into_iter().filter(|skipped| {
+                    skipped.reason.is_error() || skipped.reason == SkipReason::BeingWritten
+                });
+                if let Some(first) = skipped.next() {
+                    let count = 1 + skipped.count();
+                    return Err(WorkdirError::NotCommitted { first, count });
+                }
+                report.operation_ids.extend(commit.operation_ids);
+            }
+            shown_base = locked
+                .workdir
+                .state
+                .get_record(path)?
+                .map(|record| record.base);
+        }
+        // The commit may have changed which version has the name, and made a real file of an edited copy.
+        let versions = LiveVersions::new(self.repository.get_tree()?)?;
+        let mut entries = Vec::new();
+        for path in &part_paths {
+            entries.extend(versions.list_entries(path)?);
+        }
+        for copy in copies.iter().map(|copy| versions.tree.get_file(&copy.path)) {
+            entries.extend(copy?.filter(|copy| !copy.is_conflict()));
+        }
+        drop(versions);
+        let find_entry = |path: &TreePath| entries.iter().find(|entry| entry.path == *path);
+        let is_shown = |entry: &&FileEntry| {
+            shown_base
+                .as_ref()
+                .is_some_and(|base| entry.base.overlaps(base))
+        };
+        let kept = match kept_copy {
+            Some(copy) => find_entry(copy).or(copies.iter().find(|entry| entry.path == *copy)),
+            None => entries.iter().find(is_shown).or(find_entry(path)),
+        };
+        // The kept content is written anew. If only the others were deleted, two devices that resolve
+        // the conflict in opposite ways would together delete the file.
+        let edited_copies = Vec::from_iter(copies.iter().filter_map(|original| {
+            let edited = find_entry(&original.path).filter(|entry| !entry.is_conflict())?;
+            Some(EditedCopy { original, edited })
+        }));
+        let merged = match (resolution, kept) {
+            _ if entries.is_empty() => None,
+            (Resolution::Merge(choices), _) => {
+                Some(self.merge_entries(path, &entries, &edited_copies, choices)?)
+            }
+            (Resolution::Tool(run_tool), _) => {
+                Some(self.merge_entries_with_tool(path, &entries, &edited_copies, run_tool)?)
+            }
+            (_, Some(view)) if view.is_view() => Some(self.merge_entries(
+                path,
+                std::slice::from_ref(view),
+                &[],
+                &MergeChoices::default(),
+            )?),
+            _ => None,
+        };
+        let (mut writer, mut edits) = match merged {
+            Some((writer, file)) => (
+                Some(writer),
+                vec![Edit {
+                    path: path.clone(),
+                    file: Some(file),
+                    base: None,
+                }],
+            ),
+            None => (
+                None,
+                self.copy_entries(kept.map(|kept| (kept, path, None)))?,
+            ),
+        };
+        for part_path in part_paths.iter().filter(|part_path| *part_path != path) {
+            let extension = part_path.rsplit('.').next();
+            let kept_part = entries.iter().chain(&copies).find(|entry| {
+                kept.is_some_and(|kept| FileSet::is_shared(&kept.path, &entry.path))
+                    && entry.path.rsplit('.').next() == extension
+            });
+            edits.extend(self.copy_entries(kept_part.map(|part| (part, part_path, None)))?);
+        }
+        for edit in &mut edits {
+            edit.base = deletions.get(&edit.path).map(|deletion| Base {
+                source_path: edit.path.clone(),
+                versions: vec![*deletion],
+            });
+        }
+        edits.extend(entries.iter().map(|entry| Edit {
+            path: entry.path.clone(),
+            file: None,
+            base: Some(entry.base.clone()),
+        }));
+        if !edits.is_empty() {
+            let message = format!("Resolve the conflict in {path:.200}");
+            let mut writer = writer.take().map_or_else(|| self.repository.lock(), Ok)?;
+            report
+                .operation_ids
+                .extend(writer.commit(edits, &message)?.operation_ids);
+        }
+        if let Some(locked) = &locked {
+            report.checkout = locked.checkout(None)?;
+        }
+        Ok(report)
+    }
+
+    /// Returns edits that write each entry's content to a path, superseding a base. It fails unless this
+    /// device holds that content.
+    pub(super) fn copy_entries<'a>(
+        &self,
+        copies: impl IntoIterator<Item = (&'a FileEntry, &'a TreePath, Option<Base>)>,
+    ) -> Result<Vec<Edit>> {
+        let copies = Vec::from_iter(copies);
+        self.require_custody(copies.iter().map(|(entry, ..)| *entry))?;
+        let edits = copies.into_iter().map(|(entry, path, base)| {
+            let file = FileData {
+                content: self.read_content(entry)?,
+                size: entry.size,
+                mtime_ns: entry.mtime_ns,
+                executable: entry.executable,
+            };
+            Ok(Edit {
+                path: path.clone(),
+                file: Some(file),
+                base,
+            })
+        });
+        edits.collect()
+    }
+}
+
+impl Locked<'_> {
+    /// Commits the edits in `scope`.
+    pub(super) fn save_edits(
+        &self,
+        scope: &Scope,
+        includes_deletions: bool,
+    ) -> Result<CommitReport> {
+        let options = CommitOptions {
+            scope: Some(scope),
+            allow_mass_deletion: true,
+            ..CommitOptions::default()
+        };
+        self.commit(&options, includes_deletions)
+    }
+
+    /// Runs a checkout that also writes the missing files at `paths`, whether or not they are pinned.
+    fn undo_deletions(&self, paths: Vec<TreePath>) -> Result<CheckoutReport> {
+        let repository = &self.workdir.repository;
+        let (tree, selection) = (
+            repository.get_tree()?,
+            repository.manage_files().get_selection()?,
+        );
+        let (mut update, mut unpinned) = (StateUpdate::default(), Vec::new());
+        for path in paths {
+            unpinned.extend(
+                tree.get_file(&path)?
+                    .filter(|entry| !selection.contains(entry)),
+            );
+            update.records.push((path.clone(), None));
+            update.pending.push((path, None));
+        }
+        drop(tree);
+        self.workdir.state.apply(&update)?;
+        unpinned.sort_by_key(|entry| entry.size);
+        let tasks = unpinned.iter().map(|entry| Task {
+            path: entry.path.clone(),
+            record: None,
+            entry: Some(entry.clone()),
+            has_lost_base: false,
+            has_moved_base: false,
+        });
+        let blocked = self.run_tasks(tasks)?.blocked;
+        let mut report = self.checkout(None)?;
+        report.blocked.extend(blocked);
+        repository.manage_files().require_contents(&unpinned)?;
+        Ok(report)
+    }
+}

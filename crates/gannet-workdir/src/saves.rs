@@ -1,0 +1,208 @@
+//! Supplies [`find_origin`] with a saved file and the contents of its possible bases.
+
+use std::{
+    fs::File,
+    io::{Read, Seek},
+};
+
+use gannet_content::{Digest, read_blocks};
+use gannet_local::{FileEntry, Tree};
+use gannet_model::{Base, ContentRef, TreePath, VersionRef};
+use gannet_workdir_rules::{
+    EarlierBases, MAX_COMPARED_BYTES, SaveEvidence, StaleSave, find_origin,
+};
+
+use super::{
+    Notice, Workdir, examine::compute_prefix_digest, filesystem::DirectoryCache, plan::Task,
+    record::Record,
+};
+use crate::{ManageFiles, Result};
+
+/// A save that was edited from an earlier base than its record's.
+#[derive(Clone)]
+pub(super) struct StaleBase {
+    /// The versions that it supersedes.
+    pub versions: Vec<VersionRef>,
+    pub save: StaleSave,
+}
+
+/// The first `size` bytes of `file`, which are a new version of the file that has `record`.
+pub(super) struct SavedFile<'a> {
+    pub file: &'a File,
+    pub size: u64,
+    pub digest: &'a Digest,
+    pub record: &'a Record,
+    /// See [`Workdir::was_never_read`].
+    pub is_update_unread: bool,
+    /// Whether a tracked file with this content is missing, as after a rename.
+    pub has_missing_source: bool,
+}
+
+struct Evidence<'a> {
+    workdir: &'a Workdir,
+    saved: &'a SavedFile<'a>,
+    /// The record's base, then the earlier ones. The content of one that the history lacks is unknown.
+    bases: Vec<Option<BaseContent>>,
+}
+
+struct BaseContent {
+    content: ContentRef,
+    size: u64,
+    /// The version that holds inline content.
+    entry: Option<FileEntry>,
+}
+
+impl Workdir {
+    /// Returns the base of `saved` if it is not the record's.
+    pub(super) fn find_stale_base(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
+        let record = saved.record;
+        if record.earlier_bases.is_empty() || record.content.get_digest() == saved.digest {
+            return Ok(None);
+        }
+        let (tree, path) = (self.repository.get_tree()?, &record.base.source_path);
+        // A conflict copy that the user moved over the file comes from no buffer.
+        if saved.has_missing_source && has_live_content(&tree, path, saved.digest)? {
+            return Ok(None);
+        }
+        let find_entry = |versions: &[VersionRef]| {
+            let base = Base {
+                source_path: path.clone(),
+                versions: versions.to_vec(),
+            };
+            self.repository.manage_files().find_base_entry(&tree, &base)
+        };
+        let mut earlier_bases = record.earlier_bases.clone();
+        if earlier_bases.iter().any(<[_]>::is_empty) {
+            // Release 0.2.0 recorded only that the file had been replaced.
+            let graph = self.repository.load_version_graph(&tree, &record.base)?;
+            let parents = record
+                .base
+                .versions
+                .iter()
+                .flat_map(|version| graph.get_parents(version));
+            earlier_bases =
+                EarlierBases::default().with_replaced(&Vec::from_iter(parents.copied()), false);
+        }
+        let mut bases = vec![Some(BaseContent {
+            content: record.content,
+            size: record.stat.size,
+            entry: match record.content {
+                ContentRef::Inline { .. } => find_entry(&record.base.versions)?,
+                ContentRef::Blocks(_) => None,
+            },
+        })];
+        for versions in earlier_bases.iter() {
+            bases.push(find_entry(versions)?.map(|entry| BaseContent {
+                content: entry.content,
+                size: entry.size,
+                entry: Some(entry),
+            }));
+        }
+        drop(tree);
+        let workdir = self;
+        Ok(find_origin(&Evidence {
+            workdir,
+            saved,
+            bases,
+        })
+        .map(|save| StaleBase {
+            versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
+            save,
+        }))
+    }
+
+    /// Returns the earlier bases of the file that `task` writes.
+    pub(super) fn derive_earlier_bases(&self, task: &Task) -> Result<EarlierBases> {
+        let Some(old) = &task.record else {
+            // An editor may still have the file that was removed from this path.
+            let removed = self.state.get_removed_record(&task.path)?;
+            return Ok(removed.map_or_else(EarlierBases::default, |old| {
+                old.earlier_bases.with_replaced(&old.base.versions, false)
+            }));
+        };
+        let is_unread = (DirectoryCache::new(&self.root).open_parent(&task.path))
+            .and_then(|(directory, _)| self.open_guarded(directory, &task.path))
+            .is_ok_and(|file| self.was_never_read(&task.path, &file, &old.stat));
+        Ok((old.earlier_bases.clone()).with_replaced(&old.base.versions, is_unread))
+    }
+}
+
+impl StaleBase {
+    /// Returns what the save of the file with the recorded `base` supersedes.
+    pub fn to_base(&self, base: &Base) -> Base {
+        Base {
+            source_path: base.source_path.clone(),
+            versions: self.versions.clone(),
+        }
+    }
+
+    /// Returns the notice of this save of `path`, which the operation of `version` records.
+    pub fn into_notice(self, path: &TreePath, version: &VersionRef) -> Notice {
+        Notice::StaleSave {
+            path: path.to_string(),
+            operation_id: format!("{:032x}", u128::from_be_bytes(version.id_prefix)),
+            record_count: self.save.missing_count,
+            records: self.save.missing_records,
+        }
+    }
+}
+
+fn has_live_content(tree: &Tree, path: &TreePath, digest: &Digest) -> Result<bool> {
+    let entries = tree.list_live_entries(path)?;
+    Ok(entries
+        .iter()
+        .any(|entry| entry.content.get_digest() == digest))
+}
+
+impl SaveEvidence for Evidence<'_> {
+    fn list_base_sizes(&self) -> Vec<u64> {
+        let bases = self.bases.iter();
+        bases
+            .map(|base| base.as_ref().map_or(0, |base| base.size))
+            .collect()
+    }
+
+    fn starts_with_base(&self, index: usize) -> bool {
+        self.bases[index].as_ref().is_some_and(|base| {
+            base.size <= self.saved.size
+                && compute_prefix_digest(self.saved.file, base.size)
+                    .is_ok_and(|digest| digest == *base.content.get_digest())
+        })
+    }
+
+    fn read_saved(&self) -> Option<Vec<u8>> {
+        let SavedFile { mut file, size, .. } = *self.saved;
+        let mut content = (size <= MAX_COMPARED_BYTES).then(|| vec![0; size as usize])?;
+        file.rewind()
+            .and_then(|()| file.read_exact(&mut content))
+            .ok()?;
+        Some(content)
+    }
+
+    fn read_base(&self, index: usize) -> Option<Vec<u8>> {
+        let base = self.bases[index]
+            .as_ref()
+            .filter(|base| base.size <= MAX_COMPARED_BYTES)?;
+        let (repository, mut content) = (&self.workdir.repository, Vec::new());
+        match &base.content {
+            ContentRef::Inline { .. } => repository
+                .manage_files()
+                .write_content(base.entry.as_ref()?, &mut content)
+                .ok()?,
+            ContentRef::Blocks(blocks) => {
+                read_blocks(
+                    &repository.get_blocks().ok()?,
+                    blocks,
+                    base.size,
+                    &mut content,
+                )
+                .ok()?;
+            }
+        }
+        Some(content)
+    }
+
+    fn is_update_unread(&self) -> bool {
+        self.saved.is_update_unread
+    }
+}

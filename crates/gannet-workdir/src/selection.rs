@@ -1,0 +1,299 @@
+//! Which files' content this device holds.
+
+use std::collections::BTreeSet;
+
+use gannet_local::FileEntry;
+use gannet_model::{ContentRef, FileSet, TreePath};
+use ignore::{
+    Match,
+    gitignore::{Gitignore, GitignoreBuilder},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Workdir, WorkdirError, ignore::is_ignore_file};
+use crate::{FileManager, Result};
+
+pub(super) const SELECTION_EXTENSION: &str = "selection";
+/// The most rules in a selection.
+const MAX_SELECTION_RULES: usize = 10_000;
+/// The longest pattern.
+const MAX_PATTERN_BYTES: usize = 8192;
+
+/// An ordered list of gitignore patterns, of which the last one that matches a file decides.
+#[derive(Clone, Debug)]
+pub struct Selection {
+    stored: StoredSelection,
+    matcher: Gitignore,
+}
+
+/// One `pin` or `unpin`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectionRule {
+    /// A gitignore pattern, relative to the repository's root.
+    pub pattern: String,
+    /// Whether matching files are selected.
+    pub is_pinned: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct StoredSelection {
+    /// Whether files in blocks that match no rule are left out.
+    is_pinned_only: bool,
+    /// Whether a checked-out file needs no blocks.
+    is_compact: bool,
+    rules: Vec<SelectionRule>,
+}
+
+impl Selection {
+    /// Returns the pattern that matches exactly the file or directory at `path`.
+    pub fn format_pattern(path: &gannet_model::TreePath) -> String {
+        let mut pattern = String::from("/");
+        for character in path.chars() {
+            pattern.extend("\\*?[]{}".contains(character).then_some('\\'));
+            pattern.push(character);
+        }
+        match pattern.strip_suffix(' ') {
+            Some(start) => format!("{start}\\ "),
+            None => pattern,
+        }
+    }
+
+    /// Returns the rules, oldest first.
+    pub fn get_rules(&self) -> &[SelectionRule] {
+        &self.stored.rules
+    }
+
+    /// Returns whether only pinned files and those with inline content are selected.
+    pub fn is_pinned_only(&self) -> bool {
+        self.stored.is_pinned_only
+    }
+
+    /// Returns whether the blocks of a file that is checked out are not fetched again.
+    pub fn is_compact(&self) -> bool {
+        self.stored.is_compact
+    }
+
+    /// Returns whether every file is selected because there is no rule.
+    pub fn is_everything(&self) -> bool {
+        self.stored.rules.is_empty()
+    }
+
+    /// Returns whether the rules select `entry`. A conflict copy follows the path that it is a copy of.
+    ///
+    /// An ignore file is always selected: without it, the next commit would publish what it excludes.
+    pub fn contains(&self, entry: &FileEntry) -> bool {
+        if is_ignore_file(&entry.path) {
+            return true;
+        }
+        let is_inline = matches!(entry.content, ContentRef::Inline { .. })
+            && entry.size <= gannet_model::MAX_INLINE_BYTES as u64;
+        let (path, rules) = (&entry.base.source_path, &self.stored.rules);
+        // Pinning one part of a file set pins them all.
+        let parts = FileSet::find(path)
+            .filter(|_| !rules.is_empty())
+            .map(|set| set.list_paths());
+        (parts.iter().flatten())
+            .filter_map(|part| find_last_rule(&self.matcher, part))
+            .filter(|index| rules[*index].is_pinned)
+            .chain(find_last_rule(&self.matcher, path))
+            .max()
+            .map(|index| rules[index].is_pinned)
+            .unwrap_or(is_inline || !self.stored.is_pinned_only)
+    }
+
+    /// Returns whether the last rule that matches `path` pins it, or `None` if none matches.
+    pub(super) fn apply_rules(&self, path: &str) -> Option<bool> {
+        find_last_rule(&self.matcher, path).map(|index| self.stored.rules[index].is_pinned)
+    }
+
+    /// Returns a selection whose one rule pins `pattern`.
+    pub(super) fn from_pattern(pattern: &str) -> Result<Self> {
+        Self::compile(StoredSelection {
+            rules: vec![SelectionRule {
+                pattern: pattern.into(),
+                is_pinned: true,
+            }],
+            ..StoredSelection::default()
+        })
+    }
+
+    pub(super) fn compute_digest(&self) -> [u8; 32] {
+        let encoding =
+            serde_json::to_vec(&self.stored).expect("strings and flags always serialize");
+        blake3::hash(&encoding).into()
+    }
+
+    fn compile(stored: StoredSelection) -> Result<Self> {
+        let reject = |pattern: &str, reason: String| WorkdirError::InvalidPattern {
+            pattern: pattern.chars().take(200).collect(),
+            reason,
+        };
+        let mut builder = GitignoreBuilder::new(".");
+        for (index, SelectionRule { pattern, .. }) in stored.rules.iter().enumerate() {
+            let reason = match pattern.as_str() {
+                _ if index == MAX_SELECTION_RULES => {
+                    format!("a selection has at most {MAX_SELECTION_RULES} rules")
+                }
+                _ if pattern.len() > MAX_PATTERN_BYTES => {
+                    format!("it is longer than {MAX_PATTERN_BYTES} bytes")
+                }
+                _ if pattern.trim().is_empty() => "it is empty".into(),
+                _ if pattern.starts_with(['!', '#']) => {
+                    "escape a leading `!` or `#` with a backslash".into()
+                }
+                // A glob's origin is the only way to learn which rule matched.
+                _ => match builder
+                    .add_line(Some(index.to_string().into()), &normalize_pattern(pattern))
+                {
+                    Ok(_) => continue,
+                    Err(error) => error.to_string(),
+                },
+            };
+            return Err(reject(pattern, reason));
+        }
+        let matcher = builder
+            .build()
+            .map_err(|error| reject("", error.to_string()))?;
+        Ok(Self { stored, matcher })
+    }
+}
+
+impl FileManager<'_> {
+    /// Returns which files' content this device holds. At first that is all of it.
+    pub fn get_selection(&self) -> Result<Selection> {
+        Selection::compile(self.repository.read_json(SELECTION_EXTENSION)?)
+    }
+
+    /// Selects the files that match `pattern`, for the next sync to fetch. If this is the first
+    /// rule, then from now on only pinned content is fetched.
+    pub fn pin(&self, pattern: &str) -> Result<Selection> {
+        self.add_selection_rules(&[pattern.to_owned()], true)
+    }
+
+    /// Stops fetching the files that match `pattern`. Those that are already here stay, and are
+    /// kept up to date, until they are evicted.
+    pub fn unpin(&self, pattern: &str) -> Result<Selection> {
+        let mut patterns = vec![pattern.to_owned()];
+        for path in self.list_other_parts(&Selection::from_pattern(pattern)?)? {
+            let escape = |character| {
+                "\\*?[]{} "
+                    .contains(character)
+                    .then_some('\\')
+                    .into_iter()
+                    .chain([character])
+            };
+            patterns.push(format!(
+                "/{}",
+                String::from_iter(path.chars().flat_map(escape))
+            ));
+        }
+        self.add_selection_rules(&patterns, false)
+    }
+
+    /// Returns the files that `matcher` does not match, of each file set of which it matches a part.
+    pub(super) fn list_other_parts(&self, matcher: &Selection) -> Result<BTreeSet<TreePath>> {
+        let (tree, mut parts) = (self.repository.get_tree()?, BTreeSet::new());
+        for entry in tree.iter_files(None)? {
+            let path = entry?.path;
+            let Some(set) = FileSet::find(&path).filter(|_| matcher.apply_rules(&path).is_some())
+            else {
+                continue;
+            };
+            let mut existing = Vec::new();
+            for part in set.list_paths() {
+                existing.extend(tree.get_file(&part)?.map(|_| part));
+            }
+            if existing.iter().any(|part| set.is_main(part)) {
+                parts.extend(
+                    existing
+                        .into_iter()
+                        .filter(|part| matcher.apply_rules(part).is_none()),
+                );
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Sets whether files that are checked out may go without their blocks. See [`LocalRepository::compact`].
+    pub fn set_compact(&self, is_compact: bool) -> Result<()> {
+        Ok(self
+            .repository
+            .update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
+                stored.is_compact = is_compact;
+                Ok(())
+            })?)
+    }
+
+    fn add_selection_rules(&self, patterns: &[String], is_pinned: bool) -> Result<Selection> {
+        let selection = self.repository.try_update_json(
+            SELECTION_EXTENSION,
+            |stored: &mut StoredSelection| {
+                stored.is_pinned_only |= is_pinned && stored.rules.is_empty();
+                stored
+                    .rules
+                    .retain(|rule| !patterns.contains(&rule.pattern));
+                stored
+                    .rules
+                    .extend(patterns.iter().map(|pattern| SelectionRule {
+                        pattern: pattern.clone(),
+                        is_pinned,
+                    }));
+                Selection::compile(stored.clone())
+            },
+        )?;
+        self.set_content_deferred(false).map(|()| selection)
+    }
+}
+
+impl Workdir {
+    /// Returns whether `entry` belongs in the directory: the rules select it, or a version of it is there.
+    pub fn is_selected(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
+        Ok(
+            selection.contains(entry) && !self.has_unselected_part(selection, entry)?
+                || self.state.get_record(&entry.path)?.is_some()
+                || entry.is_conflict() && self.state.get_record(&entry.base.source_path)?.is_some()
+                || self.has_main_part(&entry.base.source_path)?,
+        )
+    }
+
+    /// Returns whether `entry` is selected only for being inline, and belongs to a set that is not selected.
+    fn has_unselected_part(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
+        let is_inline = selection.is_pinned_only() && entry.content.get_root().is_none();
+        let Some(set) = FileSet::find(&entry.path).filter(|_| is_inline) else {
+            return Ok(false);
+        };
+        let parts = self.repository.get_tree()?.list_set_parts(&set)?;
+        Ok(parts.iter().any(|part| !selection.contains(part)))
+    }
+
+    /// Returns whether `path` belongs to a file set that is checked out, which needs each of its parts.
+    fn has_main_part(&self, path: &str) -> Result<bool> {
+        let Some(set) = FileSet::find(path) else {
+            return Ok(false);
+        };
+        let paths = set.list_main_paths();
+        let records = self.state.get_records(paths.iter().map(TreePath::as_str))?;
+        Ok(records.iter().any(Option::is_some))
+    }
+}
+
+/// Returns the index of the last rule that matches `path` or one of its directories.
+fn find_last_rule(matcher: &Gitignore, path: &str) -> Option<usize> {
+    super::filesystem::list_ancestors(path)
+        .filter_map(
+            |ancestor| match matcher.matched(ancestor, ancestor.len() < path.len()) {
+                Match::Ignore(glob) => glob.from()?.to_str()?.parse().ok(),
+                _ => None,
+            },
+        )
+        .max()
+}
+
+/// Accepts the spellings that a shell's completion produces.
+fn normalize_pattern(pattern: &str) -> String {
+    match pattern.strip_prefix("./") {
+        _ if matches!(pattern, "." | "./" | "/") => "*".into(),
+        Some(rest) => format!("/{rest}"),
+        None => pattern.into(),
+    }
+}

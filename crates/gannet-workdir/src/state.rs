@@ -1,0 +1,505 @@
+//! The database in `.gannet/`: each file's record, the paths that are behind the tree, and the
+//! journal of an unfinished commit or checkout.
+
+use std::{collections::HashMap, path::Path};
+
+use gannet_content::Digest;
+use gannet_core::{
+    BlockId,
+    codec::{DecodeError, Reader},
+};
+use gannet_local::{CONFLICT_MARKER, TreeCursor};
+use gannet_model::{Base, BlockContent, ContentRef, TreePath};
+use gannet_store::{
+    StoreError,
+    sqlite::{Database, Migration, Schema},
+};
+use rusqlite::{Connection, OptionalExtension, Row};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{
+    filesystem::FileStat,
+    record::{Record, decode_stat},
+    unread_links::{LINK_DIRECTORY_NAME, UnreadLinks},
+};
+
+type Result<T, E = StoreError> = std::result::Result<T, E>;
+type Checksum = [u8; 8];
+
+const SCHEMA: Schema = Schema {
+    first_version: 2,
+    statements: &["
+        CREATE TABLE files (path TEXT PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
+        CREATE TABLE contents (
+            size INTEGER, digest BLOB, root BLOB NOT NULL, key BLOB NOT NULL, checksum BLOB NOT NULL,
+            PRIMARY KEY (size, digest)) WITHOUT ROWID;
+        CREATE TABLE pending (path TEXT PRIMARY KEY, reason TEXT) WITHOUT ROWID;
+        CREATE TABLE variables (name INTEGER PRIMARY KEY, value BLOB NOT NULL);
+    "],
+    migrations: &[
+        Migration::Sql(
+            "CREATE TABLE directories (path TEXT PRIMARY KEY, state INTEGER NOT NULL) WITHOUT ROWID;
+             CREATE INDEX directories_by_state ON directories (state);",
+        ),
+        Migration::Sql("CREATE TABLE removed_files (path TEXT UNIQUE NOT NULL, record BLOB NOT NULL);"),
+    ],
+    is_durable: false,
+};
+
+/// The most records of removed files that are kept. The oldest is dropped first.
+const MAX_REMOVED_RECORDS: i64 = 100_000;
+
+/// A single stored value.
+#[derive(Clone, Copy)]
+pub(super) enum Variable {
+    /// The tree cursor up to which every changed path is checked out or listed as pending.
+    CheckoutCursor = 1,
+    /// A tree cursor that covers the base of every record.
+    RecordCursor = 2,
+    /// The files of a commit that may or may not have reached the store.
+    CommitJournal = 3,
+    /// The renames of a checkout that may or may not have happened.
+    InstallJournal = 4,
+    /// The time and the number of the latest committed deletions.
+    RecentDeletions = 5,
+    /// Present once a checkout has found files whose base the store has lost.
+    HasLostBases = 6,
+    /// What earlier commits saw of the files that were being written.
+    GrowingFiles = 7,
+    /// The directories that were mount points when their files were committed.
+    MountPoints = 20,
+    /// The recent notices.
+    Notices = 21,
+}
+
+/// How a directory with a marker in the tree relates to the working directory.
+#[derive(Clone, Copy)]
+pub(super) enum DirectoryState {
+    Present = 0,
+    PendingCreation = 1,
+    /// Its marker was deleted.
+    PendingRemoval = 2,
+}
+
+/// Changes that are applied in one transaction.
+#[derive(Default)]
+pub(super) struct StateUpdate {
+    /// Records to write, or with `None` to remove.
+    pub records: Vec<(TreePath, Option<Record>)>,
+    /// Paths that the next checkout must examine, each with the reason that stopped the last one.
+    pub pending: Vec<(TreePath, Option<String>)>,
+    /// Paths that are no longer pending.
+    pub settled: Vec<TreePath>,
+    /// Directory rows to write, or with `None` to remove.
+    pub directories: Vec<(TreePath, Option<DirectoryState>)>,
+    pub variables: Vec<(Variable, Option<Vec<u8>>)>,
+}
+
+/// By source path, the path and the base of each file that was checked out as a conflict copy.
+pub(super) type CopyBases = HashMap<TreePath, Vec<(TreePath, Base)>>;
+
+pub(super) struct State {
+    database: Database,
+    /// Each link belongs to a record, so [`Self::apply`] removes it with that record.
+    pub unread_links: UnreadLinks,
+}
+
+impl State {
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self {
+            database: Database::open_on_any_file_system(path, SCHEMA)?,
+            unread_links: UnreadLinks::new(path.with_file_name(LINK_DIRECTORY_NAME)),
+        })
+    }
+
+    /// Fails with [`StoreError::Damaged`] unless the database and every record are intact.
+    pub fn verify(&self) -> Result<()> {
+        self.database.check_integrity()?;
+        // Only a query notices a damaged column name.
+        self.find_content(0, &Digest::default())?;
+        self.list_pending()?;
+        self.list_directories("", DirectoryState::Present)?;
+        self.get_checkout_cursor()?;
+        self.decode_variable(Variable::RecordCursor, TreeCursor::decode)?;
+        self.for_each_record(|_, _| {})
+    }
+
+    /// Returns [`Variable::CheckoutCursor`], with the digest of the selection that it is valid for.
+    pub fn get_checkout_cursor(&self) -> Result<Option<(TreeCursor, [u8; 32])>> {
+        self.decode_variable(Variable::CheckoutCursor, |reader| {
+            Ok((TreeCursor::decode(reader)?, reader.read_array()?))
+        })
+    }
+
+    pub fn get_variable(&self, variable: Variable) -> Result<Option<Vec<u8>>> {
+        self.database.read(|connection| {
+            let mut query =
+                connection.prepare_cached("SELECT value FROM variables WHERE name = ?")?;
+            Ok(query
+                .query_row([variable as i64], |row| row.get(0))
+                .optional()?)
+        })
+    }
+
+    /// Reads `variable` with `decode`.
+    pub fn decode_variable<T>(
+        &self,
+        variable: Variable,
+        decode: impl FnOnce(&mut Reader) -> std::result::Result<T, DecodeError>,
+    ) -> Result<Option<T>> {
+        self.get_variable(variable)?
+            .map(|bytes| decode(&mut Reader::new(bytes)).map_err(describe_damage))
+            .transpose()
+    }
+
+    /// Returns the record of each of `paths`.
+    pub fn get_records<'a>(
+        &self,
+        paths: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Vec<Option<Record>>> {
+        self.database.read(|connection| {
+            let mut query = connection.prepare_cached("SELECT record FROM files WHERE path = ?")?;
+            paths
+                .into_iter()
+                .map(|path| {
+                    let bytes = query.query_row([path], |row| row.get(0)).optional()?;
+                    bytes.map(|bytes| decode_record(path, bytes)).transpose()
+                })
+                .collect()
+        })
+    }
+
+    pub fn get_record(&self, path: &str) -> Result<Option<Record>> {
+        Ok(self.get_records([path])?.pop().flatten())
+    }
+
+    /// Returns the record that `path` had when its file was last removed.
+    pub fn get_removed_record(&self, path: &str) -> Result<Option<Record>> {
+        self.database.read(|connection| {
+            let mut query =
+                connection.prepare_cached("SELECT record FROM removed_files WHERE path = ?")?;
+            let bytes = query.query_row([path], |row| row.get(0)).optional()?;
+            bytes.map(|bytes| decode_record(path, bytes)).transpose()
+        })
+    }
+
+    /// Visits every record in path order.
+    pub fn for_each_record(&self, mut visit: impl FnMut(TreePath, Record)) -> Result<()> {
+        self.try_for_each_record(|path, record| {
+            visit(path, record);
+            Ok(())
+        })
+    }
+
+    /// Like [`Self::for_each_record`], and stops at the first error of `visit`. No transaction is open
+    /// during `visit`: without a write-ahead log, its reads would wait for a writer that waits for this one.
+    pub fn try_for_each_record<E: From<StoreError>>(
+        &self,
+        mut visit: impl FnMut(TreePath, Record) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut last_path = String::new();
+        loop {
+            let page = self.read_records_after(&last_path)?;
+            match page.last() {
+                Some((path, _)) => last_path = path.to_string(),
+                None => return Ok(()),
+            }
+            (page.into_iter()).try_for_each(|(path, record)| visit(path, record))?;
+        }
+    }
+
+    fn read_records_after(&self, path: &str) -> Result<Vec<(TreePath, Record)>> {
+        self.database.read(|connection| {
+            let mut query = connection.prepare_cached(
+                "SELECT path, record FROM files WHERE path > ? ORDER BY path LIMIT 1024",
+            )?;
+            let records = query.query_and_then([path], |row| {
+                let (path, record) = get_columns(row)?;
+                Ok((
+                    TreePath::new_unchecked(path),
+                    decode_record(path, record.to_vec())?,
+                ))
+            })?;
+            records.collect()
+        })
+    }
+
+    pub fn list_copy_bases(&self) -> Result<CopyBases> {
+        let mut bases = CopyBases::new();
+        self.for_each_row("", |path, record| -> Result<()> {
+            if path.contains(CONFLICT_MARKER) {
+                let base = decode_record(path, record.to_vec())?.base;
+                bases
+                    .entry(base.source_path.clone())
+                    .or_default()
+                    .push((TreePath::new_unchecked(path), base));
+            }
+            Ok(())
+        })?;
+        Ok(bases)
+    }
+
+    /// Visits the metadata of every record at or below `path`, in path order. The empty path is the root.
+    pub fn for_each_stat(&self, path: &str, mut visit: impl FnMut(&str, FileStat)) -> Result<()> {
+        self.for_each_row(path, |path, record| {
+            visit(path, decode_record_stat(record)?);
+            Ok(())
+        })
+    }
+
+    /// Returns whether `matches` accepts the metadata of some record at or below `path`.
+    pub fn has_stat(
+        &self,
+        path: &str,
+        mut matches: impl FnMut(&str, FileStat) -> bool,
+    ) -> Result<bool> {
+        // The error `None` ends the query at the first match.
+        let result = self.for_each_row(path, |path, record| {
+            match matches(path, decode_record_stat(record)?) {
+                true => Err(None),
+                false => Ok(()),
+            }
+        });
+        result.map_or_else(|error| error.map_or(Ok(true), Err), |()| Ok(false))
+    }
+
+    pub fn has_records_below(&self, directory: &str) -> Result<bool> {
+        self.database.read(|connection| {
+            let sql = "SELECT 1 FROM files WHERE path > ?1 || '/' AND path < ?1 || '0'";
+            Ok(connection.prepare_cached(sql)?.exists([directory])?)
+        })
+    }
+
+    /// Returns whether any file of `size` bytes has been recorded with its content in blocks.
+    pub fn has_content_of_size(&self, size: u64) -> Result<bool> {
+        self.database.read(|connection| {
+            Ok(connection
+                .prepare_cached("SELECT 1 FROM contents WHERE size = ?")?
+                .exists([size as i64])?)
+        })
+    }
+
+    /// Returns the blocks that a file with this content was last recorded with, even if it is gone.
+    pub fn find_content(&self, size: u64, digest: &Digest) -> Result<Option<BlockContent>> {
+        self.database.read(|connection| {
+            let mut query = connection.prepare_cached(
+                "SELECT root, key, checksum FROM contents WHERE size = ? AND digest = ?",
+            )?;
+            let content = query.query_row((size as i64, digest), |row| {
+                let content = BlockContent {
+                    root: BlockId(row.get(0)?),
+                    key: row.get(1)?,
+                    digest: *digest,
+                };
+                // A damaged row only costs encrypting the content again.
+                let checksum: Checksum = row.get(2)?;
+                Ok((checksum == compute_content_checksum(&content)).then_some(content))
+            });
+            Ok(content.optional()?.flatten())
+        })
+    }
+
+    pub fn count_records(&self) -> Result<u64> {
+        self.database.read(|connection| {
+            let count: i64 =
+                connection.query_row("SELECT count(*) FROM files", [], |row| row.get(0))?;
+            Ok(count as u64)
+        })
+    }
+
+    pub fn get_directory(&self, path: &str) -> Result<Option<DirectoryState>> {
+        use DirectoryState::*;
+        self.database.read(|connection| {
+            let mut query =
+                connection.prepare_cached("SELECT state FROM directories WHERE path = ?")?;
+            let number: Option<i64> = query.query_row([path], |row| row.get(0)).optional()?;
+            Ok([Present, PendingCreation, PendingRemoval]
+                .into_iter()
+                .find(|state| Some(*state as i64) == number))
+        })
+    }
+
+    /// Returns the directories in `state` at or below `path`, in order. The empty path is the root.
+    pub fn list_directories(&self, path: &str, state: DirectoryState) -> Result<Vec<TreePath>> {
+        self.database.read(|connection| {
+            // Any blob sorts after all text.
+            let mut query = connection.prepare_cached(
+                "SELECT path FROM directories WHERE state = ?2 AND path >= ?1 AND path < iif(?1 = '', x'', ?1 || '0')
+                 AND (?1 IN ('', path) OR path > ?1 || '/') ORDER BY path",
+            )?;
+            let paths = query.query_map((path, state as i64), |row| row.get::<_, String>(0))?;
+            paths.map(|path| TreePath::new(path?).map_err(describe_damage)).collect()
+        })
+    }
+
+    /// Returns the pending paths in order, with their reasons.
+    pub fn list_pending(&self) -> Result<Vec<(TreePath, Option<String>)>> {
+        self.database.read(|connection| {
+            let mut query = connection.prepare_cached("SELECT path, reason FROM pending")?;
+            let rows = query.query_map([], |row| {
+                Ok((
+                    TreePath::new_unchecked(row.get::<_, String>(0)?),
+                    row.get(1)?,
+                ))
+            })?;
+            Ok(rows.collect::<rusqlite::Result<_>>()?)
+        })
+    }
+
+    /// Applies `update` atomically. It survives a kill, and power loss only after [`Self::sync`].
+    pub fn apply(&self, update: &StateUpdate) -> Result<()> {
+        if update.records.is_empty()
+            && update.pending.is_empty()
+            && update.settled.is_empty()
+            && update.directories.is_empty()
+            && update.variables.is_empty()
+        {
+            return Ok(());
+        }
+        self.unread_links.remove_superseded(&update.records);
+        self.database
+            .write(|connection| Ok(write_update(connection, update)?))
+    }
+
+    pub fn set_variable(&self, variable: Variable, value: Option<Vec<u8>>) -> Result<()> {
+        self.apply(&StateUpdate {
+            variables: vec![(variable, value)],
+            ..StateUpdate::default()
+        })
+    }
+
+    /// Makes every applied update durable.
+    pub fn sync(&self) -> Result<()> {
+        self.database.sync_wal()
+    }
+
+    fn for_each_row<E: From<StoreError>>(
+        &self,
+        path: &str,
+        mut visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.database.read(|connection| {
+            let mut query = connection.prepare_cached(match path {
+                "" => "SELECT path, record FROM files",
+                _ => {
+                    "SELECT path, record FROM files WHERE path >= ?1 AND path < ?1 || '0'
+                     AND (path = ?1 OR path > ?1 || '/') ORDER BY path"
+                }
+            })?;
+            let mut rows = match path {
+                "" => query.query([])?,
+                _ => query.query([path])?,
+            };
+            while let Some(row) = rows.next()? {
+                let (path, record) = get_columns(row)?;
+                if let Err(error) = visit(path, record) {
+                    return Ok(Err(error));
+                }
+            }
+            Ok::<_, StoreError>(Ok(()))
+        })?
+    }
+}
+
+fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Result<()> {
+    let mut replace = connection.prepare_cached("REPLACE INTO files VALUES (?, ?)")?;
+    let mut delete = connection.prepare_cached("DELETE FROM files WHERE path = ?")?;
+    let mut archive = connection.prepare_cached(
+        "REPLACE INTO removed_files SELECT path, record FROM files WHERE path = ?",
+    )?;
+    let mut remember = connection.prepare_cached("REPLACE INTO contents VALUES (?, ?, ?, ?, ?)")?;
+    let mut bytes = Vec::new();
+    for (path, record) in &update.records {
+        match record {
+            Some(record) => {
+                if let ContentRef::Blocks(content) = &record.content {
+                    remember.execute((
+                        record.stat.size as i64,
+                        content.digest,
+                        content.root.0,
+                        content.key,
+                        compute_content_checksum(content),
+                    ))?;
+                }
+                bytes.clear();
+                record.encode(&mut bytes);
+                bytes.extend(compute_checksum(path.as_bytes(), &bytes));
+                replace.execute((path.as_str(), &bytes))?
+            }
+            None => {
+                archive.execute([path.as_str()])?;
+                delete.execute([path.as_str()])?
+            }
+        };
+    }
+    if update.records.iter().any(|(_, record)| record.is_none()) {
+        let sql =
+            "DELETE FROM removed_files WHERE rowid <= (SELECT max(rowid) FROM removed_files) - ?";
+        connection
+            .prepare_cached(sql)?
+            .execute([MAX_REMOVED_RECORDS])?;
+    }
+    let mut settle = connection.prepare_cached("DELETE FROM pending WHERE path = ?")?;
+    for path in &update.settled {
+        settle.execute([path.as_str()])?;
+    }
+    let mut defer = connection.prepare_cached("REPLACE INTO pending VALUES (?, ?)")?;
+    for (path, reason) in &update.pending {
+        defer.execute((path.as_str(), reason))?;
+    }
+    for (path, state) in &update.directories {
+        match state {
+            Some(state) => (connection.prepare_cached("REPLACE INTO directories VALUES (?, ?)")?)
+                .execute((path.as_str(), *state as i64))?,
+            None => (connection.prepare_cached("DELETE FROM directories WHERE path = ?")?)
+                .execute([path.as_str()])?,
+        };
+    }
+    for (variable, value) in &update.variables {
+        let name = *variable as i64;
+        match value {
+            Some(value) => {
+                connection.execute("REPLACE INTO variables VALUES (?, ?)", (name, value))?
+            }
+            None => connection.execute("DELETE FROM variables WHERE name = ?", [name])?,
+        };
+    }
+    Ok(())
+}
+
+fn get_columns<'a>(row: &'a Row) -> rusqlite::Result<(&'a str, &'a [u8])> {
+    Ok((row.get_ref(0)?.as_str()?, row.get_ref(1)?.as_blob()?))
+}
+
+fn decode_record(path: &str, bytes: Vec<u8>) -> Result<Record> {
+    match bytes.split_last_chunk() {
+        Some((record, checksum)) if *checksum == compute_checksum(path.as_bytes(), record) => {
+            Record::decode(&mut Reader::new(bytes)).map_err(describe_damage)
+        }
+        _ => Err(describe_damage(format_args!(
+            "the record of {path:?} fails its checksum"
+        ))),
+    }
+}
+
+fn decode_record_stat(record: &[u8]) -> Result<FileStat> {
+    (record.first_chunk().map(decode_stat)).ok_or_else(|| describe_damage("short record"))
+}
+
+/// SQLite does not detect bit rot, and a record under a wrong path would be committed as a deletion.
+fn compute_checksum(key: &[u8], value: &[u8]) -> Checksum {
+    xxh3_64_with_seed(value, xxh3_64(key)).to_le_bytes()
+}
+
+fn compute_content_checksum(content: &BlockContent) -> Checksum {
+    compute_checksum(
+        &content.digest,
+        [content.root.0, content.key].as_flattened(),
+    )
+}
+
+fn describe_damage(cause: impl std::fmt::Display) -> StoreError {
+    StoreError::Damaged {
+        description: format!("working directory state: {cause}"),
+    }
+}

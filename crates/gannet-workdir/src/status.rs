@@ -1,0 +1,226 @@
+//! What is uncommitted, and the state of each file on this device.
+
+use std::collections::HashMap;
+
+use gannet_content::get_thread_pool;
+use gannet_local::{FileEntry, Tree};
+use gannet_model::TreePath;
+use rayon::prelude::*;
+
+use super::{
+    BlockedFile, Workdir,
+    examine::find_unchanged_stat,
+    filesystem::{DirectoryCache, FileStat},
+    record::Record,
+    scan::Candidate,
+    scope::Scope,
+    state::StateUpdate,
+    walk::SkippedPath,
+};
+use crate::{FileManager, Result};
+
+/// A file that differs from the version that it is based on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UncommittedChange {
+    /// The file.
+    pub path: TreePath,
+    /// How it differs.
+    pub kind: ChangeKind,
+    /// The size of the file in bytes, or 0 if it is deleted.
+    pub size: u64,
+}
+
+/// How a file differs from the version that it is based on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChangeKind {
+    /// The file is not tracked.
+    Added,
+    /// Its content or its executable flag changed.
+    Modified,
+    /// It is tracked and missing.
+    Deleted,
+}
+
+/// What the next commit would record.
+#[derive(Clone, Debug, Default)]
+pub struct UncommittedChanges {
+    /// The changes, in path order.
+    pub changes: Vec<UncommittedChange>,
+    /// The empty directories that were added or removed.
+    pub directories: Vec<(TreePath, ChangeKind)>,
+    /// What a commit would leave out.
+    pub skipped: Vec<SkippedPath>,
+}
+
+/// Whether this device has a file of the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileState {
+    /// All of its content is here.
+    Complete,
+    /// Its content is not wanted here.
+    NotSelected,
+    /// Its content is wanted, and waits for a holder.
+    Waiting,
+}
+
+/// The files of the tree that this device does not show in their current version.
+#[derive(Clone, Debug, Default)]
+pub struct PendingFiles {
+    /// The selected files whose content waits for a holder.
+    pub waiting: Vec<TreePath>,
+    /// The paths that the last checkout could not update.
+    pub blocked: Vec<BlockedFile>,
+    /// The number of other paths that the next checkout will update.
+    pub outdated_count: usize,
+    /// The number of files that are not selected.
+    pub not_selected_count: usize,
+}
+
+impl Workdir {
+    /// Returns the uncommitted changes in `scope`. It does not wait for a running commit or checkout.
+    pub fn list_changes(&self, scope: &Scope) -> Result<UncommittedChanges> {
+        // Without the lock, as on a read-only disk, only the refreshed metadata is lost.
+        let locked = self.try_lock().ok().flatten();
+        self.check_marker()?;
+        let lost_bases = self.find_lost_bases()?;
+        let scan = self.scan(scope, &lost_bases)?;
+        let clock_ns = match &locked {
+            Some(locked) if !scan.candidates.is_empty() => locked.read_clock_ns().ok(),
+            _ => None,
+        };
+        let unchanged = (scan.candidates.par_iter()).map_init(
+            || DirectoryCache::new(&self.root),
+            |directories, candidate| find_unchanged_stat(self, directories, candidate),
+        );
+        let unchanged: Vec<_> = get_thread_pool().install(|| unchanged.collect());
+        let mut update = StateUpdate::default();
+        let mut changes = Vec::new();
+        for (
+            Candidate {
+                path,
+                record,
+                stat: FileStat { size, .. },
+                ..
+            },
+            stat,
+        ) in scan.candidates.into_iter().zip(unchanged)
+        {
+            match (record, stat) {
+                (None, _) => changes.push(UncommittedChange {
+                    path,
+                    kind: ChangeKind::Added,
+                    size,
+                }),
+                (Some(record), Some(stat)) if !lost_bases.contains(&path) => {
+                    let refreshed = clock_ns.map(|clock_ns| Record {
+                        stat: stat.to_cached(clock_ns),
+                        ..record
+                    });
+                    update
+                        .records
+                        .extend(refreshed.map(|record| (path, Some(record))));
+                }
+                (Some(_), _) => changes.push(UncommittedChange {
+                    path,
+                    kind: ChangeKind::Modified,
+                    size,
+                }),
+            }
+        }
+        // The refresh is an optimization, and a full disk must not hide the status.
+        let _ = self.state.apply(&update);
+        changes.extend(scan.missing.into_iter().map(|(path, _)| UncommittedChange {
+            path,
+            kind: ChangeKind::Deleted,
+            size: 0,
+        }));
+        changes.sort_by(|left, right| left.path.cmp(&right.path));
+        Ok(UncommittedChanges {
+            changes,
+            directories: self.list_directory_changes(scan.directories)?,
+            skipped: scan.skipped,
+        })
+    }
+}
+
+impl FileManager<'_> {
+    /// Returns the files of `tree` that are not up to date here. `workdir` is `None` for a bare repository.
+    pub fn find_pending_files(
+        &self,
+        tree: &Tree,
+        workdir: Option<&Workdir>,
+    ) -> Result<PendingFiles> {
+        let mut pending = PendingFiles::default();
+        let entries = match (self.get_selection()?.is_everything(), workdir) {
+            (true, Some(_)) => Vec::new(),
+            (true, None) => tree.iter_block_files()?.collect::<Result<_, _>>()?,
+            (false, _) => tree.list_files(None)?,
+        };
+        let states = self.get_file_states(&entries, workdir)?;
+        for (entry, state) in entries.into_iter().zip(states) {
+            match state {
+                FileState::NotSelected => pending.not_selected_count += 1,
+                FileState::Waiting if workdir.is_none() => pending.waiting.push(entry.path),
+                _ => {}
+            }
+        }
+        if let Some(workdir) = workdir {
+            let plan = match workdir.try_lock() {
+                // `tree` may be older than a commit that ended before the lock was taken.
+                Ok(Some(locked))
+                    if tree.get_cursor()?.history
+                        == self.repository.get_state()?.get_totals().cursor =>
+                {
+                    locked.refresh_plan(tree)?
+                }
+                _ => workdir.plan_checkout(tree)?,
+            };
+            let mut reasons: HashMap<_, _> = workdir.state.list_pending()?.into_iter().collect();
+            pending.waiting = plan.waiting;
+            for task in plan.tasks {
+                match reasons.remove(&task.path).flatten() {
+                    Some(reason) => pending.blocked.push(BlockedFile {
+                        path: task.path,
+                        reason,
+                    }),
+                    None => pending.outdated_count += 1,
+                }
+            }
+        }
+        Ok(pending)
+    }
+
+    /// Returns the state of each of `entries`. `workdir` is `None` for a bare repository.
+    pub fn get_file_states(
+        &self,
+        entries: &[FileEntry],
+        workdir: Option<&Workdir>,
+    ) -> Result<Vec<FileState>> {
+        let selection = self.get_selection()?;
+        let is_complete = self
+            .repository
+            .check_contents(entries.iter().map(|entry| &entry.content))?;
+        (entries.iter().zip(is_complete))
+            .map(|(entry, is_complete)| {
+                let is_selected = match workdir {
+                    Some(workdir) => workdir.is_selected(&selection, entry)?,
+                    None => is_complete || selection.contains(entry),
+                };
+                let is_complete =
+                    is_complete || workdir.map_or(Ok(false), |workdir| workdir.has_file(entry))?;
+                Ok(match (is_selected, is_complete) {
+                    (false, _) => FileState::NotSelected,
+                    (true, true) => FileState::Complete,
+                    (true, false) => FileState::Waiting,
+                })
+            })
+            .collect()
+    }
+}
+
+impl BlockedFile {
+    pub fn is_out_of_space(&self) -> bool {
+        self.reason == super::error::CheckoutError::DiskFull.to_string()
+    }
+}

@@ -1,0 +1,241 @@
+//! Edits and crashes at every point of a commit and a checkout, and restored backups.
+
+use super::*;
+
+/// Above the number of fault points that one file passes.
+const FAULT_POINT_BOUND: usize = 10;
+
+/// Gives `local` an incoming change of `path` from `old` to `new`, which is not checked out yet.
+fn prepare_change(
+    remote: &Replica,
+    local: &Replica,
+    path: &str,
+    old: Option<&str>,
+    new: Option<&str>,
+) {
+    if let Some(old) = old {
+        remote.write_file(path, old);
+        converge(remote, local);
+    }
+    match new {
+        Some(new) => remote.write_file(path, new),
+        None => remote.remove_file(path),
+    }
+    local.pull(remote);
+}
+
+const CHANGES: [(Option<&str>, Option<&str>); 3] = [
+    (None, Some("new")),
+    (Some("old"), Some("new")),
+    (Some("old"), None),
+];
+
+#[test]
+fn interrupted_checkout_writes_no_operation_even_if_the_tree_moves_on() {
+    let [remote, local] = create_replicas();
+    for (case, (old, new)) in CHANGES.into_iter().enumerate() {
+        for crash_index in 0..FAULT_POINT_BOUND {
+            let path = format!("{case}-{crash_index}/file");
+            prepare_change(&remote, &local, &path, old, new);
+            run_with_faults(crash_index, |_| {}, || local.workdir.checkout(None));
+            assert!([old, new].contains(&local.read_text(&path).as_deref()));
+            remote.write_file(&path, "newer");
+            local.pull(&remote);
+            assert_eq!(local.commit().operation_ids, []);
+            converge(&remote, &local);
+            assert_eq!(local.read_text(&path).unwrap(), "newer");
+        }
+    }
+}
+
+#[test]
+fn lock_file_that_appears_after_staging_delays_the_update() {
+    let [remote, local] = create_replicas();
+    for (path, new) in [("replaced.odt", Some("new")), ("removed.odt", None)] {
+        prepare_change(&remote, &local, path, Some("old"), new);
+        let lock_name = format!(".~lock.{path}#");
+        let lock_path = local.get_path(&lock_name);
+        let create_lock = move |_| fs::write(&lock_path, "user").unwrap();
+        run_with_faults(usize::MAX, create_lock, || local.workdir.checkout(None));
+        assert_eq!(local.read_text(path).as_deref(), Some("old"));
+        local.remove_file(&lock_name);
+        local.checkout();
+        assert_eq!(local.read_text(path).as_deref(), new);
+    }
+}
+
+#[test]
+fn edits_during_a_creation_survive_a_crash_at_any_point() {
+    check_edits_survive(None, Some("new"));
+}
+
+#[test]
+fn edits_during_a_replacement_survive_a_crash_at_any_point() {
+    check_edits_survive(Some("old"), Some("new"));
+}
+
+#[test]
+fn edits_during_a_removal_survive_a_crash_at_any_point() {
+    check_edits_survive(Some("old"), None);
+}
+
+/// Appends to the file at one or two nearby fault points of its checkout, and crashes at each later one.
+fn check_edits_survive(old: Option<&str>, new: Option<&str>) {
+    let edit_pairs =
+        (0..7).flat_map(|first| [(first, first), (first, first + 1), (first, first + 2)]);
+    for (first, second) in edit_pairs {
+        let [remote, local] = create_replicas();
+        for crash_index in first..FAULT_POINT_BOUND {
+            let path = format!("{first}-{second}-{crash_index}");
+            prepare_change(&remote, &local, &path, old, new);
+            let lines = Rc::new(RefCell::new(Vec::new()));
+            let (written_lines, file_path) = (lines.clone(), local.get_path(&path));
+            let append_line = move |index| {
+                if index == first || index == second {
+                    let line = format!("edit {} {index};", file_path.display());
+                    let mut file = File::options()
+                        .append(true)
+                        .create(true)
+                        .open(&file_path)
+                        .unwrap();
+                    file.write_all(line.as_bytes()).unwrap();
+                    written_lines.borrow_mut().push(line);
+                }
+            };
+            let point_count =
+                run_with_faults(crash_index, append_line, || local.workdir.checkout(None));
+            converge(&remote, &local);
+            let texts = remote.list_texts().concat();
+            for line in lines.take() {
+                assert!(texts.contains(&line), "{old:?} to {new:?} lost {line:?}");
+            }
+            assert!(point_count < FAULT_POINT_BOUND);
+            if point_count <= crash_index {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn edit_after_an_interrupted_commit_causes_no_conflict() {
+    let [local] = create_replicas();
+    for crash_index in 0..2 {
+        for (case, next) in [Some("third"), Some("first"), None].into_iter().enumerate() {
+            let path = format!("{crash_index}-{case}");
+            local.write_file(&path, "first");
+            local.commit();
+            local.write_file(&path, "second");
+            run_with_faults(
+                crash_index,
+                |_| {},
+                || local.workdir.commit(&CommitOptions::default()),
+            );
+            match next {
+                Some(text) => local.write_file(&path, text),
+                None => local.remove_file(&path),
+            }
+            converge(&local, &local);
+            assert_eq!(local.read_text(&path).as_deref(), next);
+            assert!(!local.list_tree_paths().concat().contains("conflict"));
+        }
+    }
+}
+
+#[test]
+fn restored_working_directory_is_updated_and_is_no_edit() {
+    let [local] = create_replicas();
+    local.write_file("changed", "old");
+    local.write_file("deleted", "old");
+    converge(&local, &local);
+    let mut backup = Files::new();
+    let local = local.reopen(|directory| backup = read_directory(&directory.join("files")));
+    local.write_file("changed", "new");
+    local.write_file("added", "new");
+    local.remove_file("deleted");
+    converge(&local, &local);
+    let expected = local.read_files();
+    let local = local.reopen(|directory| replace_directory(&directory.join("files"), &backup));
+    assert_eq!(local.commit().operation_ids, []);
+    local.checkout();
+    assert_eq!(local.read_files(), expected);
+}
+
+#[test]
+fn restored_home_keeps_files_that_it_has_no_version_of() {
+    let [local, remote] = create_replicas();
+    local.write_file("shared", "old");
+    converge(&local, &remote);
+    let mut backup = Files::new();
+    let local = local.reopen(|directory| backup = read_directory(&directory.join("home")));
+    local.write_file("shared", "pushed");
+    converge(&local, &remote);
+    local.write_file("unpushed", generate_bytes(1, 300_000));
+    local.commit();
+    let expected = local.read_files();
+    let local = local.reopen(|directory| replace_directory(&directory.join("home"), &backup));
+
+    let before_sync = CommitOptions {
+        is_before_sync: true,
+        ..CommitOptions::default()
+    };
+    assert_eq!(
+        local.workdir.commit(&before_sync).unwrap().operation_ids,
+        []
+    );
+    local.pull(&remote);
+    assert_eq!(local.checkout().blocked.len(), 1);
+    assert!(local.read_files() == expected);
+    assert_eq!(local.workdir.commit(&before_sync).unwrap().written_count, 1);
+    converge(&local, &remote);
+    assert!(remote.read_files() == expected);
+}
+
+#[test]
+fn lost_records_are_rebuilt_without_an_operation() {
+    let [local] = create_replicas();
+    local.write_file("small", "text");
+    local.write_file("large", generate_bytes(1, 300_000));
+    local.commit();
+    let local = local.reopen(|directory| {
+        let mut files = read_directory(&directory.join("files"));
+        files.retain(|path, _| !path.contains(STATE_FILE_NAME));
+        replace_directory(&directory.join("files"), &files);
+    });
+    assert_eq!(local.commit().operation_ids, []);
+    converge(&local, &local);
+}
+
+#[cfg(unix)]
+#[test]
+fn open_working_directory_notices_that_it_was_replaced() {
+    let [local] = create_replicas();
+    local.write_file("file", "text");
+    local.commit();
+    fs::rename(
+        local.workdir.get_root(),
+        local.directory.path().join("moved"),
+    )
+    .unwrap();
+    fs::create_dir(local.workdir.get_root()).unwrap();
+    let result = local.workdir.commit(&CommitOptions::default());
+    assert!(matches!(result, Err(WorkdirError::MissingMarker { .. })));
+}
+
+#[test]
+fn file_put_back_after_an_interrupted_commit_of_its_deletion_is_kept() {
+    let [local] = create_replicas();
+    for crash_index in 0..2 {
+        local.write_file("file", "text");
+        local.commit();
+        local.remove_file("file");
+        run_with_faults(
+            crash_index,
+            |_| {},
+            || local.workdir.commit(&CommitOptions::default()),
+        );
+        local.write_file("file", "text");
+        converge(&local, &local);
+        assert_eq!(local.list_texts(), ["text"]);
+    }
+}

@@ -24,8 +24,8 @@ use super::{ConnectionReader, ConnectionWriter, TransportError};
 /// The bytes that a client can write before the handshake completes.
 pub const MAX_EARLY_BYTES: usize = 256 * 1024;
 /// A flush waits while more early bytes than this are left for an attempt to take. On a narrow link, an urgent
-/// message would otherwise follow minutes of data.
-const MAX_UNTAKEN_BYTES: usize = 16 * 1024;
+/// message would otherwise follow minutes of data. It exceeds the prefix of an HTTPS request.
+const MAX_UNTAKEN_BYTES: usize = 5 * 1024;
 /// How long a TCP handshake request waits for the first write.
 const MAX_REQUEST_DELAY: Duration = Duration::from_millis(20);
 /// How long the confirmation of a TCP handshake waits for the next write or the shutdown.

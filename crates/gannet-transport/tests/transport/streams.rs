@@ -143,8 +143,10 @@ async fn valid_address_token_lets_the_server_send_30_kb_before_any_acknowledgeme
             .await;
         let mut client = dialer.connect(TIMEOUT).await.unwrap();
         let mut server = listener.accept().await;
-        server.write_all(&[7; 30_000]).await.unwrap();
-        server.flush().await.unwrap();
+        let _writing = tokio::spawn(async move {
+            server.write_all(&[7; 30_000]).await?;
+            server.flush().await.map(|()| server)
+        });
         let limit = if is_token_damaged {
             Duration::from_millis(500)
         } else {

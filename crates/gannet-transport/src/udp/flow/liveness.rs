@@ -57,6 +57,7 @@ impl Flow {
             },
             keepalive_interval: Some(self.liveness.keepalive_interval),
             outgoing_capacity: self.outgoing_capacity,
+            sharer_count: self.controller.get_sharer_count() as u64,
             incoming_capacity: self.received_packets.estimate_capacity(),
         }
     }

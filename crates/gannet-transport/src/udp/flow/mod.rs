@@ -61,8 +61,8 @@ const MAX_WINDOW_BYTES: u64 = 8 << 20;
 /// A write is refused while this much time of data is unsent, within `UNSENT_BYTES`.
 const UNSENT_SECONDS: f64 = 0.010;
 const UNSENT_BYTES: std::ops::RangeInclusive<usize> = 4 * 1024..=512 * 1024;
-/// The unsent limit before the link is measured, which fills the first trains.
-const INITIAL_UNSENT_BYTES: usize = 32 * 1024;
+/// The most unsent bytes for the first trains.
+const MAX_TRAIN_BYTES: usize = 32 * 1024;
 /// A connection ends after this long without an authentic packet, beyond its path's delay.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer that is silent for this long beyond a round trip no longer counts as sharing its link.
@@ -235,8 +235,12 @@ impl Flow {
             Some(_) => self.count_buffered_bytes() > 2 * MAX_DATAGRAM_BYTES,
             None => !self.is_delivered() || !self.is_address_validated,
         };
-        [is_downloading, self.has_peer_backlog]
-            .map(|is_active| is_active && now < self.get_activity_deadline())
+        // A client exits after the end of its stream, and acknowledges nothing more.
+        [
+            is_downloading && !self.is_receive_complete(),
+            self.has_peer_backlog,
+        ]
+        .map(|is_active| is_active && now < self.get_activity_deadline())
     }
 
     /// Returns when a silent peer stops counting as active, so that its reconnection gets the whole link.
@@ -400,11 +404,14 @@ impl Flow {
     }
 
     fn get_unsent_limit(&self) -> usize {
-        if !self.controller.has_capacity() {
-            return INITIAL_UNSENT_BYTES;
-        }
-        let limit = (self.controller.get_rate() * UNSENT_SECONDS) as usize;
-        limit.clamp(*UNSENT_BYTES.start(), *UNSENT_BYTES.end())
+        // Before the link is measured, the bytes that may leave at once fill the first trains.
+        let (rate, train_bytes) = match self.controller.has_capacity() {
+            true => (self.controller.get_rate(), 0),
+            false => (self.get_resumed_rate(), self.count_free_window_bytes()),
+        };
+        let limit = (rate * UNSENT_SECONDS) as usize;
+        (limit.clamp(*UNSENT_BYTES.start(), *UNSENT_BYTES.end()))
+            .max(train_bytes.min(MAX_TRAIN_BYTES))
     }
 
     /// Returns the longest delay of an acknowledgement, which is an eighth of the round trip.

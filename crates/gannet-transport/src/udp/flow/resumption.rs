@@ -158,6 +158,11 @@ impl Flow {
         (in_flight_bytes as f64 <= window_bytes).then(|| resumption.drain_time.saturating_sub(lead))
     }
 
+    /// Returns the remembered bytes per second while they are in use, or else 0.
+    pub(super) fn get_resumed_rate(&self) -> f64 {
+        (self.resumption.as_ref()).map_or(0.0, |resumption| resumption.capacity)
+    }
+
     fn resume(&mut self, capacity: u64, round_trip: Duration) {
         self.resumption = Resumption::new(capacity, round_trip);
         if let Some(resumption) = &self.resumption {

@@ -290,6 +290,29 @@ fn close_before_the_last_byte_is_not_the_end_of_the_stream() {
 }
 
 #[test]
+fn client_that_has_ended_its_stream_no_longer_shares_the_link() {
+    let mut server = Flow::new(Role::Server);
+    server.write(&[0; 100]);
+    for (number, is_final) in [(0, false), (1, true)] {
+        deliver_body(&mut server, number, create_stream_body(number, 1, is_final)).unwrap();
+        assert_eq!(server.get_activity(Duration::ZERO)[0], !is_final);
+    }
+}
+
+#[test]
+fn unanswered_client_accepts_little_beyond_its_first_flight() {
+    let (mut client, mut byte_count) = (Flow::new(Role::Client), 0);
+    for time_ms in 0..100 {
+        byte_count += client.write(&[0; 100_000]);
+        while client
+            .poll_packet(Duration::from_millis(time_ms), 0, &mut Vec::new())
+            .unwrap()
+        {}
+    }
+    assert!((12_000..20_000).contains(&byte_count), "{byte_count}");
+}
+
+#[test]
 fn mutated_packets_never_cause_a_panic() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut error_count = 0;

@@ -488,6 +488,15 @@ impl Flow {
         self.role == Role::Client && self.sent_packets.get_round_trip().is_none()
     }
 
+    /// Returns the bytes that may be sent before the next acknowledgement.
+    pub(super) fn count_free_window_bytes(&self) -> usize {
+        let limit = match self.is_in_first_flight() {
+            true => self.get_first_flight_limit() as usize,
+            false => self.get_in_flight_limit(),
+        };
+        limit.saturating_sub(self.sent_packets.get_in_flight_bytes())
+    }
+
     fn get_in_flight_limit(&self) -> usize {
         let first_flight_bytes = match self.role {
             Role::Client => CLIENT_FIRST_FLIGHT_BYTES,

@@ -7,7 +7,7 @@ use gannet_core::{BlockId, PeerKey, RepositoryId};
 use gannet_memory::build_plain_tree;
 use gannet_node::{
     blocks::{BlockService, LinkError, LinkHandle, LinkKind, PartyKind, TransferError},
-    driver::{BlockLane, Peer, create_lane_queue},
+    driver::{BlockLane, LaneSender, Peer, create_lane_queue},
 };
 use gannet_store::{BlockStore, BlockStoreOptions};
 use tempfile::TempDir;
@@ -67,11 +67,12 @@ impl Node {
 fn create_lanes() -> (BlockLane, BlockLane) {
     let ((near_sender, far_receiver), (far_sender, near_receiver)) =
         (create_lane_queue(1 << 19), create_lane_queue(1 << 19));
-    let create_lane = |key, sender, receiver| BlockLane {
+    let create_lane = |key, sender: LaneSender, receiver| BlockLane {
         peer: Peer {
             key,
             has_token: false,
         },
+        content_sender: sender.clone(),
         sender,
         receiver,
     };
@@ -117,6 +118,28 @@ async fn content_passes_through_a_relay_and_refills_a_wiped_one() {
             .unwrap(),
         [true; 3]
     );
+}
+
+#[tokio::test]
+async fn download_completes_while_the_content_queue_is_full() {
+    let (device, relay) = (Node::new(PartyKind::Device), Node::new(PartyKind::Relay));
+    device.add_file(1, 5000);
+    let file = relay.add_file(20, 10_000);
+    device.store.set_wants(&REPOSITORY, &[file]).unwrap();
+    let ((near, far), (content_sender, unread)) = (create_lanes(), create_lane_queue(1));
+    unread.set_low_water_mark(0);
+    content_sender.send(Bytes::new()).await.unwrap();
+    let mut completions = device.service.subscribe();
+    let _far = relay.attach(far, LinkKind::Inbound { has_token: false });
+    let _near = device.attach(
+        BlockLane {
+            content_sender,
+            ..near
+        },
+        LinkKind::Relay,
+    );
+    let completion = tokio::time::timeout(TIMEOUT, completions.recv()).await;
+    assert_eq!(completion.unwrap(), Ok(REPOSITORY));
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use gannet_node::driver::{
     Capabilities, ConnectionOptions, FrameDecoder, Hello, Lane, PartyKind, Wire,
 };
@@ -11,8 +12,13 @@ use tokio::io::AsyncReadExt;
 
 const PIECE_COUNT: usize = 12;
 
-#[tokio::test]
-async fn block_message_is_written_before_the_stream_that_follows_it() {
+/// Queues `session_batch`, then `content` and a stream, then `answers`. Returns the lanes of the messages as they arrive.
+async fn list_arriving_lanes(
+    session_batch: Vec<Bytes>,
+    content: &[Message],
+    answers: &[Message],
+) -> Vec<Lane> {
+    let message_count = 1 + session_batch.len() + content.len() + PIECE_COUNT + answers.len();
     let [server, client] = [1, 2].map(|seed| Identity::from_seed(&[seed; 32]));
     let address = "127.0.0.1:0".parse().unwrap();
     let mut listener = Listener::bind(address, &server).await.unwrap();
@@ -25,10 +31,17 @@ async fn block_message_is_written_before_the_stream_that_follows_it() {
         is_token_accepted: false,
     };
     endpoints.local_hello.send(hello).unwrap();
-    endpoints.session_sender.send(Vec::new()).await.unwrap();
+    endpoints.session_sender.send(session_batch).await.unwrap();
     let piece = vec![0; 4096].into();
     let pieces = std::iter::repeat_n(Message::StreamData { piece }, PIECE_COUNT);
-    for message in [Message::Absent].into_iter().chain(pieces) {
+    for message in content.iter().cloned().chain(pieces) {
+        endpoints
+            .content_sender
+            .send(message.encode())
+            .await
+            .unwrap();
+    }
+    for message in answers {
         endpoints.block_sender.send(message.encode()).await.unwrap();
     }
     let url = listener.get_url();
@@ -36,10 +49,31 @@ async fn block_message_is_written_before_the_stream_that_follows_it() {
 
     let (mut reader, _writer) = listener.accept().await.into_split();
     let (mut decoder, mut messages) = (FrameDecoder::default(), Vec::new());
-    while messages.len() < 2 + PIECE_COUNT {
+    while messages.len() < message_count {
         let byte = reader.read_u8().await.unwrap();
         decoder.decode(&[byte], &mut messages).unwrap();
     }
-    let lanes = Vec::from_iter(messages.iter().map(|(lane, _)| *lane));
+    Vec::from_iter(messages.iter().map(|(lane, _)| *lane))
+}
+
+#[tokio::test]
+async fn answer_overtakes_a_queued_stream_and_a_long_session_message() {
+    for session_batch in [Vec::new(), vec![vec![0; 200_000].into()]] {
+        let lanes = list_arriving_lanes(
+            session_batch,
+            &[],
+            &[Message::Checked {
+                tags: None,
+                update: None,
+            }],
+        )
+        .await;
+        assert_eq!(lanes[..3], [Lane::Control, Lane::Blocks, Lane::Session]);
+    }
+}
+
+#[tokio::test]
+async fn block_message_is_written_before_the_stream_that_follows_it() {
+    let lanes = list_arriving_lanes(Vec::new(), &[Message::Absent], &[]).await;
     assert_eq!(lanes[..3], [Lane::Control, Lane::Blocks, Lane::Session]);
 }

@@ -289,7 +289,7 @@ impl Drop for Waiter<'_> {
 async fn run_link(shared: Arc<Shared>, id: LinkId, lane: BlockLane, signals: Arc<Signals>) {
     let error = tokio::select! {
         error = receive_messages(&shared, id, lane.receiver) => error,
-        error = send_messages(&shared, id, &lane.sender, &signals) => error.into(),
+        error = send_messages(&shared, id, [&lane.sender, &lane.content_sender], &signals) => error.into(),
     };
     shared.update(|State { engine, links, .. }| {
         let report = engine.get_report(id).unwrap_or_default();
@@ -336,18 +336,31 @@ async fn receive_messages(
     TransferError::Closed
 }
 
+/// Polls the engine for each kind of message only while its queue is short, so that it chooses as late as possible.
 async fn send_messages(
     shared: &Arc<Shared>,
     id: LinkId,
-    sender: &LaneSender,
+    [sender, content_sender]: [&LaneSender; 2],
     signals: &Signals,
 ) -> LinkError {
     loop {
         sender.wait_for_demand().await;
-        match shared.update(|state| state.engine.poll_message(id)) {
-            Ok(None) => signals.has_output.notified().await,
+        let has_content_demand = content_sender.has_demand();
+        let result = shared.update(|State { engine, .. }| match has_content_demand {
+            true => engine.poll_message(id),
+            false => engine.poll_control_message(id),
+        });
+        match result {
+            Ok(None) => tokio::select! {
+                () = signals.has_output.notified() => {}
+                () = content_sender.wait_for_demand(), if !has_content_demand => {}
+            },
             Ok(Some(message)) => {
-                if sender.send(message.encode()).await.is_err() {
+                let queue = match message.is_content() {
+                    true => content_sender,
+                    false => sender,
+                };
+                if queue.send(message.encode()).await.is_err() {
                     // The receiving half ends the link, after the messages that have already arrived.
                     std::future::pending::<()>().await;
                 }

@@ -21,15 +21,17 @@ pub struct Peer {
     pub has_token: bool,
 }
 
-/// One connection's reliable, ordered exchange of block messages. It yields to the session.
+/// One connection's reliable, ordered exchange of block messages.
 ///
 /// Dropping the receiver discards the messages that arrive.
 #[derive(Debug)]
 pub struct BlockLane {
     /// The other party.
     pub peer: Peer,
-    /// Sends messages of at most [`super::MAX_LANE_MESSAGE_BYTES`].
+    /// Sends requests and answers of at most [`super::MAX_LANE_MESSAGE_BYTES`].
     pub sender: LaneSender,
+    /// Sends content, which they overtake.
+    pub content_sender: LaneSender,
     /// Receives messages. While its queue is full, the connection reads nothing.
     pub receiver: LaneReceiver,
 }
@@ -83,10 +85,15 @@ pub fn create_lane_queue(capacity_bytes: usize) -> (LaneSender, LaneReceiver) {
 impl LaneSender {
     /// Waits until the queue is at its low-water mark or closed. A message that is chosen only then overtakes less urgent ones.
     pub async fn wait_for_demand(&self) {
-        let budget = &self.budget;
-        let free_bytes =
-            (budget.capacity_bytes).saturating_sub(budget.low_water_bytes.load(Relaxed));
-        drop(budget.free_bytes.acquire_many(free_bytes as u32).await);
+        let free_bytes = self.budget.get_demand_threshold() as u32;
+        drop(self.budget.free_bytes.acquire_many(free_bytes).await);
+    }
+
+    /// Returns whether [`Self::wait_for_demand`] would return at once.
+    pub fn has_demand(&self) -> bool {
+        let free_bytes = &self.budget.free_bytes;
+        free_bytes.is_closed()
+            || free_bytes.available_permits() >= self.budget.get_demand_threshold()
     }
 
     /// Waits for room in the queue and appends `message`. A cancelled call appends nothing.
@@ -130,6 +137,11 @@ impl Drop for LaneReceiver {
 }
 
 impl Budget {
+    /// Returns the free bytes at the low-water mark.
+    fn get_demand_threshold(&self) -> usize {
+        (self.capacity_bytes).saturating_sub(self.low_water_bytes.load(Relaxed))
+    }
+
     fn get_cost(&self, message: &Bytes) -> usize {
         (message.len() + MESSAGE_OVERHEAD_BYTES).min(self.capacity_bytes)
     }

@@ -46,6 +46,8 @@ pub struct TrafficCounters {
     /// The transferred and the remaining bytes of the pushes, and of the pulls.
     operation_bytes: [[AtomicU64; 2]; 2],
     pub(super) relay_path: Mutex<Option<RelayPath>>,
+    /// The upload and download capacities that an earlier connection measured, or 0.
+    pub(super) remembered_capacities: Mutex<[u64; 2]>,
 }
 
 /// The latest connection to a relay, as its transport measures it.
@@ -109,9 +111,20 @@ impl TrafficCounters {
     /// Returns the bytes per second that its link and limits permit for uploads and downloads, or 0 if unknown.
     pub fn get_capacities(&self) -> [u64; 2] {
         (self.relay_path.lock().as_ref()).map_or([0; 2], |path| {
-            let capacities = path.timing.get_capacities();
-            [0, 1]
-                .map(|index| capacities[index].min(path.limits[index].map_or(u64::MAX, u64::from)))
+            let (measured, remembered) = (
+                path.timing.get_capacities(),
+                *self.remembered_capacities.lock(),
+            );
+            [0, 1].map(|index| {
+                // A direction's first acknowledgements may wait behind the other, which then identifies the link.
+                let is_same_link =
+                    measured[1 - index].abs_diff(remembered[1 - index]) < remembered[1 - index] / 4;
+                let capacity = match measured[index] {
+                    0 if is_same_link => remembered[index],
+                    capacity => capacity,
+                };
+                capacity.min(path.limits[index].map_or(u64::MAX, u64::from))
+            })
         })
     }
 }

@@ -228,6 +228,7 @@ impl<A: Authorizer> Server<A> {
                 has_token: is_mirror,
             },
             sender: endpoints.block_sender,
+            content_sender: endpoints.content_sender,
             receiver: endpoints.block_receiver,
         };
         let peer_kind = LinkKind::Inbound {

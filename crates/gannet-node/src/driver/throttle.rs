@@ -77,6 +77,13 @@ impl SendLimits {
     }
 }
 
+/// Returns the bytes up to which a write is filled with content, after `total_bytes` were sent.
+/// Nothing overtakes a write, and one of the initial size takes 6 s at 22 kbit/s.
+pub(super) fn limit_content_bytes(total_bytes: u64) -> usize {
+    (total_bytes / SENT_BYTES_DIVISOR).clamp(MIN_WRITE_BYTES as u64, MAX_WRITE_BYTES as u64)
+        as usize
+}
+
 /// Returns the next write size, given that a write of `written_bytes` took `elapsed` and made the total `total_bytes`.
 pub(super) fn adapt_write_size(
     current: usize,

@@ -25,7 +25,7 @@ use super::{
     CloseReason, ConnectionError, ConnectionOptions, ControlMessage, Counter, FrameDecoder,
     FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, PartyKind, SendLimits, create_lane_queue,
     options::RelayPath,
-    throttle::{INITIAL_WRITE_BYTES, Throttle, adapt_write_size},
+    throttle::{INITIAL_WRITE_BYTES, Throttle, adapt_write_size, limit_content_bytes},
     unauthorized::UnauthorizedInput,
 };
 use gannet_transport::{
@@ -36,12 +36,16 @@ use gannet_transport::{
 const SESSION_RECEIVE_QUEUE_BYTES: usize = 512 * 1024;
 /// Received block messages that wait for the block service.
 const BLOCK_RECEIVE_QUEUE_BYTES: usize = 4 * 1024 * 1024;
-/// Block messages that wait for the socket.
+/// Block messages of each kind that wait for the socket.
 const BLOCK_SEND_QUEUE_BYTES: usize = 64 * 1024;
 /// Site messages that wait, in each direction.
 const SITE_QUEUE_BYTES: usize = 64 * 1024;
 /// A session is asked for frames only when this many writes would send those that it has produced.
 const MAX_BACKLOG_WRITE_COUNT: usize = 2;
+/// More pending session bytes than this are segments or a stream, which requests and answers overtake...
+const MAX_PRECEDING_SESSION_BYTES: usize = 1024;
+/// ...in the first part of each write, which is its size divided by this.
+const BLOCK_SHARE_DIVISOR: usize = 4;
 const READ_BUFFER_BYTES: usize = 64 * 1024;
 /// The shortest keepalive interval that a remote can ask for.
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(50);
@@ -61,8 +65,10 @@ pub struct WireEndpoints {
     pub session_sender: mpsc::Sender<Vec<Bytes>>,
     /// Yields session messages.
     pub session_receiver: LaneReceiver,
-    /// Takes block messages.
+    /// Takes the block engine's requests and answers.
     pub block_sender: LaneSender,
+    /// Takes its content, which is written only when nothing else waits.
+    pub content_sender: LaneSender,
     /// Yields block messages.
     pub block_receiver: LaneReceiver,
     /// Takes site messages.
@@ -120,6 +126,7 @@ struct Outbound {
     hello: oneshot::Receiver<Hello>,
     session: mpsc::Receiver<Vec<Bytes>>,
     blocks: LaneReceiver,
+    content: LaneReceiver,
     site: LaneReceiver,
     /// Whether a cancelled write may have left a partial frame on the stream.
     is_inside_write: bool,
@@ -134,6 +141,7 @@ impl Wire {
         let (session_sender, outbound_session) = mpsc::channel(1);
         let (inbound_session, session_receiver) = create_lane_queue(SESSION_RECEIVE_QUEUE_BYTES);
         let (block_sender, outbound_blocks) = create_lane_queue(BLOCK_SEND_QUEUE_BYTES);
+        let (content_sender, content) = create_lane_queue(BLOCK_SEND_QUEUE_BYTES);
         let (inbound_blocks, block_receiver) = create_lane_queue(BLOCK_RECEIVE_QUEUE_BYTES);
         let (site_sender, outbound_site) = create_lane_queue(SITE_QUEUE_BYTES);
         let (inbound_site, site_receiver) = create_lane_queue(SITE_QUEUE_BYTES);
@@ -164,6 +172,7 @@ impl Wire {
                 hello: outbound_hello,
                 session: outbound_session,
                 blocks: outbound_blocks,
+                content,
                 site: outbound_site,
                 is_inside_write: false,
             },
@@ -176,6 +185,7 @@ impl Wire {
             session_sender,
             session_receiver,
             block_sender,
+            content_sender,
             block_receiver,
             site_sender,
             site_receiver,
@@ -459,7 +469,7 @@ impl Outbound {
         }
         session.extend(batch);
         let (mut throttle, initial_cost) = (Throttle::new(None), counters.count_stream_cost());
-        let (mut buffer, mut total_bytes, mut deferred_message) = (Vec::new(), 0, None);
+        let (mut buffer, mut total_bytes) = (Vec::new(), 0);
         loop {
             let requested_limits = status.requested_limits.get().copied();
             let limits = own_limits.intersect(requested_limits.unwrap_or_default());
@@ -471,29 +481,34 @@ impl Outbound {
                 session.extend(self.session.try_recv().into_iter().flatten());
             }
             let target_bytes = write_bytes.min(throttle.get_max_transfer_bytes());
+            let block_target_bytes = target_bytes.min(permitted_bytes);
             self.blocks.set_low_water_mark(target_bytes);
-            while session.get_pending_bytes() + blocks.get_pending_bytes()
-                < target_bytes.min(permitted_bytes)
-                && let Some(message) = deferred_message.take().or_else(|| self.blocks.try_recv())
+            let content_bytes = limit_content_bytes(total_bytes).min(block_target_bytes);
+            self.content.set_low_water_mark(content_bytes);
+            while blocks.get_pending_bytes() < block_target_bytes
+                && let Some(message) = self.blocks.try_recv()
             {
-                // The session lane has priority, so a stream would otherwise starve earlier requests.
-                if blocks.get_pending_bytes() > 0 && BlockMessage::is_part_of_stream(&message) {
-                    deferred_message = Some(message);
-                    break;
-                }
+                self.push_block_message(message, &mut session, &mut blocks);
+            }
+            while session.get_pending_bytes() + blocks.get_pending_bytes() < content_bytes
+                && let Some(message) = self.content.try_recv()
+            {
                 self.push_block_message(message, &mut session, &mut blocks);
             }
             let session_bytes_before = session.get_pending_bytes();
             buffer.clear();
             buffer.shrink_to(2 * target_bytes);
-            buffer.reserve(
-                (session_bytes_before + blocks.get_pending_bytes()).min(target_bytes) + 128,
-            );
+            buffer
+                .reserve(target_bytes.min(session_bytes_before + blocks.get_pending_bytes()) + 128);
             control.encode(&mut buffer, usize::MAX);
             site.extend(std::iter::from_fn(|| self.site.try_recv()));
             site.encode(&mut buffer, usize::MAX);
+            if session_bytes_before > MAX_PRECEDING_SESSION_BYTES {
+                blocks.encode(&mut buffer, block_target_bytes / BLOCK_SHARE_DIVISOR);
+            }
             session.encode(&mut buffer, target_bytes);
-            blocks.encode(&mut buffer, target_bytes.min(permitted_bytes));
+            blocks.encode(&mut buffer, block_target_bytes);
+            let session_bytes = session_bytes_before - session.get_pending_bytes();
             let has_backlog = session.get_pending_bytes() > MAX_BACKLOG_WRITE_COUNT * target_bytes;
             (status.has_session_backlog)
                 .send_if_modified(|value| std::mem::replace(value, has_backlog) && !has_backlog);
@@ -504,6 +519,9 @@ impl Outbound {
                     Some(message) = self.site.recv() => site.push_message(message),
                     Some(batch) = self.session.recv() => session.extend(batch),
                     Some(message) = self.blocks.recv(), if permitted_bytes > 0 => {
+                        self.push_block_message(message, &mut session, &mut blocks);
+                    }
+                    Some(message) = self.content.recv(), if permitted_bytes > 0 => {
                         self.push_block_message(message, &mut session, &mut blocks);
                     }
                     () = status.wait_for_keepalive_time() => {
@@ -520,7 +538,6 @@ impl Outbound {
             self.is_inside_write = false;
             total_bytes += buffer.len() as u64;
             status.publish_byte_counts();
-            let session_bytes = session_bytes_before - session.get_pending_bytes();
             status.session_bytes_sent.add(session_bytes as u64);
             let cost = counters.count_stream_cost() - initial_cost;
             throttle.wait_after_transfer(total_bytes.max(cost)).await;

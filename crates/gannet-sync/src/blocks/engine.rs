@@ -285,6 +285,19 @@ impl Engine {
 
     /// Returns the next message for a peer. After an error, the caller detaches the link.
     pub fn poll_message(&mut self, id: LinkId) -> Result<Option<Message>, LinkError> {
+        self.poll_link(id, true)
+    }
+
+    /// As [`Self::poll_message`], without [content](Message::is_content). The result may overtake content that was polled earlier.
+    pub fn poll_control_message(&mut self, id: LinkId) -> Result<Option<Message>, LinkError> {
+        self.poll_link(id, false)
+    }
+
+    fn poll_link(
+        &mut self,
+        id: LinkId,
+        includes_content: bool,
+    ) -> Result<Option<Message>, LinkError> {
         let Some(link) = self.links.get_mut(&id) else {
             return Ok(None);
         };
@@ -293,14 +306,16 @@ impl Engine {
         }
         let scheduler = &mut self.shared.scheduler;
         scheduler.note_writable(id);
-        let message = (link.poll_answer())
+        let mut message = (link.poll_answer())
             .or_else(|| scheduler.poll_chain_query(id))
             .or_else(|| scheduler.poll_request(id))
             .or_else(|| scheduler.poll_query(id))
-            .or_else(|| link.poll_arrival(scheduler))
-            .or_else(|| link.poll_stream())
-            .or_else(|| self.poll_offer(id))
-            .or_else(|| self.links.get_mut(&id)?.server.poll_message());
+            .or_else(|| link.poll_arrival(scheduler));
+        if message.is_none() && includes_content {
+            message = (link.poll_stream())
+                .or_else(|| self.poll_offer(id))
+                .or_else(|| self.links.get_mut(&id)?.server.poll_message());
+        }
         self.update_link(id, |link, shared| {
             if let Some(message) = &message {
                 link.sent_balance.count_message(message);

@@ -193,6 +193,18 @@ impl Message {
         (message.first()).is_some_and(|kind| STREAM_KINDS.contains(kind))
     }
 
+    /// Returns whether the message has block bytes, or must stay in order with those that do.
+    pub fn is_content(&self) -> bool {
+        matches!(
+            self,
+            Self::Offer { .. }
+                | Self::Data { .. }
+                | Self::Absent
+                | Self::Stream(_)
+                | Self::StreamData { .. }
+        )
+    }
+
     /// Returns the message's encoding.
     pub fn encode(&self) -> Bytes {
         let mut output = Vec::new();

@@ -25,6 +25,7 @@ const FOLLOW_KIND: u64 = OPTIONAL | 16;
 const MISSING_KIND: u64 = OPTIONAL | 17;
 const STATE_KIND: u64 = OPTIONAL | 18;
 const PENDING_KIND: u64 = OPTIONAL | 23;
+const TRUNCATE_KIND: u64 = OPTIONAL | 24;
 pub(super) const MAX_NOTICES_PER_MESSAGE: usize = 256;
 
 /// The most segments in a proof of membership.
@@ -103,6 +104,8 @@ pub enum Message {
     State(Box<RemoteState>),
     /// Responder: segments with bodies of about `byte_count` bytes follow. It serves only time estimates.
     Pending { byte_count: u64 },
+    /// Initiator: sets the pull limit to 0, so that its next exchange can start.
+    Truncate,
     /// A message of this kind, which this build does not implement.
     Unknown(u64),
 }
@@ -252,6 +255,7 @@ impl Message {
             }
             Self::Blocks(message) => return (BLOCKS_KIND, Some(message)),
             Self::Subscribe => SUBSCRIBE_KIND,
+            Self::Truncate => TRUNCATE_KIND,
             Self::Update(update) => {
                 update.write(fields);
                 UPDATE_KIND
@@ -327,6 +331,7 @@ impl Message {
             Self::Missing { .. } => "Missing",
             Self::State(_) => "State",
             Self::Pending { .. } => "Pending",
+            Self::Truncate => "Truncate",
             Self::Unknown(_) => "unknown",
         })
     }
@@ -390,6 +395,7 @@ impl Message {
                 count: reader.read_varint()?,
             },
             STATE_KIND => Self::State(RemoteState::read(reader)?.into()),
+            TRUNCATE_KIND => Self::Truncate,
             PENDING_KIND => Self::Pending {
                 byte_count: reader.read_varint()?,
             },

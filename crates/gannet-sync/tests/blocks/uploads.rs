@@ -358,6 +358,26 @@ fn remaining_upload_counts_every_file_and_nothing_that_the_relay_has() {
 }
 
 #[test]
+fn resumed_upload_knows_its_remainder_from_the_first_request_and_counts_every_sent_byte() {
+    let mut world = World::new(23);
+    let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));
+    world.add_file(1, 200_000, &[device]);
+    let connection = world.connect(device, relay, Shape::new(3, 1000));
+    world.wait_until(|world| world.get_progress(relay).download.transferred_bytes > 100_000);
+    world.close(connection);
+    let connection = world.connect(device, relay, Shape::new(3, 1000));
+    world.wait_until(|world| world.get_report(connection).sent_bytes > 0);
+    world.run_for(SECOND / 10);
+    assert!(world.get_progress(device).upload.remaining_bytes <= 101_000);
+    world.settle(&[connection]);
+    let sent_bytes = world.get_report(connection).sent_bytes;
+    assert_eq!(
+        world.get_progress(device).upload.transferred_bytes,
+        sent_bytes
+    );
+}
+
+#[test]
 fn upload_resumes_in_a_round_trip_after_its_process_was_killed() {
     for block_count in [1, 5] {
         let mut world = World::new(22);

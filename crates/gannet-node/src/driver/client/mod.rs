@@ -97,6 +97,8 @@ pub(super) async fn run_client(
     let is_same_path = round_trip.is_some_and(|time| memory.matches_round_trip(time));
     let capacity = Some([memory.download_capacity, memory.upload_capacity])
         .filter(|rates| is_same_path && !rates.contains(&0));
+    *plan.options.counters.remembered_capacities.lock() =
+        [memory.upload_capacity, memory.download_capacity];
     // The first flight is prepared while the socket connects.
     let session = async {
         let result = run_initiator(context, endpoints, round_trip, capacity, flight_sender).await;
@@ -188,6 +190,7 @@ async fn run_initiator(
                 has_token: false,
             },
             sender: endpoints.block_sender,
+            content_sender: endpoints.content_sender,
             receiver: endpoints.block_receiver,
         }),
         link: None,
@@ -329,6 +332,7 @@ impl Client<'_> {
                     .await?;
                 self.update_site();
                 self.record_background(&repositories);
+                self.truncate_pulls(repositories.clone());
                 repositories.retain(|id| {
                     !self.due.contains(id) && !self.runner.get_session().is_active(id)
                 });
@@ -399,6 +403,17 @@ impl Client<'_> {
     fn has_unsent_operations(&self, repository: &RepositoryId) -> bool {
         (self.site.as_ref())
             .is_some_and(|site| site.update(|site, id| site.has_required_request(id, repository)))
+    }
+
+    /// Ends the pulls of `repositories` that delay own operations.
+    fn truncate_pulls(&mut self, mut repositories: Vec<RepositoryId>) {
+        repositories.retain(|id| self.has_unsent_operations(id));
+        for repository in repositories {
+            self.runner.push_command(move |session, _| {
+                session.truncate_pull(&repository);
+                Ok(())
+            });
+        }
     }
 
     /// Adds those of `repositories` that only follow other devices' changes to the status's `background`.

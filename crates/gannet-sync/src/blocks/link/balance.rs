@@ -30,6 +30,8 @@ pub struct ReceivedBalance {
     unreported_bytes: u64,
     started_at: Duration,
     reported_at: Duration,
+    /// Whether the first requests were compared with the offers.
+    is_compared: bool,
     /// When block bytes last arrived.
     pub arrived_at: Duration,
 }
@@ -39,6 +41,13 @@ impl SentBalance {
         self.undelivered_bytes = self
             .undelivered_bytes
             .saturating_add(sum_offered_bytes(message));
+    }
+
+    /// Leaves at most `outstanding_bytes` undelivered. No `Arrival` reports the end of an answered offer.
+    fn apply_receipts(&mut self, outstanding_bytes: u64, sent_bytes: u64) {
+        let answered_bytes = self.undelivered_bytes.saturating_sub(outstanding_bytes);
+        self.undelivered_bytes -= answered_bytes;
+        self.delivered_bytes += answered_bytes.min(sent_bytes.saturating_sub(self.delivered_bytes));
     }
 }
 
@@ -65,7 +74,7 @@ impl Link {
     pub fn settle_balances(&mut self, scheduler: &Scheduler) {
         let now = scheduler.now;
         if !self.offerer.has_outstanding() && !self.has_open_stream() {
-            self.sent_balance.undelivered_bytes = 0;
+            self.sent_balance.apply_receipts(0, self.server.sent_bytes);
         }
         if !self.has_unanswered_offers() && !scheduler.is_receiving_offer(self.id) {
             self.received_balance = ReceivedBalance {
@@ -73,6 +82,7 @@ impl Link {
                 unreported_bytes: 0,
                 started_at: now,
                 reported_at: now,
+                is_compared: false,
                 ..self.received_balance
             };
         }
@@ -82,28 +92,33 @@ impl Link {
         let ((_, outstanding_bytes), balance) =
             (self.offerer.sum_offered_bytes(), &mut self.sent_balance);
         let arrived_bytes = arrived_bytes.min(balance.undelivered_bytes);
-        balance.undelivered_bytes = (balance.undelivered_bytes - arrived_bytes)
-            .saturating_sub(skipped_bytes)
-            .min(outstanding_bytes);
+        balance.undelivered_bytes =
+            (balance.undelivered_bytes - arrived_bytes).saturating_sub(skipped_bytes);
         balance.delivered_bytes = balance.delivered_bytes.saturating_add(arrived_bytes);
+        balance.apply_receipts(outstanding_bytes, self.server.sent_bytes);
         balance.reported_at = now;
     }
 
-    /// Returns an `Arrival` message if one is due.
+    /// Returns an `Arrival` message if one is due, or if the first requests leave out much, as after a cut.
     pub fn poll_arrival(&mut self, scheduler: &Scheduler) -> Option<Message> {
         let balance = &mut self.received_balance;
         let interval = ((balance.reported_at - balance.started_at) / REPORT_INTERVAL_DIVISOR)
             .clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL);
-        if balance.expected_bytes <= MIN_REPORTED_BYTES
-            || balance.arrived_at < balance.reported_at + interval
-        {
+        let is_due = balance.arrived_at >= balance.reported_at + interval;
+        if balance.expected_bytes <= MIN_REPORTED_BYTES || (balance.is_compared && !is_due) {
+            return None;
+        }
+        // A running job may have offers that the scheduler does not know yet.
+        let missing_bytes = (self.running_job_count == 0)
+            .then(|| scheduler.sum_missing_offered_bytes(self.id))
+            .flatten();
+        balance.is_compared |= missing_bytes.is_some();
+        let skipped_bytes =
+            (balance.expected_bytes).saturating_sub(missing_bytes.unwrap_or(u64::MAX));
+        if !is_due && skipped_bytes <= MIN_REPORTED_BYTES {
             return None;
         }
         balance.reported_at = scheduler.now;
-        let missing_bytes = scheduler
-            .sum_missing_offered_bytes(self.id)
-            .unwrap_or(u64::MAX);
-        let skipped_bytes = balance.expected_bytes.saturating_sub(missing_bytes);
         balance.expected_bytes -= skipped_bytes;
         Some(Message::Arrival {
             arrived_bytes: mem::take(&mut balance.unreported_bytes),

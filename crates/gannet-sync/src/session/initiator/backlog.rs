@@ -56,6 +56,12 @@ impl Backlog {
         self.in_flight_bytes += length;
     }
 
+    /// Records that the responder holds the whole push, whose last segments get no `Ack`.
+    pub(super) fn record_pushed(&mut self) {
+        self.in_flight.clear();
+        self.acknowledged_bytes += std::mem::take(&mut self.in_flight_bytes);
+    }
+
     pub(super) fn record_proven(&mut self, proven: &[(Locator, Point)]) {
         let tips: HashMap<_, _> = proven
             .iter()

@@ -44,6 +44,9 @@ pub(super) struct Exchange {
     pub(super) backlog: super::backlog::Backlog,
     /// The bytes that `Pending` has announced and that have not arrived.
     pub(super) expected_bytes: u64,
+    /// Whether operations wait for the next exchange, and whether `Truncate` was sent for them.
+    pub(super) should_truncate: bool,
+    has_sent_truncate: bool,
     first_flight_budget: usize,
     /// The last operation of each segment of the first flight.
     first_flight: Vec<Point>,
@@ -115,6 +118,8 @@ impl Exchange {
         let mut exchange = Self {
             receiver: Receiver::new(job.repository, None),
             is_push_report_due: false,
+            should_truncate: false,
+            has_sent_truncate: false,
             sent_roots: RootRecorder::new(
                 job.repository,
                 // A stream leaves before the responder can refuse it, so a refused initiator sends no second one.
@@ -278,7 +283,10 @@ impl Exchange {
             Message::Done { .. } if self.has_ended && !self.job.is_own_logs_only => {
                 self.closing_message = Some(message)
             }
-            Message::Truncated if self.has_ended && self.job.options.pull_limit_bytes.is_some() => {
+            Message::Truncated
+                if self.has_sent_truncate
+                    || (self.has_ended && self.job.options.pull_limit_bytes.is_some()) =>
+            {
                 self.closing_message = Some(message)
             }
             Message::Reset | Message::Fork | Message::Refused(_) => {
@@ -288,6 +296,14 @@ impl Exchange {
         }
         statistics.progress_count += 1;
         Ok(())
+    }
+
+    /// Queues `Truncate` once only a pull that `Pending` has announced delays the next exchange.
+    pub(super) fn send_truncate(&mut self, channel: Channel, outbox: &mut Outbox) {
+        let is_due = self.should_truncate && self.has_ended && self.expected_bytes > 0;
+        if is_due && !std::mem::replace(&mut self.has_sent_truncate, true) {
+            outbox.push(channel, &Message::Truncate);
+        }
     }
 
     pub(super) fn handle_outcome(&mut self, history: &dyn History, outcome: WriteOutcome) {
@@ -508,6 +524,7 @@ impl Exchange {
     }
 
     fn report_push(&mut self) {
+        self.backlog.record_pushed();
         self.is_push_report_due =
             !std::mem::replace(&mut self.is_pushed, true) && !self.job.is_own_logs_only;
     }

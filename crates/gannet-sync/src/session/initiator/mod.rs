@@ -200,6 +200,19 @@ impl Initiator {
         }
     }
 
+    /// Has a long pull of `repository` end with [`ExchangeError::Truncated`], because new operations wait for the next exchange.
+    /// Unlike a restart, it discards nothing that is in flight.
+    pub fn truncate_pull(&mut self, repository: &RepositoryId) {
+        let mut exchanges = self.exchanges.iter();
+        if let Some((&channel, _)) = exchanges.find(|(_, open)| open.job.repository == *repository)
+        {
+            self.step_exchange(channel, |exchange, _, _| {
+                exchange.should_truncate = true;
+                Ok(())
+            });
+        }
+    }
+
     /// Returns whether the remote is expected to make progress, whatever other connections do.
     pub fn awaits_remote(&self) -> bool {
         self.active.len() > self.followers.len() || !self.batches.is_empty()
@@ -298,7 +311,9 @@ impl Initiator {
         if std::mem::take(&mut exchange.is_push_report_due) {
             self.events.push_back(InitiatorEvent::Pushed(repository));
         }
-        let Err(stop) = result else { return };
+        let Err(stop) = result else {
+            return exchange.send_truncate(channel, &mut self.outbox);
+        };
         let Some(mut exchange) = self.exchanges.remove(&channel) else {
             return;
         };

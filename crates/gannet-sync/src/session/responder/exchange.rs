@@ -219,6 +219,10 @@ impl Exchange {
                 self.is_ack_due = true;
                 return Ok(());
             }
+            Message::Truncate => {
+                self.open.pull_limit_bytes = Some(0);
+                return Ok(());
+            }
             Message::End if is_pushing => self.has_ended = true,
             _ => return Err(message.reject()),
         }

@@ -205,6 +205,7 @@ impl Responder {
             | Message::Stage(_)
             | Message::Release { .. }
             | Message::Poll
+            | Message::Truncate
             | Message::End
                 if channel <= self.last_channel =>
             {

@@ -10,11 +10,13 @@ use gannet_sync::blocks::Flow;
 /// The longest period over which a rate is averaged, unless fewer bytes than one piece arrive in it.
 const MAX_RATE_WINDOW: Duration = Duration::from_secs(20);
 /// A transfer starts slowly, so its rate leaves out the first bytes: those that have arrived, divided by this.
-const STARTUP_BYTES_DIVISOR: u64 = 10;
+const STARTUP_BYTES_DIVISOR: u64 = 5;
 const MIN_RATE_WINDOW: Duration = Duration::from_secs(1);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Fewer bytes than this measure a rate badly, so the rest of them count as moved at the link's capacity.
 const MIN_MEASURED_BYTES: u64 = 32 * 1024;
+/// Fewer bytes than this are only requests and answers, whose rate says nothing.
+const MIN_STARTED_BYTES: u64 = 1500;
 /// The confirmed bytes after which overhead is deducted. It exceeds a piece of a block stream.
 const OVERHEAD_PERIOD_BYTES: u64 = 48 * 1024;
 
@@ -46,6 +48,7 @@ pub(super) struct Estimator {
     start: Option<(u64, u64)>,
     /// When each later count of arrived bytes was first seen.
     samples: VecDeque<(Instant, u64)>,
+    previous_time: Option<Instant>,
     confirmed_bytes: u64,
     arrivals: Arrivals,
 }
@@ -119,7 +122,13 @@ impl Estimator {
             now.checked_sub(flow.age).unwrap_or(now),
             self.samples.back(),
         );
-        if byte_count > 0
+        let time = time.max(self.previous_time.replace(now).unwrap_or(now));
+        if byte_count
+            >= if stream.capacity > 0 {
+                1
+            } else {
+                MIN_STARTED_BYTES
+            }
             && latest.is_none_or(|latest| {
                 byte_count > latest.1 && time >= latest.0 + MIN_SAMPLE_INTERVAL
             })

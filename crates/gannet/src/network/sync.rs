@@ -224,13 +224,16 @@ async fn run_engine(
         loop {
             let event = tokio::select! {
                 Some(event) = event_receiver.recv() => event,
-                () = sleep(PROGRESS_INTERVAL) => SyncEvent::Progress(match engine.workers.find_progress(None) {
-                    Some(progress) if phase == SyncPhase::Operations || engine.get_block_progress().sources.is_empty() => progress,
-                    _ => {
-                        let traffic = counters.iter().map(|counters| &**counters);
-                        SyncProgress::measure(phase, traffic, &engine.get_block_progress(), Backlog::measure(&engine), &mut estimators)
-                    }
-                }),
+                () = sleep(PROGRESS_INTERVAL) => {
+                    let traffic = counters.iter().map(|counters| &**counters);
+                    let (blocks, backlog) = (engine.get_block_progress(), Backlog::measure(&engine));
+                    let transfer = SyncProgress::measure(phase, traffic, &blocks, backlog, &mut estimators);
+                    // A checkout's time would hide the time for which the link is still needed.
+                    let is_idle = transfer.content_bytes_done == transfer.content_bytes_total;
+                    let local = engine.workers.find_progress(None);
+                    let local = local.filter(|local| is_idle || local.phase == SyncPhase::Commit);
+                    SyncEvent::Progress(local.unwrap_or(transfer))
+                }
             };
             if matches!(event, SyncEvent::Synced) {
                 phase = SyncPhase::Content;

@@ -6,6 +6,8 @@ mod access;
 mod conflicts;
 mod controls;
 #[cfg(target_os = "linux")]
+mod estimate_accuracy;
+#[cfg(target_os = "linux")]
 mod estimates;
 mod files;
 #[cfg(unix)]

@@ -187,7 +187,7 @@ function describeFile(file) {
 /** @param {ListedFile} file */
 function describeCopies({ author, author_device, is_here, is_with_author, is_unasked, holders }) {
   const authorDevice = `${author}'s ${author_device ?? "device"}`;
-  const names = holders.map((holder) => (holder.is_relay ? `relay ${holder.name} (its claim)` : holder.name));
+  const names = holders.map((holder) => (holder.is_relay ? `relay ${holder.name} (as it reports)` : holder.name));
   if (names.length > 0) return `Held by ${[...names, ...(is_with_author ? [authorDevice] : [])].join(", ")}`;
   if (!is_with_author) return is_here ? "Only on this device" : "No copy is known";
   if (is_here) return `Also on ${authorDevice}`;

@@ -33,7 +33,7 @@ export function Overview({ status }) {
     h(Summary, { status }),
     h(
       "nav",
-      { class: "actions", "aria-label": "Getting started" },
+      { id: "getting-started", class: "actions", "aria-label": "Getting started" },
       h("a", { class: "button", href: formatRoute({ screen: "join" }) }, "Join with an invitation"),
       h("a", { class: "button", href: formatRoute({ screen: "create" }) }, "Create a repository"),
       status.repositories.length > 0 &&

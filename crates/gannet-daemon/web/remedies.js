@@ -47,14 +47,14 @@ const REMEDIES = {
   contested_invitation: { advice: "Remove the device that was not invited.", link: ["members", "Review members"] },
   new_member: { link: ["members", "Review members"] },
   lost: {
-    advice: "They return if another device or a relay has them. Otherwise restore an earlier version.",
+    advice: "Such files return if another device or a relay has them. Otherwise restore an earlier version.",
     link: ["history", "Open the history"],
     canRetry: true,
   },
-  unreadable: { advice: "They are not synced. Check their permissions.", canRetry: true },
+  unreadable: { advice: "Such files are not synced. Check their permissions.", canRetry: true },
   unmounted: { advice: "Connect the drive. Nothing was deleted elsewhere.", canRetry: true },
   skipped: {
-    advice: "They are not synced. Rename or remove them, or list them in a file named .gannetignore.",
+    advice: "Such files are not synced. Rename or remove them, or list them in a file named .gannetignore.",
     canRetry: true,
   },
   excluded_by_removal: { link: ["history", "Restore from the history"] },
@@ -66,7 +66,7 @@ const REMEDIES = {
   conflict: { link: ["conflicts", "Compare versions"] },
   waiting_for_space: {
     title: "Not enough disk space",
-    advice: "They are downloaded once there is room. Free files that you do not need here.",
+    advice: "The download continues once there is room. Free files that you do not need here.",
     link: ["files", "Free space"],
   },
   not_updated: { advice: "Close the programs that use them, or move what is in their way.", canRetry: true },
@@ -84,7 +84,7 @@ const REMEDIES = {
   grant_missing: { title: "Joining is not complete", advice: "Stay online until it is." },
   outdated: { advice: "Writing them needs no connection." },
   uncommitted: { title: "Changed, not recorded yet" },
-  waiting_for_key: { title: "Some changes cannot be read yet", advice: "They can once another member has synced." },
+  waiting_for_key: { title: "Some changes cannot be read yet", advice: "Another member must sync first." },
   waiting_for_content: { title: "Not downloaded yet", link: ["files", "See the holders"] },
 };
 

@@ -33,7 +33,7 @@ export function summarizeDevice(status) {
   if (attentionCount > 0) {
     const title = `${formatCount(attentionCount, "repository needs", "repositories need")} your attention`;
     if (unsent.every(isRemoved)) lines.unshift("Staying online does not fix this.");
-    return { verdict: "needs_attention", title: isSending && duration ? `${title}. ${sendingTitle}` : title, lines };
+    return { verdict: "needs_attention", title: upload.remaining_bytes ? `${title}. ${sendingTitle}` : title, lines };
   }
   if (isSending) return { verdict: "pending", title: sendingTitle, lines };
   if (unsent.length > 0) return { verdict: "pending", title: "Your work has not reached a relay", lines };

@@ -95,6 +95,36 @@ The author now replaces a purged delta too, but only if a kept version of its pa
 
 Still open: a relay holds a rebased delta's chunks until the further purge is approved or its grace period ends.
 
+## One rule for every delta
+
+Two mechanisms, the author's and the purging device's, left three cases: a delta that a removal excludes, one whose author and purger both stay away, and
+every device's copy until it approved the further purge. Nothing named those versions.
+
+| Option | Result |
+|---|---|
+| Purge an excluded delta without a copy | Destroys work that `restore` and `--widen-cutoff` promise to bring back, and that no dry run showed. |
+| Every holder commits its own copy and trusts only that | No verification, but one operation per holder and version, and a reader could never erase. |
+| Devices that are no custodians erase on any writer's word | A stolen writer could then destroy the work of an author that stays away. |
+| **Any writer copies, and a device erases once it has verified a copy** | A device loses no content by erasing. It costs a holder the download of a copy that it has not selected. |
+
+Only admins fetch versions that they lack, so that a purge costs other devices' metered links nothing for unselected files. A relay honours another writer's replacement only
+if it sees the purged base. Otherwise any writer could make it decline any root. The further purge of a rebased delta is no longer approved locally by itself:
+the admin saw a complete purge while relays waited for their grace period.
+
+The relay's own step for purged deltas became a case of `ReleaseCoverage::find_released_roots`, and the simulation got honest purges, replacements and forged copies.
+It then found four faults in the new rule, which the process tests had passed:
+
+| First seed | Fault | Fix |
+|---|---|---|
+| 60 | A writer committed any current version again that it could read only under another root. Copies with different roots then replaced each other without end. | Only a version that a replacement has named |
+| 1375 | A root with one purged reference and one replaced reference was never erased, since the purged one had no copy. | An approved reference needs none. |
+| 34, 470 | A conflict protected a delta that had partly arrived or that retention had released, and with it the base. | A conflict protects nothing that reaches purged blocks. |
+| 596 | A purged working file stayed, unreported, because its successor had not arrived. | It is reported. |
+
+10,000 seeds then passed, with 22,085 copies and 4,567 deltas that the relay erased with their bases.
+
+A process test found a race: a copy that arrived between the decision and the record of absent roots started no further review. Completeness is now read first.
+
 ## Failures
 
 - Only a change of the history woke the relay's collector, so a root that was stored during an erasure stayed on an idle repository. Storing one now makes the repository due.

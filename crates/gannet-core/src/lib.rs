@@ -44,8 +44,9 @@ pub use operation::{
 };
 pub use release::{
     ActiveRelease, COUNTERSIGNATURE, DeltaChain, MAX_COUNTERSIGNED_RELEASES,
-    MAX_RELEASED_REFERENCES, PURGE, RELEASE, RELEASE_KINDS, REPLACEMENT, Release, ReleasedRoot,
-    ReleasedRoots, RootReference, create_countersignatures,
+    MAX_RELEASED_REFERENCES, PURGE, RELEASE, RELEASE_KINDS, REPLACEMENT, Release, ReleaseCoverage,
+    ReleasedRoot, ReleasedRoots, ReplicaKind, RootReference, compute_releases_digest,
+    create_countersignatures,
 };
 pub use segment::{
     HashedSegment, MAX_SEGMENT_BODY_BYTES, MAX_SEGMENT_OPERATION_COUNT, MalformedSegment, Segment,

@@ -44,6 +44,11 @@ const REMEDIES = {
     title: "Purged by an admin, and not erased here yet",
     advice: "If the purge is intended, erase the content from this device too.",
   },
+  incomplete_purge: {
+    title: "A purge is incomplete",
+    advice: "These versions may keep purged content. If they remain after everyone has synced, an admin purges them too.",
+    canRetry: true,
+  },
   contested_invitation: { advice: "Remove the device that was not invited.", link: ["members", "Review members"] },
   new_member: { link: ["members", "Review members"] },
   lost: {

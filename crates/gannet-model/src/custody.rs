@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use gannet_core::{
-    ActiveRelease, BlockId, Body, Cursor, DeltaChain, History, MemberState, PeerKey, ReleasedRoots,
+    ActiveRelease, BlockId, Body, Cursor, History, MemberState, PeerKey, ReleaseCoverage,
     RepositoryState, SegmentEntry, StorageError, list_entry_page,
 };
 
@@ -93,7 +93,7 @@ pub struct Authorship {
     other_authors: HashMap<BlockId, Vec<PeerKey>>,
     /// The releases, approved or not, and the roots that they cover.
     releases: Vec<ActiveRelease>,
-    released_roots: ReleasedRoots,
+    coverage: ReleaseCoverage,
 }
 
 impl Custody {
@@ -165,14 +165,7 @@ impl Authorship {
         }
         let releases = state.list_releases(history)?;
         if releases != self.releases {
-            // Without blocks, any replaced root may be a delta of purged content.
-            let read_chain = |_: &BlockId| {
-                Ok::<_, StorageError>(DeltaChain {
-                    bases: Vec::new(),
-                    is_truncated: true,
-                })
-            };
-            self.released_roots = state.find_released_roots(history, &releases, read_chain)?;
+            self.coverage = ReleaseCoverage::read(history, state, &releases)?;
             self.releases = releases;
         }
         Ok(())
@@ -200,14 +193,14 @@ impl Authorship {
                     .other_authors
                     .get(root)
                     .is_some_and(|authors| authors.iter().any(keeps_for)),
-            is_held_by_relay: !self.released_roots.contains_key(root)
+            is_held_by_relay: !self.coverage.covers_root(root)
                 && holders.iter().any(|holder| relays.contains(holder)),
             is_held_by_device: holders.iter().any(is_member),
         }
     }
 
     fn add_author(&mut self, root: BlockId, author: PeerKey) {
-        self.released_roots.remove(&root);
+        self.coverage.keep_root(&root);
         if *self.first_authors.entry(root).or_insert(author) != author {
             let authors = self.other_authors.entry(root).or_default();
             if !authors.contains(&author) {

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gannet_core::{History, ReleasedRoots, RepositoryId};
+use gannet_core::{History, RepositoryId};
 use gannet_node::blocks::BlockService;
 use gannet_store::{BlockStore, ReleasePlan, Store, StoreError};
 use parking_lot::Mutex;
@@ -148,8 +148,7 @@ impl Worker {
         {
             return Ok(0);
         }
-        let mut roots = self.blocks.find_released_roots(history, state, &releases)?;
-        self.approve_purged_deltas(repository, &mut roots)?;
+        let roots = self.blocks.find_released_roots(history, state, &releases)?;
         let plan = ReleasePlan {
             history,
             state,
@@ -162,34 +161,6 @@ impl Worker {
         self.service.refresh(*repository);
         tracing::info!(%repository, root_count = plan.roots.len(), freed_bytes, "applied releases");
         Ok(freed_bytes)
-    }
-
-    /// Approves each purged delta in `roots` whose base has an approved purge, since it would keep that base stored.
-    fn approve_purged_deltas(
-        &self,
-        repository: &RepositoryId,
-        roots: &mut ReleasedRoots,
-    ) -> Result<(), StoreError> {
-        let mut deltas = Vec::new();
-        if roots
-            .values()
-            .any(|state| state.is_purged && state.is_approved)
-        {
-            for (root, _) in
-                (roots.iter()).filter(|(_, state)| state.is_purged && !state.is_approved)
-            {
-                let base = self
-                    .blocks
-                    .read_chain(repository, root)?
-                    .find_purged_base(roots);
-                deltas.extend(
-                    base.filter(|base| base.is_approved)
-                        .map(|base| (*root, base)),
-                );
-            }
-        }
-        roots.extend(deltas);
-        Ok(())
     }
 
     /// Leaves the disk and the index to the connections for a while. Returns false once stopped.

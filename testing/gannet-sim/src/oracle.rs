@@ -58,6 +58,15 @@ pub enum Violation {
     /// A release destroyed a version that is live after its author's removal.
     #[error("the live version with root {root} does not reach a new member")]
     LiveVersionLost { root: gannet_core::BlockId },
+    /// A replica erased content that no approval, grace period or copy covers.
+    #[error("a replica erased root {root} without an approval")]
+    ErasedWithoutApproval { root: gannet_core::BlockId },
+    /// An approved purge left content on a relay or a synced device.
+    #[error("node {node} keeps the purged root {root}")]
+    PurgedContentKept {
+        node: usize,
+        root: gannet_core::BlockId,
+    },
     /// P2 for content.
     #[error("node {node} reports root {root} as held, but a new member cannot fetch it")]
     ContentFalselyHeld {

@@ -279,9 +279,9 @@ impl<F: Fn(&TreePath) -> Option<HeldFile>> BaseSource for Bases<'_, F> {
     }
 }
 
-/// Returns a file of `size` bytes whose digest is the id of its `root`.
-pub(crate) fn describe_file(root: BlockId, size: u64) -> FileData {
-    let (key, digest) = ([0; 32], root.0);
+/// Returns a file of `size` bytes with `root` and `digest`.
+pub(crate) fn describe_file(root: BlockId, digest: [u8; 32], size: u64) -> FileData {
+    let key = [0; 32];
     FileData {
         content: Content::Blocks(BlockContent { root, key, digest }),
         size,
@@ -289,12 +289,12 @@ pub(crate) fn describe_file(root: BlockId, size: u64) -> FileData {
     }
 }
 
-/// Returns the working file that has the content of [`describe_file`] and `base`.
-pub(crate) fn describe_held_file(root: BlockId, size: u64, base: &Base) -> HeldFile {
+/// Returns the working file that has the content of `file` and `base`.
+pub(crate) fn describe_held_file(file: &FileData, base: &Base) -> HeldFile {
     HeldFile {
         base: base.clone(),
-        content: describe_file(root, size).content.to_ref(),
-        size,
+        content: file.content.to_ref(),
+        size: file.size,
         executable: false,
     }
 }

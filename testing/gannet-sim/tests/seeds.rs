@@ -66,11 +66,19 @@ fn theft_seeds_lose_no_version() {
     for expected in [
         "approval: accomplice",
         "check: a new member fetched a live version",
+        "check: a purged root is erased",
         "edit: restore",
         "erasure: device",
+        "erasure: device, a delta of which it has a copy",
         "erasure: relay",
+        "erasure: relay, a delta with its base",
         "release: retention",
         "release: stolen device",
+        "replacement: excluded version",
+        "replacement: forged",
+        "replacement: other writer's version",
+        "replacement: own version",
+        "replacement: revived version",
         "sync: removal withheld",
     ] {
         assert!(

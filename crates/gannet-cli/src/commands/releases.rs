@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::{Result, bail};
 use gannet::{
     Repository, TreePath,
-    release::{PendingRelease, PurgeOptions, PurgeReport, RetentionPolicy, VersionTotals},
+    release::{
+        PendingRelease, PurgeOptions, PurgeRemainder, PurgeReport, RetentionPolicy, VersionTotals,
+    },
     workdir::{CommitOptions, Scope},
 };
 use serde_json::json;
@@ -97,6 +99,9 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
             None => PENDING_NOTE,
         });
     }
+    if !dry_run {
+        print_remainder(context.ui, &repository.get_purge_remainder()?);
+    }
     print_limitations(context.ui, &report);
     Ok(())
 }
@@ -172,8 +177,22 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
             "is_approvable": release.is_approvable,
         })
     }));
-    let result = json!({"releases": items, "freed_bytes": freed_bytes});
-    Ok(context.ui.print_result(result, |ui| {
+    let remainder = repository.get_purge_remainder()?;
+    let blockers = Vec::from_iter(remainder.blockers.iter().map(|blocker| {
+        json!({
+            "path": blocker.path.as_str(),
+            "operation": blocker.operation.to_string(),
+            "author": blocker.author.to_string(),
+            "author_name": names.get_name(&blocker.author),
+        })
+    }));
+    let result = json!({
+        "releases": items,
+        "freed_bytes": freed_bytes,
+        "purge_blockers": blockers,
+        "edited_paths": list_paths(&remainder.edited_paths),
+    });
+    context.ui.print_result(result, |ui| {
         for release in &releases {
             ui.print_line(format_args!(
                 "{:.12}  {:?} ({:.12}) released {} of {}{}",
@@ -197,7 +216,9 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
             )),
             None => Ok(()),
         }
-    })?)
+    })?;
+    print_remainder(context.ui, &remainder);
+    Ok(())
 }
 
 /// Returns the selected releases, and the erased bytes unless it is a dry run.
@@ -255,6 +276,21 @@ fn open_approver(
     Ok(Some(repository.with_recovery_key(secret)))
 }
 
+fn print_remainder(ui: &mut Ui, remainder: &PurgeRemainder) {
+    for blocker in &remainder.blockers {
+        ui.print_warning(format_args!(
+            "a purge is incomplete while {:?} at {:.12} may keep its content",
+            blocker.path, blocker.operation
+        ));
+    }
+    if !remainder.edited_paths.is_empty() {
+        ui.print_warning(format_args!(
+            "devices that did not know of a purge edited these paths, and what they kept of its content stays until you purge again: {}",
+            format_paths(&remainder.edited_paths)
+        ));
+    }
+}
+
 fn print_limitations(ui: &mut Ui, report: &PurgeReport) {
     if report.inline_count > 0 {
         let versions = format_count(report.inline_count, "version");
@@ -282,7 +318,8 @@ fn print_limitations(ui: &mut Ui, report: &PurgeReport) {
             ui.print_warning(format_args!("{message}: {}", format_paths(paths)));
         }
     }
-    ui.print_note("A purge cannot erase paths, sizes, authors and commit messages; the content of edits by devices that did not know of it; or copies in bundles, in backups and on devices that never sync again.");
+    ui.print_note("A purge cannot erase paths, sizes, authors and commit messages, or copies in bundles, in backups and on devices that are removed or never sync again.");
+    ui.print_note("Edits, renames and copies by devices that did not know of it stay, and such an edit keeps its purged base until a writer that can read it syncs. `gannet release list` names them as they arrive.");
 }
 
 fn list_paths(paths: &BTreeSet<TreePath>) -> Vec<&str> {

@@ -212,6 +212,9 @@ fn get_hint(kind: ProblemKind) -> &'static str {
         PendingPurge => {
             "`gannet release list` shows who purged what, and `gannet release approve` erases it"
         }
+        IncompletePurge => {
+            "a writer's sync replaces a delta; if one remains, an admin erases it with `gannet purge PATH`"
+        }
         ExcludedByRemoval => "`gannet restore PATH --at OPERATION` brings one back",
         ReadOnly => "ask an admin for the role writer, or move the changed files elsewhere",
         CannotSupply => "a device that has them must sync with the relay",

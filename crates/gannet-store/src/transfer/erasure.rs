@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
-    BlockId, RepositoryId,
+    BlockId, DeltaChain, RepositoryId,
     block::{BlockLink, VerifiedBlock},
     transfer::measure_tree,
 };
@@ -11,7 +11,10 @@ use rusqlite::Connection;
 
 use super::{
     roots::{list_roots_after, mark_damaged},
-    withdrawn::{MAX_CHANGED_ROWS, ReleasePlan, StepCallback, get_applied},
+    withdrawn::{
+        MAX_CHANGED_ROWS, ReleasePlan, StepCallback, get_applied, get_withdrawal,
+        invalidate_applied,
+    },
 };
 use crate::{
     BlockStore, StoreError,
@@ -81,10 +84,11 @@ impl BlockStore {
     }
 
     /// Fails if a block of `root` was erased after its transfer had found it to be held.
+    /// If one of its bases is purged, it makes [`Self::apply_releases`] due.
     pub(super) fn require_whole_tree(
         &self,
         connection: &Connection,
-        repository: &RepositoryId,
+        (repository, number): (&RepositoryId, i64),
         root: BlockId,
     ) -> Result<(), StoreError> {
         let read_block = |id: &BlockId| {
@@ -100,6 +104,11 @@ impl BlockStore {
                 Ok(are_held && index::has_block(connection, repository, id)?)
             })
         };
+        for base in DeltaChain::read(&root, read_block)?.bases {
+            if get_withdrawal(connection, number, &base)?.is_some_and(|state| state.is_purged) {
+                invalidate_applied(connection, number)?;
+            }
+        }
         match measure_tree(root, read_block, contains_all)? {
             Some(_) => Ok(()),
             None => Err(StoreError::ErasedDuringTransfer { root }),

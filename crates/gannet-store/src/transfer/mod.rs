@@ -120,7 +120,7 @@ impl BlockStore {
         .collect::<Result<Vec<_>, StoreError>>()?;
         for ((repository, root), (number, _)) in batch.roots.iter().zip(&roots) {
             if withdrawn::has_withdrawn_roots(connection, *number)? {
-                self.require_whole_tree(connection, repository, root.id)?;
+                self.require_whole_tree(connection, (repository, *number), root.id)?;
             }
         }
         roots::insert_roots(connection, &roots)?;

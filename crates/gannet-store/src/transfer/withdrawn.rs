@@ -4,8 +4,8 @@
 use std::collections::HashMap;
 
 use gannet_core::{
-    ActiveRelease, BlockId, Body, DeltaChain, History, OperationId, ReleasedRoot, ReleasedRoots,
-    RepositoryId, RepositoryState,
+    ActiveRelease, BlockId, Body, DeltaChain, History, OperationId, ReleaseCoverage, ReleasedRoot,
+    ReleasedRoots, ReplicaKind, RepositoryId, RepositoryState, compute_releases_digest,
 };
 use rusqlite::{Connection, OptionalExtension, Row};
 
@@ -48,16 +48,17 @@ pub struct ReleasePlan<'a> {
 }
 
 impl BlockStore {
-    /// Returns [`RepositoryState::find_released_roots`] for the deltas in this store.
+    /// Returns the roots that a relay with the blocks of this store withdraws for `releases`.
     pub fn find_released_roots(
         &self,
         history: &dyn History,
         state: &RepositoryState,
         releases: &[ActiveRelease],
     ) -> Result<ReleasedRoots, StoreError> {
-        state.find_released_roots(history, releases, |root| {
-            self.read_chain(&state.get_repository(), root)
-        })
+        ReleaseCoverage::read(history, state, releases)?
+            .find_released_roots(ReplicaKind::Relay, |root| {
+                self.read_chain(&state.get_repository(), root)
+            })
     }
 
     /// Follows the delta bases of `root`, as far as they are held.
@@ -79,7 +80,9 @@ impl BlockStore {
     ) -> Result<bool, StoreError> {
         let repository = state.get_repository();
         let (position, digest) = self.read_repository(&repository, get_applied)?;
-        if digest != compute_digest(releases) || self.reinstate_referenced_roots(history, state)? {
+        if digest != compute_releases_digest(releases)
+            || self.reinstate_referenced_roots(history, state)?
+        {
             return Ok(false);
         }
         if state.get_position() > position + MAX_REREAD_SEGMENTS {
@@ -183,7 +186,7 @@ impl BlockStore {
             self.write_repository(&repository, |connection, number| {
                 Ok(connection.execute(
                     "UPDATE applied_releases SET digest = ?3 WHERE repository = ?1 AND digest = ?2",
-                    (number, token, compute_digest(releases)),
+                    (number, token, compute_releases_digest(releases)),
                 )?)
             })?;
         }
@@ -362,12 +365,4 @@ fn set_withdrawal(
         roots::lose_root(connection, repository, root)?;
     }
     Ok(())
-}
-
-fn compute_digest(releases: &[ActiveRelease]) -> Vec<u8> {
-    let encode =
-        |release: &ActiveRelease| release.id.0.into_iter().chain([release.is_approved.into()]);
-    gannet_core::block::compute_block_id(&Vec::from_iter(releases.iter().flat_map(encode)))
-        .0
-        .to_vec()
 }

@@ -1,6 +1,7 @@
 //! Purging, retention, and erasing released content from this device. See `docs/purge.md`.
 
 mod concurrent;
+mod progress;
 mod purge;
 mod replacement;
 mod retention;
@@ -11,11 +12,13 @@ use std::collections::{BTreeSet, HashMap};
 use gannet_core::{
     ActiveRelease, OperationId, PURGE, PeerKey, RepositoryState, Role, create_countersignatures,
 };
-use gannet_model::release::{FileVersion, protect_roots};
+use gannet_model::release::FileVersion;
 use gannet_store::ReleasePlan;
 use serde::{Deserialize, Serialize};
 
+use self::progress::PurgeReview;
 pub use self::{
+    progress::{PurgeBlocker, PurgeRemainder},
     purge::{PurgeOptions, PurgeReport},
     retention::RetentionPolicy,
 };
@@ -144,7 +147,7 @@ impl Repository {
     }
 
     /// Erases the content of approved releases from this device, and returns the bytes of its blocks.
-    /// It first commits deltas of purged content again, as their author or that of the purge, which a checkout and a sync must follow.
+    /// It first commits deltas of purged content again, which a checkout and a sync must follow.
     ///
     /// Every sync calls it after its checkout. Without new releases it reads only the new operations.
     pub fn apply_releases(&self) -> Result<u64> {
@@ -153,41 +156,51 @@ impl Repository {
             return Ok(0);
         }
         let (store, mut freed_bytes) = (self.get_device().get_block_store()?, 0);
-        let (mut releases, listed_position) = (self.list_releases(&state)?, state.get_position());
-        self.purge_concurrent_deltas(&releases)?;
-        let state = self.get_state()?;
-        if state.get_position() != listed_position {
-            releases = self.list_releases(&state)?;
-        }
-        if !store.has_applied_releases(history, &state, &releases)? {
-            self.replace_own_deltas(&releases)?;
-            // No commit may rely on a block while it is being erased.
-            let (workdir, _writer) = (Workdir::open_configured(self)?, self.lock()?);
-            let state = &*self.get_state()?;
-            let releases = self.list_releases(state)?;
-            let mut roots = store.find_released_roots(history, state, &releases)?;
-            let working_roots =
-                workdir.map_or(Ok(Vec::new()), |workdir| workdir.list_working_roots())?;
-            let mut visible_roots = Vec::new();
-            for entry in self.get_tree()?.iter_block_files()? {
-                visible_roots.extend(entry?.content.get_root());
-            }
-            let (protected_roots, is_partial) = protect_roots(
-                &mut roots,
-                &self.list_all_versions()?,
-                visible_roots,
-                working_roots,
-            );
-            let plan = ReleasePlan {
-                history,
-                state,
-                releases: (!is_partial).then_some(&releases),
-                roots,
-                protected_roots,
-            };
-            freed_bytes = store.apply_releases(&plan, &|| true)?;
+        let releases = self.list_releases(&state)?;
+        if !store.has_applied_releases(history, &state, &releases)?
+            || self.is_purge_review_due(&state, &releases)?
+        {
+            freed_bytes = self.review_and_erase(true)?;
         }
         store.compact_packs(&|| true)?;
+        Ok(freed_bytes)
+    }
+
+    /// Reads all versions, replaces deltas of purged content if `may_write`, and returns the erased bytes.
+    fn review_and_erase(&self, may_write: bool) -> Result<u64> {
+        let last_written = self.local.get_last_written();
+        let (history, state) = (self.get_history()?, &*self.get_state()?);
+        let (releases, versions) = (self.list_releases(state)?, self.list_all_versions()?);
+        let mut review = PurgeReview::new(self, state, &releases, &versions)?;
+        if may_write && review.write_replacements()? {
+            return self.review_and_erase(false);
+        }
+        // No commit may rely on a block while it is being erased.
+        let (workdir, writer) = (Workdir::open_configured(self)?, self.lock()?);
+        if self.local.get_last_written() != last_written {
+            drop((workdir, writer));
+            return self.review_and_erase(may_write);
+        }
+        let working_roots =
+            workdir.map_or(Ok(Vec::new()), |workdir| workdir.list_working_roots())?;
+        let mut visible_roots = Vec::new();
+        for entry in self.get_tree()?.iter_block_files()? {
+            visible_roots.extend(entry?.content.get_root());
+        }
+        let (protected_roots, is_partial) =
+            review
+                .plan
+                .protect_roots(&versions, visible_roots, working_roots);
+        let plan = ReleasePlan {
+            history,
+            state,
+            releases: (!is_partial).then_some(&releases),
+            roots: std::mem::take(&mut review.plan.roots),
+            protected_roots,
+        };
+        let freed_bytes = (self.get_device().get_block_store()?).apply_releases(&plan, &|| true)?;
+        drop(writer);
+        review.finish()?;
         Ok(freed_bytes)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use gannet_core::{BlockId, OperationId, PURGE};
-use gannet_model::release::FileVersion;
+use gannet_model::release::{FileVersion, VersionCopy};
 
 use super::VersionTotals;
 use crate::{Edit, Repository, Result, TreePath};
@@ -109,7 +109,7 @@ impl Repository {
             .iter()
             .rev()
             .filter(|version| is_kept(version) && version.has_root_in(&roots));
-        self.replace_versions(&Vec::from_iter(kept))?;
+        self.commit_copies(&Vec::from_iter(kept.map(VersionCopy::from)))?;
         let deletions = deleted.into_iter().map(|entry| Edit {
             path: entry.path,
             file: None,
@@ -160,7 +160,8 @@ impl Repository {
                     Some(is_delta) => is_related = is_delta && roots.insert(root),
                     None => {
                         is_related = related_paths.contains(&version.path)
-                            || (version.may_be_renamed && successors.contains(&version.operation));
+                            || (version.rename_sources.is_some()
+                                && successors.contains(&version.operation.id));
                         unexamined.extend(is_related.then_some(version));
                     }
                 }
@@ -202,10 +203,12 @@ impl Repository {
                     false
                 };
                 // Without its blocks, any path that its operation deletes may be its source.
-                if let Some(root) = version.get_root().filter(|_| version.may_be_renamed)
+                if let Some(root) = version
+                    .get_root()
+                    .filter(|_| version.rename_sources.is_some())
                     && self.is_delta_of(root, record_base)?.is_none()
                 {
-                    renames.insert(version.operation);
+                    renames.insert(version.operation.id);
                 }
             }
         }

@@ -245,6 +245,18 @@ impl Repository {
         {
             status.add_operations(ProblemKind::PendingPurge, purge_count as u64);
         }
+        let blockers = self.get_purge_remainder()?.blockers;
+        if !blockers.is_empty() {
+            let mut authors = self.local.create_author_index()?;
+            for blocker in blockers {
+                let name = authors.get_member_name(&blocker.author)?;
+                let file = ProblemFile::new(&blocker.path, blocker.size).with_detail(format_args!(
+                    "written by {name} at {:.12}",
+                    blocker.operation
+                ));
+                status.add_files(ProblemKind::IncompletePurge, [file]);
+            }
+        }
         self.examine_members(tree, status)
     }
 

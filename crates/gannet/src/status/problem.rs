@@ -75,6 +75,8 @@ pub enum ProblemKind {
     NewMember,
     /// An admin has purged content that this device keeps until the purge is approved.
     PendingPurge,
+    /// Versions that an approved purge does not name keep its content stored.
+    IncompletePurge,
     /// Content was lost to disk damage.
     Lost,
     /// Files in the working directory cannot be read.
@@ -145,6 +147,9 @@ impl ProblemKind {
             Self::ContestedInvitation => "Used the same invitation as another device",
             Self::NewMember => "New member",
             Self::PendingPurge => "Purged by an admin, and kept here until that is approved",
+            Self::IncompletePurge => {
+                "A purge is incomplete while these versions may keep its content"
+            }
             Self::Lost => "Lost to disk damage",
             Self::Unreadable => "Unreadable",
             Self::Unmounted => "Not mounted",

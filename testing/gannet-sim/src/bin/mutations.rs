@@ -86,7 +86,11 @@ const fn simulate_theft(
     }
 }
 
-const RELEASE: &str = "gannet-core/src/release.rs";
+const RELEASE: &str = "gannet-core/src/release/mod.rs";
+const COVERAGE: &str = "gannet-core/src/release/coverage.rs";
+const REPLACEMENT: &str = "gannet-model/src/release/replacement.rs";
+const ERASED_WITHOUT_APPROVAL: &str = "without an approval";
+const PURGED_CONTENT_KEPT: &str = "keeps the purged root";
 const LIVE_VERSION_LOST: &str = "does not reach a new member";
 /// A fault in a working directory's decisions, which the check that prints `failure_text` must catch.
 const fn simulate_directories(
@@ -209,15 +213,51 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate_theft(
         "theft: erase a root that a concurrent operation names",
-        RELEASE,
-        ["_ = roots.remove(root)", "_ = root"],
+        COVERAGE,
+        ["coverage.keep_root(root)", "_ = root"],
         LIVE_VERSION_LOST,
     ),
     simulate_theft(
         "theft: trust a relay's copy of a released root",
         CUSTODY,
-        ["!self.released_roots.contains_key(root)", "true"],
+        ["!self.coverage.covers_root(root)", "true"],
         LAST_COPY_LOST,
+    ),
+    simulate_theft(
+        "theft: erase a delta on a relay whatever its base",
+        COVERAGE,
+        [
+            "base.filter(|base| base.is_approved)",
+            "(!chain.bases.is_empty()).then_some(ReleasedRoot { is_approved: true, is_purged: true })",
+        ],
+        ERASED_WITHOUT_APPROVAL,
+    ),
+    simulate_theft(
+        "theft: keep a delta on a relay until its author replaces it",
+        COVERAGE,
+        ["base.filter(|base| base.is_approved)", "None"],
+        PURGED_CONTENT_KEPT,
+    ),
+    simulate_theft(
+        "theft: erase a delta on a device without verifying its copy",
+        REPLACEMENT,
+        ["self.find_readable(&copies)?.is_some()", "true"],
+        ERASED_WITHOUT_APPROVAL,
+    ),
+    simulate_theft(
+        "theft: replace no excluded delta",
+        REPLACEMENT,
+        [
+            "is_purged && copies.is_empty()",
+            "version.is_excluded || is_purged && copies.is_empty()",
+        ],
+        PURGED_CONTENT_KEPT,
+    ),
+    simulate_theft(
+        "theft: leave a revived version without its copy",
+        REPLACEMENT,
+        ["self.coverage.was_replaced(&reference)", "false"],
+        LIVE_VERSION_LOST,
     ),
     simulate_custody(
         "custody: release the author on a relay's acknowledgement",

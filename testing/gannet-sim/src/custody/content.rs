@@ -23,6 +23,8 @@ pub(super) struct Catalog {
 pub(super) struct ContentTree {
     link: Child,
     level: u8,
+    /// The id of the first root with this content.
+    pub digest: [u8; 32],
     /// Every block that the root reaches, including those of delta bases.
     pub blocks: BTreeSet<BlockId>,
     /// The data blocks whose bytes are in the version, which a compaction drops.
@@ -78,12 +80,34 @@ impl Catalog {
             ContentTree {
                 link,
                 level,
+                digest: link.id.0,
                 blocks,
                 chunks,
                 is_database,
             },
         );
         link.id
+    }
+
+    /// Generates another root with the content of `source`.
+    pub fn generate_copy(&mut self, source: BlockId, rng: &mut Rng) -> BlockId {
+        let ContentTree {
+            digest,
+            is_database,
+            ..
+        } = self.contents[&source];
+        let root = self.generate_content(None, is_database, rng);
+        self.contents
+            .entry(root)
+            .and_modify(|tree| tree.digest = digest);
+        root
+    }
+
+    /// Returns the roots with the content of `root`, including itself.
+    pub fn iter_equal_roots(&self, root: BlockId) -> impl Iterator<Item = BlockId> {
+        let digest = self.contents[&root].digest;
+        (self.contents.iter())
+            .filter_map(move |(root, tree)| (tree.digest == digest).then_some(*root))
     }
 
     pub fn iter_roots(&self) -> impl Iterator<Item = BlockId> {

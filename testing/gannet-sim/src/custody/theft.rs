@@ -1,5 +1,5 @@
 //! A seeded simulation of a stolen admin device, whose removal the relay withholds until the end. It runs the
-//! production rules of release, approval and custody, with concurrent edits, restores and retention.
+//! production rules of release, approval and custody, with concurrent edits, restores, purges and retention.
 
 mod checks;
 mod releases;
@@ -57,6 +57,8 @@ struct Relay {
     storage: MemoryStorage,
     /// The releases whose grace period has ended.
     expired_ids: BTreeSet<OperationId>,
+    /// The roots that admins have named in those releases.
+    expired_roots: BTreeSet<BlockId>,
     /// Whether it drops the operations of each device that knows of the removal.
     is_withholding: bool,
 }
@@ -75,12 +77,9 @@ pub fn run_theft_seed(seed: u64, is_traced: bool) -> Result<Counters, Violation>
         world.finish_step()?;
     }
     world.relay.is_withholding = false;
-    for index in (0..STOLEN).cycle().take(3 * STOLEN) {
-        world.devices[index].select_everything();
-        world.sync_with_relay(index, false)?;
-        world.finish_step()?;
-    }
+    world.sync_honest_devices()?;
     world.check_live_versions()?;
+    world.check_purges()?;
     Ok(world.counters)
 }
 
@@ -100,6 +99,7 @@ impl World {
                 history: MemoryHistory::default(),
                 storage: MemoryStorage::new(rng.random()),
                 expired_ids: BTreeSet::new(),
+                expired_roots: BTreeSet::new(),
                 is_withholding: true,
             },
             honest_roots: BTreeSet::new(),
@@ -127,19 +127,30 @@ impl World {
             relay,
             device: false,
         };
-        match self.rng.random_range(0..100) {
-            0..20 => self.devices[index].edit_random_file(&mut self.catalog),
+        match self.rng.random_range(0..120u8) {
+            0..20 | 108.. => self.devices[index].edit_random_file(&mut self.catalog),
             20..26 => self.devices[index].restore_random_version(&self.catalog),
             26..60 => self.sync_with_relay(index, is_cut),
             60..65 => self.sync_directly(index, other, is_cut),
             65..70 => self.devices[index].evict_random_file(&self.catalog, trust),
             70..76 => self.devices[index].compact(&self.catalog, trust),
             76..81 => self.apply_retention(index % 2),
-            81..85 => self.approve_honest_releases(index % STOLEN),
+            81..85 => self.approve_releases(index % STOLEN, false),
             85..93 => self.write_stolen_release(),
             93..96 => self.countersign_as_accomplice(),
-            _ => self.end_grace_periods(),
+            96..100 => self.end_grace_periods(),
+            100..106 => self.purge_random_path(index % 2),
+            106..108 => self.forge_copies(),
         }
+    }
+
+    fn sync_honest_devices(&mut self) -> Result<(), Violation> {
+        for index in (0..STOLEN).cycle().take(3 * STOLEN) {
+            self.devices[index].select_everything();
+            self.sync_with_relay(index, false)?;
+            self.finish_step()?;
+        }
+        Ok(())
     }
 
     fn finish_step(&mut self) -> Result<(), Violation> {

@@ -77,7 +77,7 @@ impl Device {
     pub fn list_entries(&mut self) -> Result<Vec<FileEntry>, Violation> {
         self.replica.list_files(|path| {
             let Record { blob, base, .. } = self.records.get(path)?;
-            Some(describe_held_file(blob.root, blob.bytes.len() as u64, base))
+            Some(describe_held_file(&describe_blob(blob), base))
         })
     }
 
@@ -385,7 +385,11 @@ pub(super) fn group_units<'a>(paths: impl Iterator<Item = &'a TreePath>) -> Vec<
 fn create_edit(path: &TreePath, blob: Option<&Rc<Blob>>, base: Option<Base>) -> Edit {
     Edit {
         path: path.clone(),
-        file: blob.map(|blob| describe_file(blob.root, blob.bytes.len() as u64)),
+        file: blob.map(|blob| describe_blob(blob)),
         base,
     }
+}
+
+fn describe_blob(blob: &Blob) -> gannet::FileData {
+    describe_file(blob.root, blob.root.0, blob.bytes.len() as u64)
 }

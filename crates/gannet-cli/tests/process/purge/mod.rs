@@ -61,17 +61,27 @@ fn assert_safe(device: &Device) {
     device.run_ok(&["verify"]);
 }
 
-/// Adds a reader that clones from `relay`.
 fn add_reader(environment: &Environment, admin: &Device, relay: &Relay) -> Device {
-    let reader = environment.create_device("reader");
-    admin.add_member(&reader, "reader");
+    add_device(environment, admin, relay, "reader", "reader")
+}
+
+/// Adds a member with `role` that clones from `relay`.
+fn add_device(
+    environment: &Environment,
+    admin: &Device,
+    relay: &Relay,
+    name: &str,
+    role: &str,
+) -> Device {
+    let device = environment.create_device(name);
+    admin.add_member(&device, role);
     admin.run_ok(&["sync", "--no-content"]);
     let path = format!(
         "/{}?",
         admin.get_status()["repository_id"].as_str().unwrap()
     );
-    reader.run_ok(&["clone", &relay.url.replacen('?', &path, 1), "."]);
-    reader
+    device.run_ok(&["clone", &relay.url.replacen('?', &path, 1), "."]);
+    device
 }
 
 /// Creates a repository of writers that has a recovery key, and returns that key's home.

@@ -58,6 +58,43 @@ impl Team {
         self.admin.run_ok(&["sync"]);
     }
 
+    fn add_device(&self, name: &str, role: &str) -> Device {
+        add_device(&self.environment, &self.admin, &self.relay, name, role)
+    }
+
+    fn start_mirror(&self) -> Relay {
+        let mirror = (self.environment).start_relay_with("mirror", &["--mirror", &self.relay.url]);
+        wait_until("the mirror has the content", || {
+            contains_sample(&mirror.data_directory, &self.samples)
+        });
+        mirror
+    }
+
+    fn carry_bundle(&self, source: &Device, target: &Device) {
+        let bundle = self.environment.get_path(format!("{}.bundle", source.name));
+        source.run_ok(&["bundle", "create", bundle.to_str().unwrap()]);
+        target.run_ok(&["bundle", "apply", bundle.to_str().unwrap()]);
+    }
+
+    /// Purges the file on the admin's device, which only gives a bundle to `carrier`.
+    fn purge_file_offline(&self, carrier: &Device) {
+        (self.admin).run_ok(&["purge", "data.bin", "--recovery-home", &self.recovery_home]);
+        self.carry_bundle(&self.admin, carrier);
+    }
+
+    /// Requires that `devices` lack the purged content, and report the purge as complete.
+    #[track_caller]
+    fn assert_erased(&self, devices: &[&Device]) {
+        for device in devices {
+            assert!(
+                !contains_sample(&device.home, &self.samples),
+                "{}",
+                device.name
+            );
+            assert_eq!(list_blockers(device), [""; 0], "{}", device.name);
+        }
+    }
+
     /// Requires that no disk has the purged content, and that every device has only `expected` as `path`.
     #[track_caller]
     fn assert_delivered(&self, path: &str, expected: &[u8]) -> Device {
@@ -65,11 +102,7 @@ impl Team {
         wait_until_erased(&self.relay, &self.samples);
         let reader = add_reader(&self.environment, &self.admin, &self.relay);
         for device in [&self.author, &self.admin, &self.other, &reader] {
-            assert!(
-                !contains_sample(&device.home, &self.samples),
-                "{}",
-                device.name
-            );
+            self.assert_erased(&[device]);
             assert_eq!(
                 Vec::from_iter(device.read_files().into_keys()),
                 [path],
@@ -94,6 +127,14 @@ impl Team {
     }
 }
 
+/// Returns the operations of the versions that `device` reports as keeping a purge incomplete.
+fn list_blockers(device: &Device) -> Vec<String> {
+    let result = device.run_json(&["release", "list"]);
+    (result["purge_blockers"].as_array().unwrap().iter())
+        .map(|blocker| blocker["operation"].as_str().unwrap().to_owned())
+        .collect()
+}
+
 /// Returns the contents of all versions of `data.bin` that `device` can fetch.
 fn read_versions(device: &Device) -> HashSet<Vec<u8>> {
     let log = device.run_json(&["log", "data.bin"]);
@@ -115,7 +156,7 @@ fn read_versions(device: &Device) -> HashSet<Vec<u8>> {
 fn returning_device_delivers_each_version_in_one_sync_without_the_purged_base() {
     for size in [40_000, 3_000_000] {
         let team = Team::new(size, &[]);
-        let mirror = (team.environment).start_relay_with("mirror", &["--mirror", &team.relay.url]);
+        let mirror = team.start_mirror();
         let offsets = [100, 200, 300];
         offsets
             .iter()
@@ -134,21 +175,29 @@ fn returning_device_delivers_each_version_in_one_sync_without_the_purged_base() 
 fn relay_declines_the_purged_base_from_a_device_that_cannot_replace_its_delta() {
     for size in [40_000, 3_000_000] {
         let team = Team::new(size, &[]);
-        (0..8).for_each(|index| _ = team.commit_edit(100 + index));
-        // The other device carries the deltas, and their author stays offline.
-        let bundle = team.environment.get_path("edits.bundle");
-        (team.author).run_ok(&["bundle", "create", bundle.to_str().unwrap()]);
-        (team.other).run_ok(&["bundle", "apply", bundle.to_str().unwrap()]);
+        let carrier = team.add_device("carrier", "reader");
+        let versions = Vec::from_iter((0..8).map(|index| team.commit_edit(100 + index)));
+        // A reader carries the deltas, and their author stays offline.
+        team.carry_bundle(&team.author, &carrier);
         team.purge_file();
         wait_until_erased(&team.relay, &team.samples);
-        team.other.run(&["sync"]);
+        carrier.run(&["sync"]);
         assert!(!contains_sample(&team.relay.data_directory, &team.samples));
-        assert!(team.other.read_file("data.bin").unwrap() == team.edit_content(107));
-        assert_ne!(team.other.get_status()["blocks_not_held"], 0);
+        assert!(carrier.read_file("data.bin").unwrap() == team.edit_content(107));
+        assert_ne!(carrier.get_status()["blocks_not_held"], 0);
+        team.admin.run(&["sync"]);
+        for device in [&carrier, &team.admin] {
+            assert!(
+                list_blockers(device).contains(&versions[7]),
+                "{}",
+                device.name
+            );
+        }
 
         team.author.run_ok(&["sync"]);
         // It may offer the deltas once more before it has read their replacement.
-        team.other.run(&["sync"]);
+        carrier.run(&["sync"]);
+        team.assert_erased(&[&carrier]);
         team.assert_delivered("data.bin", &team.edit_content(107));
     }
 }
@@ -242,20 +291,14 @@ fn admin_replaces_the_deltas_of_an_author_that_never_returns() {
             team.admin.run_ok(&["unpin", path]);
         }
         team.purge_file();
-        // The first sync requests the versions that this device does not select.
-        sync_all(&[&team.admin, &team.other]);
+        team.other.run_ok(&["sync"]);
         wait_until_erased(&team.relay, &team.samples);
-        assert!(!contains_sample(&team.admin.home, &team.samples));
         let reader = add_reader(&team.environment, &team.admin, &team.relay);
         assert!(reader.read_file(path).unwrap() == team.edit_content(200));
         let versions = read_versions(&reader);
         assert!(versions.contains(&team.edit_content(100)) && !versions.contains(&team.content));
 
-        // A device erases another author's version only with an approval.
-        let problems = team.other.get_status()["problems"].to_string();
-        assert!(problems.contains("pending_purge"), "{problems}");
-        (team.other).run_ok(&["release", "approve", "--all"]);
-        assert!(!contains_sample(&team.other.home, &team.samples));
+        team.assert_erased(&[&team.admin, &team.other]);
         assert!(team.other.read_file(path).unwrap() == team.edit_content(200));
     }
 }
@@ -284,8 +327,8 @@ fn admin_replaces_a_rebased_delta_that_has_purged_chunks() {
     team.author.run_ok(&["sync"]);
     assert!(contains_sample(&team.relay.data_directory, &team.samples));
 
-    team.admin.run_ok(&["sync"]);
-    for device in [&team.author, &team.other] {
+    (team.admin.run_ok(&["sync"])).assert_stderr_contains("gannet release approve");
+    for device in [&team.admin, &team.author, &team.other] {
         device.run_ok(&["sync"]);
         device.run_ok(&["release", "approve", "--all"]);
     }
@@ -305,4 +348,101 @@ fn edits_that_follow_a_purge_are_not_replaced() {
     assert!(team.admin.export_history() == team.author.export_history());
     assert_eq!(team.author.get_status()["releases_pending"], 0);
     team.admin.run(&["cat", "data.bin"]).assert_status(3);
+}
+
+#[test]
+fn any_writer_replaces_a_delta_whose_author_and_purger_never_return() {
+    for is_on_relay in [true, false] {
+        let team = Team::new(SIZE, &[]);
+        let (mirror, reader) = (team.start_mirror(), team.add_device("reader", "reader"));
+        let original = team.commit_edit(100);
+        team.commit_edit(200);
+        match is_on_relay {
+            true => sync_all(&[&team.author, &team.other, &reader]),
+            false => team.carry_bundle(&team.author, &team.other),
+        }
+        team.purge_file_offline(&team.other);
+        sync_all(&[&team.other, &reader]);
+        wait_until_erased(&team.relay, &team.samples);
+        wait_until_erased(&mirror, &team.samples);
+        team.assert_erased(&[&team.other, &reader]);
+        assert!(reader.read_file("data.bin").unwrap() == team.edit_content(200));
+        assert!(
+            read_versions(&reader) == [100, 200].map(|offset| team.edit_content(offset)).into()
+        );
+        (reader.run(&["cat", "data.bin", "--at", &original])).assert_stderr_contains("purged");
+    }
+}
+
+#[test]
+fn any_admin_fetches_and_replaces_a_delta_that_only_the_relay_holds() {
+    let team = Team::new(SIZE, &[]);
+    let second_admin = team.add_device("second", "admin");
+    team.commit_edit(100);
+    team.author.remove_file("data.bin");
+    team.author.run_ok(&["sync"]);
+    team.purge_file_offline(&second_admin);
+    second_admin.run_ok(&["sync"]);
+    wait_until_erased(&team.relay, &team.samples);
+    team.assert_erased(&[&second_admin]);
+    assert!(read_versions(&second_admin) == [team.edit_content(100)].into());
+}
+
+#[test]
+fn excluded_delta_loses_its_purged_base_and_returns_with_a_wider_cutoff() {
+    let team = Team::new(SIZE, &[]);
+    let (mirror, reader) = (team.start_mirror(), team.add_device("reader", "reader"));
+    team.commit_edit(100);
+    sync_all(&[&team.author, &team.other, &reader]);
+    let removal = ["member", "remove", &team.author.get_key()];
+    team.admin.run_ok(&removal);
+    team.purge_file();
+    let devices = [&team.admin, &team.other, &reader];
+    sync_all(&devices);
+    wait_until_erased(&team.relay, &team.samples);
+    wait_until_erased(&mirror, &team.samples);
+    team.assert_erased(&devices);
+    assert!(devices.iter().all(|device| device.read_files().is_empty()));
+    assert_eq!(
+        team.admin.run_json(&["release", "list"])["edited_paths"],
+        json!(["data.bin"])
+    );
+
+    (team.admin).run_ok(&[&removal[..], &["--widen-cutoff"]].concat());
+    sync_all(&devices);
+    for device in devices {
+        assert!(device.read_file("data.bin").unwrap() == team.edit_content(100));
+    }
+    team.assert_erased(&devices);
+}
+
+#[test]
+fn concurrent_rename_is_reported_until_its_path_is_purged() {
+    let team = Team::new(SIZE, &[]);
+    team.author.remove_file("data.bin");
+    team.author.write_file("renamed.bin", &team.content);
+    let rename = team.author.commit();
+    team.purge_file();
+    sync_all(&[&team.author, &team.admin]);
+    assert_eq!(list_blockers(&team.admin), [rename]);
+    let problem = &team.admin.get_status()["problems"][0];
+    assert_eq!(
+        (&problem["kind"], &problem["files"][0]["path"]),
+        (&json!("incomplete_purge"), &json!("renamed.bin"))
+    );
+
+    (team.admin).run_ok(&[
+        "purge",
+        "renamed.bin",
+        "--recovery-home",
+        &team.recovery_home,
+    ]);
+    sync_all(&[&team.admin, &team.author]);
+    wait_until_erased(&team.relay, &team.samples);
+    team.assert_erased(&[&team.admin, &team.author]);
+
+    // A device that knows of the purge may add the content again.
+    team.author.write_file("data.bin", &team.content);
+    sync_all(&[&team.author, &team.admin]);
+    assert_safe(&team.admin);
 }

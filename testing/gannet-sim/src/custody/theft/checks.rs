@@ -1,7 +1,10 @@
-//! What a theft must not destroy. Both checks are decided from stored blocks, without the rules under test.
+//! What a theft must not destroy, and what a purge must. The checks are decided from stored blocks, without the rules under test.
+
+use std::collections::BTreeSet;
 
 use gannet::VersionRef;
-use gannet_core::BlockId;
+use gannet_core::{BlockId, PURGE, RootReference, transfer::BlockStorage};
+use gannet_memory::MemoryStorage;
 
 use super::{OWNER, STOLEN, World};
 use crate::{Violation, custody::checks::find_unserved_root};
@@ -21,9 +24,11 @@ impl World {
             self.honest_roots.extend(&self.devices[index].own_roots);
         }
         let is_lost = |root: &&BlockId| {
-            !self.abandoned_roots.contains(root)
-                && !self.approved_roots.contains(root)
-                && !self.has_honest_copy(**root)
+            self.catalog.iter_equal_roots(**root).all(|root| {
+                !self.abandoned_roots.contains(&root)
+                    && !self.approved_roots.contains(&root)
+                    && !self.has_honest_copy(root)
+            })
         };
         (self.honest_roots.iter().find(is_lost))
             .map_or(Ok(()), |&root| Err(Violation::LastCopyLost { root }))
@@ -42,7 +47,7 @@ impl World {
                         self.erasable_roots.contains(&root) && !self.has_honest_copy(root)
                     })
                 })
-                .map(|version| VersionRef::new(version.depth, &version.operation)),
+                .map(|version| VersionRef::new(version.depth, &version.operation.id)),
         );
         let entries = self.devices[OWNER].entries.iter().filter(|entry| {
             !(entry.base.versions.iter()).all(|version| stolen_restores.contains(version))
@@ -57,6 +62,106 @@ impl World {
         });
         find_unserved_root(&self.relay.storage, &roots, &self.catalog, &mut self.rng)?
             .map_or(Ok(()), |root| Err(Violation::LiveVersionLost { root }))
+    }
+
+    /// Requires that the relay still has each of `held_roots`, unless an approval or the grace period covers it or a base.
+    pub(super) fn check_relay_erasure(
+        &mut self,
+        mut held_roots: Vec<BlockId>,
+    ) -> Result<(), Violation> {
+        let is_erasable = |root: &BlockId| {
+            self.approved_roots.contains(root) || self.relay.expired_roots.contains(root)
+        };
+        held_roots.retain(|root| {
+            !is_erasable(root) && !self.catalog.is_complete(&self.relay.storage, *root)
+        });
+        for root in held_roots {
+            if !self.catalog.contents[&root].blocks.iter().any(is_erasable) {
+                return Err(Violation::ErasedWithoutApproval { root });
+            }
+            self.counters
+                .increment("erasure: relay, a delta with its base");
+        }
+        Ok(())
+    }
+
+    /// Requires that device `index` still has the content of each of `held_roots`, unless an honest
+    /// user has approved its erasure or its author has replaced it.
+    pub(super) fn check_device_erasure(
+        &mut self,
+        index: usize,
+        mut held_roots: Vec<BlockId>,
+    ) -> Result<(), Violation> {
+        let storage = &self.devices[index].storage;
+        held_roots.retain(|root| {
+            !self.approved_roots.contains(root)
+                && !self.catalog.is_complete(storage, *root)
+                && !(self.devices.iter()).any(|device| {
+                    device.own_roots.contains(root) && device.replaced_roots.contains(root)
+                })
+        });
+        for root in held_roots {
+            if !(self.catalog.iter_equal_roots(root))
+                .any(|copy| self.catalog.has_blocks(storage, copy, false))
+            {
+                return Err(Violation::ErasedWithoutApproval { root });
+            }
+            self.counters
+                .increment("erasure: device, a delta of which it has a copy");
+        }
+        Ok(())
+    }
+
+    /// Has the owner approve every release that the removal has left, and fetch every version. Requires
+    /// that after further syncs, neither the relay nor an honest device has a purged root block. The exception
+    /// is a working file that cannot be updated or a current version that has partly arrived, if its device reports it.
+    pub(super) fn check_purges(&mut self) -> Result<(), Violation> {
+        self.approve_releases(OWNER, true)?;
+        let owner = &self.devices[OWNER];
+        let (state, repository) = (owner.replica.get_state(), self.catalog.repository);
+        let mut references = Vec::new();
+        for release in state.list_releases(&owner.replica.history)? {
+            if release.kind == PURGE {
+                references.extend(release.read_references(&owner.replica.history, &state)?);
+            }
+        }
+        let (mut purged_roots, mut kept_roots) = (BTreeSet::new(), BTreeSet::new());
+        state.for_each_reference(&owner.replica.history, 0, |_, operation, root| {
+            match references.contains(&RootReference::new(operation, root)) {
+                true => purged_roots.insert(*root),
+                false => kept_roots.insert(*root),
+            };
+        })?;
+        (kept_roots.iter()).for_each(|root| owner.storage.add_want(repository, *root, 1));
+        self.sync_honest_devices()?;
+        for root in &purged_roots - &kept_roots {
+            let mut storages = vec![(self.devices.len(), &self.relay.storage)];
+            for (node, device) in self.devices[..STOLEN].iter().enumerate() {
+                let is_reported = device.blocking_roots.iter().any(|blocker| {
+                    (device.has_file(*blocker) || device.is_live(*blocker))
+                        && self.catalog.contents[blocker].blocks.contains(&root)
+                });
+                match is_reported {
+                    true => self
+                        .counters
+                        .increment("check: a device reports an incomplete purge"),
+                    false => storages.push((node, &device.storage)),
+                }
+            }
+            for (node, storage) in storages {
+                if storage.contains_blocks(&repository, &[root])? == [true] {
+                    return Err(Violation::PurgedContentKept { node, root });
+                }
+            }
+            self.counters.increment("check: a purged root is erased");
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_complete_roots(&self, storage: &MemoryStorage) -> Vec<BlockId> {
+        Vec::from_iter(
+            (self.catalog.iter_roots()).filter(|root| self.catalog.is_complete(storage, *root)),
+        )
     }
 
     fn has_honest_copy(&self, root: BlockId) -> bool {

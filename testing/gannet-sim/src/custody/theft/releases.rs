@@ -2,11 +2,11 @@
 
 use gannet::{
     Edit,
-    release_rules::{FileVersion, create_releases, select_expired},
+    release_rules::{FileVersion, select_expired},
 };
 use gannet_core::{
-    ExtensionKind, History, OperationId, PURGE, RELEASE, RELEASE_KINDS, REPLACEMENT,
-    create_countersignatures,
+    History, OperationId, PURGE, RELEASE, RELEASE_KINDS, REPLACEMENT, ReleaseCoverage, ReplicaKind,
+    RootReference, create_countersignatures,
 };
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -18,39 +18,71 @@ impl World {
     pub(super) fn apply_retention(&mut self, index: usize) -> Result<(), Violation> {
         let versions = self.devices[index].replica.list_versions()?;
         let expired = select_expired(&versions, self.rng.random_range(0..2), i64::MAX);
-        if !self.write_releases(index, RELEASE, &expired)?.is_empty() {
+        if !self.devices[index]
+            .write_releases(RELEASE, &expired)?
+            .is_empty()
+        {
             self.record("release: retention", index);
         }
         Ok(())
     }
 
+    /// Has the honest admin `index` purge a path.
+    pub(super) fn purge_random_path(&mut self, index: usize) -> Result<(), Violation> {
+        let mut versions = self.delete_random_path(index)?;
+        versions.retain(|version| !version.is_current());
+        self.devices[index].write_releases(PURGE, &Vec::from_iter(&versions))?;
+        self.record("release: purge", index);
+        self.approve_releases(index, false)
+    }
+
+    /// Has the stolen device replace versions by other content, for which it states their digests.
+    pub(super) fn forge_copies(&mut self) -> Result<(), Violation> {
+        let mut versions = self.devices[STOLEN].replica.list_versions()?;
+        versions.retain(|version| {
+            (version.get_root()).is_some_and(|root| self.honest_roots.contains(&root))
+                && self.rng.random_bool(0.5)
+        });
+        let copies = Vec::from_iter((versions.iter().rev()).map(|version| {
+            (
+                version,
+                self.catalog.generate_content(None, false, &mut self.rng),
+            )
+        }));
+        self.record("replacement: forged", STOLEN);
+        self.devices[STOLEN].replace_versions(&self.catalog, &copies)
+    }
+
+    /// Has device `index` delete a file, and returns all versions of its path.
+    fn delete_random_path(&mut self, index: usize) -> Result<Vec<FileVersion>, Violation> {
+        let device = &mut self.devices[index];
+        let Some(entry) = device.entries.choose(&mut self.rng).cloned() else {
+            return Ok(Vec::new());
+        };
+        device.replica.commit_edits(vec![Edit {
+            path: entry.path,
+            file: None,
+            base: Some(entry.base.clone()),
+        }])?;
+        device.update_entries()?;
+        let mut versions = device.replica.list_versions()?;
+        versions.retain(|version| version.path == entry.base.source_path);
+        Ok(versions)
+    }
+
     /// Has the stolen device purge a path, or release any versions, even current ones, as any kind.
     pub(super) fn write_stolen_release(&mut self) -> Result<(), Violation> {
-        let device = &mut self.devices[STOLEN];
-        let purged = device
-            .entries
-            .choose(&mut self.rng)
-            .cloned()
-            .filter(|_| self.rng.random_bool(0.6));
-        if let Some(entry) = &purged {
-            let (path, base) = (entry.path.clone(), Some(entry.base.clone()));
-            device.replica.commit_edits(vec![Edit {
-                path,
-                file: None,
-                base,
-            }])?;
-            device.update_entries()?;
-        }
-        let mut versions = device.replica.list_versions()?;
-        versions.retain(|version| match &purged {
-            Some(entry) => version.path == entry.base.source_path,
-            None => self.rng.random_bool(0.7),
-        });
-        let kind = purged.map_or(
-            RELEASE_KINDS[self.rng.random_range(0..RELEASE_KINDS.len())],
-            |_| PURGE,
-        );
-        let ids = self.write_releases(STOLEN, kind, &Vec::from_iter(&versions))?;
+        let (kind, versions) = if self.rng.random_bool(0.6) {
+            (PURGE, self.delete_random_path(STOLEN)?)
+        } else {
+            let mut versions = self.devices[STOLEN].replica.list_versions()?;
+            versions.retain(|_| self.rng.random_bool(0.7));
+            (
+                RELEASE_KINDS[self.rng.random_range(0..RELEASE_KINDS.len())],
+                versions,
+            )
+        };
+        let ids = self.devices[STOLEN].write_releases(kind, &Vec::from_iter(&versions))?;
         if let Some(id) = ids.last().filter(|_| kind != REPLACEMENT) {
             let references = versions.iter().filter_map(FileVersion::get_reference);
             self.stolen_releases.insert(*id, references.collect());
@@ -73,8 +105,13 @@ impl World {
     }
 
     /// Has the user of device `index` approve each release by an honest admin, unless the stolen device
-    /// superseded one of its versions. The owner approves with the recovery key.
-    pub(super) fn approve_honest_releases(&mut self, index: usize) -> Result<(), Violation> {
+    /// superseded one of its versions. With `approves_all`, it approves those too.
+    /// The owner approves with the recovery key.
+    pub(super) fn approve_releases(
+        &mut self,
+        index: usize,
+        approves_all: bool,
+    ) -> Result<(), Violation> {
         let honest_keys = Vec::from_iter(
             self.devices[..STOLEN]
                 .iter()
@@ -91,7 +128,16 @@ impl World {
                     .is_some_and(|reference| references.contains(&reference))
             };
             let mut is_honest = honest_keys.contains(&release.author);
-            for version in versions.iter().filter(is_named) {
+            let named = Vec::from_iter(versions.iter().filter(is_named));
+            // A copy stands for its original.
+            let is_original = |version: &&FileVersion| {
+                named.iter().any(|copy| {
+                    copy.depth > version.depth
+                        && copy.get_root() != version.get_root()
+                        && copy.content.get_digest() == version.content.get_digest()
+                })
+            };
+            for version in (versions.iter().filter(is_original)).chain(named.iter().copied()) {
                 let located = version
                     .superseded
                     .map(|(locator, _)| state.locate(&replica.history, &locator));
@@ -99,15 +145,10 @@ impl World {
                     .and_then(|(point, _)| state.get_branch_author(point.branch));
                 is_honest &= author.is_some_and(|author| honest_keys.contains(&author));
             }
-            if is_honest {
+            if release.kind != REPLACEMENT && (is_honest || approves_all) {
                 ids.push(release.id);
                 self.approved_references.extend(&references);
-                self.approved_roots.extend(
-                    versions
-                        .iter()
-                        .filter(is_named)
-                        .filter_map(FileVersion::get_root),
-                );
+                (self.approved_roots).extend(named.into_iter().filter_map(FileVersion::get_root));
             }
         }
         if index == OWNER {
@@ -129,6 +170,18 @@ impl World {
         self.relay
             .expired_ids
             .extend(releases.iter().map(|release| release.id));
+        let mut references = Vec::new();
+        for release in releases
+            .iter()
+            .filter(|release| release.kind != REPLACEMENT)
+        {
+            references.extend(release.read_references(&self.relay.history, &state)?);
+        }
+        state.for_each_reference(&self.relay.history, 0, |_, operation, root| {
+            if references.contains(&RootReference::new(operation, root)) {
+                self.relay.expired_roots.insert(*root);
+            }
+        })?;
         self.apply_relay_releases()
     }
 
@@ -140,11 +193,13 @@ impl World {
             release.is_approved |= relay.expired_ids.contains(&release.id);
         }
         let read_chain = |root: &_| Ok::<_, Violation>(relay.storage.read_chain(repository, root)?);
-        let roots = state.find_released_roots(&relay.history, &releases, read_chain)?;
+        let roots = ReleaseCoverage::read(&relay.history, &state, &releases)?
+            .find_released_roots(ReplicaKind::Relay, read_chain)?;
+        let held_roots = self.list_complete_roots(&relay.storage);
         if relay.storage.apply_releases(repository, &roots, &[]) > 0 {
             self.record("erasure: relay", 0);
         }
-        Ok(())
+        self.check_relay_erasure(held_roots)
     }
 
     pub(super) fn apply_device_releases(&mut self, index: usize) -> Result<(), Violation> {
@@ -162,20 +217,9 @@ impl World {
                 .iter()
                 .all(|version| version.get_root() != Some(*root))
         }));
-        self.devices[index].apply_releases()
-    }
-
-    fn write_releases(
-        &mut self,
-        index: usize,
-        kind: ExtensionKind,
-        versions: &[&FileVersion],
-    ) -> Result<Vec<OperationId>, Violation> {
-        let replica = &mut self.devices[index].replica;
-        let releases = create_releases(&replica.history, &replica.get_state(), kind, versions)?;
-        let ids = replica.push_bodies(releases.iter().flat_map(|release| release.to_bodies()))?;
-        self.devices[index].update_entries()?;
-        Ok(ids)
+        let held_roots = self.list_complete_roots(&self.devices[index].storage);
+        self.devices[index].apply_releases(&mut self.catalog)?;
+        self.check_device_erasure(index, held_roots)
     }
 }
 

@@ -1,11 +1,14 @@
 //! Releases: an admin's signed statements that versions may be erased. `docs/purge.md` has the threat model.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+mod coverage;
 
+use std::collections::{HashMap, HashSet};
+
+pub use self::coverage::{DeltaChain, ReleaseCoverage, ReleasedRoot, ReleasedRoots, ReplicaKind};
 use crate::{
     ADOPTION, BlockId, Body, Extension, ExtensionKind, GrantId, GrantStatus, History, Locator,
     MembershipRecord, OperationId, PeerKey, RepositoryState, Role, SUCCESSION, StorageError,
-    block::VerifiedBlock,
+    block::compute_block_id,
     codec::{Reader, Writer},
     scan_segments,
 };
@@ -23,7 +26,7 @@ pub const PURGE: ExtensionKind = ExtensionKind {
     ..RELEASE
 };
 
-/// Holds a [`Release`] of its author's own deltas of purged content, which it has committed again without that base.
+/// Holds a [`Release`] of deltas of purged content, which its author has committed again without that base.
 pub const REPLACEMENT: ExtensionKind = ExtensionKind {
     number: 11,
     role: Role::Writer,
@@ -78,58 +81,6 @@ pub struct ActiveRelease {
     pub is_approved: bool,
 }
 
-/// A root whose references are all released.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ReleasedRoot {
-    /// Whether approved releases cover all its references, so that it may be erased.
-    pub is_approved: bool,
-    /// Whether a purge names it or one of its bases.
-    pub is_purged: bool,
-}
-
-/// By id, the roots whose references are all released.
-pub type ReleasedRoots = BTreeMap<BlockId, ReleasedRoot>;
-
-/// The bases of one root, as far as a replica has its chain of deltas.
-#[derive(Clone, Debug, Default)]
-pub struct DeltaChain {
-    /// The bases, nearest first.
-    pub bases: Vec<BlockId>,
-    /// Whether the root or its last listed base is absent.
-    pub is_truncated: bool,
-}
-
-impl DeltaChain {
-    /// Follows the bases of `root`. `read_block` returns `None` for an absent block.
-    pub fn read<E>(
-        root: &BlockId,
-        mut read_block: impl FnMut(&BlockId) -> Result<Option<VerifiedBlock>, E>,
-    ) -> Result<Self, E> {
-        let mut bases = Vec::new();
-        loop {
-            match read_block(bases.last().unwrap_or(root))?.map(|block| block.get_base()) {
-                Some(Some(base)) => bases.push(base.id),
-                end => {
-                    let is_truncated = end.is_none();
-                    return Ok(Self {
-                        bases,
-                        is_truncated,
-                    });
-                }
-            }
-        }
-    }
-
-    /// Returns the state in `roots` of its purged bases: an approved one if there is any.
-    pub fn find_purged_base(&self, roots: &ReleasedRoots) -> Option<ReleasedRoot> {
-        let bases = self
-            .bases
-            .iter()
-            .filter_map(|base| roots.get(base).copied());
-        (bases.filter(|base| base.is_purged)).max_by_key(|base| base.is_approved)
-    }
-}
-
 impl RootReference {
     /// Returns the reference of `operation` to `root`.
     pub fn new(operation: &OperationId, root: &BlockId) -> Self {
@@ -173,17 +124,7 @@ impl ActiveRelease {
         history: &dyn History,
         state: &RepositoryState,
     ) -> Result<Vec<RootReference>, StorageError> {
-        let (repository, position) = (state.get_repository(), self.position);
-        let mut references = Vec::new();
-        for item in scan_segments(history, repository, position - 1, position) {
-            let (_, segment) = item?;
-            let mut operations = segment.get_ids().iter().zip(&segment.get_segment().bodies);
-            let operation = operations.find(|(id, _)| **id == self.id);
-            if let Some(release) = operation.and_then(|(_, body)| Release::from_body(body)) {
-                references = release.references;
-            }
-        }
-        Ok(references)
+        state.read_release_references(history, self.position, &self.id)
     }
 }
 
@@ -191,6 +132,13 @@ impl ActiveRelease {
 pub fn create_countersignatures(ids: &[OperationId]) -> impl Iterator<Item = Body> {
     (ids.chunks(MAX_COUNTERSIGNED_RELEASES))
         .map(|ids| create_body(COUNTERSIGNATURE, ids.iter().flat_map(|id| id.0).collect()))
+}
+
+/// Returns a digest of the ids and approvals of `releases`.
+pub fn compute_releases_digest(releases: &[ActiveRelease]) -> [u8; 32] {
+    let encode =
+        |release: &ActiveRelease| release.id.0.into_iter().chain([release.is_approved.into()]);
+    compute_block_id(&Vec::from_iter(releases.iter().flat_map(encode))).0
 }
 
 impl RepositoryState {
@@ -256,65 +204,6 @@ impl RepositoryState {
         Ok(releases)
     }
 
-    /// Returns the roots whose references `releases` all cover. It reads the whole history.
-    ///
-    /// A replacement covers only its author's references, and only to a root whose chain has a purged
-    /// base. If `read_chain` cannot tell, the root is released and not approved.
-    pub fn find_released_roots<E: From<StorageError>>(
-        &self,
-        history: &dyn History,
-        releases: &[ActiveRelease],
-        read_chain: impl Fn(&BlockId) -> Result<DeltaChain, E>,
-    ) -> Result<ReleasedRoots, E> {
-        let (mut references, mut replaced) = (HashMap::<_, ReleasedRoot>::new(), HashSet::new());
-        for release in releases {
-            for reference in release.read_references(history, self)? {
-                if release.kind == REPLACEMENT {
-                    replaced.insert((release.author, reference));
-                } else {
-                    let state = references.entry(reference).or_default();
-                    state.is_approved |= release.is_approved;
-                    state.is_purged |= release.kind == PURGE;
-                }
-            }
-        }
-        let (mut roots, mut kept_roots) = (ReleasedRoots::new(), Vec::new());
-        let mut replaced_roots = HashSet::new();
-        if !references.is_empty() {
-            self.for_each_reference(history, 0, |author, operation, root| {
-                let reference = RootReference::new(operation, root);
-                let is_replaced = replaced.contains(&(*author, reference));
-                let state = match references.get(&reference) {
-                    Some(state) if state.is_approved || !is_replaced => *state,
-                    _ if is_replaced => {
-                        replaced_roots.insert(*root);
-                        ReleasedRoot {
-                            is_approved: true,
-                            is_purged: false,
-                        }
-                    }
-                    _ => return kept_roots.push(*root),
-                };
-                let combined = roots.entry(*root).or_insert(state);
-                combined.is_approved &= state.is_approved;
-                combined.is_purged |= state.is_purged;
-            })?;
-        }
-        kept_roots.iter().for_each(|root| _ = roots.remove(root));
-        let deltas = Vec::from_iter(roots.extract_if(.., |root, _| replaced_roots.contains(root)));
-        let mut released_deltas = Vec::new();
-        for (root, state) in deltas {
-            let chain = read_chain(&root)?;
-            let unknown = chain.is_truncated.then(ReleasedRoot::default);
-            if let Some(mut base) = chain.find_purged_base(&roots).or(unknown) {
-                base.is_approved &= state.is_approved;
-                released_deltas.push((root, base));
-            }
-        }
-        roots.extend(released_deltas);
-        Ok(roots)
-    }
-
     /// Calls `visit` with the author, the operation and the root of each reference in the segments above `after_position`.
     pub fn for_each_reference(
         &self,
@@ -333,6 +222,43 @@ impl RepositoryState {
             }
         }
         Ok(())
+    }
+
+    /// Returns the references that any replacement names, even a cancelled one.
+    fn list_replaced_references(
+        &self,
+        history: &dyn History,
+    ) -> Result<HashSet<RootReference>, StorageError> {
+        let mut references = HashSet::new();
+        for record in self.get_membership_records().iter() {
+            if get_data(&record.body, REPLACEMENT).is_some() {
+                references.extend(self.read_release_references(
+                    history,
+                    record.position,
+                    &record.locator.id,
+                )?);
+            }
+        }
+        Ok(references)
+    }
+
+    fn read_release_references(
+        &self,
+        history: &dyn History,
+        position: u64,
+        release_id: &OperationId,
+    ) -> Result<Vec<RootReference>, StorageError> {
+        let repository = self.get_repository();
+        let mut references = Vec::new();
+        for item in scan_segments(history, repository, position - 1, position) {
+            let (_, segment) = item?;
+            let mut operations = segment.get_ids().iter().zip(&segment.get_segment().bodies);
+            let operation = operations.find(|(id, _)| *id == release_id);
+            if let Some(release) = operation.and_then(|(_, body)| Release::from_body(body)) {
+                references = release.references;
+            }
+        }
+        Ok(references)
     }
 
     fn suspends_releases(&self, record: &MembershipRecord) -> bool {

@@ -1,11 +1,12 @@
 //! A device whose working directory is a map. It takes each decision from the production custody rule.
 
+mod releases;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use gannet::{
     Base, Cutoff, Edit, FileEntry, RemovalOptions, TreePath,
     custody::{Authorship, Custody, Removal, Trust, classify_unheld},
-    release_rules::protect_roots,
 };
 use gannet_core::{BlockId, DeviceKey, MemberState, OperationId, RepositoryId};
 use gannet_memory::MemoryStorage;
@@ -32,6 +33,10 @@ pub(super) struct Device {
     pub entries: Vec<FileEntry>,
     /// The roots that its own operations name.
     pub own_roots: BTreeSet<BlockId>,
+    /// The roots that its own replacements name.
+    pub replaced_roots: BTreeSet<BlockId>,
+    /// The roots of the versions that it reports as keeping a purge incomplete.
+    pub blocking_roots: Vec<BlockId>,
     /// The relay's loss count at the last complete sync with it.
     pub relay_loss_count: Option<u64>,
     /// The roots whose copy the user gave up in the current step.
@@ -46,6 +51,8 @@ pub(super) struct Device {
     repository: RepositoryId,
     authorship: Authorship,
     working_files: BTreeMap<TreePath, (BlockId, Base)>,
+    /// The digest of each root that has been a working file.
+    digests: BTreeMap<BlockId, [u8; 32]>,
     unpinned_paths: BTreeSet<TreePath>,
     /// The trust of the last compaction, while the device is compacted.
     compaction: Option<Trust>,
@@ -59,6 +66,8 @@ impl Device {
             storage: MemoryStorage::new(rng.random()),
             entries: Vec::new(),
             own_roots: BTreeSet::new(),
+            replaced_roots: BTreeSet::new(),
+            blocking_roots: Vec::new(),
             relay_loss_count: None,
             abandoned_roots: BTreeSet::new(),
             trusted_roots: BTreeSet::new(),
@@ -67,6 +76,7 @@ impl Device {
             rng: Rng::from_rng(rng),
             authorship: Authorship::default(),
             working_files: BTreeMap::new(),
+            digests: BTreeMap::new(),
             unpinned_paths: BTreeSet::new(),
             compaction: None,
         }
@@ -81,7 +91,10 @@ impl Device {
     pub fn update_entries(&mut self) -> Result<(), Violation> {
         self.entries = self.replica.list_files(|path| {
             let (root, base) = self.working_files.get(path)?;
-            Some(describe_held_file(*root, FILE_SIZE, base))
+            Some(describe_held_file(
+                &describe_file(*root, self.digests[root], FILE_SIZE),
+                base,
+            ))
         })?;
         Ok((self.authorship).update(&self.replica.history, &self.replica.get_state())?)
     }
@@ -139,7 +152,7 @@ impl Device {
     ) -> Result<(), Violation> {
         let edits = writes.iter().map(|(path, root)| Edit {
             path: path.clone(),
-            file: root.map(|root| describe_file(root, FILE_SIZE)),
+            file: root.map(|root| describe_file(root, catalog.contents[&root].digest, FILE_SIZE)),
             base: self.working_files.get(path).map(|(_, base)| base.clone()),
         });
         let versions = Vec::from_iter(self.replica.commit_edits(edits.collect())?);
@@ -148,14 +161,27 @@ impl Device {
                 source_path: path.clone(),
                 versions: versions.clone(),
             };
-            let replaced = self.working_files.remove(&path).map(|(root, _)| root);
+            let replaced = self.replace_working_file(catalog, path, root.map(|root| (root, base)));
             self.abandoned_roots
                 .extend(replaced.filter(|root| !catalog.is_complete(&self.storage, *root)));
-            self.working_files
-                .extend(root.map(|root| (path, (root, base))));
             self.own_roots.extend(root);
         }
         self.update_entries()
+    }
+
+    /// Writes or deletes the working file `path`, and returns its previous root.
+    fn replace_working_file(
+        &mut self,
+        catalog: &Catalog,
+        path: TreePath,
+        file: Option<(BlockId, Base)>,
+    ) -> Option<BlockId> {
+        let previous = self.working_files.remove(&path);
+        if let Some((root, base)) = file {
+            self.digests.insert(root, catalog.contents[&root].digest);
+            self.working_files.insert(path, (root, base));
+        }
+        previous.map(|(root, _)| root)
     }
 
     /// Revokes `key`, and sometimes excludes all its operations.
@@ -177,41 +203,6 @@ impl Device {
     pub fn knows_removal(&self, key: &DeviceKey) -> bool {
         let state = self.replica.get_state();
         state.get_membership().get_member_state(&key.signing) == MemberState::Revoked
-    }
-
-    /// Withdraws the released roots, and erases the approved ones that it does not protect.
-    pub fn apply_releases(&mut self) -> Result<(), Violation> {
-        let state = self.replica.get_state();
-        if !state.has_releases() {
-            return Ok(());
-        }
-        let mut releases = state.list_releases(&self.replica.history)?;
-        for release in &mut releases {
-            release.is_approved |= self.approved_ids.contains(&release.id);
-        }
-        let read_chain =
-            |root: &_| Ok::<_, Violation>(self.storage.read_chain(self.repository, root)?);
-        let mut roots = state.find_released_roots(&self.replica.history, &releases, read_chain)?;
-        let visible_roots = self
-            .entries
-            .iter()
-            .filter_map(|entry| entry.content.get_root())
-            .collect();
-        let working_roots = self.working_files.values().map(|(root, _)| *root).collect();
-        let (protected_roots, _) = protect_roots(
-            &mut roots,
-            &self.replica.list_versions()?,
-            visible_roots,
-            working_roots,
-        );
-        if self
-            .storage
-            .apply_releases(self.repository, &roots, &protected_roots)
-            > 0
-        {
-            self.cases.push("erasure: device");
-        }
-        Ok(())
     }
 
     /// Exchanges operations and blocks, and checks both devices out.
@@ -264,9 +255,7 @@ impl Device {
                 || (new_root.is_none_or(|root| catalog.is_complete(&self.storage, root))
                     && old_root.is_none_or(|root| self.preserve_last_copy(catalog, root)))
             {
-                self.working_files.remove(&path);
-                self.working_files
-                    .extend(target.map(|target| (path, target)));
+                self.replace_working_file(catalog, path, target);
             }
         }
         Ok(())
@@ -412,13 +401,13 @@ impl Device {
             .filter_map(|entry| Some((entry, entry.content.get_root()?)))
     }
 
-    fn is_live(&self, root: BlockId) -> bool {
+    pub fn is_live(&self, root: BlockId) -> bool {
         self.entries
             .iter()
             .any(|entry| entry.content.get_root() == Some(root))
     }
 
-    fn has_file(&self, root: BlockId) -> bool {
+    pub fn has_file(&self, root: BlockId) -> bool {
         self.working_files.values().any(|(other, _)| *other == root)
     }
 

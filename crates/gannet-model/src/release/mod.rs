@@ -1,19 +1,27 @@
 //! The rules of purge and retention that need the content key: which versions may be released,
 //! approved and erased. `docs/purge.md` has the threat model.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+mod replacement;
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+};
 
 use gannet_core::{
-    BlockId, ExtensionKind, History, Locator, OperationId, PeerKey, Release, ReleasedRoots,
+    BlockId, ExtensionKind, History, Locator, PeerKey, Release, ReleaseCoverage, ReleasedRoots,
     RepositoryState, RootReference, StorageError,
 };
 
+pub use self::replacement::{
+    ContentSource, ErasurePlan, VersionCopy, commit_copies, list_derived_versions,
+};
 use crate::{ContentRef, LogEntry, LogEvent, TreePath, VersionRef};
 
 /// The content that one operation gave one path.
 pub struct FileVersion {
     pub path: TreePath,
-    pub operation: OperationId,
+    pub operation: Locator,
     /// The operation's Lamport depth.
     pub depth: u64,
     pub author: PeerKey,
@@ -25,8 +33,8 @@ pub struct FileVersion {
     pub is_excluded: bool,
     /// The earliest effective operation that superseded it, and that operation's Unix time.
     pub superseded: Option<(Locator, i64)>,
-    /// Whether it is the first version of its path, in an operation that also deletes a path.
-    pub may_be_renamed: bool,
+    /// If it is the first version of its path, the paths that its operation deletes.
+    pub rename_sources: Option<Arc<[TreePath]>>,
 }
 
 /// Collects the file versions of a log that is read newest first.
@@ -51,8 +59,19 @@ impl FileVersion {
         self.get_root().is_some_and(|root| roots.contains(&root))
     }
 
+    /// Returns whether `roots` has its root as approved for erasure.
+    pub fn is_erased(&self, roots: &ReleasedRoots) -> bool {
+        (self.get_root().and_then(|root| roots.get(&root))).is_some_and(|state| state.is_approved)
+    }
+
+    /// Returns whether a purge in `coverage` names it, approved or not.
+    pub fn is_purged(&self, coverage: &ReleaseCoverage) -> bool {
+        (self.get_reference())
+            .is_some_and(|reference| coverage.get_reference_state(&reference).is_purged)
+    }
+
     pub fn get_reference(&self) -> Option<RootReference> {
-        Some(RootReference::new(&self.operation, &self.get_root()?))
+        Some(RootReference::new(&self.operation.id, &self.get_root()?))
     }
 }
 
@@ -63,24 +82,30 @@ impl VersionCollector {
             return;
         };
         let own_version = VersionRef::new(entry.depth, &entry.locator.id);
-        let has_deletion = payload.changes.iter().any(|change| change.file.is_none());
+        let deletions = (payload.changes.iter()).filter(|change| change.file.is_none());
+        let deleted_paths = Vec::from_iter(deletions.map(|change| change.path.clone()));
+        let deleted_paths = (!deleted_paths.is_empty()).then(|| Arc::from(deleted_paths));
         for change in payload.changes {
             for version in change.supersedes.iter().filter(|_| !entry.is_revoked) {
                 let key = (change.path.clone(), *version);
                 self.superseded.insert(key, (entry.locator, payload.time_s));
             }
-            self.versions.extend(change.file.map(|file| FileVersion {
-                superseded: self.superseded.remove(&(change.path.clone(), own_version)),
-                may_be_renamed: has_deletion && change.supersedes.is_empty(),
-                path: change.path,
-                operation: entry.locator.id,
-                depth: entry.depth,
-                author: entry.author.signing,
-                content: file.content.to_ref(),
-                size: file.size,
-                mtime_ns: file.mtime_ns,
-                executable: file.executable,
-                is_excluded: entry.is_revoked,
+            self.versions.extend(change.file.map(|file| {
+                FileVersion {
+                    superseded: self.superseded.remove(&(change.path.clone(), own_version)),
+                    rename_sources: deleted_paths
+                        .clone()
+                        .filter(|_| change.supersedes.is_empty()),
+                    path: change.path,
+                    operation: entry.locator,
+                    depth: entry.depth,
+                    author: entry.author.signing,
+                    content: file.content.to_ref(),
+                    size: file.size,
+                    mtime_ns: file.mtime_ns,
+                    executable: file.executable,
+                    is_excluded: entry.is_revoked,
+                }
             }));
         }
     }
@@ -140,42 +165,6 @@ pub fn create_releases(
         release.references.extend(version.get_reference());
     }
     Ok(releases.into_values().collect())
-}
-
-/// Keeps a device from erasing `working_roots` and, unless they are purged, the versions of paths in
-/// conflict, and from withdrawing current versions and the `visible_roots` of its tree.
-///
-/// Returns the roots whose blocks must stay, and whether it changed `roots`.
-pub fn protect_roots(
-    roots: &mut ReleasedRoots,
-    versions: &[FileVersion],
-    visible_roots: Vec<BlockId>,
-    working_roots: Vec<BlockId>,
-) -> (Vec<BlockId>, bool) {
-    let conflict_paths = list_conflict_paths(versions);
-    let (mut protected_roots, mut has_changed) = (working_roots, false);
-    let mut current_roots = visible_roots;
-    for version in versions {
-        let Some(root) = version.get_root() else {
-            continue;
-        };
-        let is_purged = roots.get(&root).is_some_and(|state| state.is_purged);
-        if version.is_current() {
-            current_roots.push(root);
-        } else if conflict_paths.contains(&version.path) && !is_purged {
-            protected_roots.push(root);
-        }
-    }
-    for root in &protected_roots {
-        if let Some(state) = roots.get_mut(root) {
-            has_changed |= std::mem::take(&mut state.is_approved);
-        }
-    }
-    for root in current_roots {
-        has_changed |= roots.remove(&root).is_some();
-        protected_roots.push(root);
-    }
-    (protected_roots, has_changed)
 }
 
 /// Returns the paths with concurrent versions, whose common ancestors a merge needs.

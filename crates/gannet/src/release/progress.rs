@@ -1,0 +1,311 @@
+//! Completes purges: replaces the versions that keep purged blocks stored, and records those that remain.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use gannet_core::{
+    ActiveRelease, BlockId, MemberState, OperationId, PURGE, PeerKey, REPLACEMENT, ReleaseCoverage,
+    RepositoryState, Role, compute_releases_digest,
+};
+use gannet_model::release::{
+    ContentSource, ErasurePlan, FileVersion, VersionCopy, list_derived_versions,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    concurrent::{Descendants, Purge, SegmentGraph},
+    replacement::LocalContent,
+};
+use crate::{Repository, Result, TreePath};
+
+const PROGRESS_EXTENSION: &str = "purge-cursor";
+/// Up to this many segments are read again, so that not every sync writes the progress.
+const MAX_REREAD_SEGMENTS: u64 = 64;
+
+/// What remains of the content of the purges that are approved on this device, as of its last sync.
+#[derive(Clone, Debug, Default)]
+pub struct PurgeRemainder {
+    /// The versions that keep purged blocks stored. A purge is incomplete while there is one.
+    pub blockers: Vec<PurgeBlocker>,
+    /// The paths with a kept edit by a device that did not know of a purge. It may repeat purged content.
+    pub edited_paths: BTreeSet<TreePath>,
+}
+
+/// A version that reaches purged blocks. On an admin's device, also one that may and has not arrived.
+#[derive(Clone, Debug)]
+pub struct PurgeBlocker {
+    /// Its path.
+    pub path: TreePath,
+    /// The operation that wrote it.
+    pub operation: OperationId,
+    /// The author of that operation.
+    pub author: PeerKey,
+    /// Its size in bytes.
+    pub size: u64,
+}
+
+/// The result of the last [`PurgeReview`], and what makes another one due.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct PurgeProgress {
+    releases_digest: [u8; 32],
+    /// The history position up to which segments were read.
+    position: u64,
+    /// The operations that descend from every purge.
+    descendants: Descendants,
+    /// The incomplete roots that may block a purge, or are copies of one that does.
+    absent_roots: BTreeSet<[u8; 32]>,
+    /// The roots of concurrent edits that have no purged base, so that an evicted one is not fetched again.
+    clean_roots: BTreeSet<[u8; 32]>,
+    /// The path, operation, author and size of each [`PurgeBlocker`].
+    blockers: BTreeSet<(String, [u8; 32], [u8; 32], u64)>,
+    edited_paths: BTreeSet<String>,
+}
+
+/// What this device does about the purges in one state of the history.
+pub(super) struct PurgeReview<'a> {
+    pub plan: ErasurePlan<'a>,
+    repository: &'a Repository,
+    versions: &'a [FileVersion],
+    coverage: ReleaseCoverage,
+    role: Option<Role>,
+    /// The concurrent edits whose base is no version, but holds chunks of purged ones.
+    rebased_deltas: Vec<VersionCopy<'a>>,
+    /// The roots to fetch, with their sizes.
+    requests: Vec<(BlockId, u64)>,
+    progress: PurgeProgress,
+}
+
+impl Repository {
+    /// Returns what purges have not erased. It reads no file version.
+    pub fn get_purge_remainder(&self) -> Result<PurgeRemainder> {
+        if !self.get_state()?.has_releases() {
+            return Ok(PurgeRemainder::default());
+        }
+        let progress: PurgeProgress = self.local.read_json(PROGRESS_EXTENSION)?;
+        let blockers =
+            (progress.blockers.into_iter()).filter_map(|(path, operation, author, size)| {
+                Some(PurgeBlocker {
+                    path: path.parse().ok()?,
+                    operation: OperationId(operation),
+                    author: PeerKey(author),
+                    size,
+                })
+            });
+        Ok(PurgeRemainder {
+            blockers: blockers.collect(),
+            edited_paths: (progress.edited_paths.iter().flat_map(|path| path.parse())).collect(),
+        })
+    }
+
+    /// Returns whether `releases` have changed since the last review, or an operation that is
+    /// concurrent with a purge or an absent root has arrived. It reads only the new segments.
+    pub(super) fn is_purge_review_due(
+        &self,
+        state: &RepositoryState,
+        releases: &[ActiveRelease],
+    ) -> Result<bool> {
+        let mut progress: PurgeProgress = self.local.read_json(PROGRESS_EXTENSION)?;
+        if releases.iter().all(|release| release.kind != PURGE) {
+            return Ok(progress != PurgeProgress::default());
+        }
+        let store = self.get_device().get_block_store()?;
+        let absent_roots = Vec::from_iter(progress.absent_roots.iter().copied().map(BlockId));
+        // A repair can shorten the history.
+        let is_due = progress.position > state.get_position()
+            || progress.releases_digest != compute_releases_digest(releases)
+            || (store.are_complete(&self.get_id(), &absent_roots)?).contains(&true)
+            || !SegmentGraph::read(self.get_history()?, state, progress.position)?
+                .extend_descendants(&mut progress.descendants);
+        if !is_due && state.get_position() > progress.position + MAX_REREAD_SEGMENTS {
+            progress.position = state.get_position();
+            self.store_purge_progress(progress)?;
+        }
+        Ok(is_due)
+    }
+
+    fn store_purge_progress(&self, progress: PurgeProgress) -> Result<()> {
+        if progress == self.local.read_json(PROGRESS_EXTENSION)? {
+            return Ok(());
+        }
+        Ok(self.local.update_json(PROGRESS_EXTENSION, |stored| {
+            *stored = progress;
+            Ok(())
+        })?)
+    }
+}
+
+impl<'a> PurgeReview<'a> {
+    /// Examines `versions`, which are newest first and include those of `state`.
+    pub fn new(
+        repository: &'a Repository,
+        state: &RepositoryState,
+        releases: &[ActiveRelease],
+        versions: &'a [FileVersion],
+    ) -> Result<Self> {
+        let history = repository.get_history()?;
+        let coverage = ReleaseCoverage::read(history, state, releases)?;
+        let purges = Purge::read_all(history, state, releases)?;
+        let is_concurrent = |version: &FileVersion| {
+            purges
+                .iter()
+                .any(|purge| purge.is_concurrent(&version.operation))
+        };
+        // This precedes the decisions, so that a root that arrives meanwhile makes another review due.
+        let roots = Vec::from_iter(versions.iter().filter_map(FileVersion::get_root));
+        let are_complete = (repository.get_device().get_block_store()?)
+            .are_complete(&repository.get_id(), &roots)?;
+        let is_complete = HashMap::from_iter(roots.into_iter().zip(are_complete));
+        let own_key = repository.local.get_signer()?.get_peer_key();
+        let mut review = Self {
+            plan: ErasurePlan::new(
+                versions,
+                &coverage,
+                &own_key,
+                is_concurrent,
+                &LocalContent(repository),
+            )?,
+            role: match repository.get_member_state()? {
+                MemberState::Member { role, .. } => Some(role),
+                _ => None,
+            },
+            rebased_deltas: Vec::new(),
+            requests: Vec::new(),
+            progress: PurgeProgress::default(),
+            repository,
+            versions,
+            coverage,
+        };
+        for copy in &review.plan.absent_copies {
+            review
+                .requests
+                .extend(copy.get_root().map(|root| (root, copy.size)));
+            (review.progress.absent_roots).extend(copy.get_root().map(|root| root.0));
+        }
+        let descendants = purges.iter().map(|purge| purge.descendants.clone());
+        if let Some(descendants) = descendants.reduce(Descendants::intersect) {
+            review.progress.descendants = descendants;
+            review.progress.releases_digest = compute_releases_digest(releases);
+            review.progress.position = state.get_position();
+            let edits = review.find_concurrent_edits(&purges);
+            review.examine_edits(&edits, &is_complete)?;
+            (review.progress.absent_roots).retain(|root| !is_complete[&BlockId(*root)]);
+        }
+        Ok(review)
+    }
+
+    /// Commits the copies that the role of this device permits, and returns whether there were any.
+    pub fn write_replacements(&self) -> Result<bool> {
+        let mut has_written = false;
+        // A relay cannot tell that a rebased delta has purged chunks, so that takes a further purge.
+        for (kind, copies) in [
+            (REPLACEMENT, &self.plan.copies),
+            (PURGE, &self.rebased_deltas),
+        ] {
+            if self.role >= Some(kind.role) && !copies.is_empty() {
+                self.repository.replace_versions(kind, copies)?;
+                has_written = true;
+            }
+        }
+        Ok(has_written)
+    }
+
+    /// Requests the absent content, which a running sync fetches too, and stores the result.
+    pub fn finish(mut self) -> Result<()> {
+        for version in &self.plan.blockers {
+            self.progress.add_blocker(version);
+        }
+        if !self.requests.is_empty() {
+            self.repository
+                .manage_files()
+                .request_roots(&self.requests)?;
+            self.repository.manage_files().update_wants()?;
+        }
+        self.repository.store_purge_progress(self.progress)
+    }
+
+    /// Returns the versions that may be edits of the content of an approved purge, and are concurrent
+    /// with it, oldest first. Records each concurrent reference to a purged root as a blocker.
+    fn find_concurrent_edits(&mut self, purges: &[Purge]) -> Vec<(&'a FileVersion, BlockId)> {
+        let derived = list_derived_versions(self.versions.iter().rev(), |version| {
+            version.is_purged(&self.coverage)
+        });
+        let mut edits = BTreeMap::new();
+        for purge in purges.iter().filter(|purge| purge.is_approved) {
+            let is_named = |version: &FileVersion| {
+                (version.get_reference())
+                    .is_some_and(|reference| purge.references.contains(&reference))
+            };
+            let versions =
+                list_derived_versions(derived.iter().map(|(version, _)| *version), is_named);
+            let named = versions.iter().filter(|(version, _)| is_named(version));
+            let purged_roots = HashSet::<_>::from_iter(named.map(|(_, root)| *root));
+            for (version, root) in versions {
+                if !purge.is_concurrent(&version.operation) || version.is_purged(&self.coverage) {
+                    continue;
+                }
+                if !purged_roots.contains(&root) {
+                    edits.insert(
+                        (version.depth, version.operation.id, &version.path),
+                        (version, root),
+                    );
+                } else if !version.is_erased(&self.plan.roots) {
+                    self.progress.add_blocker(version);
+                }
+            }
+        }
+        edits.into_values().collect()
+    }
+
+    /// Records the paths of `edits`. An admin also fetches those that nobody has replaced, since only a relay may have them.
+    /// `is_complete` has the root of every version.
+    fn examine_edits(
+        &mut self,
+        edits: &[(&'a FileVersion, BlockId)],
+        is_complete: &HashMap<BlockId, bool>,
+    ) -> Result<()> {
+        let content = LocalContent(self.repository);
+        let previous: PurgeProgress = self.repository.local.read_json(PROGRESS_EXTENSION)?;
+        for &(version, root) in edits {
+            self.progress.edited_paths.insert(version.path.to_string());
+            if self.coverage.covers_root(&root) {
+                continue;
+            }
+            let chain = content.read_chain(&root)?;
+            let has_purged_base = chain.find_purged_base(&self.plan.roots).is_some();
+            let is_rebased =
+                (chain.bases.last()).is_some_and(|base| !is_complete.contains_key(base));
+            let is_known = !chain.is_truncated || previous.clean_roots.contains(&root.0);
+            if is_known && !has_purged_base && !is_rebased {
+                self.progress.clean_roots.insert(root.0);
+                continue;
+            }
+            self.progress.absent_roots.insert(root.0);
+            if self
+                .repository
+                .manage_files()
+                .rebuild_roots(&[root])?
+                .is_empty()
+            {
+                if self.role == Some(Role::Admin) {
+                    self.requests.push((root, version.size));
+                    self.progress.add_blocker(version);
+                }
+            } else if is_rebased && !has_purged_base {
+                self.progress.add_blocker(version);
+                (self.rebased_deltas).extend(
+                    content
+                        .is_readable(version)?
+                        .then(|| VersionCopy::from(version)),
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl PurgeProgress {
+    fn add_blocker(&mut self, version: &FileVersion) {
+        let (operation, author) = (version.operation.id.0, version.author.0);
+        (self.blockers).insert((version.path.to_string(), operation, author, version.size));
+    }
+}

@@ -56,3 +56,8 @@ pub enum LockMode {
 pub fn get_host_name() -> String {
     gethostname::gethostname().to_string_lossy().into_owned()
 }
+
+/// Returns the name at which [`Directory::exchange`] of `name` can leave its target if it does not complete.
+pub fn format_displaced_name(name: &str) -> String {
+    format!("{name}.displaced")
+}

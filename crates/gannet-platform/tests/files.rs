@@ -32,6 +32,24 @@ fn exchange_keeps_the_replaced_file_and_rename_replaces_none() {
 }
 
 #[test]
+fn exchange_destroys_no_concurrent_save() {
+    for index in 0..200 {
+        let (root, directory) = create_fixture();
+        let [saved_path, path] = ["saved", "old"].map(|name| root.path().join(name));
+        fs::write(&saved_path, "saved").unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| directory.exchange("new", &directory, "old", |_| false));
+            std::thread::sleep(std::time::Duration::from_micros(index % 40 * 50));
+            // A refused save keeps its temporary name.
+            let _ = fs::rename(saved_path, path);
+        });
+        let mut entries = root.path().read_dir().unwrap();
+        let is_kept = entries.any(|entry| fs::read(entry.unwrap().path()).unwrap() == b"saved");
+        assert!(is_kept, "attempt {index}");
+    }
+}
+
+#[test]
 fn lock_excludes_other_locks_and_no_reader() {
     let (root, _directory) = create_fixture();
     let path = root.path().join("old");

@@ -236,6 +236,8 @@ impl<'a> Installer<'a> {
             .and_then(|new| self.workdir.stage_unread_link(&slot, new));
         reach_fault_point()?;
         if let Err(error) = self.swap_files(step, old.as_ref(), &slot, directory, name) {
+            let old = old.map(|old| old.fingerprint);
+            self.recover_exchange(&step.path, &slot, &[old], destinations)?;
             return Ok(Err(error));
         }
         reach_fault_point()?;
@@ -337,7 +339,7 @@ impl<'a> Installer<'a> {
         Ok(old)
     }
 
-    /// Performs the step's one rename. After an error nothing has moved.
+    /// Performs the step's one rename. After an error the staged file has not moved.
     fn swap_files(
         &self,
         step: &Step,
@@ -415,6 +417,7 @@ impl<'a> Installer<'a> {
                 return Ok(true);
             }
         }
+        self.recover_exchange(path, slot, &[new], destinations)?;
         Ok(false)
     }
 

@@ -32,7 +32,7 @@ use super::{
     has_code,
     oplock::open_again,
 };
-use crate::{FileStat, Node, is_valid_windows_name};
+use crate::{FileStat, Node, format_displaced_name, is_valid_windows_name};
 
 /// A file that stays in use for about twice this long is left for the next checkout.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(16);
@@ -190,12 +190,13 @@ impl Directory {
     /// Fails with `ResourceBusy` if a program has `name` open and does not permit renaming it.
     pub fn rename_new(&self, name: &str, target: &Self, target_name: &str) -> io::Result<()> {
         let (source, target) = (self.resolve_name(name)?, target.resolve_name(target_name)?);
-        retry_while_in_use(MAX_RETRY_DELAY, || move_file(&source, &target, 0))
+        retry_while_in_use(MAX_RETRY_DELAY, || move_file(&source, &target))
             .map_err(convert_sharing_violation)
     }
 
-    /// Windows cannot swap two names, so a hard link keeps the target while one rename replaces it.
-    /// Without hard links, `name` is left absent. Fails with `ResourceBusy` if the target is open.
+    /// Windows cannot swap two names, and a rename that replaces could destroy a concurrent save. So the
+    /// target first gets the name from [`format_displaced_name`], where it stays after a crash, or after an
+    /// error if a program has taken its name meanwhile. Fails with `ResourceBusy` if the target is open.
     pub fn exchange(
         &self,
         name: &str,
@@ -205,21 +206,24 @@ impl Directory {
     ) -> io::Result<()> {
         let (source_path, target_path) =
             (self.resolve_name(name)?, target.resolve_name(target_name)?);
-        let link_path = self.resolve_name(&format!("{name}.replaced"))?;
-        // This fails if the target is open, which the rename would report only as "access denied".
-        target.open_entry(target_name, DELETE, 0)?;
-        let linked = fs::hard_link(&target_path, &link_path);
-        // There is no second attempt: a program that has the target open may save to it meanwhile.
-        if let Err(error) = move_file(&source_path, &target_path, MOVEFILE_REPLACE_EXISTING) {
-            // A link that remains is removed with the other staged files.
-            let _ = linked.and_then(|()| fs::remove_file(&link_path));
-            return Err(convert_sharing_violation(error));
+        let displaced_path = self.resolve_name(&format_displaced_name(name))?;
+        let displaced = target.open_entry(target_name, DELETE | FILE_READ_ATTRIBUTES, 0)?;
+        let metadata = displaced.metadata()?;
+        if metadata.is_dir() || metadata.permissions().readonly() {
+            return Err(io::Error::from_raw_os_error(ERROR_ACCESS_DENIED as i32));
         }
-        // The target is replaced, so a failure here must not be reported as if nothing had moved.
-        let _ = linked
-            .and_then(|()| fs::hard_link(&link_path, &source_path))
-            .and_then(|()| fs::remove_file(&link_path));
-        Ok(())
+        move_open_file(&displaced, &displaced_path)?;
+        let result = move_file(&source_path, &target_path);
+        // The result tells whether the target was replaced, so a failure here must not change it.
+        let _ = move_open_file(
+            &displaced,
+            if result.is_ok() {
+                &source_path
+            } else {
+                &target_path
+            },
+        );
+        result.map_err(convert_sharing_violation)
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
@@ -369,11 +373,32 @@ pub fn is_absent(error: &io::Error) -> bool {
     )
 }
 
-/// Unlike [`fs::rename`], it never replaces a file that is open.
-fn move_file(source: &Path, target: &Path, flags: u32) -> io::Result<()> {
+/// Unlike [`fs::rename`], it never replaces a file.
+fn move_file(source: &Path, target: &Path) -> io::Result<()> {
     let (source, target) = (encode_path(source), encode_path(target));
     // SAFETY: both strings end with a NUL.
-    check_status(unsafe { MoveFileExW(source.as_ptr(), target.as_ptr(), flags) })
+    check_status(unsafe { MoveFileExW(source.as_ptr(), target.as_ptr(), 0) })
+}
+
+/// Like [`move_file`], for a handle with `DELETE` access.
+fn move_open_file(file: &File, target: &Path) -> io::Result<()> {
+    let target = encode_path(target);
+    let size = size_of::<FILE_RENAME_INFO>() + size_of_val(&target[..]);
+    let mut buffer = vec![0u64; size.div_ceil(size_of::<u64>())];
+    let request = buffer.as_mut_ptr().cast::<FILE_RENAME_INFO>();
+    // SAFETY: `buffer` has the alignment of the structure, and room for it and `target`.
+    check_status(unsafe {
+        (*request).FileNameLength = size_of_val(&target[..target.len() - 1]) as u32;
+        (&raw mut (*request).FileName)
+            .cast::<u16>()
+            .copy_from(target.as_ptr(), target.len());
+        SetFileInformationByHandle(
+            file.as_raw_handle(),
+            FileRenameInfo,
+            request.cast(),
+            size as u32,
+        )
+    })
 }
 
 fn convert_sharing_violation(error: io::Error) -> io::Error {

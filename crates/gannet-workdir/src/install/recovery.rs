@@ -102,6 +102,7 @@ impl Installer<'_> {
                 || self.has_database_version(&entry.path, new).unwrap_or(false));
         }
         let new = entry.new.as_ref().map(Record::get_fingerprint);
+        self.recover_exchange(&entry.path, &slot, &[entry.old, new], destinations)?;
         let staged = self.identify_file(&self.staging, &slot, &entry.path)?;
         let is_displaced_edit = staged.is_present
             && entry.old.is_some()
@@ -121,6 +122,33 @@ impl Installer<'_> {
             && !staged.has_content(new)
             && (staged.fingerprint.is_some() || current.fingerprint.is_some());
         Ok(current.has_content(new) || is_edited_after_rename)
+    }
+
+    /// Completes or reverses an exchange of `slot` with `path` that stopped between its renames. If the
+    /// user has created `path` meanwhile, the displaced file is kept unless it has one of `versions`.
+    pub(super) fn recover_exchange(
+        &self,
+        path: &TreePath,
+        slot: &str,
+        versions: &[Option<Fingerprint>],
+        destinations: &mut Destinations,
+    ) -> Result<()> {
+        let name = gannet_platform::format_displaced_name(slot);
+        let displaced = self.identify_file(&self.staging, &name, path)?;
+        if !displaced.is_present || self.staging.rename_new(&name, &self.staging, slot).is_ok() {
+            return Ok(());
+        }
+        if let Some((directory, target_name)) = self.prepare_parent(path, destinations)? {
+            match self.staging.rename_new(&name, directory, target_name) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                // An error keeps the journal, so that the absent file is not committed as deleted.
+                result => return result.map_err(|error| self.describe_check_failure(path, error)),
+            }
+        }
+        match (versions.iter().flatten()).any(|version| displaced.has_content(Some(*version))) {
+            true => Ok(()),
+            false => self.save_under_new_name(path, &name, destinations),
+        }
     }
 
     fn has_database_version(&self, path: &TreePath, record: &Record) -> io::Result<bool> {

@@ -48,6 +48,44 @@ fn interrupted_checkout_writes_no_operation_even_if_the_tree_moves_on() {
     }
 }
 
+/// On Windows an exchange is three renames. This test reverses the last ones after a crash.
+#[test]
+fn crash_between_the_renames_of_an_exchange_loses_no_file() {
+    let [remote, local] = create_replicas();
+    for (path, rename_count, displaced, created, expected) in [
+        ("a", 1, "old", None, &["old"][..]),
+        ("b", 1, "edited", None, &["edited"]),
+        ("c", 1, "old", Some("saved"), &["saved"]),
+        ("d", 1, "edited", Some("saved"), &["saved", "edited"]),
+        ("e", 2, "old", None, &["new"]),
+        ("f", 2, "edited", None, &["edited"]),
+    ] {
+        prepare_change(&remote, &local, path, Some("old"), Some("new"));
+        let has_exchanged = (0..FAULT_POINT_BOUND).any(|crash_index| {
+            run_with_faults(crash_index, |_| {}, || local.workdir.checkout(None));
+            local.read_text(path).unwrap() == "new"
+        });
+        assert!(has_exchanged);
+        let slot = ".gannet/staging/0";
+        let displaced_path = local.get_path(&gannet_platform::format_displaced_name(slot));
+        fs::rename(local.get_path(slot), &displaced_path).unwrap();
+        fs::write(displaced_path, displaced).unwrap();
+        if rename_count == 1 {
+            fs::rename(local.get_path(path), local.get_path(slot)).unwrap();
+        }
+        created.inspect(|text| local.write_file(path, text));
+
+        local.commit();
+
+        let files = local
+            .read_files()
+            .into_keys()
+            .filter(|name| name.starts_with(path));
+        let texts = Vec::from_iter(files.map(|name| local.read_text(&name).unwrap()));
+        assert_eq!(texts, expected, "{path}");
+    }
+}
+
 #[test]
 fn lock_file_that_appears_after_staging_delays_the_update() {
     let [remote, local] = create_replicas();

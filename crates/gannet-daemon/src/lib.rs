@@ -18,7 +18,7 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock, Weak},
     thread::{self, JoinHandle},
 };
 
@@ -105,6 +105,9 @@ impl Daemon {
         on_event: Option<fn(LiveEvent)>,
     ) -> Result<Self, DaemonError> {
         let control = HomeControl::acquire(device)?;
+        // It precedes the first connection, since it reports no address that appears while it starts.
+        let monitored_services = Arc::new(OnceLock::new());
+        let interface_monitor = start_interface_monitor(monitored_services.clone());
         let schedule = Arc::new(Schedule::new(on_event));
         let live_options = LiveOptions {
             listen_address: options.listen_address,
@@ -117,6 +120,7 @@ impl Daemon {
             network,
             control,
         });
+        monitored_services.get_or_init(|| Arc::downgrade(&services));
         let page = options
             .status_page_port
             .map(|port| PageServer::start(&services, port))
@@ -128,7 +132,7 @@ impl Daemon {
         Ok(Self {
             _discovery: discovery_address.and_then(|address| start_discovery(&services, address)),
             _grant_poller: grants::GrantPoller::start(device.clone()),
-            _interface_monitor: start_interface_monitor(&services),
+            _interface_monitor: interface_monitor,
             _page: page,
             supervisor: Some(thread::spawn(|| supervisor.run())),
             services,
@@ -192,11 +196,16 @@ fn start_discovery(services: &Arc<Services>, mut address: SocketAddr) -> Option<
 }
 
 /// Without the monitor a new link is found at the next retry, so a failure is only logged.
-fn start_interface_monitor(services: &Arc<Services>) -> Option<netwatcher::WatchHandle> {
-    let services = Arc::downgrade(services);
+fn start_interface_monitor(
+    services: Arc<OnceLock<Weak<Services>>>,
+) -> Option<netwatcher::WatchHandle> {
     let monitor = netwatcher::watch_interfaces_with_callback(move |update| {
         let has_new_address = !update.is_initial && update.addrs_added().next().is_some();
-        if let Some(services) = services.upgrade().filter(|_| has_new_address) {
+        if let Some(services) = services
+            .get()
+            .and_then(Weak::upgrade)
+            .filter(|_| has_new_address)
+        {
             tracing::info!("network changed; reconnecting");
             services.network.sync_now();
         }

@@ -21,8 +21,9 @@ Each ran in 3 to 14 copies on 2 cores of an overloaded machine, and with random 
 | Test | Cause | Change |
 |---|---|---|
 | `daemon_is_idle_after_a_failed_connection_or_exchange`, 2 of 9 runs | TCP wins a handshake if UDP is answered 50 ms late. Its keepalives exceed the limit, which is UDP's. Forcing TCP gives 1,212 bytes, as one failure did. | The test drops TCP until it measures. |
-| The same, 2 of 18 runs after that change | The daemon started 27 and 30 s after its first refusal, which moved a retry into the window. In a later run, slow starts waited for the kernel's routing lock. | None |
+| The same, 2 of 18 runs after that change | The daemon started 27 and 30 s after its first refusal, which moved a retry into the window. In a later run, slow starts waited for the kernel's routing lock. Delaying `getifaddrs` by 28 s reproduces it, with 1,115 and 6,793 bytes: the daemon connected, and then waited for its interface monitor before its first commit. | The monitor starts first. With the same delay, at most 133 bytes (one run each). |
 | The same, 1 of those 18 | 1,047 bytes against 1,040. Not traced. The suspect is pings that a starved relay answered late. | An unanswered keepalive is now repeated after a second. Its effect on this failure was not measured. |
 | `upload_continues_without_a_timeout_after_the_local_address_has_changed`, 0 of 176 runs, and 1 of 19 with pauses | The upload ended before the address changed. `ip` needs the same lock. | The test pauses the relay during the change. |
 | The same, by reading | The connection's source address was read by a later poll, after the log line that the test waits for. A change in between was never detected. | The handshake records it. |
+| `daemon_replaces_its_connection_in_an_outage_and_not_in_a_pause_of_the_relay`, 0 of 24 runs, 0 of 6 with the daemon paused for 3 s, and 1 of 6 with the test's process paused | That process is the link emulator. If it stalls during the probes, the link has a real outage, and the daemon rightly disconnects. | None |
 | `adopted_file_whose_version_is_a_delta_needs_only_the_changed_chunk`, 0 of 286 runs, and 0 of 85 with pauses | Unknown. | None |

@@ -17,6 +17,7 @@ commit recorded it as the user's. Caches are now dropped before a removal.
 
 **Replacement.** `ReplaceFileW` is two renames, so a crash between them would read as a deletion. A POSIX-style rename
 replaces a file that a program has open. A hard link followed by `MoveFileExW` is atomic and fails if the file is open.
+It could [destroy a save](#a-save-during-a-replacement), and was replaced.
 
 **Locks.** `File::lock` is mandatory on Windows, and would stop readers of a pack that is being appended to. Wine does
 not show this. One byte at offset 2^62 is locked instead. Unix calls `flock` directly, since `File::lock` is unsupported on Android.
@@ -27,7 +28,7 @@ write access for a whole fsync, and a logger usually shares only reading. Any pr
 choice of access and share mode is harmless. Both now use `FILE_OPEN_REQUIRING_OPLOCK` and a Read-Handle oplock, with which a conflicting open waits.
 A second handle that holds the oplock for the probe would deadlock, since a probe that meets a writer waits for that oplock.
 `FileProcessIdsUsingFileInformation` tells no access mode. Wine has no oplocks, so only the fallback has run: it asks nothing,
-except about databases, since SQLite repeats an open after a sharing violation. Reads hold no oplock: that needs an asynchronous handle.
+except about databases, on the [wrong assumption](#the-read-only-database) that SQLite repeats an open after a sharing violation. Reads hold no oplock: that needs an asynchronous handle.
 
 **SQLite.** Updating an open database failed with an I/O error under Wine. The first guess, the WAL's shared memory, was
 wrong: a trace showed that the application's connection keeps its rollback journal open, so ours could not delete it.
@@ -100,6 +101,66 @@ All tests under Wine at 1d36957, under load: 578 passed, 45 were skipped, and `r
 117, 115 and 121 s. The effect on run time was not measured.
 
 **Fixed ports.** Two mirror tests failed under Wine because each relay served metrics on port 9464, and only Linux gives each its own loopback address.
+
+## The failures of the test with applications
+
+### The watcher
+
+| Option | Verdict |
+|---|---|
+| notify 9's extended information | It needs NTFS and `ReadDirectoryChangesExW`. Wine 8 lacks the call, and FAT would keep the open. |
+| notify 8.2 | Its source reports no overflow on Windows, and it has no event mask. |
+| `ReadDirectoryChangesW` in `gannet-platform`, behind notify's trait | Chosen. It shares the parser of directory listings. |
+
+`watcher_keeps_no_deleted_file` failed 5 of 5 runs with notify's backend, within the first 27 of 2,000 journals. The daemon's own handler also opened a file:
+`symlink_metadata` of a side file's database. That and the check of lock files now call `GetFileAttributesExW`. Two rare opens of side files still permitted
+deletion: that of a cloud placeholder, and the check for a short name.
+
+With either backend, Wine 8 reported nothing in a subdirectory that existed before the watch, so the new test writes in the root.
+
+### The read-only database
+
+The guess of a stall was wrong. `winOpen` asks after its first failure whether the file exists, and if so opens it read-only, with no retry. Every successful probe
+for connections could cause that, and so could the handle that wrote the header, on any Windows. Beside 60 commits of a touched database, 2 of 10,389 opens
+were read-only before the change, and 0 of 9,806 after it.
+
+- Questions that only choose a faster path now use the probe with an oplock, or get no answer.
+- The probe without an oplock comes last: once an update is known to reuse keys, before a rename, and before a header is written.
+- The header is written through a handle that permits everything, under SQLite's pending byte.
+
+Not writing the header without oplocks would remove one more probe, but three tests showed its cost: the files of two devices never become identical.
+
+### The GeoJSON record
+
+The test assumed that GDAL holds this format in a buffer. `strace` shows that it keeps the file open and appends through that descriptor, until a feature is removed.
+An update between an open and an append gave:
+
+| Gannet | GDAL | The appended record |
+|---|---|---|
+| Linux | Linux | Kept: the lease shows the descriptor |
+| Windows, under Wine | Linux | Lost in the replaced file |
+| Windows, under Wine | Windows, under Wine | Kept: the share mode shows the handle |
+
+The test had the second pair. That this caused the failed run is inferred, since that run was not traced. pyogrio's wheel has a Windows build of GDAL, so the devices
+under Wine now use that, and edit the GeoPackage and the shapefile too. By the same mechanism the record would be lost wherever Gannet cannot see a descriptor:
+on macOS, and on Linux without leases.
+
+### A save during a replacement
+
+Reading the code for other causes found one: a save that is renamed into place between the hard link and the replacing rename is destroyed, and the second check
+sees only the linked old file. A thread that timed its rename to hit `Directory::exchange` lost:
+
+| File system | Saves lost | Median time of the call, under load |
+|---|---|---|
+| Linux with `RENAME_EXCHANGE` | 0 of 1,000 | 0.03 ms |
+| Wine | 74 of 1,000 | 2.1 ms |
+| Linux on exfat-fuse | 95 of 1,000 | 3.5 ms |
+
+Windows now renames the old file away through an exclusive handle, and then moves the new one in without replacing. Recovery handles a crash between the two, which had been the
+reason against `ReplaceFileW`. The cost is an instant without the file. A program that creates it then makes a conflict, which loses nothing.
+
+Linux without an exchange is unchanged. exfat-fuse has neither `RENAME_NOREPLACE` nor hard links, so the second rename would have the same race. On NFS and ntfs-3g
+`link` could serve as that rename, at the price of opens that fail where none does today.
 
 ## Not done
 

@@ -5,7 +5,7 @@
 # The pattern "." runs every test, with Windows builds of SQLite and GDAL.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-pattern=${1:-'/gannet-platform |/gannet-store .*/(blocks|fixture|migrations)-|/gannet-workdir .* tests::(conflicts|databases)::'}
+pattern=${1:-'/gannet-(platform|sqlite) |/gannet-store .*/(blocks|fixture)-|/gannet-workdir .* tests::(conflicts|databases)::'}
 windows=x86_64-pc-windows-gnu
 directory=$(mktemp -d)
 slot_count=$(($(nproc) < 12 ? $(nproc) : 12))
@@ -131,7 +131,8 @@ if [ "$pattern" = . ]; then
     export WINEPATH=$directory/sqlite/Library/bin
 fi
 start_job scripts/cross-cargo $windows test "${options[@]}" --no-run --tests --message-format json-render-diagnostics \
-    -p gannet-platform -p gannet-store -p gannet-content -p gannet-local -p gannet-workdir -p gannet -p gannet-cli >"$directory/artifacts"
+    -p gannet-platform -p gannet-sqlite -p gannet-store -p gannet-content -p gannet-local -p gannet-workdir \
+    -p gannet -p gannet-cli >"$directory/artifacts"
 start_job scripts/cross-cargo x86_64-unknown-linux-musl build "${options[@]}" -p gannet-cli
 start_job scripts/cross-cargo aarch64-unknown-linux-musl build "${options[@]}" -p gannet-cli
 start_job scripts/cross-cargo aarch64-apple-darwin check "${options[@]}" -p gannet-cli

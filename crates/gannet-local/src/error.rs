@@ -135,6 +135,12 @@ impl From<StorageError> for LocalError {
     }
 }
 
+impl From<gannet_sqlite::DatabaseError> for LocalError {
+    fn from(error: gannet_sqlite::DatabaseError) -> Self {
+        Self::Store(error.into())
+    }
+}
+
 impl From<rusqlite::Error> for LocalError {
     fn from(error: rusqlite::Error) -> Self {
         Self::Store(error.into())

@@ -4,6 +4,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod filesystem;
 mod names;
 mod network;
 mod page_cache;

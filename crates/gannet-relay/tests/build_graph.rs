@@ -25,6 +25,7 @@ fn relay_does_not_link_the_model_crate() {
         "node",
         "platform",
         "relay",
+        "sqlite",
         "store",
         "sync",
         "transport",

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gannet_core::{AdmissionError, BlockId, RepositoryId, StorageError};
-use rusqlite::ErrorCode;
+use gannet_sqlite::DatabaseError;
 
 /// A failed store call. It is `Clone` because one failed commit fails every batch that shared it.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -21,7 +21,7 @@ pub enum StoreError {
     },
     /// SQLite failed for a reason other than damage or a full disk.
     #[error("index query failed: {0}")]
-    Sqlite(Arc<rusqlite::Error>),
+    Sqlite(Arc<dyn std::error::Error + Send + Sync>),
     /// The file was written in a format that this program does not know.
     #[error("{} has format version {actual}, but this program reads version {expected}; use the gannet release that wrote it or a newer one", path.display())]
     UnknownFormat {
@@ -95,16 +95,7 @@ impl StoreError {
     }
 
     pub(crate) fn from_io(action: &'static str, path: &Path, cause: io::Error) -> Self {
-        match cause.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
-                Self::DiskFull { path: path.into() }
-            }
-            _ => Self::Io {
-                action,
-                path: path.into(),
-                cause: Arc::new(cause),
-            },
-        }
+        DatabaseError::from_io(action, path, cause).into()
     }
 
     pub(crate) fn from_damage(description: impl Into<String>) -> Self {
@@ -114,28 +105,37 @@ impl StoreError {
     }
 }
 
+impl From<DatabaseError> for StoreError {
+    fn from(error: DatabaseError) -> Self {
+        match error {
+            DatabaseError::Io {
+                action,
+                path,
+                cause,
+            } => Self::Io {
+                action,
+                path,
+                cause: Arc::new(cause),
+            },
+            DatabaseError::Query(error) => Self::Sqlite(Arc::new(error)),
+            DatabaseError::UnknownFormat {
+                path,
+                actual,
+                expected,
+            } => Self::UnknownFormat {
+                path,
+                actual,
+                expected,
+            },
+            DatabaseError::Damaged { description } => Self::Damaged { description },
+            DatabaseError::DiskFull { path } => Self::DiskFull { path },
+        }
+    }
+}
+
 impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
-        use rusqlite::Error::*;
-        match (&error, error.sqlite_error_code()) {
-            (_, Some(ErrorCode::DiskFull)) => Self::DiskFull {
-                path: PathBuf::new(),
-            },
-            // The statements are fixed, so `Unknown` (no such table or column) means a changed schema.
-            (
-                _,
-                Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown),
-            )
-            | (
-                FromSqlConversionFailure(..)
-                | IntegralValueOutOfRange(..)
-                | InvalidColumnType(..)
-                | Utf8Error(..)
-                | SqlInputError { .. },
-                _,
-            ) => Self::from_damage(format!("index: {error}")),
-            _ => Self::Sqlite(Arc::new(error)),
-        }
+        DatabaseError::from(error).into()
     }
 }
 

@@ -5,10 +5,10 @@
 
 use std::{fs::File, io, ops::Range};
 
-use gannet_platform::FileExt;
+use gannet_platform::{FileExt, is_media_error};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::filesystem::{PAGE_BYTES, is_media_error};
+use crate::filesystem::PAGE_BYTES;
 
 /// The length of the fields before the body.
 pub const HEADER_BYTES: usize = 16;

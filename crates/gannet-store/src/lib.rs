@@ -2,15 +2,14 @@
 
 pub mod blocks;
 mod error;
-pub mod filesystem;
 mod frame;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 pub mod history;
-pub mod sqlite;
 mod transfer;
 
 pub use blocks::{BlockStore, BlockStoreOptions, BlockWriter};
 pub use error::{StoreError, format_causes};
+pub use gannet_platform::filesystem;
 pub use history::{BatchResult, Follower, Store, Subscription};
 pub use transfer::withdrawn::{ReleasePlan, StepCallback};

@@ -5,7 +5,8 @@ use std::{
     io::{self, Seek, SeekFrom, Write},
 };
 
-use gannet_store::filesystem::{release_cache_behind, start_writeback};
+use gannet_platform::start_writeback;
+use gannet_store::filesystem::release_cache_behind;
 
 use super::ProgressCounter;
 

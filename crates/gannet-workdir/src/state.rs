@@ -10,10 +10,8 @@ use gannet_core::{
 };
 use gannet_local::{CONFLICT_MARKER, TreeCursor};
 use gannet_model::{Base, BlockContent, ContentRef, TreePath};
-use gannet_store::{
-    StoreError,
-    sqlite::{Database, Migration, Schema},
-};
+use gannet_sqlite::{Database, Migration, Schema};
+use gannet_store::StoreError;
 use rusqlite::{Connection, OptionalExtension, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -370,7 +368,7 @@ impl State {
 
     /// Makes every applied update durable.
     pub fn sync(&self) -> Result<()> {
-        self.database.sync_wal()
+        self.database.sync_wal().map_err(Into::into)
     }
 
     fn for_each_row<E: From<StoreError>>(

@@ -7,7 +7,8 @@ use std::{cell::OnceCell, mem, path::Path};
 
 use gannet_core::{History, RepositoryId, RepositoryState, scan_entries};
 use gannet_model::Keyring;
-use gannet_store::{StoreError, sqlite::Database};
+use gannet_sqlite::Database;
+use gannet_store::StoreError;
 use rusqlite::Connection;
 
 use super::{

@@ -6,7 +6,7 @@ use std::mem;
 
 use gannet_core::codec::{DecodeError, Reader};
 use gannet_model::{TreePath, VersionRef};
-use gannet_store::sqlite::Schema;
+use gannet_sqlite::Schema;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::{

@@ -109,7 +109,7 @@ mod tests {
     use gannet::{
         ApplyItem, Device, FileSource, InitOptions, Repository, TreePath, workdir::Workdir,
     };
-    use gannet_store::sqlite::Database;
+    use gannet_sqlite::Database;
 
     use super::*;
     use crate::tree::{

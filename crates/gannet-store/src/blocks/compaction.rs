@@ -14,7 +14,7 @@ use super::{
 use crate::{
     StoreError,
     error::IoContext,
-    filesystem::{self, PAGE_BYTES},
+    filesystem::PAGE_BYTES,
     transfer::withdrawn::{MAX_CHANGED_ROWS, StepCallback},
 };
 
@@ -281,7 +281,7 @@ fn count_partial_page_bytes(gap: &Range<u64>) -> u64 {
 
 /// Deallocates `range` of the leased pack, and returns false if the file system cannot.
 fn try_punch_hole(lease: &PackLease, range: Range<u64>) -> Result<bool, StoreError> {
-    match filesystem::punch_hole(&lease.file.0, range) {
+    match gannet_platform::punch_hole(&lease.file.0, range) {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(false),
         result => result
             .with_path("deallocate space in", &lease.path)

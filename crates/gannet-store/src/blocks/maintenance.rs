@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use gannet_core::{BlockId, RepositoryId};
+use gannet_sqlite::Database;
 use rusqlite::OptionalExtension;
 
 use super::{
@@ -10,7 +11,7 @@ use super::{
     index::{self, BlockRecord},
     pack::{PACK_EXTENSION, Pack},
 };
-use crate::{StoreError, error::IoContext, sqlite::Database};
+use crate::{StoreError, error::IoContext};
 
 /// How many block ids a scrub lists at a time.
 const SCRUB_PAGE_BLOCKS: usize = 256;

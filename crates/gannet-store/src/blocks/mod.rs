@@ -25,14 +25,11 @@ use parking_lot::Mutex;
 pub use volume::VolumeStatus;
 pub use writer::BlockWriter;
 
+use gannet_platform::is_media_error;
+use gannet_sqlite::{Database, Migration, Schema};
+
 use self::index::BlockLocation;
-use crate::{
-    StoreError,
-    error::IoContext,
-    filesystem::{is_media_error, release_cache_behind},
-    sqlite::{Database, Migration, Schema},
-    transfer,
-};
+use crate::{StoreError, error::IoContext, filesystem::release_cache_behind, transfer};
 
 /// The format version of the block index and the pack files.
 pub const BLOCK_FORMAT_VERSION: u32 = SCHEMA.get_version();

@@ -338,7 +338,7 @@ pub(super) fn has_header(file: &File, repository: &RepositoryId, record: &BlockR
 
 /// Deallocates `range`, and each boundary page that is then all zeros and that no writer appends to.
 fn free_range(file: &File, range: Range<u64>, indexed_length: u64) -> io::Result<()> {
-    filesystem::punch_hole(file, range.clone())?;
+    gannet_platform::punch_hole(file, range.clone())?;
     for offset in [range.start, range.end] {
         let start = offset - offset % PAGE_BYTES;
         let mut page = [0; PAGE_BYTES as usize];
@@ -346,7 +346,7 @@ fn free_range(file: &File, range: Range<u64>, indexed_length: u64) -> io::Result
             && file.read_exact_at(&mut page, start).is_ok()
             && page.iter().all(|&byte| byte == 0)
         {
-            filesystem::punch_hole(file, start..start + PAGE_BYTES)?;
+            gannet_platform::punch_hole(file, start..start + PAGE_BYTES)?;
         }
     }
     Ok(())

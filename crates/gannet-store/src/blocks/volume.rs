@@ -6,6 +6,7 @@ use std::{
 };
 
 use gannet_core::RepositoryId;
+use gannet_platform::is_media_error;
 use rand::seq::IndexedRandom;
 use rusqlite::Connection;
 
@@ -13,7 +14,7 @@ use super::{BlockStore, BlockUsage, index};
 use crate::{
     StoreError,
     error::IoContext,
-    filesystem::{self, LockedFile, is_media_error},
+    filesystem::{self, LockedFile},
 };
 
 /// The volume inside the store's directory. Its path is stored relative, so that the store can move.

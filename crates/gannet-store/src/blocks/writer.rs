@@ -290,7 +290,7 @@ impl Batch {
         // The partial last part is left out, since the next write would dirty it again.
         let writeback_end = self.written_length - self.written_length % WRITEBACK_BYTES;
         if writeback_end > self.writeback_offset {
-            filesystem::start_writeback(file, self.writeback_offset..writeback_end);
+            gannet_platform::start_writeback(file, self.writeback_offset..writeback_end);
             self.writeback_offset = writeback_end;
         }
         Ok(())

@@ -7,13 +7,13 @@ use gannet_core::{
     MAX_ENCODED_SEGMENT_BYTES, PeerKey, RepositoryId, Segment, SegmentEncoder,
     codec::{DecodeError, Reader, Writer},
 };
-use gannet_platform::FileExt;
+use gannet_platform::{FileExt, is_media_error};
 
 use super::HISTORY_FORMAT_VERSION;
 use crate::{
     StoreError,
     error::IoContext,
-    filesystem::{self, PAGE_BYTES, is_media_error},
+    filesystem::{self, PAGE_BYTES},
     frame,
 };
 
@@ -161,7 +161,7 @@ impl<'a> LogWriter<'a> {
         if self.buffer.len() >= WRITE_BUFFER_BYTES {
             let start = self.written_length;
             self.write_buffer()?;
-            filesystem::start_writeback(
+            gannet_platform::start_writeback(
                 self.file,
                 start..self.written_length - self.written_length % PAGE_BYTES,
             );
@@ -290,7 +290,7 @@ pub fn read_cached_records(
 ) -> Option<Vec<SegmentRecord>> {
     let read_run = |run: &Range<u64>| {
         let mut bytes = allocate_buffer(path, run)?;
-        filesystem::read_cached(file, &mut bytes, run.start).with_path("read", path)?;
+        gannet_platform::read_cached(file, &mut bytes, run.start).with_path("read", path)?;
         Ok(bytes.into())
     };
     decode_runs(path, repository, ranges, group_ranges(ranges), read_run).ok()
@@ -299,7 +299,7 @@ pub fn read_cached_records(
 /// Starts reading the segments at `ranges` into the page cache.
 pub fn prefetch_records(file: &File, ranges: &[Range<u64>]) {
     for (run, _) in group_ranges(ranges) {
-        filesystem::start_prefetch(file, run);
+        gannet_platform::start_prefetch(file, run);
     }
 }
 

@@ -1,13 +1,13 @@
 //! The steps between versions of the history index.
 
 use gannet_core::{MembershipRecord, RepositoryId};
+use gannet_sqlite::DatabaseError;
 use rusqlite::Connection;
 
 use super::index::{seal, unseal};
-use crate::StoreError;
 
 /// Rewrites the membership rows of version 1, which repeat the seals of their segments.
-pub fn remove_seals(connection: &Connection) -> Result<(), StoreError> {
+pub fn remove_seals(connection: &Connection) -> Result<(), DatabaseError> {
     let mut select = connection.prepare("SELECT id, number, ordinal, value FROM repositories CROSS JOIN membership ON repository = number")?;
     let mut update = connection
         .prepare("UPDATE membership SET value = ?3 WHERE repository = ?1 AND ordinal = ?2")?;

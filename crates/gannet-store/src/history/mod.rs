@@ -31,6 +31,7 @@ use gannet_core::{
     RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, VerifiedSegment, Write,
     WriteOutcome,
 };
+use gannet_sqlite::{Database, Migration, Schema};
 use parking_lot::{Mutex, RwLock};
 pub use repair::{RepairReport, VerifyReport};
 use rusqlite::Connection;
@@ -39,12 +40,7 @@ use self::{
     backlog::Backlog, cache::StateCache, follower::LengthAnnouncer, queue::WriteQueue,
     replay::ReplayMode, row_cache::RowCache, view::RepositoryView,
 };
-use crate::{
-    StoreError,
-    error::IoContext,
-    filesystem,
-    sqlite::{Database, Migration, Schema},
-};
+use crate::{StoreError, error::IoContext, filesystem};
 
 /// The format version of the log. Version 2 adds extension kinds, which a reader of version 1 would drop.
 pub const HISTORY_FORMAT_VERSION: u32 = 2;
@@ -287,7 +283,7 @@ impl Store {
         let log = filesystem::open_or_create(&log_path).with_path("open", &log_path)?;
         log::upgrade_format_frame(&log, &log_path)?;
         // Neighboring segments belong to other repositories.
-        filesystem::disable_readahead(&log);
+        gannet_platform::disable_readahead(&log);
         let shared = Arc::new(Shared {
             log_path,
             log,

@@ -7,12 +7,13 @@ use gannet_core::{
     SegmentSink, SegmentSource, StorageError, StreamVerifier, Totals, Write, forward_reads,
     hash_stored, list_entry_page,
 };
+use gannet_sqlite::Database;
 
 use super::{
     INDEX_FILE_NAME, LOG_FILE_NAME, Store, index, log::LogWriter, replay::ReplayMode,
     transaction::iter_roots,
 };
-use crate::{StoreError, error::IoContext, filesystem::LockedFile, sqlite::Database};
+use crate::{StoreError, error::IoContext, filesystem::LockedFile};
 
 /// How many segments verification reads at a time.
 const VERIFY_PAGE_SEGMENTS: u64 = 256;
@@ -59,7 +60,10 @@ impl Store {
     pub fn verify(&self) -> Result<VerifyReport, StoreError> {
         let mut report = VerifyReport::default();
         let errors = &mut report.errors;
-        collect_damage(errors, self.shared.index.check_integrity())?;
+        collect_damage(
+            errors,
+            self.shared.index.check_integrity().map_err(Into::into),
+        )?;
         report.orphan_count = collect_damage(errors, self.read(index::count_orphans))?.unwrap_or(0);
         let checkpoints = self.read(|connection| {
             index::get_log_length(connection)?;

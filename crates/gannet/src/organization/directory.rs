@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gannet_core::{DeviceKey, GrantId, OrganizationKey, PeerKey, RepositoryId, Role};
 use serde::{Deserialize, Serialize};
-use serde_with::{DisplayFromStr, hex::Hex, serde_as};
+use serde_with::{As, DisplayFromStr, hex::Hex};
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Organization, OrganizationError};
@@ -72,33 +72,31 @@ pub(crate) struct DeviceRecord {
 }
 
 /// How a device of a person gets its grants.
-#[serde_as]
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Credential {
-    Key(#[serde_as(as = "DisplayFromStr")] DeviceKey),
+    Key(#[serde(with = "As::<DisplayFromStr>")] DeviceKey),
     Invitation {
-        #[serde_as(as = "Hex")]
+        #[serde(with = "As::<Hex>")]
         seed: [u8; 32],
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         first_repository: RepositoryId,
         expiry_s: u64,
     },
 }
 
 /// One file of the directory.
-#[serde_as]
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Entry {
     Key {
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         key: DeviceKey,
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         successor: GrantId,
     },
     Repository {
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         id: RepositoryId,
         name: String,
     },
@@ -118,30 +116,30 @@ pub(crate) enum Entry {
         person: String,
         group: String,
         is_member: bool,
-        #[serde_as(as = "Option<DisplayFromStr>")]
+        #[serde(with = "As::<Option<DisplayFromStr>>")]
         #[serde(default, skip_serializing_if = "Option::is_none")]
         max_role: Option<Role>,
     },
     Role {
         subject: String,
         is_group: bool,
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         repository: RepositoryId,
-        #[serde_as(as = "Option<DisplayFromStr>")]
+        #[serde(default, with = "As::<Option<DisplayFromStr>>")]
         role: Option<Role>,
         /// Whether the roles of a person's groups apply again.
         #[serde(default, skip_serializing_if = "is_default")]
         is_omitted: bool,
     },
     Withdrawal {
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         repository: RepositoryId,
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         key: PeerKey,
         marks: BTreeSet<String>,
     },
     Block {
-        #[serde_as(as = "DisplayFromStr")]
+        #[serde(with = "As::<DisplayFromStr>")]
         key: PeerKey,
         is_blocked: bool,
     },

@@ -9,16 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gannet_platform::{FileExt, LockMode, try_lock_file};
-pub(crate) use gannet_platform::{
-    disable_readahead, is_media_error, punch_hole, read_cached, release_cache, start_prefetch,
-};
-pub use gannet_platform::{has_coherent_mappings, start_writeback};
+use crate::{FileExt, LockMode, try_lock_file};
 
 /// The allocation unit that hole punching assumes.
-pub(crate) const PAGE_BYTES: u64 = 4096;
+pub const PAGE_BYTES: u64 = 4096;
 /// How long a write waits for another process's write.
-pub(crate) const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 
 const REWRITE_CHUNK_BYTES: u64 = 1 << 20;
 const MIN_LOCK_POLL_INTERVAL: Duration = Duration::from_micros(100);
@@ -41,7 +37,7 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
 
 /// Creates the file at `path`, which must not exist, with `mode` and `content`. Its name is not durable yet.
 pub fn write_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
-    let mut file = gannet_platform::create_new_file(path, mode)?;
+    let mut file = crate::create_new_file(path, mode)?;
     file.write_all(content)?;
     file.sync_all()
 }
@@ -52,14 +48,14 @@ pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     // A crash may have left one. If it cannot be removed, creating it fails.
     let _ = fs::remove_file(&temporary_path);
     write_new_file(&temporary_path, content, mode)?;
-    gannet_platform::rename_file(&temporary_path, path)?;
+    crate::rename_file(&temporary_path, path)?;
     sync_parent(path)
 }
 
 /// Makes the directory entry of `path` durable.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| *parent != Path::new(""));
-    gannet_platform::sync_directory(parent.unwrap_or(Path::new(".")))
+    crate::sync_directory(parent.unwrap_or(Path::new(".")))
 }
 
 /// Makes the entry of `path` and those of all its ancestors durable.
@@ -92,7 +88,7 @@ pub fn sync_ancestors(path: &Path) -> io::Result<()> {
 /// Writes `range` of `file` again with the same bytes, so that the next fsync covers it.
 ///
 /// A failed fsync leaves its pages readable but marked clean, and later fsyncs skip them.
-pub(crate) fn rewrite_range(file: &File, range: Range<u64>) -> io::Result<()> {
+pub fn rewrite_range(file: &File, range: Range<u64>) -> io::Result<()> {
     for start in range.clone().step_by(REWRITE_CHUNK_BYTES as usize) {
         let mut chunk = vec![0; REWRITE_CHUNK_BYTES.min(range.end - start) as usize];
         file.read_exact_at(&mut chunk, start)?;
@@ -115,7 +111,7 @@ impl DiskSpace {
     /// systems do, counts as empty and very large.
     pub fn measure(path: &Path) -> io::Result<Self> {
         const UNKNOWN_BYTES: u64 = 1 << 50;
-        let (free_bytes, total_bytes) = match gannet_platform::measure_disk(path)? {
+        let (free_bytes, total_bytes) = match crate::measure_disk(path)? {
             (_, 0) => (UNKNOWN_BYTES, UNKNOWN_BYTES),
             space => space,
         };
@@ -132,7 +128,7 @@ impl DiskSpace {
 }
 
 /// Opens `path` for reading and writing, and creates it if it is absent.
-pub(crate) fn open_or_create(path: &Path) -> io::Result<File> {
+pub fn open_or_create(path: &Path) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(true).truncate(false);
     options.open(path)
@@ -171,7 +167,7 @@ impl LockedFile {
 impl Drop for LockedFile {
     fn drop(&mut self) {
         // Closing the descriptor also unlocks.
-        let _ = gannet_platform::unlock_file(&self.0);
+        let _ = crate::unlock_file(&self.0);
     }
 }
 
@@ -184,7 +180,7 @@ pub fn release_cache_behind(file: &File, range: Range<u64>) {
     const REVISITED_BYTES: u64 = 64 << 20;
     let boundary = range.end - range.end % STEP_BYTES;
     if boundary > range.start {
-        release_cache(
+        crate::release_cache(
             file,
             range.start.saturating_sub(REVISITED_BYTES)..boundary.saturating_sub(KEPT_BYTES),
         );

@@ -1,5 +1,7 @@
 //! A SQLite database that threads and processes share, and that costs no checkpoint to open or close.
 
+mod error;
+
 use std::{
     fs::{self, File, OpenOptions},
     io,
@@ -9,14 +11,12 @@ use std::{
     time::Duration,
 };
 
+use gannet_platform::filesystem::{self, LockedFile};
 use parking_lot::Mutex;
 use rusqlite::{Connection, config::DbConfig, wal::CheckpointMode};
 
-use crate::{
-    StoreError,
-    error::IoContext,
-    filesystem::{self, LockedFile},
-};
+pub use self::error::DatabaseError;
+use self::error::IoContext;
 
 /// The read connections that stay open between reads.
 const MAX_IDLE_CONNECTIONS: usize = 32;
@@ -52,7 +52,7 @@ pub enum Migration {
     /// Executes these statements.
     Sql(&'static str),
     /// Calls a function, for changes inside encoded values.
-    Function(fn(&Connection) -> Result<(), StoreError>),
+    Function(fn(&Connection) -> Result<(), DatabaseError>),
 }
 
 impl Schema {
@@ -62,13 +62,13 @@ impl Schema {
     }
 
     /// Returns the steps from `version`, where 0 is an empty file, or refuses the file at `path`.
-    fn list_migrations(&self, path: &Path, version: u32) -> Result<&[Migration], StoreError> {
+    fn list_migrations(&self, path: &Path, version: u32) -> Result<&[Migration], DatabaseError> {
         let start = match version {
             0 => Some(0),
             _ => version.checked_sub(self.first_version),
         };
         (start.and_then(|start| self.migrations.get(start as usize..))).ok_or_else(|| {
-            StoreError::UnknownFormat {
+            DatabaseError::UnknownFormat {
                 path: path.into(),
                 actual: version,
                 expected: self.get_version(),
@@ -102,15 +102,15 @@ struct Checkpoint {
 
 impl Database {
     /// Opens the database at `path`, creates it and its directory if they are absent, and migrates an older one.
-    pub fn open(path: &Path, schema: Schema) -> Result<Self, StoreError> {
+    pub fn open(path: &Path, schema: Schema) -> Result<Self, DatabaseError> {
         Self::open_with_journal(path, schema, true, None)
     }
 
     /// Like [`Self::open`], for the only process that must have access. If the disk has no space for the
     /// index of the write-ahead log, that stays in memory, and other processes are locked out.
-    pub fn open_exclusive(path: &Path, schema: Schema) -> Result<Self, StoreError> {
+    pub fn open_exclusive(path: &Path, schema: Schema) -> Result<Self, DatabaseError> {
         Self::open(path, schema).or_else(|error| {
-            if !matches!(error, StoreError::DiskFull { .. }) {
+            if !matches!(error, DatabaseError::DiskFull { .. }) {
                 return Err(error);
             }
             tracing::warn!(%error, "other processes cannot open this database until a restart");
@@ -120,8 +120,10 @@ impl Database {
 
     /// Like [`Self::open`], but with a rollback journal on a network or FUSE file system, which lacks the
     /// shared memory of WAL mode. There a write waits for all reads, so no call may nest in another.
-    pub fn open_on_any_file_system(path: &Path, schema: Schema) -> Result<Self, StoreError> {
-        let has_wal = path.parent().is_none_or(filesystem::has_coherent_mappings);
+    pub fn open_on_any_file_system(path: &Path, schema: Schema) -> Result<Self, DatabaseError> {
+        let has_wal = path
+            .parent()
+            .is_none_or(gannet_platform::has_coherent_mappings);
         Self::open_with_journal(path, schema, has_wal, None)
     }
 
@@ -130,7 +132,7 @@ impl Database {
         schema: Schema,
         has_wal: bool,
         vfs: Option<&'static str>,
-    ) -> Result<Self, StoreError> {
+    ) -> Result<Self, DatabaseError> {
         if let Some(directory) = path.parent() {
             filesystem::create_directory(directory).with_path("create", directory)?;
         }
@@ -148,7 +150,7 @@ impl Database {
             database.leave_wal_mode()?;
         }
         let (version, is_in_wal_mode) = database.read(|connection| {
-            Ok::<_, StoreError>((get_version(connection)?, is_in_wal_mode(connection)?))
+            Ok::<_, DatabaseError>((get_version(connection)?, is_in_wal_mode(connection)?))
         })?;
         if version != schema.get_version() || is_in_wal_mode != has_wal {
             schema.list_migrations(path, version)?;
@@ -161,7 +163,7 @@ impl Database {
     }
 
     /// Empties the database at `path` in place, even if it is corrupt. The next [`Self::open`] creates the tables.
-    pub fn reset(path: &Path) -> Result<(), StoreError> {
+    pub fn reset(path: &Path) -> Result<(), DatabaseError> {
         let connection = open_connection(path, None)?;
         // Reading the schema keeps the file in WAL mode. It fails if the file is corrupt.
         let _ = connection.execute_batch("SELECT count(*) FROM sqlite_schema");
@@ -170,12 +172,12 @@ impl Database {
     }
 
     /// Runs `query` on one snapshot. Reads run in parallel with each other and with a write.
-    pub fn read<T, E: From<StoreError>>(
+    pub fn read<T, E: From<DatabaseError>>(
         &self,
         query: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         let connection = self.take_reader()?;
-        execute_cached(&connection, "BEGIN").map_err(StoreError::from)?;
+        execute_cached(&connection, "BEGIN").map_err(DatabaseError::from)?;
         let result = query(&connection);
         if execute_cached(&connection, "ROLLBACK").is_ok() {
             let mut readers = self.readers.lock();
@@ -187,13 +189,13 @@ impl Database {
     }
 
     /// Returns a read connection, for a caller that holds a snapshot across calls.
-    pub fn take_reader(&self) -> Result<Connection, StoreError> {
+    pub fn take_reader(&self) -> Result<Connection, DatabaseError> {
         let idle = self.readers.lock().pop();
         idle.map_or_else(|| self.connect(READER_CACHE_KIB), Ok)
     }
 
     /// Runs `update` in a transaction, which commits if it returns `Ok`. Calls must not nest.
-    pub fn write<T, E: From<StoreError>>(
+    pub fn write<T, E: From<DatabaseError>>(
         &self,
         update: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
@@ -202,14 +204,14 @@ impl Database {
 
     /// As [`Self::write`], but takes each of SQLite's locks only when `update` needs it.
     /// It fails instead of waiting for another process's write, so the caller excludes those.
-    pub(crate) fn write_deferred<T, E: From<StoreError>>(
+    pub fn write_deferred<T, E: From<DatabaseError>>(
         &self,
         update: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         self.run_transaction("BEGIN DEFERRED", update)
     }
 
-    fn run_transaction<T, E: From<StoreError>>(
+    fn run_transaction<T, E: From<DatabaseError>>(
         &self,
         begin_statement: &str,
         update: impl FnOnce(&Connection) -> Result<T, E>,
@@ -255,19 +257,19 @@ impl Database {
         }
     }
 
-    /// Fails with [`StoreError::Damaged`] unless the header and every page are well formed. It reads the whole file.
-    pub fn check_integrity(&self) -> Result<(), StoreError> {
+    /// Fails with [`DatabaseError::Damaged`] unless the header and every page are well formed. It reads the whole file.
+    pub fn check_integrity(&self) -> Result<(), DatabaseError> {
         self.read(|connection| {
-            let mut verdict: String =
+            let mut message: String =
                 connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
             // One flipped bit in the header makes SQLite refuse every write to an otherwise valid file.
             if connection.is_readonly("main")? {
-                verdict = "the database is read-only".into();
+                message = "the database is read-only".into();
             }
-            match verdict.as_str() {
+            match message.as_str() {
                 "ok" => Ok(()),
-                _ => Err(StoreError::from_damage(format!(
-                    "{}: {verdict}",
+                _ => Err(DatabaseError::from_damage(format!(
+                    "{}: {message}",
                     self.path.display()
                 ))),
             }
@@ -276,11 +278,11 @@ impl Database {
 
     /// Checkpoints and empties the write-ahead log, which has earlier contents of deleted rows.
     /// The log stays if a reader or another process keeps it busy.
-    pub fn truncate_wal(&self) -> Result<(), StoreError> {
+    pub fn truncate_wal(&self) -> Result<(), DatabaseError> {
         run_checkpoint(&self.path, self.vfs, &self.writer, CheckpointMode::TRUNCATE)
     }
 
-    fn connect(&self, cache_kib: i64) -> Result<Connection, StoreError> {
+    fn connect(&self, cache_kib: i64) -> Result<Connection, DatabaseError> {
         let connection = open_connection(&self.path, self.vfs)?;
         // The block index holds prefixes of blocks, which must not outlast a purge in its free pages.
         let is_durable = self.schema.is_durable;
@@ -329,7 +331,7 @@ impl Database {
     }
 
     /// Moves the write-ahead log into the database. Exclusive locking does that without shared memory.
-    fn leave_wal_mode(&self) -> Result<(), StoreError> {
+    fn leave_wal_mode(&self) -> Result<(), DatabaseError> {
         self.readers.lock().clear();
         let lock_path = self.get_sibling_path("-lock");
         let _lock = LockedFile::acquire(&lock_path).with_path("lock", &lock_path)?;
@@ -339,7 +341,7 @@ impl Database {
     }
 
     /// Creates or migrates the tables, unless another process just did.
-    fn migrate_tables(&self) -> Result<(), StoreError> {
+    fn migrate_tables(&self) -> Result<(), DatabaseError> {
         // A connection that has cached the empty schema reports an I/O error in reloading it as "no such table".
         self.readers.lock().clear();
         // SQLite does not wait for a concurrent change of the journal mode.
@@ -377,7 +379,7 @@ impl Database {
 
     /// Makes every commit durable: those of a database that does not fsync each, and one that SQLite
     /// recovered after its fsync failed or never ran.
-    pub fn sync_wal(&self) -> Result<(), StoreError> {
+    pub fn sync_wal(&self) -> Result<(), DatabaseError> {
         // SQLite holds no lock on this file, so closing a second descriptor releases none.
         let path = self.get_sibling_path("-wal");
         let wal = match OpenOptions::new().read(true).write(true).open(&path) {
@@ -403,7 +405,7 @@ impl Database {
         })
     }
 
-    fn convert_error(&self, error: rusqlite::Error) -> StoreError {
+    fn convert_error(&self, error: rusqlite::Error) -> DatabaseError {
         if error.sqlite_error_code() == Some(rusqlite::ErrorCode::SystemIoFailure) {
             // SQLite reports a full disk in this way too, if an fsync or a resize meets it.
             let is_full = error.sqlite_error().is_some_and(|error| {
@@ -416,10 +418,10 @@ impl Database {
             } else {
                 io::Error::other(error)
             };
-            return StoreError::from_io("access", &self.path, cause);
+            return DatabaseError::from_io("access", &self.path, cause);
         }
         match error.into() {
-            StoreError::DiskFull { .. } => StoreError::DiskFull {
+            DatabaseError::DiskFull { .. } => DatabaseError::DiskFull {
                 path: self.path.clone(),
             },
             error => error,
@@ -454,7 +456,7 @@ fn run_checkpoint(
     vfs: Option<&str>,
     writer: &Mutex<Option<Connection>>,
     final_mode: CheckpointMode,
-) -> Result<(), StoreError> {
+) -> Result<(), DatabaseError> {
     let connection = open_connection(path, vfs)?;
     connection.execute_batch("PRAGMA fullfsync = ON; SELECT count(*) FROM sqlite_schema")?;
     let run_pass = |mode| match connection.wal_checkpoint_v2(Some("main"), mode) {
@@ -478,7 +480,7 @@ fn run_checkpoint(
     Ok(())
 }
 
-fn open_connection(path: &Path, vfs: Option<&str>) -> Result<Connection, StoreError> {
+fn open_connection(path: &Path, vfs: Option<&str>) -> Result<Connection, DatabaseError> {
     disable_memory_statistics();
     // An absolute path cannot be mistaken for a `file:` URI.
     let path = std::path::absolute(path).with_path("resolve", path)?;
@@ -508,11 +510,11 @@ fn execute_cached(connection: &Connection, statement: &str) -> rusqlite::Result<
     Ok(())
 }
 
-fn is_in_wal_mode(connection: &Connection) -> Result<bool, StoreError> {
+fn is_in_wal_mode(connection: &Connection) -> Result<bool, DatabaseError> {
     let mode: String = connection.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
     Ok(mode == "wal")
 }
 
-fn get_version(connection: &Connection) -> Result<u32, StoreError> {
+fn get_version(connection: &Connection) -> Result<u32, DatabaseError> {
     Ok(connection.pragma_query_value(None, "user_version", |row| row.get(0))?)
 }

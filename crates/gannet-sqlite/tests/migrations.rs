@@ -1,9 +1,6 @@
 //! The migration list of a schema.
 
-use gannet_store::{
-    StoreError,
-    sqlite::{Database, Migration, Schema},
-};
+use gannet_sqlite::{Database, DatabaseError, Migration, Schema};
 
 const OLD_SCHEMA: Schema = Schema {
     first_version: 2,
@@ -13,7 +10,10 @@ const OLD_SCHEMA: Schema = Schema {
 };
 const DOUBLE_VALUE: Migration = Migration::Sql("UPDATE counts SET value = 2 * value");
 
-fn read_value(path: &std::path::Path, migrations: &'static [Migration]) -> Result<u32, StoreError> {
+fn read_value(
+    path: &std::path::Path,
+    migrations: &'static [Migration],
+) -> Result<u32, DatabaseError> {
     Database::open(
         path,
         Schema {
@@ -36,7 +36,7 @@ fn each_migration_runs_once_and_an_older_schema_refuses_the_result() {
     });
     assert!(matches!(
         read_value(&path, &[DOUBLE_VALUE]),
-        Err(StoreError::UnknownFormat {
+        Err(DatabaseError::UnknownFormat {
             actual: 4,
             expected: 3,
             ..

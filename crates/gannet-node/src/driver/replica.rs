@@ -1,7 +1,5 @@
 //! The storage that a connection reads and writes.
 
-use std::sync::Arc;
-
 use gannet_core::{
     BlockId, Checkpoint, History, PeerKey, RepositoryId, StorageError, Write, WriteOutcome,
 };
@@ -54,7 +52,8 @@ pub trait Replica: History + Send + Sync {
     }
 
     /// Returns the replica that is served to the initiator `peer`, if that is not this one.
-    fn select_view(&self, _peer: &PeerKey) -> Option<Arc<dyn Replica>> {
+    #[cfg(feature = "fault-injection")]
+    fn select_view(&self, _peer: &PeerKey) -> Option<std::sync::Arc<dyn Replica>> {
         None
     }
 }

@@ -119,6 +119,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         }
     }
 
+    #[cfg(feature = "fault-injection")]
     pub(super) fn set_replica(&mut self, replica: Arc<dyn Replica>) {
         self.get_worker().replica = replica;
     }

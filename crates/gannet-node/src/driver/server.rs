@@ -258,6 +258,7 @@ impl<A: Authorizer> Server<A> {
             None,
         );
         link.iter().for_each(|link| runner.set_link(link.clone()));
+        #[cfg(feature = "fault-injection")]
         if let Some(view) = node.replica.select_view(&key) {
             runner.set_replica(view);
         }

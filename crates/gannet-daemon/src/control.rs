@@ -62,7 +62,7 @@ pub(super) struct HomeControl {
 
 impl HomeControl {
     pub(super) fn acquire(device: &Device) -> Result<Self, DaemonError> {
-        device.as_local().get_layout().create()?;
+        device.create_home()?;
         let home = device.get_home().to_owned();
         let path = home.join(LOCK_FILE_NAME);
         let lock = LockedFile::try_acquire(&path, LOCK_TIMEOUT);

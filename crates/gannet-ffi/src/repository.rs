@@ -167,7 +167,7 @@ impl Repository {
     fn find_complete_file(&self, path: String) -> Result<FileEntry> {
         let path = parse_path(path)?;
         match self.0.get_tree()?.get_file(&path)? {
-            Some(entry) if self.0.as_local().is_content_complete(&entry.content)? => Ok(entry),
+            Some(entry) if self.0.check_contents([&entry.content])? == [true] => Ok(entry),
             Some(_) => Err(GannetError::Incomplete(format!(
                 "the content of {path:?} is not on this device yet"
             ))),
@@ -183,7 +183,6 @@ impl Repository {
     ) -> Result<Vec<FileInfo>> {
         let flags = self
             .0
-            .as_local()
             .check_contents(entries.clone().into_iter().map(|entry| &entry.content))?;
         let describe = |(entry, is_complete): (&FileEntry, bool)| FileInfo {
             path: entry.path.as_str().into(),

@@ -108,6 +108,11 @@ impl Device {
         self.local.get_home()
     }
 
+    /// Creates the home directory, for its owner only, unless it exists.
+    pub fn create_home(&self) -> Result<()> {
+        Ok(self.local.get_layout().create()?)
+    }
+
     /// Returns the device's secret key, and creates it if the home has none.
     pub fn get_secret(&self) -> Result<&DeviceSecret> {
         Ok(self.local.get_secret()?)

@@ -54,7 +54,7 @@ pub use gannet_local::{
         KEY_FILE_NAME, read_secret_file, replace_private_file, write_private_file,
         write_secret_file,
     },
-    registry::{Configs, MAX_REMOTE_COUNT, RemoteConfig, RepositoryConfig},
+    registry::{Configs, MAX_REMOTE_COUNT, Registry, RemoteConfig, RepositoryConfig},
 };
 pub use gannet_model::{
     Author, Base, BlockContent, Change, CommitSequence, Content, ContentRef, Cutoff,
@@ -71,8 +71,8 @@ pub use gannet_model::{
 pub use gannet_store::{StoreError, filesystem::LockedFile, format_causes};
 pub use gannet_transport::url::RemoteUrl;
 pub use repository::{
-    ACTIVITY_INTERVAL, ApplyItem, FileChange, FileSource, NewMember, Removal, RemovalRequest,
-    Repository, SilentDevice, TreeSubscription,
+    ACTIVITY_INTERVAL, ApplyItem, FileChange, FileSource, MemberManager, NewMember, Removal,
+    RemovalRequest, Repository, SilentDevice, TreeSubscription,
 };
 pub use status::{RemoteStatus, Status};
 pub use verify::{LostVersion, VerifyReport};

@@ -15,12 +15,13 @@ use crate::LocalError;
 
 pub use self::{
     apply::{ApplyItem, FileSource},
-    members::{ACTIVITY_INTERVAL, NewMember, Removal, RemovalRequest, SilentDevice},
+    members::{ACTIVITY_INTERVAL, MemberManager, NewMember, Removal, RemovalRequest, SilentDevice},
     subscription::{FileChange, TreeSubscription},
 };
 use crate::{
-    Device, DeviceSecret, ExcludedChange, FileDifference, FileEntry, LogEntry, LogOptions,
-    RemoteConfig, RemoteUrl, RepositoryConfig, RepositoryWriter, Result, Tree, TreePath,
+    ContentRef, Device, DeviceSecret, ExcludedChange, FileDifference, FileEntry, LogEntry,
+    LogOptions, RemoteConfig, RemoteUrl, RepositoryConfig, RepositoryWriter, Result, Tree,
+    TreePath,
 };
 
 /// A handle to one repository of a [`Device`]. Clones share their caches.
@@ -88,6 +89,11 @@ impl Repository {
     /// Returns this device's relation to the repository, as far as its history shows.
     pub fn get_member_state(&self) -> Result<MemberState> {
         Ok(self.local.get_member_state()?)
+    }
+
+    /// Returns a number that grows whenever this device stores an operation. It does not open the tree.
+    pub fn get_history_position(&self) -> Result<u64> {
+        Ok(self.get_state()?.get_position())
     }
 
     /// Returns a snapshot of the visible files, after bringing the tree index up to date.
@@ -160,6 +166,14 @@ impl Repository {
         workdir: Option<&Workdir>,
     ) -> Result<PendingFiles> {
         Ok(self.manage_files().find_pending_files(tree, workdir)?)
+    }
+
+    /// Returns, for each of `contents`, whether all of it is on this device.
+    pub fn check_contents<'a>(
+        &self,
+        contents: impl IntoIterator<Item = &'a ContentRef>,
+    ) -> Result<Vec<bool>> {
+        Ok(self.local.check_contents(contents)?)
     }
 
     /// Returns the layer below, for tests and tools. Its API may change in any release.

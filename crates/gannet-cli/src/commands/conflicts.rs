@@ -13,7 +13,7 @@ pub fn list_conflicts(context: &mut Context) -> Result<()> {
     let repository = context.get_target()?.repository;
     repository.manage_files().update_views()?;
     let tree = repository.get_tree()?;
-    let mut authors = repository.as_local().create_author_index()?;
+    let mut authors = repository.manage_members().create_author_index()?;
     let conflicts = tree.list_conflicts()?;
     let mut list = context.ui.start_list("conflicts");
     for conflict in &conflicts {

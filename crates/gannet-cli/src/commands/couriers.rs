@@ -14,7 +14,7 @@ pub fn run_courier_command(context: &mut Context, command: CourierCommand) -> Re
     match command {
         CourierCommand::Add { key } => {
             repository
-                .as_local()
+                .manage_members()
                 .set_courier(key.parse::<DeviceKey>()?.signing, true)?;
             context.ui.print_note("The courier now runs `gannet clone --bare` with this device's URL from `gannet serve`, and `gannet remote add` with the relay's.");
         }
@@ -23,7 +23,7 @@ pub fn run_courier_command(context: &mut Context, command: CourierCommand) -> Re
                 |_| key.trim().to_ascii_lowercase(),
                 |key| key.signing.to_string(),
             );
-            let mut matches = repository.as_local().list_couriers()?;
+            let mut matches = repository.manage_members().list_couriers()?;
             matches.retain(|courier| {
                 prefix.len() >= MIN_PREFIX_DIGITS && courier.to_string().starts_with(&prefix)
             });
@@ -35,13 +35,13 @@ pub fn run_courier_command(context: &mut Context, command: CourierCommand) -> Re
                     )
                 ));
             };
-            repository.as_local().set_courier(courier, false)?;
+            repository.manage_members().set_courier(courier, false)?;
         }
         CourierCommand::List => {}
     }
     let keys = Vec::from_iter(
         repository
-            .as_local()
+            .manage_members()
             .list_couriers()?
             .iter()
             .map(ToString::to_string),

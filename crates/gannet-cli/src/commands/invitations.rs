@@ -111,7 +111,7 @@ pub fn join_repositories(context: &mut Context, arguments: JoinArguments) -> Res
     if let (Some(typed_name), Some(repository)) =
         (arguments.member_name, report.repositories.first())
     {
-        let names = repository.as_local().load_member_names()?;
+        let names = repository.manage_members().load_member_names()?;
         let name = names.get_name(&context.device.get_key()?.signing);
         if name != typed_name {
             context.ui.print_note(format_args!(
@@ -341,8 +341,8 @@ fn revoke_invitation(context: &mut Context, selector: &str, is_dry_run: bool) ->
 fn collect_listings(repositories: Vec<Repository>) -> Result<Vec<Listing>> {
     let mut listings = BTreeMap::<DeviceKey, Listing>::new();
     for repository in repositories {
-        let names = repository.as_local().load_member_names()?;
-        let unshared = repository.list_unshared_revocations()?;
+        let names = repository.manage_members().load_member_names()?;
+        let unshared = repository.manage_members().list_unshared_revocations()?;
         for summary in repository.list_invitations()? {
             let listing = listings.entry(summary.key).or_insert_with(|| Listing {
                 summary: summary.clone(),

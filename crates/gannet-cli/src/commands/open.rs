@@ -72,7 +72,7 @@ fn start_daemon(
     options: &[String],
     log_path: &Path,
 ) -> Result<std::process::Child> {
-    device.as_local().get_layout().create()?;
+    device.create_home()?;
     let log = fs::File::create(log_path)
         .with_context(|| format!("cannot create {}", log_path.display()))?;
     let mut command = Command::new(env::current_exe()?);

@@ -165,7 +165,7 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
         ReleaseCommand::List => (repository.list_pending_releases(false)?, None),
         ReleaseCommand::Approve(arguments) => approve_releases(&repository, &arguments)?,
     };
-    let names = repository.as_local().load_member_names()?;
+    let names = repository.manage_members().load_member_names()?;
     let items = Vec::from_iter(releases.iter().map(|release| {
         json!({
             "id": release.id.to_string(),

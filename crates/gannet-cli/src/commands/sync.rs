@@ -189,7 +189,7 @@ fn list_statuses(repositories: &[Repository], report: &SyncReport) -> Vec<Status
             .remotes
             .iter()
             .any(|remote| remote.has_reported_removal)
-            || (is_changed && repository.has_member_notices().ok()?);
+            || (is_changed && repository.manage_members().has_member_notices().ok()?);
         let has_new_files = config.working_directory.is_some()
             && (is_changed || skipped.is_some_and(|paths| !paths.is_empty()));
         if !has_notice && !has_new_files {
@@ -204,7 +204,7 @@ fn list_statuses(repositories: &[Repository], report: &SyncReport) -> Vec<Status
         };
         let status = repository.get_status_with(&options).ok()?;
         // The notice only repeats if this fails.
-        let _ = repository.acknowledge_members(false);
+        let _ = repository.manage_members().acknowledge_members(false);
         Some(status)
     };
     repositories.iter().filter_map(get_status).collect()

@@ -40,7 +40,7 @@ pub(super) fn list_conflicts(call: &Call) -> ApiResult {
     let tree = repository.get_tree()?;
     let (mut units, mut authors) = (
         list_units(&tree)?,
-        repository.as_local().create_author_index()?,
+        repository.manage_members().create_author_index()?,
     );
     units.sort_by_cached_key(|parts| gannet::status::to_sort_key(&parts[0].path));
     let mut rows = Vec::new();
@@ -70,7 +70,7 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
     let versions = list_versions(&repository, &call.parse("path")?)?;
     let workdir = Workdir::open_configured(&repository).unwrap_or_default();
-    let mut authors = repository.as_local().create_author_index()?;
+    let mut authors = repository.manage_members().create_author_index()?;
     let texts = Vec::from_iter(versions.iter().map(|parts| read_text(&repository, parts)));
     let mut descriptions = Vec::new();
     for (index, (parts, text)) in versions.iter().zip(&texts).enumerate() {

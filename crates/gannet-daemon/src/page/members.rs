@@ -18,7 +18,7 @@ pub(super) fn list_members(call: &Call) -> ApiResult {
     let mut members = repository.list_members()?;
     let (devices, unshared) = (
         repository.list_device_details()?,
-        repository.list_unshared_revocations()?,
+        repository.manage_members().list_unshared_revocations()?,
     );
     members.sort_by_cached_key(|member| (member.is_revoked, to_sort_key(&member.name)));
     let members = members.iter().map(|member| {
@@ -101,8 +101,10 @@ pub(super) fn remove_member(call: &Call) -> ApiResult {
         .transpose()?;
     let select_signer = |repository: Repository| match &secret {
         Some(secret)
-            if (repository.as_local().get_state())
-                .is_ok_and(|state| state.get_membership().is_member(&secret.get_peer_key())) =>
+            if repository
+                .manage_members()
+                .is_member(&secret.get_peer_key())
+                .unwrap_or(false) =>
         {
             repository.with_recovery_key(secret.clone())
         }
@@ -157,7 +159,9 @@ pub(super) fn set_role(call: &Call) -> ApiResult {
 }
 
 pub(super) fn acknowledge_members(call: &Call) -> ApiResult {
-    call.get_repository()?.acknowledge_members(true)?;
+    call.get_repository()?
+        .manage_members()
+        .acknowledge_members(true)?;
     Ok(Value::Null)
 }
 

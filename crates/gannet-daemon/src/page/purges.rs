@@ -34,7 +34,10 @@ pub(super) fn approve_purges(call: &Call) -> ApiResult {
 }
 
 fn describe_purges(repository: &Repository, purges: &[PendingRelease]) -> ApiResult<String> {
-    let (mut authors, mut text) = (repository.as_local().create_author_index()?, String::new());
+    let (mut authors, mut text) = (
+        repository.manage_members().create_author_index()?,
+        String::new(),
+    );
     for purge in purges {
         let mut paths =
             Vec::from_iter((purge.paths.iter().take(MAX_NAMED_PATHS)).map(ToString::to_string));

@@ -212,10 +212,7 @@ impl Reporter {
                 .map(|repository| {
                     (
                         repository.get_id(),
-                        repository
-                            .as_local()
-                            .get_state()
-                            .map_or(0, |state| state.get_position()),
+                        repository.get_history_position().unwrap_or(0),
                     )
                 })
                 .collect();
@@ -303,7 +300,7 @@ impl Reporter {
             let find_member_name = || {
                 let repository = self.services.device.get_repository(&id).ok()??;
                 repository
-                    .as_local()
+                    .manage_members()
                     .create_author_index()
                     .ok()?
                     .get_member_name(&remote.url.pin)

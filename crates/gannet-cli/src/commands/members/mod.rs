@@ -62,12 +62,12 @@ pub fn read_recovery_secret(home: &Path) -> Result<DeviceSecret> {
 
 fn list_members(context: &mut Context, repository: &Repository) -> Result<()> {
     let (members, own_key) = (repository.list_members()?, context.device.get_key()?);
-    let names = repository.as_local().load_member_names()?;
+    let names = repository.manage_members().load_member_names()?;
     // The notice only repeats if this fails, such as on a full disk.
-    let _ = repository.acknowledge_members(true);
+    let _ = repository.manage_members().acknowledge_members(true);
     let (mut devices, unshared) = (
         repository.list_device_details()?,
-        repository.list_unshared_revocations()?,
+        repository.manage_members().list_unshared_revocations()?,
     );
     let rows = Vec::from_iter(members.iter().map(|member| {
         let key = member.key.signing;

@@ -2,6 +2,7 @@
 
 mod activity;
 mod inquiry;
+mod manager;
 mod new_members;
 mod notices;
 mod relays;
@@ -12,6 +13,7 @@ use gannet_core::{DeviceKey, Role};
 
 pub use self::{
     activity::ACTIVITY_INTERVAL,
+    manager::MemberManager,
     new_members::NewMember,
     removal::{Removal, RemovalRequest},
     silence::SilentDevice,

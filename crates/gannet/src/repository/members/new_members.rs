@@ -77,33 +77,37 @@ impl Repository {
         });
         Ok(members.collect())
     }
+}
 
+impl super::MemberManager<'_> {
     /// Returns whether the status may name new members or excluded files. It does not open the tree.
     pub fn has_member_notices(&self) -> Result<bool> {
-        let state = self.get_state()?;
+        let state = self.repository.get_state()?;
         Ok(Effectiveness::new(&state).count_excluded(&state) > 0
-            || !self.list_new_members()?.is_empty())
+            || !self.repository.list_new_members()?.is_empty())
     }
 
     /// Records that the user was shown the new members, and with `is_review`, that the user asked to see them.
     pub fn acknowledge_members(&self, is_review: bool) -> Result<()> {
-        let record_count = self.get_state()?.get_membership_records().len();
+        let record_count = self.repository.get_state()?.get_membership_records().len();
         if self
+            .repository
             .list_new_members()?
             .iter()
             .all(|member| member.needs_review && !is_review)
         {
             return Ok(());
         }
-        Ok(self
-            .local
-            .update_json(CURSORS_EXTENSION, |cursors: &mut NoticeCursors| {
+        Ok(self.repository.local.update_json(
+            CURSORS_EXTENSION,
+            |cursors: &mut NoticeCursors| {
                 cursors.reported_count = record_count;
                 if is_review {
                     cursors.reviewed_count = record_count;
                 }
                 Ok(())
-            })?)
+            },
+        )?)
     }
 }
 

@@ -41,11 +41,11 @@ pub struct Removal {
     pub ended_invitations: EndedInvitations,
 }
 
-impl Repository {
+impl super::MemberManager<'_> {
     /// Returns the keys whose revocation a relay of this device has not acknowledged, so that it may still serve them.
     pub fn list_unshared_revocations(&self) -> Result<HashSet<PeerKey>> {
-        let state = self.get_state()?;
-        let mut relays = self.list_known_remotes(&state)?;
+        let state = self.repository.get_state()?;
+        let mut relays = self.repository.list_known_remotes(&state)?;
         relays.retain(|remote| remote.is_relay);
         let is_shared = |record| {
             !relays.is_empty()
@@ -62,7 +62,9 @@ impl Repository {
             });
         Ok(keys.collect())
     }
+}
 
+impl Repository {
     /// Revokes every grant of the device `key` and starts an epoch without it, offline.
     ///
     /// Its operations beyond the cutoff stay in the history and leave the tree, on every device. A later

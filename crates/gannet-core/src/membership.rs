@@ -248,7 +248,7 @@ impl Membership {
         membership
     }
 
-    /// Derives each key's standing from the statuses of `grants`, which are in rank order.
+    /// Derives each key's `MemberState` from the statuses of `grants`, which are in rank order.
     fn decide_member_states(&mut self, log: &MembershipLog, mut grants: Vec<&GrantRecord>) {
         // For each used invitation: its first redemption, and whether another names a different key.
         let mut redemptions = HashMap::<GrantId, (&GrantRecord, bool)>::new();

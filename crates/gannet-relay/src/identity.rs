@@ -16,7 +16,7 @@ use crate::RelayError;
 const FORMAT_VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 4096;
 
-/// A relay's transport key, token and ticket key. None of them gives any standing in a repository.
+/// A relay's transport key, token and ticket key. None of them gives any role in a repository.
 pub struct RelayIdentity {
     transport: Identity,
     token: Token,

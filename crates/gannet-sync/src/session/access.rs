@@ -176,8 +176,8 @@ fn is_grant_chain_valid(
 ) -> bool {
     let mut grantees = HashSet::new();
     for (signer, payload) in chain {
-        let standing = state.get_membership().get_member_state_at(signer, now_s);
-        if !matches!(standing, MemberState::Member { .. }) && !grantees.contains(signer) {
+        let member_state = state.get_membership().get_member_state_at(signer, now_s);
+        if !matches!(member_state, MemberState::Member { .. }) && !grantees.contains(signer) {
             continue;
         }
         let hashed = Segment::decode(payload.clone())

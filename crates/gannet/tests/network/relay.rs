@@ -40,16 +40,16 @@ fn operations_and_content_arrive_and_a_second_sync_moves_nothing() {
 }
 
 #[test]
-fn all_repositories_share_one_connection_and_report_each_milestone_once() {
+fn all_repositories_share_one_connection_and_report_each_event_once() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let proxy = Proxy::start(relay.get_url()).unwrap();
     let members = ["a", "b", "c"]
         .map(|name| environment.create_repository("alice", name, &[proxy.get_url()]));
-    let (device, milestones) = (members[0].get_device(), Mutex::new(Vec::new()));
+    let (device, events) = (members[0].get_device(), Mutex::new(Vec::new()));
     let record = |event| {
         if !matches!(event, SyncEvent::Progress(_)) {
-            milestones.lock().unwrap().push(format!("{event:?}"));
+            events.lock().unwrap().push(format!("{event:?}"));
         }
     };
     let report = sync(
@@ -60,7 +60,7 @@ fn all_repositories_share_one_connection_and_report_each_milestone_once() {
     )
     .unwrap();
     assert!(report.is_complete(), "{report:#?}");
-    assert_eq!(*milestones.lock().unwrap(), ["Pushed", "Synced"]);
+    assert_eq!(*events.lock().unwrap(), ["Pushed", "Synced"]);
     assert_eq!(proxy.get_connection_count(), 1);
     assert!(members.iter().all(|member| member.count_not_held() == 0));
 }

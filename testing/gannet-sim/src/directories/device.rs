@@ -187,10 +187,13 @@ impl Device {
                     self.cases.push("checkout: waits for content");
                     continue;
                 }
-                let mut obstacle = (!has_space()).then_some("checkout: disk full");
+                let mut blocking_reason = (!has_space()).then_some("checkout: disk full");
                 for (path, entry) in unit.iter().zip(&updates) {
-                    obstacle =
-                        obstacle.or(self.find_obstacle(path, entry.as_ref(), &all_entries)?);
+                    blocking_reason = blocking_reason.or(self.find_blocking_reason(
+                        path,
+                        entry.as_ref(),
+                        &all_entries,
+                    )?);
                 }
                 let lacks_unchanged_part = (unit.iter().zip(&updates)).any(|(path, entry)| {
                     !self.files.contains_key(path)
@@ -198,7 +201,7 @@ impl Device {
                             .is_some_and(|record| Some(record.blob.root) == get_root(entry))
                 });
                 if let Some(case) =
-                    obstacle.or(lacks_unchanged_part.then_some("checkout: part missing"))
+                    blocking_reason.or(lacks_unchanged_part.then_some("checkout: part missing"))
                 {
                     self.cases.push(case);
                     continue;
@@ -264,7 +267,7 @@ impl Device {
         Ok(())
     }
 
-    fn find_obstacle(
+    fn find_blocking_reason(
         &mut self,
         path: &TreePath,
         update: Option<&FileEntry>,

@@ -3,6 +3,7 @@
 # Gannet compiles for macOS, iOS and Android. It needs the packages of .ci/packages.
 # Usage: scripts/test-platforms.sh [PATTERN]   (the tests to run under Wine; default: a short selection)
 # The pattern "." runs every test, with Windows builds of SQLite and GDAL.
+# The pattern "--build-only" runs only the builds and checks, which a later run reuses.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 pattern=${1:-'/gannet-(platform|sqlite) |/gannet-store .*/(blocks|fixture)-|/gannet-workdir .* tests::(conflicts|databases)::'}
@@ -15,7 +16,7 @@ unset GANNET_TEST_NO_SKIP
 
 remove_prefixes() {
     for prefix in "$directory"/wine-*; do
-        WINEPREFIX=$prefix wineserver -k || true
+        [ ! -d "$prefix" ] || WINEPREFIX=$prefix wineserver -k || true
     done
     rm -rf "$directory"
 }
@@ -125,7 +126,7 @@ start_job() {
     process_ids+=($!)
 }
 options=(--locked --quiet --profile unoptimized)
-start_job create_prefixes
+[ "$pattern" = --build-only ] || start_job create_prefixes
 if [ "$pattern" = . ]; then
     start_job install_applications
     export WINEPATH=$directory/sqlite/Library/bin
@@ -141,6 +142,7 @@ start_job scripts/cross-cargo aarch64-linux-android check "${options[@]}" -p gan
 for process_id in "${process_ids[@]}"; do
     wait "$process_id"
 done
+[ "$pattern" != --build-only ] || exit 0
 
 windows_executable=$(get_executable $windows unoptimized/gannet.exe)
 wine "$windows_executable" demo

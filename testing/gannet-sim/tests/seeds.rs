@@ -29,14 +29,6 @@ fn seeds_keep_every_promise_and_exercise_every_case() {
 }
 
 #[test]
-fn summary_does_not_keep_the_cursor_of_a_restored_relay() {
-    for seed in [11_848, 72_327, 90_512] {
-        let result = gannet_sim::run_seed(seed, false);
-        assert!(result.is_ok(), "seed {seed}: {:?}", result.err());
-    }
-}
-
-#[test]
 fn custody_seeds_lose_no_version_and_report_nothing_falsely_as_held() {
     let counters = gannet_sim::run_seeds(0..300, gannet_sim::run_custody_seed)
         .unwrap_or_else(|(seed, violation)| panic!("seed {seed}: {violation}"));

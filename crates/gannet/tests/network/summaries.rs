@@ -37,6 +37,13 @@ fn create_members(environment: &Environment, gate: &FlightGate) -> [Member; 2] {
     [alice, bob]
 }
 
+fn wipe_relay(environment: &Environment, relay: Relay) -> Relay {
+    let config = environment.configure_restart("relay", relay.get_url());
+    drop(relay);
+    std::fs::remove_dir_all(environment.get_path("relay")).unwrap();
+    Relay::start(config).unwrap()
+}
+
 #[test]
 fn unchanged_repositories_cost_no_exchange() {
     let environment = Environment::new();
@@ -59,6 +66,23 @@ fn unchanged_repositories_cost_no_exchange() {
     assert_cost(2);
     assert_eq!(bob.read_file("remote.txt").unwrap(), b"remote");
     assert_same_history(&alice, &bob);
+}
+
+#[test]
+fn summary_does_not_keep_the_cursor_of_a_relay_that_was_refilled_in_another_order() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let gate = FlightGate::start(relay.get_url());
+    let [alice, bob] = create_members(&environment, &gate);
+    alice.commit_file("alice.txt", "text");
+    bob.commit_file("bob.txt", "text");
+    [&bob, &alice, &bob].into_iter().for_each(sync_all_ok);
+    let _relay = wipe_relay(&environment, relay);
+    [&alice, &bob].into_iter().for_each(sync_all_ok);
+    bob.commit_file("bob.txt", "edited");
+    // A stale cursor costs a reset, and so a second round trip.
+    let byte_counts = gate.run_within(1, LAST_FLIGHT_TIMEOUT, || sync_all_ok(&bob));
+    assert!(byte_counts.is_some());
 }
 
 #[test]
@@ -103,10 +127,7 @@ fn summarized_repository_still_gets_content_notices_a_refill_and_its_removal() {
     }
     drop(network);
 
-    let config = environment.configure_restart("relay", relay.get_url());
-    drop(relay);
-    std::fs::remove_dir_all(environment.get_path("relay")).unwrap();
-    let relay = Relay::start(config).unwrap();
+    let relay = wipe_relay(&environment, relay);
     sync_all_ok(&bob);
     assert!(read_metric(&relay, "gannet_stored_operations_total") > REPOSITORY_COUNT as f64);
 

@@ -97,7 +97,7 @@ impl BlockReference {
                 id: content.root,
                 tree_bytes: 0,
             },
-            key: content.key.into(),
+            key: (*content.key).into(),
             digest: content.digest,
             size,
         }
@@ -326,7 +326,7 @@ pub(super) fn open_any_parent(
     }
     let header_length = bytes.len() - parts.payload.len();
     let encoding = open(&mut bytes, header_length, key)?;
-    let payload = Bytes::from_owner(Zeroizing::new(bytes)).slice(header_length..);
+    let payload = gannet_model::keys::share_secret_bytes(bytes).slice(header_length..);
     Ok((BlockParts { payload, ..parts }, encoding))
 }
 

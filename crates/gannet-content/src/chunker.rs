@@ -11,7 +11,7 @@ pub(super) const MIN_CHUNK_BYTES: usize = 64 << 10;
 const AVERAGE_CHUNK_BYTES: usize = 256 << 10;
 
 /// The secret from which a file's chunk boundaries follow.
-pub(super) type ChunkerSeed = [u8; 32];
+pub(super) type ChunkerSeed = gannet_model::SecretKey;
 
 /// FastCDC with a gear table that is drawn from a secret, so that a relay cannot predict the block
 /// sizes of a known file.

@@ -104,25 +104,25 @@ fn build_block(
     );
     let (mut header, mut body, mut links) = (Vec::new(), Vec::new(), Vec::new());
     if is_delta {
-        let (base, base_size) = built[usize::from(reader.read_u8()?) % built.len()];
+        let (base, base_size) = built[usize::from(reader.read_u8()?) % built.len()].clone();
         links.push(Child {
             id: base.root,
             tree_bytes: 0,
         });
-        body.write_raw(&base.key);
+        body.write_raw(&*base.key);
         body.write_varint(base_size);
     } else if level > 0 {
         body.write_raw(&[0; 32]);
     }
     if level > 0 {
         for index in reader.read_bytes("child count", 64)? {
-            let (child, child_size) = built[usize::from(index) % built.len()];
+            let (child, child_size) = built[usize::from(index) % built.len()].clone();
             links.push(Child {
                 id: child.root,
                 tree_bytes: 0,
             });
             body.write_varint(child_size);
-            body.write_raw(&child.key);
+            body.write_raw(&*child.key);
             body.write_raw(&child.digest);
         }
     }
@@ -141,7 +141,7 @@ fn build_block(
     Ok((
         BlockContent {
             root: sealed.block.get_id(),
-            key: *sealed.key,
+            key: (*sealed.key).into(),
             digest,
         },
         size,

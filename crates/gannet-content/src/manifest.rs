@@ -71,7 +71,7 @@ impl Manifest {
         // A reallocation would leave keys in freed memory.
         let capacity = self.seed.len() + self.children.len() * MAX_CHILD_BYTES;
         let mut body = Zeroizing::new(Vec::with_capacity(capacity));
-        body.write_raw(&self.seed);
+        body.write_raw(&*self.seed);
         for child in &self.children {
             write_child(&mut body, child);
         }
@@ -81,7 +81,7 @@ impl Manifest {
     /// Decodes the decrypted payload of `parts`, a manifest over `expected_size` bytes.
     pub fn decode(parts: BlockParts, expected_size: u64) -> Result<Self, BlockDefect> {
         let mut reader = Reader::new(parts.payload);
-        let seed = reader.read_array()?;
+        let seed = reader.read_array()?.into();
         let max_size = match parts.level {
             1 => MAX_CHUNK_BYTES as u64,
             _ => expected_size,

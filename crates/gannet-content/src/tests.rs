@@ -178,12 +178,12 @@ fn wrong_key_size_or_digest_is_rejected() {
             other => panic!("expected InvalidBlock, got {:?}", other.err()),
         };
         let wrong_key = BlockContent {
-            key: [0; 32],
+            key: [0; 32].into(),
             ..content
         };
         assert_eq!(get_defect(wrong_key, length), BlockDefect::Authentication);
         assert!(matches!(
-            get_defect(content, length + 1),
+            get_defect(content.clone(), length + 1),
             BlockDefect::WrongSize { .. }
         ));
         let wrong_digest = BlockContent {

@@ -33,7 +33,7 @@ pub(super) trait ChunkConsumer: Send {
 pub(super) struct BlockStorer<'a> {
     pub sink: &'a dyn BlockSink,
     pub secret: &'a [u8; 32],
-    pub seed: ChunkerSeed,
+    pub seed: &'a ChunkerSeed,
     pub previous: &'a PreviousVersion<'a>,
     /// Replaces every greater padding.
     pub max_padding: Padding,
@@ -147,7 +147,7 @@ impl<'a> TreeBuilder<'a> {
         self.block_count += 1;
         // Boundaries follow content, so an insertion changes one manifest per level.
         let is_boundary = siblings.len() >= MIN_MANIFEST_CHILDREN
-            && blake3::keyed_hash(&self.storer.seed, &digest).as_bytes()[0] == 0;
+            && blake3::keyed_hash(self.storer.seed, &digest).as_bytes()[0] == 0;
         if is_boundary || siblings.len() == MAX_MANIFEST_CHILDREN {
             self.close_manifest(level)?;
         }
@@ -157,7 +157,7 @@ impl<'a> TreeBuilder<'a> {
     fn close_manifest(&mut self, child_level: usize) -> Result<(), ContentError> {
         let manifest = Manifest {
             level: child_level as u8 + 1,
-            seed: self.storer.seed,
+            seed: self.storer.seed.clone(),
             children: std::mem::take(&mut self.levels[child_level]),
         };
         let (links, body) = (manifest.list_links(), manifest.encode_body());

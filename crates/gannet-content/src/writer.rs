@@ -50,7 +50,7 @@ impl<'a> PreviousVersion<'a> {
         size: u64,
     ) -> Result<Self, ContentError> {
         let mut previous = Self {
-            version: Some((source, *content, size)),
+            version: Some((source, content.clone(), size)),
             ..Self::default()
         };
         match previous.read_parents(source, content, size) {
@@ -71,7 +71,7 @@ impl<'a> PreviousVersion<'a> {
         size: u64,
     ) -> Result<(), ContentError> {
         if let Some(root) = Chain::load(source, content, size)?.manifest {
-            self.seed = Some(root.seed);
+            self.seed = Some(root.seed.clone());
             let mut tree = TreeIterator::new(source, root);
             for _ in 0..MAX_REUSABLE_BLOCKS {
                 let Some((_, block)) = tree.read_next()? else {
@@ -91,7 +91,7 @@ impl<'a> ContentWriter<'a> {
         Self {
             sink,
             block_secret: derive_block_secret(secret).into(),
-            chunker_seed: blake3::derive_key("gannet 1 chunker seed", secret),
+            chunker_seed: blake3::derive_key("gannet 1 chunker seed", secret).into(),
             max_padding: Padding::Padded,
         }
     }
@@ -126,7 +126,7 @@ impl<'a> ContentWriter<'a> {
         let excess = window.split_off(MAX_UNCHUNKED_BYTES + 1);
         let input = &mut excess.as_slice().chain(input);
         let storer = self.create_storer(previous);
-        let mut chunker = Chunker::new(&storer.seed);
+        let mut chunker = Chunker::new(storer.seed);
         if let Some((_, layout)) = &previous.base {
             let chunks = layout
                 .iter_intact_chunks()
@@ -195,7 +195,7 @@ impl<'a> ContentWriter<'a> {
         BlockStorer {
             sink: self.sink,
             secret: &self.block_secret,
-            seed: previous.seed.unwrap_or(self.chunker_seed),
+            seed: previous.seed.as_ref().unwrap_or(&self.chunker_seed),
             previous,
             max_padding: self.max_padding,
         }
@@ -210,7 +210,7 @@ impl<'a> ContentWriter<'a> {
         });
         BlockContent {
             root: link.id,
-            key: *key,
+            key: (*key).into(),
             digest,
         }
     }

@@ -8,7 +8,7 @@ use gannet_core::{
     codec::{DecodeError, Reader, Writer},
 };
 
-use crate::{Error, Result, TreePath};
+use crate::{Error, Result, TreePath, keys::SecretKey};
 
 /// The largest content that an operation carries itself, in bytes.
 pub const MAX_INLINE_BYTES: usize = 4096;
@@ -28,18 +28,18 @@ pub enum Content {
 }
 
 /// Names content that is stored in blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct BlockContent {
     /// The root block.
     pub root: BlockId,
     /// The key that decrypts the root block.
-    pub key: [u8; 32],
+    pub key: SecretKey,
     /// The BLAKE3 hash of the whole content.
     pub digest: [u8; 32],
 }
 
 /// Identifies content without holding inline bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ContentRef {
     /// Content inside the operation that wrote it.
     Inline {
@@ -110,7 +110,7 @@ impl Content {
             Self::Inline(bytes) => ContentRef::Inline {
                 hash: blake3::hash(bytes).into(),
             },
-            Self::Blocks(blocks) => ContentRef::Blocks(*blocks),
+            Self::Blocks(blocks) => ContentRef::Blocks(blocks.clone()),
         }
     }
 }

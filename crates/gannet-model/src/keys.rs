@@ -232,13 +232,80 @@ impl EpochKey {
             .ok()?
             .len();
         buffer.truncate(length);
-        Some(buffer.into())
+        Some(share_secret_bytes(buffer))
     }
 }
 
 impl fmt::Debug for EpochKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "EpochKey({:.12})", self.0.id)
+    }
+}
+
+/// A symmetric key or a seed. Its clones share one allocation, so moving one leaves no copy behind.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SecretKey(Arc<Zeroizing<[u8; 32]>>);
+
+impl From<[u8; 32]> for SecretKey {
+    fn from(bytes: [u8; 32]) -> Self {
+        Self(Arc::new(bytes.into()))
+    }
+}
+
+impl TryFrom<Vec<u8>> for SecretKey {
+    type Error = std::array::TryFromSliceError;
+
+    fn try_from(bytes: Vec<u8>) -> std::result::Result<Self, Self::Error> {
+        <[u8; 32]>::try_from(&SecretBytes(bytes).0[..]).map(Self::from)
+    }
+}
+
+impl std::ops::Deref for SecretKey {
+    type Target = [u8; 32];
+
+    fn deref(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
+
+impl AsRef<[u8]> for SecretKey {
+    fn as_ref(&self) -> &[u8] {
+        &self[..]
+    }
+}
+
+impl std::hash::Hash for SecretKey {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        hasher.write(&self[..]);
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretKey")
+    }
+}
+
+/// Returns `bytes`, which may contain keys, as a buffer that is zeroized with its last slice.
+pub fn share_secret_bytes(bytes: Vec<u8>) -> Bytes {
+    Bytes::from_owner(SecretBytes(bytes))
+}
+
+/// Like `Zeroizing<Vec<u8>>`, which writes one byte at a time and is too slow for the pages of an index.
+#[derive(Default)]
+pub struct SecretBytes(pub Vec<u8>);
+
+impl AsRef<[u8]> for SecretBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for SecretBytes {
+    fn drop(&mut self) {
+        self.0.clear();
+        self.0.resize(self.0.capacity(), 0);
+        zeroize::optimization_barrier(&self.0[..]);
     }
 }
 

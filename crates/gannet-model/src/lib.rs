@@ -26,7 +26,7 @@ pub use error::{Error, Result};
 pub use file_set::FileSet;
 pub use history::{LogEntry, LogEvent, MIN_ID_PREFIX_DIGITS, export_history, find_operation};
 pub use keyring::{Keyring, MAX_LABEL_NAME_BYTES};
-pub use keys::{DeviceSecret, EpochKey};
+pub use keys::{DeviceSecret, EpochKey, SecretKey};
 pub use member::{Member, decrypt_repository_name, list_members};
 pub use path::{
     DIRECTORY_MARKER_NAME, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_DEPTH, PathError,

@@ -34,7 +34,7 @@ const IO_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 struct ControlFile {
     port: u16,
-    secret: [u8; 32],
+    secret: zeroize::Zeroizing<[u8; 32]>,
 }
 
 /// Sends `request` to the relay that runs on `data_directory`, and waits for its answer.
@@ -71,9 +71,9 @@ pub(crate) async fn start_control(
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let mut control = ControlFile {
         port: listener.local_addr()?.port(),
-        secret: [0; 32],
+        secret: Default::default(),
     };
-    getrandom::fill(&mut control.secret).map_err(|error| io::Error::other(error.to_string()))?;
+    getrandom::fill(&mut *control.secret).map_err(|error| io::Error::other(error.to_string()))?;
     replace_file(
         &directory.join(CONTROL_FILE_NAME),
         &serde_json::to_vec(&control)?,

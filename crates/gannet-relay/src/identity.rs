@@ -10,6 +10,7 @@ use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use gannet_core::{RepositoryId, Ticket};
 use gannet_transport::{Identity, url::Token};
 use serde::Deserialize;
+use zeroize::Zeroizing;
 
 use crate::RelayError;
 
@@ -20,18 +21,18 @@ const MAX_FILE_BYTES: u64 = 4096;
 pub struct RelayIdentity {
     transport: Identity,
     token: Token,
-    ticket_key: [u8; 32],
+    ticket_key: Zeroizing<[u8; 32]>,
 }
 
 #[derive(Deserialize)]
 struct IdentityFile {
     format_version: u32,
     #[serde(default)]
-    transport_seed: String,
+    transport_seed: Zeroizing<String>,
     #[serde(default)]
-    token: String,
+    token: Zeroizing<String>,
     #[serde(default)]
-    ticket_key: String,
+    ticket_key: Zeroizing<String>,
 }
 
 impl RelayIdentity {
@@ -80,22 +81,25 @@ impl RelayIdentity {
             ));
         }
         Ok(Self {
-            transport: Identity::from_seed(&parse_key("transport_seed", &file.transport_seed)?),
+            transport: Identity::from_seed(&*parse_key("transport_seed", &file.transport_seed)?),
             token: file.token.parse().map_err(|error| format!("{error}"))?,
             ticket_key: parse_key("ticket_key", &file.ticket_key)?,
         })
     }
 }
 
-fn parse_key(field: &str, text: &str) -> Result<[u8; 32], String> {
-    let bytes = HEXLOWER_PERMISSIVE.decode(text.as_bytes()).ok();
-    bytes
-        .and_then(|bytes| bytes.try_into().ok())
-        .ok_or_else(|| format!("{field} is not 64 hexadecimal digits"))
+fn parse_key(field: &str, text: &str) -> Result<Zeroizing<[u8; 32]>, String> {
+    let bytes = Zeroizing::new(
+        HEXLOWER_PERMISSIVE
+            .decode(text.as_bytes())
+            .unwrap_or_default(),
+    );
+    (bytes[..].try_into().map(Zeroizing::new))
+        .map_err(|_| format!("{field} is not 64 hexadecimal digits"))
 }
 
-fn read_file(path: &Path) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
+fn read_file(path: &Path) -> io::Result<Zeroizing<Vec<u8>>> {
+    let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_FILE_BYTES as usize));
     File::open(path)?
         .take(MAX_FILE_BYTES)
         .read_to_end(&mut bytes)?;
@@ -117,9 +121,9 @@ fn create_file(path: &Path) -> io::Result<()> {
          transport_seed = \"{}\"\n\
          token = \"{}\"\n\
          ticket_key = \"{}\"\n",
-        generate_hex::<32>()?,
-        generate_hex::<16>()?,
-        generate_hex::<32>()?,
+        *generate_hex::<32>()?,
+        *generate_hex::<16>()?,
+        *generate_hex::<32>()?,
     )?;
     file.as_file().sync_all()?;
     match file.persist_noclobber(&path) {
@@ -128,10 +132,10 @@ fn create_file(path: &Path) -> io::Result<()> {
     }
 }
 
-fn generate_hex<const N: usize>() -> io::Result<String> {
-    let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).map_err(io::Error::other)?;
-    Ok(HEXLOWER.encode(&bytes))
+fn generate_hex<const N: usize>() -> io::Result<Zeroizing<String>> {
+    let mut bytes = Zeroizing::new([0; N]);
+    getrandom::fill(&mut *bytes).map_err(io::Error::other)?;
+    Ok(HEXLOWER.encode(&*bytes).into())
 }
 
 #[cfg(test)]

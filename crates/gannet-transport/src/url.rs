@@ -38,6 +38,12 @@ pub struct RemoteUrl {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Token(String);
 
+impl Drop for Token {
+    fn drop(&mut self) {
+        zeroize::Zeroize::zeroize(&mut self.0);
+    }
+}
+
 /// Why a URL was rejected. No variant holds query text, because a mistyped query can put the token anywhere in it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UrlError {

@@ -293,9 +293,13 @@ impl Locked<'_> {
         });
         fail_whole_sets(&mut jobs, &mut failures);
         let mut steps = Vec::new();
-        for (slot, (&(task, old), staged)) in jobs.iter().zip(stager.stage_all(&jobs)?).enumerate()
+        for (slot, (&(task, ref old), staged)) in
+            jobs.iter().zip(stager.stage_all(&jobs)?).enumerate()
         {
-            match staged.map(|new| self.installer.create_step(&task.path, slot, old, new)) {
+            match staged.map(|new| {
+                self.installer
+                    .create_step(&task.path, slot, old.clone(), new)
+            }) {
                 Ok(mut step) => {
                     step.unread_base = (task.record.as_ref().zip(step.new.as_ref()))
                         .map(|(old, new)| (&old.base.versions, new.earlier_bases.iter().next()))
@@ -369,7 +373,7 @@ impl Stager<'_> {
         let contents = contents.collect::<Result<Vec<_>>>()?;
         let stage = |slot: usize| match (&jobs[slot].0.entry, &contents[slot]) {
             (Some(entry), content) => {
-                let (task, old) = jobs[slot];
+                let (task, old) = jobs[slot].clone();
                 let earlier_bases = self.locked.workdir.derive_earlier_bases(task)?;
                 let staged = self.stage(slot, entry, content.as_ref(), old)?;
                 Ok(staged.map(|record| {
@@ -444,7 +448,7 @@ impl Stager<'_> {
             .inherit_attributes(&entry.path, &file, entry.executable)
             .map_err(ContentError::Output)?;
         let mut output = StagedOutput::new(&file, self.progress);
-        let database = old.and_then(|(_, database)| database);
+        let database = old.clone().and_then(|(_, database)| database);
         match content {
             None => (workdir.stage_view(entry, database, name, &mut output))
                 .map_err(ContentError::Output)?,

@@ -375,7 +375,7 @@ impl Committer<'_> {
                 }
                 let content = match file.content {
                     Content::Inline(_) => ContentRef::Inline { hash: digest },
-                    Content::Blocks(content) => ContentRef::Blocks(content),
+                    Content::Blocks(ref content) => ContentRef::Blocks(content.clone()),
                 };
                 let base = (candidate.record.as_ref()).map(|record| match &stale_base {
                     Some(stale_base) => stale_base.to_base(&record.base),

@@ -172,7 +172,7 @@ impl Workdir {
     /// Returns `record` as that of `entry`, which has the same content, perhaps under another root.
     /// The record keeps its root while the file is a custodian's last copy of that root.
     pub(super) fn rebase_record(&self, record: Record, entry: &FileEntry) -> Result<Record> {
-        let (repository, mut content) = (&self.repository, entry.content);
+        let (repository, mut content) = (&self.repository, entry.content.clone());
         if let Some(root) = record.content.get_root()
             && record.content != entry.content
             && !repository.is_content_complete(&record.content)?

@@ -355,7 +355,12 @@ impl Examiner<'_> {
             .get_writer()
             .write_blocks(&mut input, &previous)?;
         Ok((
-            self.describe_change(Content::Blocks(content), content.digest, stat, candidate),
+            self.describe_change(
+                Content::Blocks(content.clone()),
+                content.digest,
+                stat,
+                candidate,
+            ),
             content.digest,
         ))
     }
@@ -426,7 +431,7 @@ impl Examiner<'_> {
                 if self
                     .workdir
                     .repository
-                    .is_content_complete(&ContentRef::Blocks(content))? =>
+                    .is_content_complete(&ContentRef::Blocks(content.clone()))? =>
             {
                 Ok(Some(content))
             }
@@ -454,7 +459,7 @@ impl Examiner<'_> {
         let base = (candidate.record.as_ref()).map(|record| {
             repository.manage_files().select_delta_base(
                 &record.base,
-                record.content,
+                record.content.clone(),
                 record.stat.size,
             )
         });

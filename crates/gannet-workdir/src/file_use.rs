@@ -53,7 +53,8 @@ impl Workdir {
                 && let Ok(file) = self.open_guarded(directory, &task.path)
                 && get_file_use(&file) != FileUse::Closed
             {
-                let digests = [record.content, entry.content].map(|content| *content.get_digest());
+                let digests = [record.content.clone(), entry.content.clone()]
+                    .map(|content| *content.get_digest());
                 let repository = &self.repository;
                 if self.deferred_updates.contains(&task.path, digests)
                     || !(repository.load_version_graph(&repository.get_tree()?, &record.base)?)

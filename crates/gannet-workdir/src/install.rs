@@ -16,7 +16,7 @@ pub(super) mod recovery;
 
 use std::{fs::File, io, path::PathBuf};
 
-use gannet_core::{OperationId, codec::Writer};
+use gannet_core::OperationId;
 use gannet_local::tree::format_conflict_path;
 use gannet_model::{FileSet, STATE_DIRECTORY_NAME, TreePath, VersionRef};
 use gannet_platform::{FileUse, get_file_use};
@@ -132,10 +132,10 @@ impl<'a> Installer<'a> {
         Step {
             path: path.clone(),
             slot,
-            old: old.map(|(file, _)| file),
+            old: old.as_ref().map(|(file, _)| *file),
             new,
             unread_base: None,
-            database: old.and_then(|(_, database)| database),
+            database: old.clone().and_then(|(_, database)| database),
             is_in_place: self.is_copied_in_place(&slot.to_string(), old),
         }
     }
@@ -172,9 +172,10 @@ impl<'a> Installer<'a> {
         }
         .map_err(self.workdir.describe_io("sync the new files of"))?;
         reach_fault_point()?;
-        let mut journal = Vec::new();
-        journal.write_list(&steps, recovery::encode_step);
-        state.set_variable(Variable::InstallJournal, Some(journal))?;
+        state.set_variable(
+            Variable::InstallJournal,
+            Some(recovery::encode_steps(&steps)),
+        )?;
         state.sync()?;
         reach_fault_point()?;
 

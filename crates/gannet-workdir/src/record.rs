@@ -48,7 +48,7 @@ impl Record {
     pub fn new(entry: &FileEntry, stat: FileStat) -> Self {
         Self {
             base: entry.base.clone(),
-            content: entry.content,
+            content: entry.content.clone(),
             executable: entry.executable,
             stat: FileStat {
                 size: entry.size,
@@ -99,7 +99,7 @@ impl Record {
         };
         output.write_option(blocks, |output, blocks| {
             output.write_raw(&blocks.root.0);
-            output.write_raw(&blocks.key);
+            output.write_raw(&*blocks.key);
         });
         self.base.encode(output);
         if let Some(fields) = &self.database {
@@ -117,7 +117,7 @@ impl Record {
         let blocks = reader.read_option("block flag", |reader| {
             Ok(BlockContent {
                 root: BlockId(reader.read_array()?),
-                key: reader.read_array()?,
+                key: reader.read_array()?.into(),
                 digest,
             })
         })?;

@@ -50,7 +50,7 @@ struct RefillState {
 impl WorkingFile {
     /// Returns `None` if the content of `record` is inline.
     pub fn new(path: &TreePath, record: &Record) -> Option<Self> {
-        let ContentRef::Blocks(content) = record.content else {
+        let ContentRef::Blocks(content) = record.content.clone() else {
             return None;
         };
         Some(Self {
@@ -139,7 +139,7 @@ impl FileManager<'_> {
     ) -> Result<Vec<WorkingFile>> {
         let contents: Vec<_> = files
             .iter()
-            .map(|file| ContentRef::Blocks(file.content))
+            .map(|file| ContentRef::Blocks(file.content.clone()))
             .collect();
         let mut is_complete = self.repository.check_contents(&contents)?.into_iter();
         files.retain(|_| is_complete.next() == Some(false));

@@ -31,7 +31,7 @@ impl RenameSources {
             .map(|(path, record)| Source {
                 size: record.stat.size,
                 path: path.clone(),
-                content: record.content,
+                content: record.content.clone(),
                 window_hashes: OnceLock::new(),
             })
             .collect();

@@ -84,7 +84,7 @@ impl Workdir {
                 EarlierBases::default().with_replaced(&Vec::from_iter(parents.copied()), false);
         }
         let mut bases = vec![Some(BaseContent {
-            content: record.content,
+            content: record.content.clone(),
             size: record.stat.size,
             entry: match record.content {
                 ContentRef::Inline { .. } => find_entry(&record.base.versions)?,
@@ -93,7 +93,7 @@ impl Workdir {
         })];
         for versions in earlier_bases.iter() {
             bases.push(find_entry(versions)?.map(|entry| BaseContent {
-                content: entry.content,
+                content: entry.content.clone(),
                 size: entry.size,
                 entry: Some(entry),
             }));

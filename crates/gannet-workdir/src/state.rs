@@ -9,6 +9,7 @@ use gannet_core::{
     codec::{DecodeError, Reader},
 };
 use gannet_local::{CONFLICT_MARKER, TreeCursor};
+use gannet_model::keys::{SecretBytes, share_secret_bytes};
 use gannet_model::{Base, BlockContent, ContentRef, TreePath};
 use gannet_sqlite::{Database, Migration, Schema};
 use gannet_store::StoreError;
@@ -286,7 +287,7 @@ impl State {
             let content = query.query_row((size as i64, digest), |row| {
                 let content = BlockContent {
                     root: BlockId(row.get(0)?),
-                    key: row.get(1)?,
+                    key: row.get::<_, [u8; 32]>(1)?.into(),
                     digest: *digest,
                 };
                 // A damaged row only costs encrypting the content again.
@@ -360,10 +361,11 @@ impl State {
     }
 
     pub fn set_variable(&self, variable: Variable, value: Option<Vec<u8>>) -> Result<()> {
-        self.apply(&StateUpdate {
-            variables: vec![(variable, value)],
-            ..StateUpdate::default()
-        })
+        let mut update = StateUpdate::default();
+        update.variables.push((variable, value));
+        let result = self.apply(&update);
+        drop(update.variables[0].1.take().map(SecretBytes));
+        result
     }
 
     /// Makes every applied update durable.
@@ -406,7 +408,7 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
         "REPLACE INTO removed_files SELECT path, record FROM files WHERE path = ?",
     )?;
     let mut remember = connection.prepare_cached("REPLACE INTO contents VALUES (?, ?, ?, ?, ?)")?;
-    let mut bytes = Vec::new();
+    let bytes = &mut SecretBytes(Vec::with_capacity(2 * gannet_model::MAX_PATH_BYTES)).0;
     for (path, record) in &update.records {
         match record {
             Some(record) => {
@@ -415,14 +417,14 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
                         record.stat.size as i64,
                         content.digest,
                         content.root.0,
-                        content.key,
+                        &*content.key,
                         compute_content_checksum(content),
                     ))?;
                 }
                 bytes.clear();
-                record.encode(&mut bytes);
-                bytes.extend(compute_checksum(path.as_bytes(), &bytes));
-                replace.execute((path.as_str(), &bytes))?
+                record.encode(bytes);
+                bytes.extend(compute_checksum(path.as_bytes(), bytes));
+                replace.execute((path.as_str(), &*bytes))?
             }
             None => {
                 archive.execute([path.as_str()])?;
@@ -472,7 +474,7 @@ fn get_columns<'a>(row: &'a Row) -> rusqlite::Result<(&'a str, &'a [u8])> {
 fn decode_record(path: &str, bytes: Vec<u8>) -> Result<Record> {
     match bytes.split_last_chunk() {
         Some((record, checksum)) if *checksum == compute_checksum(path.as_bytes(), record) => {
-            Record::decode(&mut Reader::new(bytes)).map_err(describe_damage)
+            Record::decode(&mut Reader::new(share_secret_bytes(bytes))).map_err(describe_damage)
         }
         _ => Err(describe_damage(format_args!(
             "the record of {path:?} fails its checksum"
@@ -492,7 +494,7 @@ fn compute_checksum(key: &[u8], value: &[u8]) -> Checksum {
 fn compute_content_checksum(content: &BlockContent) -> Checksum {
     compute_checksum(
         &content.digest,
-        [content.root.0, content.key].as_flattened(),
+        [content.root.0, *content.key].as_flattened(),
     )
 }
 

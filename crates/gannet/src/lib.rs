@@ -63,10 +63,10 @@ pub use gannet_model::{
     MAX_INLINE_BYTES, MAX_LABEL_NAME_BYTES, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES,
     MAX_PATH_DEPTH, MAX_PAYLOAD_BYTES, MAX_SHARED_SEALS_PER_COMMIT, MAX_SUPERSEDED_VERSIONS,
     MIN_ID_PREFIX_DIGITS, Member, PathError, PathViolation, Payload, PayloadError, RemovalOptions,
-    RemovalPlan, STATE_DIRECTORY_NAME, Transaction, TreePath, VersionRef, WrittenOperation, author,
-    change, custody, decrypt_repository_name, derive_changes, export_history, find_operation,
-    history, is_directory_marker, keyring, keys, kinds, list_members, list_removal_targets, member,
-    path, payload, release as release_rules,
+    RemovalPlan, STATE_DIRECTORY_NAME, SecretKey, Transaction, TreePath, VersionRef,
+    WrittenOperation, author, change, custody, decrypt_repository_name, derive_changes,
+    export_history, find_operation, history, is_directory_marker, keyring, keys, kinds,
+    list_members, list_removal_targets, member, path, payload, release as release_rules,
 };
 pub use gannet_store::{StoreError, filesystem::LockedFile, format_causes};
 pub use gannet_transport::url::RemoteUrl;

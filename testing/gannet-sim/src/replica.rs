@@ -283,7 +283,11 @@ impl<F: Fn(&TreePath) -> Option<HeldFile>> BaseSource for Bases<'_, F> {
 pub(crate) fn describe_file(root: BlockId, digest: [u8; 32], size: u64) -> FileData {
     let key = [0; 32];
     FileData {
-        content: Content::Blocks(BlockContent { root, key, digest }),
+        content: Content::Blocks(BlockContent {
+            root,
+            key: key.into(),
+            digest,
+        }),
         size,
         ..FileData::new_inline("", 0)
     }

@@ -55,7 +55,7 @@ pub fn add_block_repository(
             });
             let content = Content::Blocks(BlockContent {
                 root,
-                key: [0; 32],
+                key: [0; 32].into(),
                 digest: root.0,
             });
             changes.push(Change {

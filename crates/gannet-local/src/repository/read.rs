@@ -119,7 +119,7 @@ impl LocalRepository {
     /// Returns the content of `entry`, which must come from a tree of this repository on this device
     /// and must not be a merged view.
     pub fn read_version_content(&self, entry: &FileEntry) -> Result<Content> {
-        let expected = match entry.content {
+        let expected = match entry.content.clone() {
             ContentRef::Blocks(blocks) => return Ok(Content::Blocks(blocks)),
             inline => inline,
         };

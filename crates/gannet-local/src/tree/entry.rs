@@ -97,7 +97,7 @@ impl FileEntry {
             size: highest.size,
             mtime_ns: highest.mtime_ns,
             executable: highest.executable,
-            content: highest.content,
+            content: highest.content.clone(),
             position: highest.position,
         }
     }
@@ -107,7 +107,7 @@ impl PartialEq for FileEntry {
     fn eq(&self, other: &Self) -> bool {
         let get_fields = |entry: &Self| {
             let metadata = (entry.size, entry.mtime_ns, entry.executable);
-            (entry.version, entry.content, metadata)
+            (entry.version, entry.content.clone(), metadata)
         };
         self.path == other.path && self.base == other.base && get_fields(self) == get_fields(other)
     }

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use gannet_core::codec::Reader;
+use gannet_model::keys::share_secret_bytes;
 use gannet_model::{ContentRef, TreePath, is_directory_marker};
 use gannet_store::StoreError;
 use xxhash_rust::xxh3::xxh3_64;
@@ -155,7 +156,7 @@ pub(super) fn remove_checksum(mut data: Vec<u8>) -> Result<Bytes> {
     match data.split_last_chunk::<CHECKSUM_BYTES>() {
         Some((content, checksum)) if xxh3_64(content).to_le_bytes() == *checksum => {
             data.truncate(content.len());
-            Ok(data.into())
+            Ok(share_secret_bytes(data))
         }
         _ => Err(report_damage("a checksum does not match").into()),
     }

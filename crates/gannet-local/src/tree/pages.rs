@@ -5,6 +5,7 @@
 use std::mem;
 
 use gannet_core::codec::{DecodeError, Reader};
+use gannet_model::keys::SecretBytes;
 use gannet_model::{TreePath, VersionRef};
 use gannet_sqlite::Schema;
 use rusqlite::{Connection, OptionalExtension, params};
@@ -324,7 +325,7 @@ impl Page {
 struct PageWriter<'a> {
     connection: &'a Connection,
     /// The unwritten entries, greatest path first.
-    data: Vec<u8>,
+    data: SecretBytes,
     /// The end of each entry in `data`.
     ends: Vec<usize>,
 }
@@ -333,7 +334,7 @@ impl<'a> PageWriter<'a> {
     fn new(connection: &'a Connection) -> Self {
         Self {
             connection,
-            data: Vec::with_capacity(3 * MAX_PAGE_BYTES),
+            data: SecretBytes(Vec::with_capacity(3 * MAX_PAGE_BYTES)),
             ends: Vec::with_capacity(256),
         }
     }
@@ -345,8 +346,8 @@ impl<'a> PageWriter<'a> {
     }
 
     fn push(&mut self, write_entry: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
-        write_entry(&mut self.data);
-        self.ends.push(self.data.len());
+        write_entry(&mut self.data.0);
+        self.ends.push(self.data.0.len());
         self.write_pages_until(2 * MAX_PAGE_BYTES)
     }
 
@@ -358,8 +359,8 @@ impl<'a> PageWriter<'a> {
 
     /// Writes pages until at most `remaining_bytes`, or one entry, remain. The last two share their bytes evenly.
     fn write_pages_until(&mut self, remaining_bytes: usize) -> Result<()> {
-        while self.data.len() > remaining_bytes && self.ends.len() > 1 {
-            let page_bytes = MAX_PAGE_BYTES.min(self.data.len() / 2);
+        while self.data.0.len() > remaining_bytes && self.ends.len() > 1 {
+            let page_bytes = MAX_PAGE_BYTES.min(self.data.0.len() / 2);
             let count = self.ends.partition_point(|end| *end <= page_bytes);
             self.write_page(count.max(1), None)?;
         }
@@ -370,7 +371,7 @@ impl<'a> PageWriter<'a> {
     fn write_page(&mut self, count: usize, first_path: Option<&str>) -> Result<()> {
         let length = self.ends[count - 1];
         let get_entry = |index: usize| {
-            Entry(&self.data[index.checked_sub(1).map_or(0, |i| self.ends[i])..self.ends[index]])
+            Entry(&self.data.0[index.checked_sub(1).map_or(0, |i| self.ends[i])..self.ends[index]])
         };
         let (mut data, mut changed_position, mut flags) = (Vec::with_capacity(length + 8), 0, 0);
         for entry in (0..count).rev().map(get_entry) {
@@ -388,9 +389,9 @@ impl<'a> PageWriter<'a> {
             first_path,
             changed_position as i64,
             flags,
-            append_checksum(data)
+            SecretBytes(append_checksum(data)).0
         ])?;
-        self.data.drain(..length);
+        self.data.0.drain(..length);
         self.ends.drain(..count);
         self.ends.iter_mut().for_each(|end| *end -= length);
         Ok(())

@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use gannet_model::keys::{SecretBytes, share_secret_bytes};
 use gannet_platform::FileExt;
 use gannet_store::filesystem::create_directory;
 
@@ -72,11 +73,14 @@ impl Runs {
     pub fn push_run(&mut self, mut states: Vec<(&str, &PathState)>) {
         // The stable sort takes advantage of paths that arrived in order.
         states.sort_by_key(|(path, _)| *path);
-        let (mut chunks, mut data) = (Vec::new(), Vec::new());
+        let (mut chunks, data) = (
+            Vec::new(),
+            &mut SecretBytes(Vec::with_capacity(2 * CHUNK_BYTES)).0,
+        );
         while let Some((path, state)) = states.pop() {
-            Entry::encode(path, state, &mut data);
+            Entry::encode(path, state, data);
             if data.len() >= CHUNK_BYTES || states.is_empty() {
-                chunks.push(self.store_chunk(&mut data));
+                chunks.push(self.store_chunk(data));
                 data.clear();
             }
         }
@@ -104,7 +108,7 @@ impl Runs {
             }
         }
         self.memory_bytes += length;
-        Chunk::Memory(Bytes::copy_from_slice(&data[..length]))
+        Chunk::Memory(share_secret_bytes(data[..length].to_vec()))
     }
 
     fn spill_chunk(&mut self, data: &[u8]) -> io::Result<Chunk> {

@@ -91,7 +91,7 @@ impl Version {
             ContentRef::Blocks(blocks) => {
                 output.write_u8(flags | FLAG_BLOCKS);
                 output.write_raw(&blocks.root.0);
-                output.write_raw(&blocks.key);
+                output.write_raw(&*blocks.key);
                 output.write_raw(&blocks.digest);
             }
         }
@@ -109,7 +109,7 @@ impl Version {
             0 => ContentRef::Inline { hash },
             _ => ContentRef::Blocks(BlockContent {
                 root: BlockId(hash),
-                key: reader.read_array()?,
+                key: reader.read_array()?.into(),
                 digest: reader.read_array()?,
             }),
         };

@@ -12,9 +12,13 @@ use gannet_core::{
 };
 
 use super::{
-    Context, FORMAT_BATCH, MAX_PAYLOAD_BYTES, Payload, PayloadError, Streams, UnknownKind,
+    Context, FORMAT_BATCH, MAX_PAYLOAD_BYTES, Payload, PayloadError, Streams, TAG_BYTES,
+    UnknownKind,
 };
-use crate::VersionRef;
+use crate::{
+    VersionRef,
+    keys::{SecretBytes, share_secret_bytes},
+};
 
 /// The most operations in one batch.
 pub const MAX_BATCH_OPERATIONS: usize = 64;
@@ -42,7 +46,9 @@ impl Batch {
         let mut lengths = Vec::new();
         let mut streams = Streams {
             fields: Vec::new(),
-            data: Some(Vec::new()),
+            data: Some(Vec::with_capacity(
+                payloads.iter().map(Payload::count_bytes).sum(),
+            )),
         };
         lengths.write_list(payloads, |lengths, payload| {
             let (field_start, data_start) = (streams.fields.len(), streams.get_data().len());
@@ -52,11 +58,19 @@ impl Batch {
             lengths.write_varint((streams.get_data().len() - data_start) as u64);
         });
         lengths.append(&mut streams.fields);
-        let mut plaintext = vec![FORMAT_BATCH];
-        for stream in [&lengths, streams.get_data()] {
-            let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(stream));
-            plaintext.write_bytes(&frame.expect("the output has room for any frame"));
-        }
+        let frames = [lengths, streams.data.unwrap_or_default()]
+            .map(SecretBytes)
+            .map(|stream| {
+                let frame = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&stream.0));
+                SecretBytes(frame.expect("the output has room for any frame"))
+            });
+        // The format and two lengths precede the frames. Growing would leave a copy of them.
+        let max_length = 11 + frames[0].0.len() + frames[1].0.len();
+        let mut plaintext = Vec::with_capacity(get_padded_length(max_length) + TAG_BYTES);
+        plaintext.push(FORMAT_BATCH);
+        frames
+            .iter()
+            .for_each(|frame| plaintext.write_bytes(&frame.0));
         // An exact compressed size would let a relay confirm a guess at the content.
         plaintext.resize(get_padded_length(plaintext.len()), 0);
         plaintext
@@ -125,7 +139,7 @@ pub fn find_batch_start(bodies: &[Body]) -> Option<usize> {
     candidates.find_map(|(index, body)| (!is_continuation(body)).then_some(index))
 }
 
-pub(super) fn decompress_frame(frame: &[u8]) -> Result<Vec<u8>, PayloadError> {
+pub(super) fn decompress_frame(frame: &[u8]) -> Result<Bytes, PayloadError> {
     let stated_length = zstd::zstd_safe::get_frame_content_size(frame)
         .ok()
         .flatten();
@@ -136,6 +150,7 @@ pub(super) fn decompress_frame(frame: &[u8]) -> Result<Vec<u8>, PayloadError> {
         DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, capacity));
     (output
         .ok()
+        .map(share_secret_bytes)
         .filter(|output| output.len() <= MAX_PAYLOAD_BYTES))
     .ok_or(PayloadError::Decompression)
 }

@@ -13,6 +13,7 @@ pub use self::batch::{Batch, MAX_BATCH_OPERATIONS, find_batch_start, is_continua
 use crate::{
     BlockContent, Change, Content, FileData, MAX_INLINE_BYTES, MAX_PATH_BYTES,
     MAX_SUPERSEDED_VERSIONS, PathError, TreePath, VersionRef,
+    keys::SecretBytes,
     kinds::{LINEAGE, RECORD_KINDS, UnknownKind},
 };
 
@@ -86,15 +87,22 @@ impl Payload {
     pub fn encode(&self) -> (Vec<u8>, Vec<BlockId>) {
         let roots = self.list_roots();
         let context = Context::new(&roots, self.time_s);
-        let mut counter = Streams::new(ByteCounter(1 + TAG_BYTES));
-        context.write_payload(&mut counter, self);
-        let mut output = Streams::new(Vec::with_capacity(counter.fields.0));
+        let mut output = Streams::new(Vec::with_capacity(1 + self.count_bytes() + TAG_BYTES));
         output.fields.write_u8(FORMAT_RAW);
         context.write_payload(&mut output, self);
         let compressed = (output.fields.len() >= MIN_COMPRESSED_BYTES)
-            .then(|| Batch::encode(std::slice::from_ref(self)))
-            .filter(|compressed| compressed.len() < output.fields.len());
-        (compressed.unwrap_or(output.fields), roots)
+            .then(|| SecretBytes(Batch::encode(std::slice::from_ref(self))))
+            .filter(|compressed| compressed.0.len() < output.fields.len());
+        let mut plaintext = compressed.unwrap_or(SecretBytes(output.fields));
+        (std::mem::take(&mut plaintext.0), roots)
+    }
+
+    /// Returns an upper bound on the length of the uncompressed encoding.
+    fn count_bytes(&self) -> usize {
+        // The index of a root has at most one more byte.
+        let mut counter = Streams::new(ByteCounter(self.changes.len()));
+        Context::new(&[], self.time_s).write_payload(&mut counter, self);
+        counter.fields.0
     }
 
     /// Returns the root blocks that the changes refer to, in ascending order.
@@ -124,7 +132,7 @@ impl Payload {
     pub fn decode(plaintext: Bytes, roots: &[BlockId]) -> Result<Self, PayloadError> {
         let fields = match Reader::new(plaintext.clone()).read_u8()? {
             FORMAT_RAW => plaintext.slice(1..),
-            FORMAT_ZSTD => decompress_frame(&plaintext[1..])?.into(),
+            FORMAT_ZSTD => decompress_frame(&plaintext[1..])?,
             FORMAT_BATCH => {
                 return Batch::decode(plaintext)?.read_payload(0, roots, VersionRef::for_unwritten);
             }
@@ -296,7 +304,7 @@ impl<'a> Context<'a> {
             }
             Content::Blocks(blocks) => {
                 output.fields.write_u8(KIND_BLOCKS | flags);
-                output.get_data().write_raw(&blocks.key);
+                output.get_data().write_raw(&*blocks.key);
                 output.get_data().write_raw(&blocks.digest);
                 output
                     .fields
@@ -358,7 +366,14 @@ impl<'a> Context<'a> {
                 .and_then(|index| self.roots.get(index));
             let root = *root.ok_or(invalid("root index", index))?;
             let size = input.fields.read_bounded("file size", i64::MAX as u64)?;
-            (size, Content::Blocks(BlockContent { root, key, digest }))
+            (
+                size,
+                Content::Blocks(BlockContent {
+                    root,
+                    key: key.into(),
+                    digest,
+                }),
+            )
         };
         let mtime_s = input.fields.read_signed()?.wrapping_add(self.time_s);
         let nanoseconds = input
@@ -376,7 +391,7 @@ impl<'a> Context<'a> {
 }
 
 fn get_root(change: &Change) -> Option<BlockId> {
-    match change.file.as_ref()?.content {
+    match change.file.as_ref()?.content.clone() {
         Content::Inline(_) => None,
         Content::Blocks(blocks) => Some(blocks.root),
     }
@@ -394,7 +409,14 @@ mod tests {
         let blocks = (0..4u8, any::<[[u8; 32]; 2]>(), 0..1u64 << 62).prop_map(
             |(root, [key, digest], size)| {
                 let root = BlockId([root; 32]);
-                (size, Content::Blocks(BlockContent { root, key, digest }))
+                (
+                    size,
+                    Content::Blocks(BlockContent {
+                        root,
+                        key: key.into(),
+                        digest,
+                    }),
+                )
             },
         );
         let mtime = prop_oneof![any::<i64>(), Just(i64::MIN), Just(i64::MAX)];

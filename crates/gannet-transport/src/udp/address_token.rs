@@ -18,14 +18,14 @@ pub(crate) struct AnswerPermit {
 }
 
 pub(super) struct TokenIssuer {
-    key: [u8; 32],
+    key: zeroize::Zeroizing<[u8; 32]>,
     start_time: Instant,
 }
 
 impl TokenIssuer {
     pub fn new() -> Self {
-        let mut key = [0; 32];
-        getrandom::fill(&mut key).expect("the operating system provides random bytes");
+        let mut key = zeroize::Zeroizing::new([0; 32]);
+        getrandom::fill(&mut *key).expect("the operating system provides random bytes");
         Self {
             key,
             start_time: Instant::now(),

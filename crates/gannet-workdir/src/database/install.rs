@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// A database that a checkout replaces or removes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ReplacedDatabase {
     /// The fields of the version that it must still have.
     pub(super) fields: Option<VolatileFields>,
@@ -74,7 +74,7 @@ impl Database<'_> {
             fields: self.workdir.find_volatile_fields(record),
             writable_page_bytes: header.map(|header| header.get_page_bytes()),
             patchable_version: (is_writable && self.can_patch())
-                .then_some((record.content, stat.size)),
+                .then_some((record.content.clone(), stat.size)),
             has_auto_vacuum: header.is_some_and(|header| header.has_auto_vacuum()),
         };
         let fingerprint = record.get_fingerprint();

@@ -278,7 +278,7 @@ impl Workdir {
 
     /// Returns the fields of the version of `record`. Not every way of making a record stores them.
     pub(super) fn find_volatile_fields(&self, record: &Record) -> Option<VolatileFields> {
-        match (record.database, record.content) {
+        match (record.database, record.content.clone()) {
             (None, ContentRef::Blocks(content)) => {
                 self.read_volatile_fields(&Content::Blocks(content), record.stat.size)
             }

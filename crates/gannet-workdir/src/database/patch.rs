@@ -43,8 +43,9 @@ impl Workdir {
         slot: &str,
         output: &mut impl Write,
     ) -> Result<(), ContentError> {
-        if let Some(changes) =
-            replaced.and_then(|replaced| find_changes(blocks, &replaced, content, entry.size))
+        if let Some(changes) = replaced
+            .as_ref()
+            .and_then(|replaced| find_changes(blocks, replaced, content, entry.size))
         {
             changes.read_pages(blocks, |_, page| {
                 output.write_all(page).map_err(ContentError::Output)
@@ -218,7 +219,8 @@ impl Database<'_> {
 impl ReplacedDatabase {
     /// Returns the page size and the most bytes of a patch, if one can extend the database to `size` bytes.
     fn get_patch_limits(&self, size: u64) -> Option<(u64, u64)> {
-        let ((_, old_size), page_bytes) = (self.patchable_version?, self.writable_page_bytes?);
+        let ((_, old_size), page_bytes) =
+            (self.patchable_version.clone()?, self.writable_page_bytes?);
         (size >= old_size && size.is_multiple_of(page_bytes))
             .then_some((page_bytes, MAX_PAGE_MEMORY_BYTES.min(size / 2)))
     }
@@ -239,7 +241,7 @@ fn find_changes(
     new: &BlockContent,
     size: u64,
 ) -> Option<ChangedPages> {
-    let (ContentRef::Blocks(old), old_size) = replaced.patchable_version? else {
+    let (ContentRef::Blocks(old), old_size) = replaced.patchable_version.clone()? else {
         return None;
     };
     let (page_bytes, max_bytes) = replaced.get_patch_limits(size)?;

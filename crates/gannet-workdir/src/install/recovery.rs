@@ -4,6 +4,7 @@ use std::io;
 
 use gannet_core::codec::{DecodeError, Reader, Writer};
 use gannet_model::{FileSet, TreePath};
+use gannet_model::{MAX_PATH_BYTES, keys::SecretBytes};
 
 use super::{FileIdentity, Installer, Step, StepOutcome, invalidate_stat, is_caused_by_edit};
 use crate::{
@@ -160,7 +161,20 @@ impl Installer<'_> {
     }
 }
 
-pub(super) fn encode_step(output: &mut Vec<u8>, step: &Step) {
+/// The records contain keys, so the result is allocated once and leaves no copy behind.
+pub(super) fn encode_steps(steps: &[Step]) -> Vec<u8> {
+    let buffer = &mut SecretBytes(Vec::with_capacity(3 * MAX_PATH_BYTES)).0;
+    let step_lengths = steps.iter().map(|step| {
+        buffer.clear();
+        encode_step(buffer, step);
+        buffer.len()
+    });
+    let mut journal = Vec::with_capacity(size_of::<u64>() + step_lengths.sum::<usize>());
+    journal.write_list(steps, encode_step);
+    journal
+}
+
+fn encode_step(output: &mut Vec<u8>, step: &Step) {
     output.write_bytes(step.path.as_bytes());
     output.write_varint(step.slot as u64);
     output.write_u8(u8::from(step.old.is_some()) + u8::from(step.is_in_place));

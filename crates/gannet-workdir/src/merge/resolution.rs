@@ -212,7 +212,8 @@ impl FileManager<'_> {
             .map_err(convert_io)?;
         }
         let (mut writer, first) = (self.repository.lock()?, &entries[0]);
-        let (previous, size) = self.select_delta_base(&first.base, first.content, first.size);
+        let (previous, size) =
+            self.select_delta_base(&first.base, first.content.clone(), first.size);
         let file = import_file(
             &mut writer,
             &files.merged,

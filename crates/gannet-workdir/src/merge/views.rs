@@ -79,9 +79,9 @@ impl ViewStore {
             digest: hash_file(&output)?,
             size: fs::metadata(&output)?.len(),
             executable: primary.is_some_and(|file| file.executable),
-            delta_base: primary.and_then(|file| match file.content {
+            delta_base: primary.and_then(|file| match file.content.clone() {
                 Content::Blocks(BlockContent { root, key, digest }) => {
-                    Some(([root.0, key, digest], file.size))
+                    Some(([root.0, *key, digest], file.size))
                 }
                 Content::Inline(_) => None,
             }),
@@ -145,7 +145,7 @@ impl FileManager<'_> {
             Some(([root, key, digest], size)) => (
                 ContentRef::Blocks(BlockContent {
                     root: BlockId(root),
-                    key,
+                    key: key.into(),
                     digest,
                 }),
                 size,
@@ -196,7 +196,8 @@ impl FileManager<'_> {
 
     /// Stores the content of the view `entry`, so that a version can have it.
     pub(crate) fn import_view(&self, importer: &Importer, entry: &FileEntry) -> Result<Content> {
-        let (previous, size) = self.select_delta_base(&entry.base, entry.content, entry.size);
+        let (previous, size) =
+            self.select_delta_base(&entry.base, entry.content.clone(), entry.size);
         Ok(importer
             .import_version(&mut self.open_view(entry)?, Some((&previous, size)))?
             .0)

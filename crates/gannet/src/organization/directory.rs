@@ -78,7 +78,7 @@ pub(crate) enum Credential {
     Key(#[serde(with = "As::<DisplayFromStr>")] DeviceKey),
     Invitation {
         #[serde(with = "As::<Hex>")]
-        seed: [u8; 32],
+        seed: gannet_model::SecretKey,
         #[serde(with = "As::<DisplayFromStr>")]
         first_repository: RepositoryId,
         expiry_s: u64,

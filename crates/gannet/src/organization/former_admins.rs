@@ -31,7 +31,7 @@ impl Repository {
         let known_keys =
             HashSet::<_>::from_iter(credentials.filter_map(|credential| match credential {
                 Credential::Invitation { seed, .. } => {
-                    Some(DeviceSecret::from_seed(*seed).get_peer_key())
+                    Some(DeviceSecret::from_seed(**seed).get_peer_key())
                 }
                 Credential::Key(_) => None,
             }));

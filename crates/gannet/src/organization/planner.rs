@@ -66,7 +66,7 @@ pub(super) struct Planner {
     holders: Vec<Holder>,
     admin_keys: HashSet<PeerKey>,
     /// The public key of each invitation's seed, which takes a scalar multiplication to derive.
-    invitation_keys: parking_lot::Mutex<HashMap<[u8; 32], DeviceKey>>,
+    invitation_keys: parking_lot::Mutex<HashMap<gannet_model::SecretKey, DeviceKey>>,
 }
 
 impl Planner {
@@ -262,7 +262,7 @@ impl Planner {
     ) -> bool {
         let key = self.get_key(credential);
         let Credential::Invitation {
-            seed,
+            ref seed,
             first_repository,
             expiry_s,
         } = *credential
@@ -284,7 +284,7 @@ impl Planner {
                 .and_then(|plan| plan.target.clone());
             if let Some(first) = first {
                 let invitation = Invitation {
-                    seed: Zeroizing::new(seed),
+                    seed: Zeroizing::new(**seed),
                     first,
                 };
                 let new_plans = (roles
@@ -400,8 +400,10 @@ impl Planner {
     fn get_key(&self, credential: &Credential) -> DeviceKey {
         match *credential {
             Credential::Key(key) => key,
-            Credential::Invitation { seed, .. } => *(self.invitation_keys.lock().entry(seed))
-                .or_insert_with(|| DeviceSecret::from_seed(seed).get_public_key()),
+            Credential::Invitation { ref seed, .. } => {
+                *(self.invitation_keys.lock().entry(seed.clone()))
+                    .or_insert_with(|| DeviceSecret::from_seed(**seed).get_public_key())
+            }
         }
     }
 

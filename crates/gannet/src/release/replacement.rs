@@ -27,7 +27,7 @@ impl ContentSource for LocalContent<'_> {
     }
 
     fn is_readable(&self, version: &FileVersion) -> Result<bool> {
-        let ContentRef::Blocks(content) = version.content else {
+        let ContentRef::Blocks(content) = version.content.clone() else {
             return Ok(true);
         };
         self.0.manage_files().rebuild_roots(&[content.root])?;
@@ -90,7 +90,7 @@ impl Repository {
         version: &FileVersion,
         previous: Option<&FileData>,
     ) -> Result<FileData> {
-        let ContentRef::Blocks(content) = version.content else {
+        let ContentRef::Blocks(content) = version.content.clone() else {
             unreachable!("inline content is no delta");
         };
         // The base of a delta must be readable.

@@ -146,7 +146,10 @@ struct VersionImporter<'a> {
 impl VersionImporter<'_> {
     fn import(&mut self, path: &TreePath, input: &mut impl Read) -> Result<(Content, u64)> {
         let previous = match self.imported.get(path) {
-            Some(version) => self.importer.flush_blocks().map(|()| Some(*version))?,
+            Some(version) => self
+                .importer
+                .flush_blocks()
+                .map(|()| Some(version.clone()))?,
             None => (self.tree.get_file(path)?).map(|entry| {
                 self.repository.manage_files().select_delta_base(
                     &entry.base,

@@ -55,7 +55,7 @@ fn get_list_vector(name: &str) -> Vec<Bytes> {
 fn create_payload(message: &str) -> Payload {
     let blocks = Content::Blocks(BlockContent {
         root: BlockId([5; 32]),
-        key: [6; 32],
+        key: [6; 32].into(),
         digest: [7; 32],
     });
     let create_file = |content: &Content, executable| FileData {
@@ -255,7 +255,10 @@ fn write_content(bytes: &[u8]) -> (MemoryBlocks, BlockContent) {
 fn incompressible_content_has_the_same_root() {
     for (name, length) in [("single_block_root", 5000), ("manifest_root", 12 << 20)] {
         let (_, content) = write_content(&generate_bytes(1, length));
-        assert_vector(name, [content.root.0, content.key, content.digest].concat());
+        assert_vector(
+            name,
+            [content.root.0, *content.key, content.digest].concat(),
+        );
     }
 }
 
@@ -266,7 +269,7 @@ fn compressed_blocks_and_their_manifest_decrypt() {
     let [root, key, digest] = [(); 3].map(|()| reader.read_array().unwrap());
     let content = BlockContent {
         root: BlockId(root),
-        key,
+        key: key.into(),
         digest,
     };
     let blocks = get_list_vector("compressed_blocks").into_iter();

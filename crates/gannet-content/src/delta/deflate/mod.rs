@@ -92,7 +92,7 @@ impl TokenChain {
         }
         let base = BlockContent {
             root: reference.link.id,
-            key: *reference.key,
+            key: (*reference.key).into(),
             digest: reference.digest,
         };
         Ok(Self {

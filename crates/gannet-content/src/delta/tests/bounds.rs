@@ -48,7 +48,7 @@ impl Document {
         }
         let content = BlockContent {
             root: node.reference.link.id,
-            key: *node.reference.key,
+            key: (*node.reference.key).into(),
             digest: [0; 32],
         };
         read_blocks(&self.blocks, &content, node.reference.size, &mut io::sink()).unwrap_err()

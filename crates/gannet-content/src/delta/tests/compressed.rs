@@ -129,7 +129,7 @@ fn damaged_patch_is_refused() {
         document.blocks.put_block(&sealed.block).unwrap();
         let content = BlockContent {
             root: sealed.block.get_id(),
-            key: *sealed.key,
+            key: (*sealed.key).into(),
             ..document.content
         };
         let mut actual = Vec::new();

@@ -100,7 +100,7 @@ fn unchanged_file_keeps_its_root() {
     let mut document = Document::with_rows(1_000);
     document.append_rows(1);
     document.commit_version();
-    let expected = document.content;
+    let expected = document.content.clone();
     assert_eq!((document.commit_version(), document.content), (0, expected));
 }
 

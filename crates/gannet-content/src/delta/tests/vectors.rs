@@ -32,7 +32,7 @@ fn load_vector(vector: &str, expected: Option<Vec<u8>>) -> Document {
         .map(|line| HEXLOWER.decode(line.as_bytes()).unwrap());
     let [root, key] = [(); 2].map(|()| lines.next().unwrap().try_into().unwrap());
     let mut document = Document::new(expected.or_else(|| lines.next()).unwrap());
-    (document.content.root, document.content.key) = (BlockId(root), key);
+    (document.content.root, document.content.key) = (BlockId(root), key.into());
     for bytes in lines {
         document
             .blocks

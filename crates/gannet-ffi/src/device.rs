@@ -31,6 +31,7 @@ impl Device {
     /// written to the disk, and must be given each time. Without one, the home keeps its own.
     #[uniffi::constructor(default(secret = None))]
     pub fn new(home: String, secret: Option<String>) -> Result<Self> {
+        gannet::workdir::declare_foreign_sqlite();
         Ok(Self(match secret.map(gannet::keys::Zeroizing::new) {
             Some(secret) => {
                 let secret = secret

@@ -1,4 +1,4 @@
-//! Conflicts and merges, through the calls that the bindings export.
+//! Conflicts, merges and open databases, through the calls that the bindings export.
 
 use std::collections::HashMap;
 
@@ -43,5 +43,24 @@ fn choice_decides_one_cell_and_a_later_conflict_keeps_one_version() -> anyhow::R
     repository.resolve_conflict(path(), copy_path)?;
     assert_eq!(repository.read_file(path())?, expected);
     assert!(repository.list_conflicts()?.is_empty());
+    Ok(())
+}
+
+#[test]
+#[cfg(unix)]
+fn database_is_committed_only_after_this_process_has_closed_it() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let [home, root] = ["home", "files"].map(|name| directory.path().join(name));
+    let repository = gannet::Device::open(&home)?.create_repository(&gannet::InitOptions {
+        working_directory: Some(root.clone()),
+        ..Default::default()
+    })?;
+    let workdir = gannet::workdir::Workdir::open_configured(&repository)?.unwrap();
+    Device::new(home.to_string_lossy().into(), None)?;
+    let connection = rusqlite::Connection::open(root.join("nests.db"))?;
+    connection.execute_batch("PRAGMA journal_mode = WAL; CREATE TABLE nests (name)")?;
+    assert_eq!(workdir.commit(&Default::default())?.operation_ids, []);
+    drop(connection);
+    assert_eq!(workdir.commit(&Default::default())?.operation_ids.len(), 1);
     Ok(())
 }

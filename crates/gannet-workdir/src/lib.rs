@@ -75,7 +75,9 @@ use gannet_store::filesystem::{LockedFile, create_directory, replace_file};
 pub use self::{
     checkout::{BlockedFile, CheckoutReport},
     commit::{CommitOptions, CommitReport},
-    database::{SideFile, SideFileProblem, is_database_size, split_side_file_path},
+    database::{
+        SideFile, SideFileProblem, declare_foreign_sqlite, is_database_size, split_side_file_path,
+    },
     deletion_burst::HeldDeletion,
     error::{Result, WorkdirError},
     evict::{EvictOptions, EvictReport},

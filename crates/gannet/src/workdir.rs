@@ -7,6 +7,6 @@ pub use gannet_workdir::{
     MERGE_FILE_NAME, MergeChoices, MergeError, Notice, PendingFiles, ProgressCallback,
     RestoreReport, RowChange, RowChangeKind, RowConflict, Scope, Selection, SelectionRule,
     SideFile, SideFileProblem, SkipReason, SkippedPath, ToolFiles, UncommittedChange,
-    UncommittedChanges, Workdir, WorkdirError, has_rows, is_database_size, resolve_directory,
-    split_side_file_path,
+    UncommittedChanges, Workdir, WorkdirError, declare_foreign_sqlite, has_rows, is_database_size,
+    resolve_directory, split_side_file_path,
 };

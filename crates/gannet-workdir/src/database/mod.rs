@@ -19,6 +19,7 @@ use std::{
     fs::File,
     io::{self, Write},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
@@ -75,6 +76,16 @@ pub(super) struct Snapshot<'a> {
     pub stat: FileStat,
 }
 
+static HAS_FOREIGN_SQLITE: AtomicBool = AtomicBool::new(false);
+
+/// Declares that the application opens databases with another copy of SQLite than this library's.
+///
+/// Two copies in one process do not see each other's POSIX locks, so one could delete the other's log.
+/// From this call on, a database is neither committed nor updated while this process has it open.
+pub fn declare_foreign_sqlite() {
+    HAS_FOREIGN_SQLITE.store(true, Ordering::Relaxed);
+}
+
 impl<'a> Database<'a> {
     /// Opens the file `path` of `size` bytes in its parent `directory`, if it is a database.
     /// Fails with a [`SideFileProblem`] if it must be left alone because of a side file.
@@ -88,6 +99,14 @@ impl<'a> Database<'a> {
             return Ok(None);
         }
         let (name, absolute_path) = (split_path(path).1, workdir.root_path.join(path));
+        if HAS_FOREIGN_SQLITE.load(Ordering::Relaxed) {
+            // The descriptor stays unclosed if the application has another one.
+            drop(workdir.open_guarded(directory, path)?);
+            if GuardedFile::find_unclosed(&absolute_path).is_some() {
+                let message = "this process has the database open in another copy of SQLite";
+                return Err(io::Error::new(io::ErrorKind::WouldBlock, message));
+            }
+        }
         let file = workdir.open_guarded(directory, path)?;
         let (stat, head) = (FileStat::read(&file)?, header::read_head(&file)?);
         let database = Self {

@@ -81,6 +81,10 @@ impl gannet_merge::VersionStore for Contents<'_> {
         fs::write(path, self.0[usize::from(version.id_prefix[0])])
     }
 
+    fn get_other_files(&self) -> &[(String, VersionId)] {
+        &[]
+    }
+
     fn get_temporary_directory(&self) -> &Path {
         &DIRECTORY
     }

@@ -128,6 +128,43 @@ An open write-ahead log, a file set, a stale buffer, an open log and repeated co
 
 Key binding, known-answer vectors, unknown kinds and I/O errors during a checkout are tested through the library, so they cannot run on that binary.
 
+## The remaining tests against the old behavior
+
+Where no released binary can run a test, the old behavior was restored in the current code behind a temporary switch. Each test passed without the switch.
+
+| Restored behavior | Test | It fails with |
+|---|---|---|
+| Seal to a key's highest-ranked grant | `key_binding::`, all three | The removed member decrypts a later epoch |
+| Drop an unknown operation silently | `unknown_critical_record_is_pending_reported_and_forwarded` | The exit status |
+| No replay after an upgrade; no generation in the tree's cursor | `tree::unsupported::tests`, one and both | The working file is missing |
+| Another block key, payload key, block nonce or change kind | `vectors::` | One, two, two and one tests |
+| Another session tag | `session_messages_match_their_vectors` | |
+| An I/O error counts as an edit | `failed_opens_during_a_checkout_and_its_recovery_cause_no_operation` | An operation |
+| No padding | `files_of_similar_sizes_have_blocks_of_one_size`, new | Three sizes |
+| A block stays assigned to a dead connection | `upload_resumes_in_a_round_trip_after_its_process_was_killed` | 69 s instead of 2 |
+| A summary omits the cursor | `summary_does_not_keep_the_cursor_of_a_relay_that_was_refilled_in_another_order`, new | More than one round trip |
+| A fixed keepalive interval | `reset_of_a_keepalive_shortens_the_interval_for_a_long_time` | 2,980 resets a day |
+| An exclusive open on Windows | `examining_a_file_never_fails_the_open_of_a_logger`, under Wine | 42 of 2,000 opens fail |
+
+**One test had stopped testing.** The three simulation seeds that had found the summary's fault passed with it restored, so they no longer reach that case.
+The new test replaces them. The README's two misleading figures have no test.
+
+These ran with the released binaries:
+
+| Fault | Test | It fails with |
+|---|---|---|
+| 0.1.0: an edit costs the directory and every compacted file | `edit_cost::daemon_…`, new | A listing and 1.5 MB read per edit |
+| 0.1.0: a commit reads every seal | `edit_cost::commit_…`, new | 918 kB more after 50 removals, against 163 kB now |
+| 0.2.0: a renamed database | `renaming_an_open_database_…`, reordered | The other device's database is renamed without its log |
+| 0.2.0: another file's log | `database_is_never_paired_…`, reordered | The side files change |
+| 0.2.0: a small disk | `small_disk_gets_whole_files_…`, reordered | No file |
+| 0.2.0: `evict` on a full disk | `evict_frees_a_disk_…`, new | "No space left on device" |
+| 0.2.0: an invalid proxy variable | `malformed_proxy_variable_…`, new | A direct sync |
+| 0.2.0: a dropped repository | `dropped_repository_needs_attention_…`, reordered | `pending` |
+
+The reordered tests had stopped at a message or a status field, and the costs had only measurements. Every other fault of 0.2.0 in files, the network and membership has
+a process test that failed at one of its symptoms. For an encrypted database that is the missing report, and for the page's removal and recovery key the missing control.
+
 ## After the last fixes of release 0.3.0
 
 The machine was heavily loaded. Site runs had `--rounds 6 --faults 8`. Commit 4cef299 changed the block engine and the erasure, so most runs were repeated there.

@@ -26,4 +26,4 @@ Each ran in 3 to 14 copies on 2 cores of an overloaded machine, and with random 
 | `upload_continues_without_a_timeout_after_the_local_address_has_changed`, 0 of 176 runs, and 1 of 19 with pauses | The upload ended before the address changed. `ip` needs the same lock. | The test pauses the relay during the change. |
 | The same, by reading | The connection's source address was read by a later poll, after the log line that the test waits for. A change in between was never detected. | The handshake records it. |
 | `daemon_replaces_its_connection_in_an_outage_and_not_in_a_pause_of_the_relay`, 0 of 24 runs, 0 of 6 with the daemon paused for 3 s, and 1 of 6 with the test's process paused | That process is the link emulator. If it stalls during the probes, the link has a real outage, and the daemon rightly disconnects. | None |
-| `adopted_file_whose_version_is_a_delta_needs_only_the_changed_chunk`, 0 of 286 runs, and 0 of 85 with pauses | Unknown. | None |
+| `adopted_file_whose_version_is_a_delta_needs_only_the_changed_chunk`, 0 of 286 runs, and 0 of 85 with pauses | Unknown, and its output was not kept. Later, 1,338 runs at load averages around 100 passed, as did 834 of its steps alone, which received at most 1.06 MB of the 2.1 allowed. The suspect was the random chunker seed: the flipped byte can move a boundary. A model of the chunker puts that above the limit in 1 of 2 million runs, which is too rare. | None |

@@ -81,6 +81,7 @@ A join of two layers by their generated ids has three possible rules:
 | Suspect it if the merge parts the two rows, and the sequences are equal or an id was skipped | Chosen. It misses a join in which only a prefix of the new rows has partners, which equals two independent layers |
 
 An id that is reused after a reset of the sequence stays a correction: the file equals that of an update. Refusing it would refuse every correction of a layer's last row beside a reference to that row.
+[Caveats](caveats.md) later narrowed both gaps.
 
 Unifying a doubled link silently was dropped: a view records no deletions, so the next merge could not explain the missing row.
 

@@ -127,6 +127,8 @@ A process test found a race: a copy that arrived between the decision and the re
 
 ## Failures
 
+- A trial with 600 MB of photos found three faults. `bundle apply` kept the content of an approved purge without a word. The purging device advised undoing its own deletion.
+  A repeated purge released every version again, and so asked every device for another approval.
 - Only a change of the history woke the relay's collector, so a root that was stored during an erasure stayed on an idle repository. Storing one now makes the repository due.
 - The seeded runs found that a relay declined a device's refill between a removal's arrival and the collector's next poll, and the device kept that answer.
   An offer of a withdrawn root now first applies new references and removals.

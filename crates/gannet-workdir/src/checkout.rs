@@ -151,7 +151,7 @@ impl Locked<'_> {
         let mut deletions = DeletionCounter::default();
         let tasks = tasks.into_iter().map(|task| {
             let task = workdir.load_task(&tree, task)?;
-            deletions.add_task(&tree, &task).map(|()| task)
+            deletions.add_task(workdir, &tree, &task).map(|()| task)
         });
         let mut report =
             self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;

@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 use gannet_content::Digest;
 use gannet_core::Locator;
 use gannet_local::{FileEntry, LogOptions, Tree};
-use gannet_model::{Edit, LogEvent, TreePath, VersionRef};
+use gannet_model::{ContentRef, Edit, LogEvent, TreePath, VersionRef};
 
 use super::{
     Notice, RestoreReport, Workdir, file_sets::list_unit_paths, plan::Task,
@@ -16,7 +16,7 @@ use crate::{FileManager, Result};
 /// Deletions that are received within this time of each other share a notice.
 const NOTICE_MERGE_INTERVAL: Duration = Duration::from_secs(600);
 
-/// Counts the files that one checkout removes because they were deleted, and not renamed.
+/// Counts the files that one checkout removes because they were deleted, and not renamed or already purged.
 #[derive(Default)]
 pub(super) struct DeletionCounter {
     /// By the leading bytes of their digest.
@@ -27,13 +27,15 @@ pub(super) struct DeletionCounter {
 
 impl DeletionCounter {
     /// Adds `task`. Removals must precede writes.
-    pub fn add_task(&mut self, tree: &Tree, task: &Task) -> Result<()> {
+    pub fn add_task(&mut self, workdir: &Workdir, tree: &Tree, task: &Task) -> Result<()> {
         let get_key = |digest: &Digest| digest.as_chunks().0[0];
         match (&task.record, &task.entry) {
             (Some(record), None) => {
                 let is_later =
                     |deletion: &VersionRef| record.base.versions.first() < Some(deletion);
-                if let Some(deletion) = tree.find_deletion(&task.path)?.filter(is_later) {
+                if let Some(deletion) = tree.find_deletion(&task.path)?.filter(is_later)
+                    && !workdir.is_purged(&record.content)?
+                {
                     *self
                         .counts
                         .entry(get_key(record.content.get_digest()))
@@ -90,6 +92,13 @@ impl DeletionCounter {
 }
 
 impl Workdir {
+    fn is_purged(&self, content: &ContentRef) -> Result<bool> {
+        let store = self.repository.get_device().get_block_store()?;
+        let states =
+            store.get_withdrawals(&self.repository.get_id(), content.get_root().as_slice())?;
+        Ok(states.iter().flatten().any(|state| state.is_purged))
+    }
+
     /// Returns the notices without the deletions that `tree` has undone, on whichever device.
     pub fn list_current_notices(&self, tree: &Tree) -> Result<Vec<Notice>> {
         let mut notices = self.list_notices()?;

@@ -104,6 +104,7 @@ pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
                 .waiting
         }
     };
+    super::releases::erase_released_content(&repository, workdir.as_ref())?;
     let files_pending = pending_paths.len() as u64;
     let mut report = SyncReport {
         operations_received: bundle.operation_count,

@@ -8,7 +8,7 @@ use gannet::{
     release::{
         PendingRelease, PurgeOptions, PurgeRemainder, PurgeReport, RetentionPolicy, VersionTotals,
     },
-    workdir::{CommitOptions, Scope},
+    workdir::{CheckoutReport, CommitOptions, Scope, Workdir},
 };
 use serde_json::json;
 
@@ -59,14 +59,12 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
         releases.retain(|release| report.release_ids.contains(&release.id));
         approver.approve_releases(&releases)?;
     }
-    if let Some(workdir) = &workdir {
-        workdir.checkout(None)?.check()?;
+    let mut freed_bytes = 0;
+    if !dry_run {
+        let checkout;
+        (freed_bytes, checkout) = erase_released_content(repository, workdir.as_ref())?;
+        checkout.check()?;
     }
-    let freed_bytes = if dry_run {
-        0
-    } else {
-        repository.apply_releases()?
-    };
     let result = json!({
         "dry_run": dry_run,
         "files_deleted": report.deleted_count,
@@ -104,6 +102,20 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
     }
     print_limitations(context.ui, &report);
     Ok(())
+}
+
+/// Applies the releases as a sync does. Returns the erased bytes, and the report of the checkout
+/// that ends the working files' references to purged and replaced roots.
+pub fn erase_released_content(
+    repository: &Repository,
+    workdir: Option<&Workdir>,
+) -> Result<(u64, CheckoutReport)> {
+    let freed_bytes = repository.apply_releases()?;
+    let checkout = workdir.map(|workdir| workdir.checkout(None)).transpose()?;
+    Ok((
+        freed_bytes + repository.apply_releases()?,
+        checkout.unwrap_or_default(),
+    ))
 }
 
 pub fn run_retention_command(context: &mut Context, command: RetentionCommand) -> Result<()> {
@@ -160,10 +172,13 @@ pub fn run_retention_command(context: &mut Context, command: RetentionCommand) -
 }
 
 pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Result<()> {
-    let repository = context.get_target()?.repository;
+    let target = context.get_target()?;
+    let repository = &target.repository;
     let (releases, freed_bytes) = match command {
         ReleaseCommand::List => (repository.list_pending_releases(false)?, None),
-        ReleaseCommand::Approve(arguments) => approve_releases(&repository, &arguments)?,
+        ReleaseCommand::Approve(arguments) => {
+            approve_releases(repository, target.open_workdir()?.as_ref(), &arguments)?
+        }
     };
     let names = repository.manage_members().load_member_names()?;
     let items = Vec::from_iter(releases.iter().map(|release| {
@@ -224,6 +239,7 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
 /// Returns the selected releases, and the erased bytes unless it is a dry run.
 fn approve_releases(
     repository: &Repository,
+    workdir: Option<&Workdir>,
     arguments: &ApproveArguments,
 ) -> Result<(Vec<PendingRelease>, Option<u64>)> {
     let approver = open_approver(repository, arguments.recovery_home.as_deref())?;
@@ -248,7 +264,10 @@ fn approve_releases(
         .as_ref()
         .unwrap_or(repository)
         .approve_releases(&releases)?;
-    Ok((releases, Some(repository.apply_releases()?)))
+    Ok((
+        releases,
+        Some(erase_released_content(repository, workdir)?.0),
+    ))
 }
 
 /// Returns a handle that signs with the key in `recovery_home`, which must be an admin's.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use gannet_core::{BlockId, OperationId, PURGE};
+use gannet_core::{BlockId, OperationId, PURGE, ReleaseCoverage};
 use gannet_model::release::{FileVersion, VersionCopy};
 
 use super::VersionTotals;
@@ -72,11 +72,14 @@ impl Repository {
         report
             .unexamined_paths
             .extend(unexamined.iter().map(|version| version.path.clone()));
-        let released = Vec::from_iter(
-            versions
-                .iter()
-                .filter(|version| version.has_root_in(&roots)),
-        );
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        let mut approved = state.list_releases(history)?;
+        approved.retain(|release| release.is_approved);
+        let coverage = ReleaseCoverage::read(history, &state, &approved)?;
+        // A second purge of a version would wait for an approval that the first already has.
+        let needs_purge =
+            |version: &&FileVersion| version.has_root_in(&roots) && !version.is_purged(&coverage);
+        let released = Vec::from_iter(versions.iter().filter(needs_purge));
         report.former_paths = self.find_former_paths(path, &versions, &roots)?;
         report.totals = VersionTotals::new(&released);
         let released_paths = released.iter().map(|version| &version.path);
@@ -120,7 +123,7 @@ impl Repository {
         let versions = self.list_all_versions()?;
         let released = versions
             .iter()
-            .filter(|version| version.has_root_in(&roots) && !version.is_current());
+            .filter(|version| needs_purge(version) && !version.is_current());
         report.release_ids = self.release_versions(PURGE, &Vec::from_iter(released))?;
         self.approve_locally(&report.release_ids)?;
         Ok(report)

@@ -467,7 +467,7 @@ fn main() -> std::io::Result<ExitCode> {
                 missed_count += 1;
                 println!("MISSED  {}", mutation.name);
                 if !output.status.success() {
-                    println!("{}", String::from_utf8_lossy(&output.stderr));
+                    println!("{stdout}{}", String::from_utf8_lossy(&output.stderr));
                 }
             }
         }

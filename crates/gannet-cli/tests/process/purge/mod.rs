@@ -61,6 +61,12 @@ fn assert_safe(device: &Device) {
     device.run_ok(&["verify"]);
 }
 
+fn carry_bundle(environment: &Environment, source: &Device, target: &Device) {
+    let bundle = environment.get_path(format!("{}.bundle", source.name));
+    source.run_ok(&["bundle", "create", bundle.to_str().unwrap()]);
+    target.run_ok(&["bundle", "apply", bundle.to_str().unwrap()]);
+}
+
 fn add_reader(environment: &Environment, admin: &Device, relay: &Relay) -> Device {
     add_device(environment, admin, relay, "reader", "reader")
 }
@@ -327,4 +333,24 @@ fn exceeded_quota_does_not_block_a_purge() {
     alice.run_ok(&["purge", "photo.bin"]);
     alice.run_ok(&["sync"]);
     wait_until_erased(&relay, &samples);
+}
+
+#[test]
+fn purge_takes_effect_by_a_bundle_offers_no_undo_and_is_not_repeated() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let ([alice, bob], recovery) = create_recoverable_team(&environment, &relay, ["alice", "bob"]);
+    for seed in 0..12 {
+        alice.write_file(&format!("photos/{seed}.bin"), generate_bytes(seed, 20_000));
+    }
+    sync_all(&[&alice, &bob]);
+    let samples = sample_packs(&relay);
+    alice.run_ok(&["purge", "photos", "--recovery-home", &recovery]);
+    carry_bundle(&environment, &alice, &bob);
+    assert!(!contains_sample(&bob.home, &samples));
+    assert_eq!(alice.get_status()["notices"], json!([]));
+
+    assert_eq!(alice.run_json(&["purge", "photos"])["versions_released"], 0);
+    sync_all(&[&alice, &bob]);
+    assert_eq!(bob.get_status()["releases_pending"], 0);
 }

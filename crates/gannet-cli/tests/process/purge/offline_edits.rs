@@ -70,16 +70,10 @@ impl Team {
         mirror
     }
 
-    fn carry_bundle(&self, source: &Device, target: &Device) {
-        let bundle = self.environment.get_path(format!("{}.bundle", source.name));
-        source.run_ok(&["bundle", "create", bundle.to_str().unwrap()]);
-        target.run_ok(&["bundle", "apply", bundle.to_str().unwrap()]);
-    }
-
     /// Purges the file on the admin's device, which only gives a bundle to `carrier`.
     fn purge_file_offline(&self, carrier: &Device) {
         (self.admin).run_ok(&["purge", "data.bin", "--recovery-home", &self.recovery_home]);
-        self.carry_bundle(&self.admin, carrier);
+        carry_bundle(&self.environment, &self.admin, carrier);
     }
 
     /// Requires that `devices` lack the purged content, and report the purge as complete.
@@ -178,7 +172,7 @@ fn relay_declines_the_purged_base_from_a_device_that_cannot_replace_its_delta() 
         let carrier = team.add_device("carrier", "reader");
         let versions = Vec::from_iter((0..8).map(|index| team.commit_edit(100 + index)));
         // A reader carries the deltas, and their author stays offline.
-        team.carry_bundle(&team.author, &carrier);
+        carry_bundle(&team.environment, &team.author, &carrier);
         team.purge_file();
         wait_until_erased(&team.relay, &team.samples);
         carrier.run(&["sync"]);
@@ -359,7 +353,7 @@ fn any_writer_replaces_a_delta_whose_author_and_purger_never_return() {
         team.commit_edit(200);
         match is_on_relay {
             true => sync_all(&[&team.author, &team.other, &reader]),
-            false => team.carry_bundle(&team.author, &team.other),
+            false => carry_bundle(&team.environment, &team.author, &team.other),
         }
         team.purge_file_offline(&team.other);
         sync_all(&[&team.other, &reader]);

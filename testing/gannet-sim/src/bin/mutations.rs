@@ -197,7 +197,7 @@ const MUTATIONS: &[Mutation] = &[
         "theft: accept any admin's countersignature",
         RELEASE,
         ["keys.is_disjoint(&other)", "keys != other"],
-        LAST_COPY_LOST,
+        ERASED_WITHOUT_APPROVAL,
     ),
     simulate_theft(
         "theft: keep the releases of a removed admin",
@@ -209,7 +209,7 @@ const MUTATIONS: &[Mutation] = &[
         "theft: keep a release whose superseding operation is excluded",
         RELEASE,
         ["is_superseded && is_active", "is_active"],
-        LIVE_VERSION_LOST,
+        PURGED_CONTENT_KEPT,
     ),
     simulate_theft(
         "theft: erase a root that a concurrent operation names",

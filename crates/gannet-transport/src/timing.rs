@@ -32,8 +32,8 @@ pub(crate) struct Allowance {
     pub outgoing_capacity: u64,
     /// The measured bytes per second from the peer, or 0.
     pub incoming_capacity: u64,
-    /// The connections that are known to send over the link, or 0.
-    pub sharer_count: u64,
+    /// Whether other connections are known to send over the link.
+    pub is_link_shared: bool,
 }
 
 #[derive(Debug, Default)]
@@ -68,14 +68,15 @@ impl PathTiming {
         )
     }
 
-    /// Returns this connection's share of the measured bytes per second toward the peer, and those from it.
-    /// Each is 0 if it is unknown.
+    /// Returns the link's measured bytes per second toward the peer and from it. Each is 0 if it is unknown.
+    /// Both are on a shared link, where this connection's part of them is unknown.
     pub fn get_capacities(&self) -> [u64; 2] {
-        let allowance = self.get_allowance().unwrap_or_default();
-        [
-            allowance.outgoing_capacity / allowance.sharer_count.max(1),
-            allowance.incoming_capacity,
-        ]
+        let allowance = self
+            .get_allowance()
+            .filter(|allowance| !allowance.is_link_shared);
+        allowance.map_or([0; 2], |allowance| {
+            [allowance.outgoing_capacity, allowance.incoming_capacity]
+        })
     }
 
     /// Returns whether the protocol sends keepalives, so that its user need not.

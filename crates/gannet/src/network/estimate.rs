@@ -123,12 +123,12 @@ impl Estimator {
             self.samples.back(),
         );
         let time = time.max(self.previous_time.replace(now).unwrap_or(now));
-        if byte_count
-            >= if stream.capacity > 0 {
-                1
-            } else {
-                MIN_STARTED_BYTES
-            }
+        let min_bytes = if stream.capacity > 0 {
+            1
+        } else {
+            MIN_STARTED_BYTES
+        };
+        if byte_count >= min_bytes
             && latest.is_none_or(|latest| {
                 byte_count > latest.1 && time >= latest.0 + MIN_SAMPLE_INTERVAL
             })
@@ -146,6 +146,9 @@ impl Estimator {
         // An earlier transfer's rate is no substitute: the link or its load may have changed since.
         let (rate, uncounted_bytes) =
             (self.measure_rate(now, done_bytes, stream.capacity)).unwrap_or_default();
+        // Acknowledgements that a queue has delayed arrive faster than their bytes did.
+        let is_bounded = stream.capacity > 0 && byte_count > confirmed_bytes;
+        let rate = rate.min(if is_bounded { stream.capacity } else { rate });
         let uncounted_bytes = uncounted_bytes.min(flow.remaining_bytes.saturating_sub(1));
         TransferEstimate {
             done_bytes: done_bytes.saturating_add(uncounted_bytes),
@@ -210,6 +213,24 @@ mod tests {
             let stalled = Vec::from_iter((0..30).map(|_| add_sample(earlier_bytes, rate)));
             assert_eq!(stalled[29].get_remaining_time(), None);
         }
+    }
+
+    #[test]
+    fn a_first_sample_has_a_rate_although_no_block_has_arrived_for_years() {
+        let (mut estimator, start_time) = (Estimator::default(), Instant::now());
+        let estimates = [0, 1].map(|second| {
+            let flow = Flow {
+                transferred_bytes: 500 * second,
+                remaining_bytes: 80_000,
+                age: Duration::from_secs(100_000_000),
+            };
+            let stream = Stream {
+                delivered_bytes: 0,
+                capacity: 2_700,
+            };
+            estimator.add_sample(start_time + Duration::from_secs(second), flow, stream)
+        });
+        assert!(estimates[1].bytes_per_second > 2_400, "{estimates:?}");
     }
 
     #[test]

@@ -57,7 +57,7 @@ impl Flow {
             },
             keepalive_interval: Some(self.liveness.keepalive_interval),
             outgoing_capacity: self.outgoing_capacity,
-            sharer_count: self.controller.get_sharer_count() as u64,
+            is_link_shared: self.controller.is_link_shared(),
             incoming_capacity: self.received_packets.estimate_capacity(),
         }
     }

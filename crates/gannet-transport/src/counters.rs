@@ -102,10 +102,10 @@ impl ByteCounters {
         ]
     }
 
-    pub(crate) fn add_tcp_socket(&self, socket: &Arc<Socket>) {
+    pub(crate) fn add_tcp_socket(&self, socket: Weak<Socket>) {
         let mut sockets = self.0.tcp_sockets.lock();
         sockets.retain(|socket| socket.strong_count() > 0);
-        sockets.push(Arc::downgrade(socket));
+        sockets.push(socket);
     }
 
     pub(crate) fn set_acknowledged_bytes(&self, byte_count: u64) {

@@ -86,12 +86,10 @@ impl ClientHandshake {
 
 /// Starts the client's handshake on `stream` with the server that must hold `pin`.
 pub(super) fn start_tcp_attempt(
-    stream: TcpStream,
+    stream: Counted<TcpStream>,
     identity: &Identity,
     pin: PeerKey,
-    counters: &ByteCounters,
 ) -> Result<Attempt, TransportError> {
-    let stream = Counted::new(stream, counters).count_acknowledged_bytes();
     let (source, destination) = stream.into_split();
     Ok(ClientHandshake::start(identity, pin)?.into_attempt(source, destination))
 }

@@ -4,7 +4,7 @@ use std::{
     io,
     net::SocketAddr,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -35,7 +35,7 @@ const SEGMENT_PAYLOAD_BYTES: usize = 1448;
 pub(super) struct Counted<S> {
     pub stream: S,
     pub counters: ByteCounters,
-    /// A second handle, from which `counters` read the acknowledged bytes. It closes with the last half.
+    /// The descriptor behind [`Counted::share_socket`]. It closes with the last half.
     socket: Option<Arc<Socket>>,
 }
 
@@ -74,6 +74,11 @@ pub(super) async fn dial_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream
     }
 }
 
+/// Sets the linger time of `socket`, unless its connection has ended. With zero, closing resets the connection.
+pub(super) fn set_linger(socket: &Weak<Socket>, linger: Option<Duration>) {
+    drop(socket.upgrade().map(|socket| socket.set_linger(linger)));
+}
+
 /// Creates a socket with the options that accepted sockets inherit from it.
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = match address {
@@ -96,13 +101,10 @@ impl<S> Counted<S> {
 }
 
 impl Counted<TcpStream> {
-    /// Also counts the bytes that the peer has acknowledged, which costs a file descriptor.
-    pub fn count_acknowledged_bytes(mut self) -> Self {
-        self.socket = SockRef::from(&self.stream).try_clone().ok().map(Arc::new);
-        if let Some(socket) = &self.socket {
-            self.counters.add_tcp_socket(socket);
-        }
-        self
+    /// Returns a handle for socket options that does not keep the connection open. It costs a file descriptor.
+    pub fn share_socket(&mut self) -> io::Result<Weak<Socket>> {
+        let socket = SockRef::from(&self.stream).try_clone()?;
+        Ok(Arc::downgrade(self.socket.insert(socket.into())))
     }
 
     pub fn into_split(self) -> (Counted<OwnedReadHalf>, Counted<OwnedWriteHalf>) {

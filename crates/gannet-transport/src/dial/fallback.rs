@@ -3,7 +3,7 @@
 use std::{
     future::pending,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -46,8 +46,8 @@ pub(super) struct Observations {
     pub throttling: SetOnce<Throttling>,
     /// Set by its handshake: the server, or the proxy.
     pub next_hop: SetOnce<super::local_address::NextHop>,
-    /// Set by a stream's handshake, if outages are detected.
-    pub socket: SetOnce<socket2::Socket>,
+    /// Set by a stream's handshake.
+    pub socket: SetOnce<Weak<socket2::Socket>>,
     /// Set when it has ended.
     pub end: SetOnce<()>,
     has_failed_trial: AtomicBool,

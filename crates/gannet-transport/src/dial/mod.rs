@@ -298,8 +298,9 @@ impl Dialer {
             Some(silence) = futures_util::future::OptionFuture::from(outage) => {
                 self.outage.get_or_init(|| silence);
                 // Otherwise the kernel sends the old bytes beside their copy once the link returns.
-                let socket = self.fallback.observations.socket.get();
-                drop(socket.map(|socket| socket.set_linger(Some(Duration::ZERO))));
+                if let Some(socket) = self.fallback.observations.socket.get() {
+                    crate::tcp::set_linger(socket, Some(Duration::ZERO));
+                }
             }
         }
     }

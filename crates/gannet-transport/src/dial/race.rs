@@ -2,14 +2,18 @@
 //!
 //! One route at a time carries the first flight. A copy on another would only wait behind it on a slow link.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures_util::{
     StreamExt,
     future::{BoxFuture, OptionFuture},
     stream::FuturesUnordered,
 };
-use socket2::SockRef;
+use socket2::Socket;
 use tokio::{
     io::AsyncWriteExt,
     net::TcpStream,
@@ -27,6 +31,7 @@ use crate::{
     ByteCounters, PathTiming, TransportError,
     early_data::{EarlyData, Established},
     noise_stream,
+    tcp::{Counted, set_linger},
     timing::Allowance,
     udp,
 };
@@ -85,8 +90,7 @@ struct Stream {
     start_time: Instant,
     probe_round_trip: Duration,
     next_hop: Option<SocketAddr>,
-    /// A second handle, for the option that decides whether closing resets the connection.
-    socket: socket2::Socket,
+    socket: Weak<Socket>,
 }
 
 impl Stream {
@@ -290,10 +294,15 @@ impl Race {
         let (plan, route) = (&self.plan, answer.route);
         let Some(stream) = answer.stream else { return };
         let next_hop = stream.peer_addr().ok();
-        let socket = match SockRef::from(&stream).try_clone() {
+        let mut stream = Counted::new(stream, &plan.counters);
+        let socket = match stream.share_socket() {
             Ok(socket) => socket,
             Err(error) => return self.prober.record_failure(route, error.into()),
         };
+        // A proxy acknowledges what it has only buffered.
+        if route == Route::Tcp || !plan.server.has_proxy() {
+            plan.counters.add_tcp_socket(socket.clone());
+        }
         // TLS takes a further round trip to the server, in which UDP would have been answered.
         let is_udp_carrying = !self.flights.is_empty() && route == Route::Tcp;
         let early_data =
@@ -302,13 +311,7 @@ impl Race {
                 false => self.early_data.clone(),
             };
         let limit = plan.timeout + TCP_ALLOWED_ROUND_TRIP_COUNT * answer.round_trip;
-        let handshake = run_stream_handshake(
-            plan.server.clone(),
-            route,
-            stream,
-            plan.counters.clone(),
-            early_data,
-        );
+        let handshake = run_stream_handshake(plan.server.clone(), route, stream, early_data);
         self.handshakes.push(Box::pin(async move {
             let outcome = timeout(limit, handshake).await;
             (
@@ -367,11 +370,8 @@ impl Race {
                 tokio::spawn(monitor_udp(plan, flight.monitor));
             }
         } else if let Some(stream) = stream {
-            // This fails only on a connection that has already ended.
-            drop(stream.socket.set_linger(None));
-            if plan.server.options.keepalive_interval.is_some() {
-                drop(plan.observations.socket.set(stream.socket));
-            }
+            set_linger(&stream.socket, None);
+            drop(plan.observations.socket.set(stream.socket));
             // An accelerator answers the probe by itself, so only the handshake shows the path behind it.
             let path_round_trip = round_trip.max(stream.start_time.elapsed() / 4);
             plan.timing.set_allowance(Allowance {
@@ -390,8 +390,7 @@ impl Race {
 async fn run_stream_handshake(
     server: Arc<Server>,
     #[cfg_attr(not(feature = "https"), expect(unused_variables))] route: Route,
-    stream: TcpStream,
-    counters: ByteCounters,
+    stream: Counted<TcpStream>,
     early_data: EarlyData,
 ) -> Result<Established, TransportError> {
     #[cfg(feature = "https")]
@@ -402,14 +401,12 @@ async fn run_stream_handshake(
             server.has_proxy(),
             &server.build_url(port),
             &server.identity,
-            &counters,
             &mut early_data,
         )
         .await?;
         return early_data.run_attempt(attempt).await;
     }
-    let attempt =
-        noise_stream::start_tcp_attempt(stream, &server.identity, server.url.pin, &counters)?;
+    let attempt = noise_stream::start_tcp_attempt(stream, &server.identity, server.url.pin)?;
     match server.options.persistence {
         // No shutdown follows that could carry the confirmation, and a server may replace an unconfirmed connection.
         Persistence::Always => early_data.run_attempt(attempt).await,
@@ -423,10 +420,9 @@ async fn monitor_udp(plan: RacePlan, monitor: udp::PathMonitor) {
     let run_handshake = || async {
         let stream = dial_port(server, server.url.port).await?;
         let mut attempt = noise_stream::start_tcp_attempt(
-            stream,
+            Counted::new(stream, &plan.counters),
             &server.identity,
             server.url.pin,
-            &plan.counters,
         )?;
         attempt.writer.flush().await?;
         attempt.handshake.await

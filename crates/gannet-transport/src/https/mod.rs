@@ -64,19 +64,14 @@ pub(crate) fn prepare_tls() {
 
 /// Runs TLS and the upgrade on `stream`, which leads to the host and port of `url`, and starts the Noise handshake.
 pub(crate) async fn start_attempt(
-    stream: TcpStream,
+    stream: Counted<TcpStream>,
     has_proxy: bool,
     url: &RemoteUrl,
     identity: &Identity,
-    counters: &ByteCounters,
     early_data: &mut EarlyData,
 ) -> Result<Attempt, TransportError> {
-    let name = ServerName::try_from(url.host.clone()).unwrap_or(stream.peer_addr()?.ip().into());
-    let stream = match has_proxy {
-        // A proxy acknowledges what it has only buffered.
-        true => Counted::new(stream, counters),
-        false => Counted::new(stream, counters).count_acknowledged_bytes(),
-    };
+    let peer_ip = stream.stream.peer_addr()?.ip();
+    let name = ServerName::try_from(url.host.clone()).unwrap_or(peer_ip.into());
     let stream = FlightBuffer::new(stream, has_proxy);
     let stream = CONNECTOR
         .connect_with(name, stream, |state| {

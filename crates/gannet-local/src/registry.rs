@@ -1,9 +1,17 @@
 //! The list of a device's repositories and their local settings, in one JSON file.
 
-use std::{collections::BTreeMap, fs, io, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, Read},
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use gannet_core::RepositoryId;
 use gannet_model::keyring::check_name;
+use gannet_platform::FileStat;
 use gannet_transport::url::RemoteUrl;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -19,6 +27,8 @@ pub const MAX_REMOTE_COUNT: usize = 1024;
 
 /// Version 2 only adds fields. It also stops a daemon of release 0.1.0 that still runs on the home.
 const FORMAT_VERSION: u32 = 2;
+/// Two writes within this time may have equal timestamps. FAT rounds them to 2 s.
+const MAX_TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(3);
 
 /// A repository's settings on this device. No other device sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +79,15 @@ pub type Configs = BTreeMap<RepositoryId, RepositoryConfig>;
 pub struct Registry {
     home: Home,
     notifier: Arc<Notifier>,
-    cache: Mutex<(Vec<u8>, Arc<Configs>)>,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    /// While the file has this metadata, it is not read again.
+    stat: Option<FileStat>,
+    bytes: Vec<u8>,
+    configs: Arc<Configs>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,21 +207,30 @@ impl Registry {
 
     pub fn load(&self) -> Result<Arc<Configs>> {
         let path = self.home.get_registry_path();
-        let bytes = match fs::read(&path) {
+        let mut file = match File::open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Arc::default()),
             result => result.map_err(LocalError::from_io("read", &path))?,
         };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let stat = FileStat::read(&file).map_err(LocalError::from_io("read", &path))?;
         let mut cache = self.cache.lock();
-        if bytes.is_empty() || cache.0 != bytes {
+        if cache.stat == Some(stat) {
+            return Ok(cache.configs.clone());
+        }
+        let mut bytes = Vec::new();
+        (file.read_to_end(&mut bytes)).map_err(LocalError::from_io("read", &path))?;
+        if bytes.is_empty() || cache.bytes != bytes {
             let mut configs =
                 parse_configs(&bytes).map_err(|error| LocalError::InvalidRegistry {
                     path,
                     reason: error.to_string(),
                 })?;
             share_budgets(&Configs::new(), &mut configs);
-            *cache = (bytes, Arc::new(configs));
+            (cache.bytes, cache.configs) = (bytes, Arc::new(configs));
         }
-        Ok(cache.1.clone())
+        let clock_ns = now.saturating_sub(MAX_TIMESTAMP_GRANULARITY).as_nanos() as i64;
+        cache.stat = (stat.mtime_ns.max(stat.ctime_ns) < clock_ns).then_some(stat);
+        Ok(cache.configs.clone())
     }
 
     /// Applies `change` under the home's lock, and stores the result if it succeeds.
@@ -231,7 +258,7 @@ impl Registry {
     /// Rewrites a file of an earlier version in the current one.
     pub fn upgrade_format(&self) -> Result<()> {
         self.load()?;
-        let version = parse_version(&self.cache.lock().0);
+        let version = parse_version(&self.cache.lock().bytes);
         if version.is_ok_and(|version| version < FORMAT_VERSION) {
             let _lock = self.home.lock()?;
             self.store(&*self.load()?)?;

@@ -49,7 +49,7 @@ pub(super) struct Workers {
     engine: Weak<Engine>,
     runtime: Handle,
     state: Mutex<State>,
-    /// Signalled when a pass has ended or has updated its tree.
+    /// Signalled when a thread finds the queue empty, or a pass has updated its tree.
     has_advanced: Notify,
     has_new_timer: Notify,
 }
@@ -409,15 +409,14 @@ impl Workers {
             state.pass_count += u64::from(is_counted);
             state.queue.extend(has_request.then_some(id));
             drop(state);
-            self.has_new_timer.notify_one();
-            self.has_advanced.notify_waiters();
             drop(evicted);
             state = self.state.lock();
         }
         state.thread_count -= 1;
-        if state.thread_count == 0 {
-            self.has_advanced.notify_waiters();
-        }
+        drop(state);
+        // Each waiter examines every slot, so a signal per pass would cost the square of the repository count.
+        self.has_new_timer.notify_one();
+        self.has_advanced.notify_waiters();
     }
 
     /// Called by the running pass of `repository`.

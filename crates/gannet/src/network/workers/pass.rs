@@ -373,7 +373,9 @@ impl Pass<'_> {
         engine.workers.update_slot(self.id, |slot| {
             (slot.is_replaying, slot.worker.has_failed_tree) = (false, false)
         });
-        engine.workers.has_advanced.notify_waiters();
+        if request.needs_replay() {
+            engine.workers.has_advanced.notify_waiters();
+        }
         if !has_changed && !is_forced {
             return Ok(false);
         }

@@ -170,7 +170,7 @@ impl Dialer {
             expectation: LinkExpectation {
                 download_capacity: memory.download_capacity,
                 upload_capacity: memory.upload_capacity,
-                probe_round_trip,
+                round_trip: probe_round_trip.or(memory.get_udp_round_trip()),
                 is_path_confirmed: self.failure_count == 0
                     && probe_round_trip.is_some_and(|time| memory.matches_round_trip(time)),
                 neighbor_count: self.neighbor_count,

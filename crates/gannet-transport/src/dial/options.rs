@@ -109,9 +109,15 @@ impl RouteMemory {
     /// Returns whether a probe's `round_trip` is that of the remembered path, whose capacities then apply.
     /// The remembered time includes a handshake and a full packet, so it may be somewhat longer.
     pub fn matches_round_trip(&self, round_trip: Duration) -> bool {
-        let remembered = Duration::from_millis(self.round_trip_ms.into());
+        self.get_udp_round_trip().is_some_and(|remembered| {
+            (remembered / 2..=remembered * 3 / 2 + ROUND_TRIP_JITTER).contains(&round_trip)
+        })
+    }
+
+    /// Returns the time of the last handshake, if it was over UDP.
+    pub(super) fn get_udp_round_trip(&self) -> Option<Duration> {
         matches!(self.route, Some(Route::Udp(_)))
-            && (remembered / 2..=remembered * 3 / 2 + ROUND_TRIP_JITTER).contains(&round_trip)
+            .then(|| Duration::from_millis(self.round_trip_ms.into()))
     }
 
     pub(super) fn is_loopback(&self) -> bool {

@@ -26,6 +26,7 @@ use super::{
     local_address::NextHop,
     probe::{Answer, dial_port},
     prober::{Event, Prober},
+    schedule::compute_fallback_delay,
 };
 use crate::{
     ByteCounters, PathTiming, TransportError,
@@ -39,6 +40,8 @@ use crate::{
 /// A server that accepts TCP within this time is on the local network or behind a local proxy.
 /// TCP is then as quick as UDP and needs less CPU time.
 const LOCAL_NETWORK_RTT: Duration = Duration::from_micros(1500);
+/// A server that answers UDP within this time may be such a server, so TCP starts at once.
+const MAX_LOCAL_HANDSHAKE_TIME: Duration = Duration::from_millis(20);
 /// An open TCP connection waits for UDP's answer this long beyond a quarter of its round trip.
 const FLIGHT_GRACE_PERIOD: Duration = Duration::from_millis(50);
 /// The same for the answer to a probe, which needs no key agreement, as a fraction of the round trip.
@@ -79,6 +82,7 @@ pub(super) struct Race {
 /// A running UDP handshake.
 struct Flight {
     route: Route,
+    /// When the latest copy of the first flight left.
     start_time: Instant,
     monitor: udp::PathMonitor,
     loss_count: u32,
@@ -111,6 +115,11 @@ impl Race {
         let (prober, answer) = probe_result.unzip();
         let mut prober = prober.unwrap_or_else(|| Prober::new(plan.server.clone()));
         prober.start_connection(plan.timeout);
+        let handshake_time = plan.server.get_round_trip();
+        let round_trip = plan.expectation.round_trip.unwrap_or_default();
+        if round_trip > MAX_LOCAL_HANDSHAKE_TIME && !plan.prefers_tcp {
+            prober.delay_streams(compute_fallback_delay(handshake_time.max(round_trip)));
+        }
         let start_time = Instant::now();
         let mut race = Self {
             deadline: start_time + plan.timeout,
@@ -205,9 +214,14 @@ impl Race {
                 flight
                     .monitor
                     .declare_first_flight_lost(probe_time.into_std());
+                flight.start_time = Instant::now();
                 flight.loss_count += 1;
                 self.prober
                     .delay_route(route, Duration::from_secs(1 << flight.loss_count.min(8)));
+                // A full queue drops a flight and passes a SYN. TCP would then keep that queue full.
+                if flight.loss_count == 1 {
+                    self.extend_tcp_wait();
+                }
             }
             return Ok(());
         }
@@ -331,6 +345,7 @@ impl Race {
 
     fn record_winner(self, route: Route) {
         let (plan, has_udp) = (self.plan, self.prober.has_udp_route());
+        self.prober.finish();
         let flight = self
             .flights
             .into_iter()

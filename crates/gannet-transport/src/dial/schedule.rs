@@ -19,6 +19,7 @@ const UDP_LIFETIMES: [Duration; 2] = [Duration::from_secs(10), Duration::from_se
 /// Probes behind an unanswered first flight slow to this fraction of its age, because they share its queue.
 const PENDING_AGE_DIVISOR: u32 = 12;
 const MAX_PENDING_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_FALLBACK_DELAY: Duration = Duration::from_secs(8);
 const MAX_STREAM_DELAY: Duration = Duration::from_secs(60);
 
 /// How likely a route is to be the next that works.
@@ -94,6 +95,12 @@ impl ProbeHistory {
 /// Returns the shortest interval of probes while a first flight of this `age` is unanswered.
 pub(crate) fn compute_pending_interval(age: Duration) -> Duration {
     (age / PENDING_AGE_DIVISOR).clamp(Duration::from_secs(2), MAX_PENDING_INTERVAL)
+}
+
+/// Returns how long TCP and HTTPS wait for a UDP handshake whose previous one took `handshake_time`.
+/// A connection that loses the race costs 220 bytes, and over 1 kB if a queue makes the kernel repeat its SYN.
+pub(super) fn compute_fallback_delay(handshake_time: Duration) -> Duration {
+    (2 * handshake_time).min(MAX_FALLBACK_DELAY)
 }
 
 /// Returns how long TCP and HTTPS rest after `failure_count` failed handshakes. A captive portal

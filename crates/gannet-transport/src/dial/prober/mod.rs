@@ -7,7 +7,7 @@ use std::{net::IpAddr, sync::Arc, time::Duration};
 use futures_util::{
     StreamExt,
     future::{BoxFuture, OptionFuture},
-    stream::FuturesUnordered,
+    stream::{self, FuturesUnordered},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -43,7 +43,8 @@ pub(super) enum Event {
 pub(super) struct Prober {
     server: Arc<Server>,
     candidates: Vec<Candidate>,
-    probes: FuturesUnordered<Probe>,
+    udp_probes: FuturesUnordered<Probe>,
+    stream_probes: FuturesUnordered<Probe>,
     /// Yields whether it found a new address.
     resolution: Option<Resolution>,
     next_resolution_time: Option<Instant>,
@@ -84,7 +85,8 @@ impl Prober {
                 .then_some(resolution_time),
             server,
             candidates: Vec::new(),
-            probes: FuturesUnordered::new(),
+            udp_probes: FuturesUnordered::new(),
+            stream_probes: FuturesUnordered::new(),
             resolution: None,
             resolution_error: None,
             rejection_time: None,
@@ -169,14 +171,21 @@ impl Prober {
             // The port may belong to a reverse proxy, or a firewall admits only TLS on it.
             self.add_candidate(Route::Https(self.server.url.port), now);
         }
-        if route == Route::Tcp && self.connect_timeout.is_some() {
-            for candidate in self
-                .candidates
-                .iter_mut()
-                .filter(|candidate| candidate.probe_count == 0)
-            {
+        for candidate in &mut self.candidates {
+            let is_fallback = matches!(
+                (route, candidate.route),
+                (Route::Udp(_), Route::Tcp) | (Route::Tcp, _)
+            );
+            if is_fallback && candidate.probe_count == 0 && self.connect_timeout.is_some() {
                 candidate.earliest_time = now;
             }
+        }
+    }
+
+    /// Stops probing. Queued UDP probes keep their sockets, since each answer to a closed one causes an ICMP error.
+    pub fn finish(self) {
+        if !self.udp_probes.is_empty() {
+            tokio::spawn(self.udp_probes.count());
         }
     }
 
@@ -200,9 +209,11 @@ impl Prober {
                 .chain(failure_time)
                 .chain(self.next_resolution_time)
                 .min();
+            // UDP is polled first, so that its probe leaves before a SYN.
+            let mut probes = stream::select(&mut self.udp_probes, &mut self.stream_probes);
             tokio::select! {
                 biased;
-                Some((route, outcome)) = self.probes.next() => match outcome {
+                Some((route, outcome)) = probes.next() => match outcome {
                     // A stream route has one connection at a time.
                     _ if self.get_candidate(route).is_connected() => {}
                     Some(Ok(answer)) => {
@@ -389,14 +400,21 @@ impl Prober {
                 lifetime = lifetime.max(PROXY_PROBE_LIFETIME);
             }
         }
-        if let Some(timeout) =
-            connect_timeout.filter(|_| candidate.probe_count == 0 && !candidate.is_udp())
-        {
-            (lifetime, candidate.earliest_time) = (timeout, now + KERNEL_RETRY_PERIOD);
+        match connect_timeout {
+            // The probe waits in the same queue as the first flight whose loss it is to reveal.
+            Some(timeout) if candidate.is_udp() => lifetime = lifetime.max(timeout),
+            Some(timeout) if candidate.probe_count == 0 => {
+                (lifetime, candidate.earliest_time) = (timeout, now + KERNEL_RETRY_PERIOD);
+            }
+            _ => {}
         }
         candidate.probe_count += 1;
         candidate.probe_time = Some(now);
-        self.probes.push(Box::pin(async move {
+        let probes = match candidate.is_udp() {
+            true => &self.udp_probes,
+            false => &self.stream_probes,
+        };
+        probes.push(Box::pin(async move {
             (
                 route,
                 timeout(lifetime, run_probe(server, route)).await.ok(),

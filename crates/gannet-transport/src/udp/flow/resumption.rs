@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{
-    Flow, MAX_DATAGRAM_BYTES, PACKET_BYTES, Role,
+    Flow, MAX_DATAGRAM_BYTES, PACKET_BYTES,
     congestion::MAX_JUMP_WINDOW_BYTES,
     frame::{Ack, Arrival},
     liveness::MAX_QUEUE_BYTES,
@@ -34,9 +34,9 @@ pub(crate) struct LinkExpectation {
     pub download_capacity: u64,
     /// The remembered bytes per second toward the server, or 0.
     pub upload_capacity: u64,
-    /// The round trip of a probe that has just been answered.
-    pub probe_round_trip: Option<Duration>,
-    /// Whether that round trip is the remembered one, so that the capacities probably hold too.
+    /// The round trip of a probe that has just been answered, or else that of the last handshake.
+    pub round_trip: Option<Duration>,
+    /// Whether a probe has shown the remembered round trip, so that the capacities probably hold too.
     pub is_path_confirmed: bool,
     /// The other devices that are likely to send over the link at the same moment.
     pub neighbor_count: u64,
@@ -112,39 +112,45 @@ impl Flow {
         self.limit_first_flight(link.count_first_flight_bytes());
         self.expect_share(
             link.upload_capacity / (link.neighbor_count + 1),
-            link.probe_round_trip,
+            link.round_trip,
         );
         self.transmission.is_padding_waived = has_token;
         if let Some(interval) = link.keepalive_interval {
             self.set_keepalive_interval(interval);
         }
-        let Some(round_trip) = link.probe_round_trip.filter(|_| link.is_path_confirmed) else {
+        let Some(round_trip) = link.round_trip else {
             return;
         };
-        self.controller.set_sharer_count(link.neighbor_count + 1);
-        self.resume(link.upload_capacity, round_trip);
+        let mut download_capacity = 0;
+        if link.is_path_confirmed {
+            self.controller.set_sharer_count(link.neighbor_count + 1);
+            self.resume(link.upload_capacity, round_trip);
+            download_capacity = link.download_capacity.min(super::MAX_NUMBER);
+        }
         // An acknowledgement of no packet, which a server that does not resume applies without effect.
-        self.transmission.announcement = (link.download_capacity > 0).then(|| Ack {
+        self.transmission.announcement = Some(Ack {
             ranges: std::iter::once(0..0).collect(),
             arrival: Arrival::default(),
             delay: round_trip,
             contiguous_offset: 0,
             window_bytes: self.receive_buffer.get_window_bytes(),
-            capacity: link.download_capacity.min(super::MAX_NUMBER),
+            capacity: download_capacity,
             sharer_count: 0,
             queue_allowance: Duration::ZERO,
         });
     }
 
-    /// Applies a client's announcement of its link, if that client has proved its address.
+    /// Applies a client's announcement of its link. The capacity counts only if that client has proved its address.
     pub(super) fn handle_announcement(&mut self, ack: &Ack) {
-        let is_new = self.transmission.announced_window_bytes == 0 && !self.is_address_validated;
-        if self.role == Role::Server && is_new && self.transmission.permitted_bytes > 0 {
+        if self.transmission.announced_window_bytes > 0 || self.is_address_validated {
+            return;
+        }
+        self.expect_share(0, Some(ack.delay));
+        if self.transmission.permitted_bytes > 0 {
             self.send_buffer.handle_ack(0, ack.window_bytes);
             self.resume(ack.capacity, ack.delay);
             let window_bytes = self.resumption.as_ref().map(Resumption::get_window_bytes);
             self.transmission.announced_window_bytes = window_bytes.unwrap_or(0.0) as u64;
-            self.expect_share(0, Some(ack.delay));
         }
     }
 

@@ -155,7 +155,7 @@ impl Scenario {
             let link = LinkExpectation {
                 download_capacity: remember(self.link.download_kbit_s),
                 upload_capacity: remember(self.link.upload_kbit_s),
-                probe_round_trip: Some(self.link.rtt),
+                round_trip: Some(self.link.rtt),
                 is_path_confirmed: true,
                 neighbor_count: self.upload_bytes.len() as u64 - 1,
                 ..LinkExpectation::default()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Flow, TYPICAL_QUEUE_BYTES};
+use super::{Flow, TYPICAL_QUEUE_BYTES, liveness::MAX_QUEUE_BYTES};
 
 /// A wait of this time plus [`STALL_ROUND_TRIP_COUNT`] round trips is not explained by random loss.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -41,7 +41,12 @@ impl Flow {
     /// Returns the wait after which the flow counts as stalled.
     pub fn get_stall_timeout(&self) -> Duration {
         let round_trip = self.sent_packets.get_round_trip();
-        MIN_STALL_TIMEOUT.max(self.compute_transmission_time(TYPICAL_QUEUE_BYTES))
+        // A flow whose first packets were dropped has only the measurement of its neighbours.
+        let allowance = match self.measure_queue_allowance() {
+            Duration::ZERO if self.controller.is_link_shared() => self.get_queue_allowance(),
+            allowance => allowance,
+        };
+        MIN_STALL_TIMEOUT.max(allowance.mul_f64(TYPICAL_QUEUE_BYTES / MAX_QUEUE_BYTES))
             + STALL_ROUND_TRIP_COUNT * round_trip.map_or(Duration::ZERO, |rtt| rtt.smoothed)
     }
 

@@ -25,11 +25,14 @@ impl Flow {
     pub(in crate::udp::flow) fn expect_share(&mut self, share: u64, round_trip: Option<Duration>) {
         let flight_time = Duration::from_secs(MIN_IN_FLIGHT_BYTES as u64)
             .checked_div(share.min(u32::MAX.into()) as u32);
-        let flight_time = flight_time.unwrap_or_default().min(MAX_PROBE_INTERVAL);
         let timeout = round_trip.map_or(INITIAL_PROBE_TIMEOUT, |time| {
             time * 9 / 8 + HANDSHAKE_ALLOWANCE
         });
-        self.transmission.first_ping_delay = Some(timeout.max(flight_time));
+        self.transmission.first_ping_delay = Some(
+            timeout
+                .max(flight_time.unwrap_or_default())
+                .min(MAX_PROBE_INTERVAL),
+        );
     }
 
     /// Makes a ping due now.

@@ -42,6 +42,22 @@ fn device_remembers_tcp_and_returns_to_udp_once_it_passes() {
 }
 
 #[test]
+fn device_that_remembers_udp_dials_tcp_only_once_udp_is_dropped() {
+    let Some(site) = start_site(1000) else { return };
+    let alice = site.create_device("alice", site.relay_ip);
+    push_file(&alice, 1, 100);
+    assert_used_udp(&site, &alice);
+    site.add_firewall_rule("meta l4proto tcp counter");
+    push_file(&alice, 2, 100);
+    let rules = Command::new("nft").args(["list", "ruleset"]).output();
+    let rules = String::from_utf8(rules.unwrap().stdout).unwrap();
+    assert!(rules.contains("counter packets 0 "), "{rules}");
+    site.add_firewall_rule("meta l4proto udp drop");
+    push_file(&alice, 3, 100);
+    assert_eq!(read_route(&alice), "tcp");
+}
+
+#[test]
 fn udp_finds_the_working_address_and_remembers_it_for_when_the_resolver_is_down() {
     let Some(site) = start_site(100) else { return };
     // The emulator forwards no IPv6, and the resolver puts that address first.

@@ -27,8 +27,8 @@ pub const MAX_REMOTE_COUNT: usize = 1024;
 
 /// Version 2 only adds fields. It also stops a daemon of release 0.1.0 that still runs on the home.
 const FORMAT_VERSION: u32 = 2;
-/// Two writes within this time may have equal timestamps. FAT rounds them to 2 s.
-const MAX_TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(3);
+/// Two writes within this time may have equal timestamps: with fractions of a second, and without, as on FAT.
+const TIMESTAMP_GRANULARITIES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(3)];
 
 /// A repository's settings on this device. No other device sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -228,7 +228,8 @@ impl Registry {
             share_budgets(&Configs::new(), &mut configs);
             (cache.bytes, cache.configs) = (bytes, Arc::new(configs));
         }
-        let clock_ns = now.saturating_sub(MAX_TIMESTAMP_GRANULARITY).as_nanos() as i64;
+        let granularity = TIMESTAMP_GRANULARITIES[usize::from(stat.mtime_ns % 1_000_000_000 == 0)];
+        let clock_ns = now.saturating_sub(granularity).as_nanos() as i64;
         cache.stat = (stat.mtime_ns.max(stat.ctime_ns) < clock_ns).then_some(stat);
         Ok(cache.configs.clone())
     }

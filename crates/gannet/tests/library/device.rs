@@ -115,6 +115,24 @@ fn repository_is_found_by_id_prefix_or_unambiguous_name() {
 }
 
 #[test]
+fn registry_edit_of_equal_size_is_seen_before_and_after_its_metadata_is_cached() {
+    let home = Home::init_repository();
+    let path = home.directory.path().join("repositories.json");
+    let set_name = home.repository.update_config(|config| {
+        config.name = "name-0".into();
+        Ok(())
+    });
+    set_name.unwrap();
+    for (index, delay_ms) in [0, 100, 0, 0].into_iter().enumerate() {
+        std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+        let [expected, next] = [index, index + 1].map(|index| format!("name-{index}"));
+        assert_eq!(home.repository.get_config().unwrap().name, expected);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replace(&expected, &next)).unwrap();
+    }
+}
+
+#[test]
 fn registry_keeps_tokens_and_tolerates_a_bom_and_crlf() {
     let mut home = Home::init_repository();
     let add_remote = |url, name| {

@@ -49,6 +49,11 @@ impl Device {
 
 impl Site {
     fn new() -> Self {
+        Self::with_relay(MemoryHistory::default(), [0; 32])
+    }
+
+    /// Adds the repository with `nonce` to those of `relay`.
+    fn with_relay(mut relay: MemoryHistory, nonce: [u8; 32]) -> Self {
         let mut devices = [0, 1].map(|seed| Device {
             secret: DeviceSecret::generate(&mut ChaCha8Rng::seed_from_u64(seed)),
             history: MemoryHistory::default(),
@@ -58,7 +63,7 @@ impl Site {
             .each_ref()
             .map(|device| device.secret.get_public_key());
         let genesis = Genesis {
-            nonce: [0; 32],
+            nonce,
             creator,
             recovery: None,
             label: Bytes::new(),
@@ -78,7 +83,6 @@ impl Site {
         let repository = genesis.get_repository();
         let grant = devices[0].sign_segment(repository, Vec::new(), Body::Grant(grant.into()));
         devices[1].origin = Origin::NewLog(GrantId(grant.get_last_locator().id.0));
-        let mut relay = MemoryHistory::default();
         relay.append(repository, vec![genesis, grant]).unwrap();
         let mut site = Self {
             repository,
@@ -243,6 +247,28 @@ fn device_whose_neighbour_is_absent_sends_each_operation_once() {
             12
         );
     }
+}
+
+#[test]
+fn device_waits_while_its_neighbour_pushes_another_repository() {
+    let mut other = Site::new();
+    let mut site = Site::with_relay(other.relay.clone(), [1; 32]);
+    let mut segments = Vec::from_iter((0..6).map(|_| other.commit_changes(0, 100)));
+    segments.push(site.commit_changes(0, 100));
+    let append_segment = |history: &mut MemoryHistory, segment: &VerifiedSegment| {
+        (history.append(segment.get_repository(), vec![segment.clone()])).unwrap();
+    };
+    for segment in &segments {
+        append_segment(&mut site.devices[1].history, segment);
+    }
+    let mut connections = [site.connect(1)];
+    (connections[0].initiator).start(other.repository, Checkpoint::default());
+    for segment in &segments {
+        site.run_round_trip(&mut connections);
+        append_segment(&mut site.relay, segment);
+    }
+    assert!((0..3).any(|_| site.run_round_trip(&mut connections)));
+    assert_eq!(connections[0].initiator.get_statistics().operations_sent, 0);
 }
 
 #[test]

@@ -53,7 +53,9 @@ pub(super) struct Exchange {
     sent_segment_count: u64,
     ack_count: u64,
     tip_update_count: u64,
-    deferral: Deferral,
+    pub(super) deferral: Deferral,
+    /// Whether the responder has gained operations from another device since the initiator last asked.
+    pub(super) has_concurrent_push: bool,
     /// Whether the checkpoint makes it likely that the responder lacks the own segments.
     can_stage: bool,
     staging: Staging,
@@ -154,6 +156,7 @@ impl Exchange {
             ack_count: 0,
             tip_update_count: 0,
             deferral: Deferral::new(job.options.defers_push),
+            has_concurrent_push: false,
             can_stage: has_cursor && !awaits_tips && job.options.leader_flight_bytes.is_none(),
             staging: Staging::default(),
             has_ended: stated_tips.is_empty() || job.options.is_pull_only,
@@ -471,9 +474,8 @@ impl Exchange {
             let coverage = self.sender.get_coverage_mut();
             let is_unsent =
                 |(_, point): &(Locator, Point)| coverage.get_limit(point.branch) <= point.sequence;
-            if !comparison.presumed.is_empty() || comparison.proven.iter().any(is_unsent) {
-                self.deferral.handle_concurrent_push();
-            }
+            self.has_concurrent_push |=
+                !comparison.presumed.is_empty() || comparison.proven.iter().any(is_unsent);
         }
         comparison.extend_coverage(
             &state,

@@ -311,9 +311,14 @@ impl Initiator {
         if std::mem::take(&mut exchange.is_push_report_due) {
             self.events.push_back(InitiatorEvent::Pushed(repository));
         }
-        let Err(stop) = result else {
-            return exchange.send_truncate(channel, &mut self.outbox);
-        };
+        if result.is_ok() {
+            exchange.send_truncate(channel, &mut self.outbox);
+        }
+        if std::mem::take(&mut exchange.has_concurrent_push) {
+            // A neighbour pushes its repositories one after another.
+            (self.exchanges.values_mut()).for_each(|other| other.deferral.handle_concurrent_push());
+        }
+        let Err(stop) = result else { return };
         let Some(mut exchange) = self.exchanges.remove(&channel) else {
             return;
         };

@@ -173,6 +173,7 @@ impl Dialer {
                 round_trip: probe_round_trip.or(memory.get_udp_round_trip()),
                 is_path_confirmed: self.failure_count == 0
                     && probe_round_trip.is_some_and(|time| memory.matches_round_trip(time)),
+                has_short_answer: self.server.options.expects_short_answer,
                 neighbor_count: self.neighbor_count,
                 timeout_count: self.timeout_count,
                 keepalive_interval: memory

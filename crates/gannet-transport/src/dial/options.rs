@@ -50,6 +50,8 @@ pub struct DialOptions {
     pub keepalive_interval: Option<Duration>,
     /// Whether the server was found on the local network, so that `Auto` tries no HTTPS and assumes no throttling.
     pub is_local: bool,
+    /// Whether the first answer is probably under 2 kB, so that a first flight over UDP needs no padding.
+    pub expects_short_answer: bool,
 }
 
 /// A way to reach a server.

@@ -219,9 +219,7 @@ impl Race {
                 self.prober
                     .delay_route(route, Duration::from_secs(1 << flight.loss_count.min(8)));
                 // A full queue drops a flight and passes a SYN. TCP would then keep that queue full.
-                if flight.loss_count == 1 {
-                    self.extend_tcp_wait();
-                }
+                self.extend_tcp_wait();
             }
             return Ok(());
         }

@@ -330,6 +330,9 @@ impl RemoteContext {
                 keepalive_interval: (self.policy == RetryPolicy::Live)
                     .then_some(plan.options.idle_timeout / super::wire::KEEPALIVES_PER_TIMEOUT),
                 is_local: plan.is_member_only,
+                // A summary's downloads start only in the second round trip.
+                expects_short_answer: plan.repositories.len()
+                    >= gannet_sync::session::MIN_SUMMARIZED_COUNT,
                 ..options
             },
         };

@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use super::frame::{Arrival, Frame, MAX_ACK_RANGES, MAX_NUMBER};
+use super::{
+    frame::{Arrival, Frame, MAX_ACK_RANGES, MAX_NUMBER},
+    tail_repair::SPLIT_PACKET_BYTES,
+};
 
 /// The most ranges that are remembered. A packet before them counts as a duplicate.
 const MAX_TRACKED_RANGES: usize = 256;
@@ -10,8 +13,8 @@ const MAX_TRACKED_RANGES: usize = 256;
 const ACK_REDUNDANCY: usize = 4;
 /// The packets after which an acknowledgement is due whatever the delay.
 const MAX_UNACKNOWLEDGED_PACKETS: u32 = 64;
-/// The spacing of smaller packets says too little about the capacity.
-const MIN_PAIR_PACKET_BYTES: usize = 500;
+/// The spacing of smaller packets says too little about the capacity. The parts of a split tail are larger.
+const MIN_PAIR_PACKET_BYTES: usize = SPLIT_PACKET_BYTES / 2;
 /// The weight that earlier packet pairs keep in the capacity estimate at each new pair.
 const PAIR_DECAY: f64 = 31.0 / 32.0;
 /// The spacing of pairs that must have been measured for an estimate, unless there were two pairs.

@@ -38,6 +38,8 @@ pub(crate) struct LinkExpectation {
     pub round_trip: Option<Duration>,
     /// Whether a probe has shown the remembered round trip, so that the capacities probably hold too.
     pub is_path_confirmed: bool,
+    /// Whether three times an unpadded first flight probably suffices for the server's answer.
+    pub has_short_answer: bool,
     /// The other devices that are likely to send over the link at the same moment.
     pub neighbor_count: u64,
     /// The consecutive handshakes that have timed out. Each halves the first flight.
@@ -114,7 +116,7 @@ impl Flow {
             link.upload_capacity / (link.neighbor_count + 1),
             link.round_trip,
         );
-        self.transmission.is_padding_waived = has_token;
+        self.transmission.is_padding_waived = has_token || link.has_short_answer;
         if let Some(interval) = link.keepalive_interval {
             self.set_keepalive_interval(interval);
         }

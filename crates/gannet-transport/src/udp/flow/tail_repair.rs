@@ -18,7 +18,7 @@ const MAX_LOSS_FRACTION: f64 = 0.05;
 /// The most blocks that one tail has. Earlier packets are left to retransmission.
 const MAX_BLOCK_COUNT: usize = 4;
 /// A short tail is split into packets of at most this many stream bytes.
-const SPLIT_PACKET_BYTES: usize = 600;
+pub(super) const SPLIT_PACKET_BYTES: usize = 600;
 /// At 1% loss, one symbol meets the target for this many packets.
 const MAX_SPLIT_PACKET_COUNT: usize = 4;
 

@@ -7,12 +7,14 @@ use gannet_model::BlockContent;
 use super::{
     BlockSource, ContentError,
     delta::{Layout, Origin, RangeReader},
+    local_copy::{ReadAt, SpanIndex, read_pieces},
 };
 
 /// A version, with the pages that it does not take from the same offset of an earlier one.
 pub struct ChangedPages {
     layout: Layout,
-    page_bytes: u64,
+    old_spans: SpanIndex,
+    pub page_bytes: u64,
     /// The first page has index 0.
     pub indexes: BTreeSet<u64>,
 }
@@ -45,21 +47,38 @@ impl ChangedPages {
         }
         Ok(Some(Self {
             layout,
+            old_spans: SpanIndex::new(&old),
             page_bytes,
             indexes,
         }))
     }
 
     /// Calls `visit` with each page of [`Self::indexes`], in order. It does not verify the version's digest.
+    ///
+    /// A page comes from the blocks unless `read_old` gives its parts of the earlier version.
     pub fn read_pages(
         &self,
         source: &(impl BlockSource + ?Sized),
+        mut read_old: Option<ReadAt>,
         mut visit: impl FnMut(u64, &[u8]) -> Result<(), ContentError>,
     ) -> Result<(), ContentError> {
         let (mut reader, mut page) = (RangeReader::new(source), Vec::new());
         for &index in &self.indexes {
             let range = index * self.page_bytes..(index + 1) * self.page_bytes;
-            reader.read_range(&self.layout.sources, &self.layout.pieces, range, &mut page)?;
+            let copied = read_old.as_mut().and_then(|read_old| {
+                let pieces = self.old_spans.locate_range(&self.layout, range.clone())?;
+                read_pieces(
+                    &self.layout,
+                    &pieces,
+                    0..self.page_bytes,
+                    read_old,
+                    &mut page,
+                )
+                .ok()
+            });
+            if copied.is_none() {
+                reader.read_range(&self.layout.sources, &self.layout.pieces, range, &mut page)?;
+            }
             visit(index, &page)?;
         }
         Ok(())

@@ -11,6 +11,7 @@ mod chunker;
 mod delta;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod local_copy;
 mod manifest;
 #[cfg(any(test, fuzzing))]
 mod memory_blocks;
@@ -30,6 +31,7 @@ use rayon::prelude::*;
 
 pub use changes::ChangedPages;
 use gannet_model::BlockContent;
+pub use local_copy::{ReadAt, read_from_local_copy};
 #[cfg(any(test, fuzzing))]
 pub(crate) use memory_blocks::MemoryBlocks;
 pub use pool::get_thread_pool;

@@ -1,11 +1,15 @@
 //! Brings the working directory up to date with the tree.
 
-use std::{io::Write, iter::Peekable};
+use std::{fs::File, io::Write, iter::Peekable};
 
-use gannet_content::{ContentError, MAX_PARALLEL_FILE_BYTES, get_thread_pool};
+use gannet_content::{
+    ContentError, MAX_PARALLEL_FILE_BYTES, get_thread_pool, read_from_local_copy,
+};
 use gannet_local::{FileEntry, RepositoryBlocks, TreeCursor};
-use gannet_model::{Content, FileSet, TreePath};
+use gannet_model::{BlockContent, Content, ContentRef, FileSet, TreePath};
+use gannet_platform::{FileExt, READS_KEEP_ACCESS_TIMES, start_writeback};
 use gannet_store::filesystem::DiskSpace;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::{
@@ -16,7 +20,7 @@ use super::{
     error::CheckoutError,
     file_sets::{fail_whole_sets, sort_keeping_sets},
     filesystem::{DirectoryCache, FileStat, set_mtime},
-    install::should_sync_separately,
+    install::{MAX_SEPARATE_SYNCS, should_sync_separately},
     merge::ViewScope,
     plan::{Plan, Task},
     record::Record,
@@ -29,6 +33,8 @@ use crate::{ManageFiles, Result};
 const MAX_BATCH_FILES: usize = 8192;
 /// The content after which a batch ends, which bounds the space that old and new files take together.
 const MAX_BATCH_BYTES: u64 = 256 << 20;
+/// Fewer files are not worth waking the thread pool.
+const MIN_PARALLEL_FILE_COUNT: usize = 8;
 /// The space that a file is assumed to take beyond its size.
 const FILE_OVERHEAD_BYTES: u64 = 4096;
 
@@ -237,6 +243,7 @@ impl Locked<'_> {
             is_syncing: should_sync_separately(
                 tasks.iter().filter(|task| task.entry.is_some()).count(),
             ),
+            unsynced_files: (tasks.len() <= MAX_SEPARATE_SYNCS).then(Mutex::default),
             progress,
         };
         let space = DiskSpace::measure(&workdir.root_path)
@@ -354,6 +361,8 @@ struct Stager<'a> {
     locked: &'a Locked<'a>,
     clock_ns: i64,
     is_syncing: bool,
+    /// In a small batch, the files by slot whose fsync waits until all are written.
+    unsynced_files: Option<Mutex<Vec<(usize, File)>>>,
     /// `None` if all content is inline, so that the block store need not be opened.
     blocks: Option<&'a RepositoryBlocks>,
     progress: &'a ProgressCounter<'a>,
@@ -373,9 +382,8 @@ impl Stager<'_> {
         let contents = contents.collect::<Result<Vec<_>>>()?;
         let stage = |slot: usize| match (&jobs[slot].0.entry, &contents[slot]) {
             (Some(entry), content) => {
-                let (task, old) = jobs[slot].clone();
-                let earlier_bases = self.locked.workdir.derive_earlier_bases(task)?;
-                let staged = self.stage(slot, entry, content.as_ref(), old)?;
+                let earlier_bases = self.locked.workdir.derive_earlier_bases(jobs[slot].0)?;
+                let staged = self.stage(slot, entry, content.as_ref(), &jobs[slot])?;
                 Ok(staged.map(|record| {
                     Some(Record {
                         earlier_bases,
@@ -392,11 +400,28 @@ impl Stager<'_> {
                 .then(|| stage(slot))
                 .transpose()
         };
-        let staged = jobs.par_iter().enumerate().map(stage_if_small);
-        let staged = get_thread_pool().install(|| staged.collect::<Result<Vec<_>>>())?;
-        (staged.into_iter().enumerate())
-            .map(|(slot, staged)| staged.map_or_else(|| stage(slot), Ok))
-            .collect()
+        let mut staged: Vec<_> = if jobs.len() < MIN_PARALLEL_FILE_COUNT {
+            (0..jobs.len()).map(stage).collect::<Result<_>>()?
+        } else {
+            let staged = jobs.par_iter().enumerate().map(stage_if_small);
+            let staged = get_thread_pool().install(|| staged.collect::<Result<Vec<_>>>())?;
+            (staged.into_iter().enumerate())
+                .map(|(slot, staged)| staged.map_or_else(|| stage(slot), Ok))
+                .collect::<Result<_>>()?
+        };
+        for (slot, file) in self
+            .unsynced_files
+            .iter()
+            .flat_map(|files| std::mem::take(&mut *files.lock()))
+        {
+            if let Err(error) = file.sync_all() {
+                drop(file);
+                // The staging directory is emptied later in any case.
+                let _ = self.locked.installer.staging.remove_file(&slot.to_string());
+                staged[slot] = Err(error.into());
+            }
+        }
+        Ok(staged)
     }
 
     fn stage(
@@ -404,10 +429,10 @@ impl Stager<'_> {
         slot: usize,
         entry: &FileEntry,
         content: Option<&Content>,
-        old: Option<OldFile>,
+        job: &Job,
     ) -> Result<Result<Record, CheckoutError>> {
         let name = slot.to_string();
-        let error = match self.write_file(&name, entry, content, old) {
+        let error = match self.write_file(slot, entry, content, job) {
             Ok(stat) => {
                 let database = self.locked.installer.read_staged_fields(&name, entry.size);
                 return Ok(Ok(Record {
@@ -432,12 +457,12 @@ impl Stager<'_> {
     /// `content` is `None` for a view.
     fn write_file(
         &self,
-        name: &str,
+        slot: usize,
         entry: &FileEntry,
         content: Option<&Content>,
-        old: Option<OldFile>,
+        job @ (_, old): &Job,
     ) -> Result<FileStat, ContentError> {
-        let workdir = self.locked.workdir;
+        let (workdir, name) = (self.locked.workdir, &slot.to_string());
         let file = self
             .locked
             .installer
@@ -455,30 +480,63 @@ impl Stager<'_> {
             Some(Content::Inline(bytes)) => {
                 output.write_all(bytes).map_err(ContentError::Output)?
             }
-            Some(Content::Blocks(content)) => workdir.stage_blocks(
-                self.blocks.expect("the batch has a file in blocks"),
-                (entry, content),
-                database,
-                name,
-                &mut output,
-            )?,
+            Some(Content::Blocks(content)) => {
+                let blocks = self.blocks.expect("the batch has a file in blocks");
+                if !self.stage_from_old_file(blocks, job, content, &mut output)? {
+                    workdir.stage_blocks(blocks, (entry, content), database, name, &mut output)?;
+                }
+            }
         }
         output.finish().map_err(ContentError::Output)?;
         // A time that the file system cannot represent is no reason to withhold the file.
         let _ = set_mtime(&file, entry.mtime_ns).and_then(|()| mark_unread(&file));
-        let synced = if self.is_syncing && !self.locked.installer.is_copied_in_place(name, old) {
-            file.sync_all()
-        } else {
-            Ok(())
+        let stat = FileStat::read(&file).map_err(ContentError::Output)?;
+        if self.is_syncing && !self.locked.installer.is_copied_in_place(name, old) {
+            start_writeback(&file, 0..stat.size);
+            match &self.unsynced_files {
+                Some(files) => files.lock().push((slot, file)),
+                None => file.sync_all().map_err(ContentError::Output)?,
+            }
+        }
+        // The file may have only the changed pages of a database.
+        Ok(FileStat {
+            size: entry.size,
+            ..stat
+        })
+    }
+
+    /// Writes `content` with the bytes that it shares with the file that the job replaces, and returns
+    /// whether the result has its digest. Otherwise `output` is empty.
+    fn stage_from_old_file(
+        &self,
+        blocks: &RepositoryBlocks,
+        (task, old): &Job,
+        content: &BlockContent,
+        output: &mut StagedOutput,
+    ) -> Result<bool, ContentError> {
+        // A read that updates the access time would destroy the proof that no program has loaded the file.
+        let record = task.record.as_ref().filter(|_| READS_KEEP_ACCESS_TIMES);
+        let (Some((old, None)), Some(ContentRef::Blocks(old_content))) =
+            (old, record.map(|record| record.content))
+        else {
+            return Ok(false);
         };
-        synced
-            .and_then(|()| FileStat::read(&file))
-            // The file may have only the changed pages of a database.
-            .map(|stat| FileStat {
-                size: entry.size,
-                ..stat
-            })
-            .map_err(ContentError::Output)
+        let Ok((file, _)) = (DirectoryCache::new(&self.locked.workdir.root)
+            .open_parent(&task.path))
+        .and_then(|(directory, name)| directory.open_file(name)) else {
+            return Ok(false);
+        };
+        match read_from_local_copy(
+            blocks,
+            (&old_content, old.stat.size),
+            (content, task.get_size()),
+            &mut |offset, buffer| file.read_exact_at(buffer, offset),
+            output,
+        ) {
+            Ok(()) => Ok(true),
+            Err(error @ (ContentError::Output(_) | ContentError::Storage(_))) => Err(error),
+            Err(_) => output.clear().map(|()| false).map_err(ContentError::Output),
+        }
     }
 }
 

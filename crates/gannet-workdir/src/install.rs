@@ -37,7 +37,7 @@ use crate::{Result, WorkdirError};
 
 const STAGING_DIRECTORY_NAME: &str = "staging";
 /// The most files or directories that are fsynced one by one. More share one sync of the file system.
-const MAX_SEPARATE_SYNCS: usize = 32;
+pub(super) const MAX_SEPARATE_SYNCS: usize = 32;
 
 /// The path's new record, or why the step changed nothing.
 type StepOutcome = Result<Option<Record>, CheckoutError>;

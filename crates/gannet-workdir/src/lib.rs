@@ -123,6 +123,7 @@ pub struct Workdir {
     /// Whether the file system records reads, once that was probed.
     has_access_times: std::sync::OnceLock<bool>,
     deferred_updates: file_use::DeferredUpdates,
+    inspected_hashes: database::InspectedHashes,
 }
 
 /// How much file content a commit has read or a checkout has written.
@@ -187,6 +188,7 @@ impl Workdir {
             home_path,
             has_access_times: Default::default(),
             deferred_updates: Default::default(),
+            inspected_hashes: Default::default(),
         })
     }
 

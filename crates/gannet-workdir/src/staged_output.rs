@@ -11,7 +11,7 @@ use gannet_store::filesystem::release_cache_behind;
 use super::ProgressCounter;
 
 /// How much of a large file is written between requests to start its writeback.
-const WRITEBACK_INTERVAL_BYTES: u64 = 8 << 20;
+const WRITEBACK_INTERVAL_BYTES: u64 = 1 << 20;
 /// Linux caches a write of 2 MiB or more in huge pages. In a virtual machine that returns free ones to its
 /// host, that takes ten times as long.
 pub(super) const MAX_WRITE_BYTES: usize = 1 << 20;
@@ -39,6 +39,13 @@ impl<'a> StagedOutput<'a> {
             offset: 0,
             writeback_length: 0,
         }
+    }
+
+    /// Empties the file, so that it can be written again.
+    pub fn clear(&mut self) -> io::Result<()> {
+        *self = Self::new(self.file, self.progress);
+        self.file.set_len(0)?;
+        self.file.rewind()
     }
 
     /// Extends the file over its trailing zeros.

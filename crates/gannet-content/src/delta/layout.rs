@@ -230,7 +230,7 @@ impl Sources {
     }
 
     /// Returns `range` of [`Origin::Literal`].
-    pub(super) fn get_literal(&self, range: Range<u64>) -> &[u8] {
+    pub fn get_literal(&self, range: Range<u64>) -> &[u8] {
         &self.literals[range.start as usize..range.end as usize]
     }
 
@@ -288,7 +288,11 @@ impl Sources {
     }
 
     /// Cuts `range` of [`Origin::Chunks`], which is at `content_offset`, at the ends of data blocks.
-    fn split_range(&self, range: Range<u64>, content_offset: u64) -> impl Iterator<Item = Span> {
+    pub fn split_range(
+        &self,
+        range: Range<u64>,
+        content_offset: u64,
+    ) -> impl Iterator<Item = Span> {
         let first_index = self.chunk_ends.partition_point(|end| *end <= range.start);
         (first_index..self.chunks.len()).map_while(move |chunk_index| {
             let chunk_end = self.chunk_ends[chunk_index];

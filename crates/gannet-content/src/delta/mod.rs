@@ -17,8 +17,8 @@ mod refine;
 mod tests;
 
 pub(super) use differ::Differ;
-pub(super) use layout::{Chain, Layout};
-pub(super) use pieces::Origin;
+pub(super) use layout::{Chain, Layout, Span};
+pub(super) use pieces::{Origin, PieceTable};
 pub(super) use range_reader::{RangeReader, iter_windows};
 
 /// The most pieces in all deltas of a chain together, and in each table that composing them gives.

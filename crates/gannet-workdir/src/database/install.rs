@@ -17,7 +17,7 @@ use rusqlite::{MAIN_DB, OpenFlags, backup::Backup};
 
 use super::{
     Database, Header, SideFile, VolatileFields, begin_reading, compute_digest, convert_error,
-    copy_pages, header::JOURNAL_MODE_RANGE, open_connection,
+    copy_pages, header::JOURNAL_MODE_RANGE, open_connection, state::State,
 };
 use crate::{
     access_times::mark_unread,
@@ -63,11 +63,15 @@ impl Database<'_> {
             }
             result => result.unwrap_or(false),
         };
+        let hashes = &self.workdir.inspected_hashes;
+        let keep_hashes = |state: State| hashes.store(self.stat.to_cached(clock_ns), state);
         let stat = match self.has_stat(&record.stat)? {
             true => record.stat,
-            false => (self.find_unchanged_stat(record).map_err(convert_busy)?)
-                .ok_or(CheckoutError::UncommittedEdit)?
-                .to_cached(clock_ns),
+            false => (self
+                .compare_state(record, keep_hashes)
+                .map_err(convert_busy)?)
+            .ok_or(CheckoutError::UncommittedEdit)?
+            .to_cached(clock_ns),
         };
         let header = Header::read(&self.file)?.filter(|_| is_writable);
         let replaced = ReplacedDatabase {

@@ -38,7 +38,7 @@ pub(super) use self::{
     header::{Header, VolatileFields, compute_digest},
     install::ReplacedDatabase,
     side_files::DatabaseFiles,
-    state::hash_file,
+    state::{InspectedHashes, hash_file},
 };
 pub use self::{
     pairing::SideFileProblem,
@@ -183,9 +183,23 @@ impl<'a> Database<'a> {
 
     /// Returns the metadata to record if the last committed state is the version of `record`.
     pub fn find_unchanged_stat(&self, record: &Record) -> io::Result<Option<FileStat>> {
+        self.compare_state(record, |_| {})
+    }
+
+    /// Like [`Self::find_unchanged_stat`], and passes the state to `keep_hashes` if it was hashed in place.
+    fn compare_state(
+        &self,
+        record: &Record,
+        keep_hashes: impl Fn(state::State),
+    ) -> io::Result<Option<FileStat>> {
         let fields = self.workdir.find_volatile_fields(record);
-        let hash_state =
-            |flags| self.visit_state(flags, |mut state| state.compute_digest(fields.as_ref()));
+        let hash_state = |flags| {
+            self.visit_state(flags, |mut state| {
+                state
+                    .compute_digest(fields.as_ref())
+                    .inspect(|_| keep_hashes(state))
+            })
+        };
         if fields.is_some()
             && !self.is_at_rest()
             && let Ok(Some(digest)) = self.read_with_flags(hash_state)

@@ -21,7 +21,7 @@ use super::{
     header::{HEADER_BYTES, JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE},
     install::convert_busy,
     open_connection,
-    state::{MAX_PAGE_MEMORY_BYTES, Pages, open_page_table},
+    state::{MAX_PAGE_MEMORY_BYTES, Pages, State, open_page_table},
     wal::read_word,
 };
 use crate::{
@@ -47,9 +47,12 @@ impl Workdir {
             .as_ref()
             .and_then(|replaced| find_changes(blocks, replaced, content, entry.size))
         {
-            changes.read_pages(blocks, |_, page| {
-                output.write_all(page).map_err(ContentError::Output)
-            })?;
+            let pages = self
+                .visit_replaced_state(entry, |state| {
+                    Ok(read_pages(blocks, &changes, Some(&state)))
+                })
+                .unwrap_or_else(|| read_pages(blocks, &changes, None))?;
+            output.write_all(&pages).map_err(ContentError::Output)?;
             return (self.write_indexes(slot, &changes.indexes)).map_err(ContentError::Output);
         }
         // An earlier batch that installed nothing may have left one.
@@ -103,14 +106,26 @@ impl Workdir {
         if replaced.fields.is_none() || !replaced.accepts_patch(&header, entry.size) {
             return None;
         }
-        let directory = self.root.open_descendant(split_path(&entry.path).0).ok()?;
-        let database = Database::open(self, &directory, &entry.path, entry.size).ok()??;
-        let compare_pages =
-            |flags| database.visit_state(flags, |state| state.list_changed_pages(view, page_bytes));
-        let mut indexes = database.read_with_flags(compare_pages).ok()??;
+        let mut indexes =
+            self.visit_replaced_state(entry, |state| state.list_changed_pages(view, page_bytes))?;
         indexes.push(0);
         (indexes.len() as u64 * page_bytes <= max_bytes)
             .then(|| (page_bytes, BTreeSet::from_iter(indexes)))
+    }
+
+    /// Calls `visit` with the committed state of the database that `entry` replaces, if that can be read.
+    /// A commit meanwhile may falsify the result, and then fails [`Database::apply_patch`].
+    fn visit_replaced_state<T>(
+        &self,
+        entry: &FileEntry,
+        visit: impl Fn(State) -> io::Result<T>,
+    ) -> Option<T> {
+        let directory = self.root.open_descendant(split_path(&entry.path).0).ok()?;
+        let database = Database::open(self, &directory, &entry.path, entry.size).ok()??;
+        match database.has_side_content() {
+            true => (database.read_with_flags(|flags| database.visit_state(flags, &visit))).ok()?,
+            false => State::from_file(&database.file).and_then(visit).ok(),
+        }
     }
 
     fn write_indexes(&self, slot: &str, indexes: &BTreeSet<u64>) -> io::Result<()> {
@@ -170,6 +185,7 @@ impl Database<'_> {
         // No commit can come between the checks and the writes. Closing the connection rolls back.
         execute("BEGIN IMMEDIATE")?;
         let mut state = (self.read_state(connection)?).ok_or(CheckoutError::DatabaseBusy)?;
+        self.workdir.inspected_hashes.restore(&mut state)?;
         if state.compute_digest(replaced.fields.as_ref())? != old.fingerprint.digest
             || !self.has_name()
         {
@@ -234,6 +250,36 @@ impl ReplacedDatabase {
     }
 }
 
+/// Returns the concatenated pages of `changes`. What they share with `old_state` is read from there.
+fn read_pages(
+    blocks: &RepositoryBlocks,
+    changes: &ChangedPages,
+    old_state: Option<&State>,
+) -> Result<Vec<u8>, ContentError> {
+    let (page_bytes, mut cached_range, mut cached) = (changes.page_bytes, 0..0, Vec::new());
+    let mut read_old = |offset: u64, buffer: &mut [u8]| {
+        // The header's volatile fields may differ from those of the version.
+        let state =
+            (old_state.filter(|_| offset >= HEADER_BYTES as u64)).ok_or(io::ErrorKind::NotFound)?;
+        let end = offset + buffer.len() as u64;
+        if offset < cached_range.start || end > cached_range.end {
+            let range = offset - offset % page_bytes..end.next_multiple_of(page_bytes);
+            cached_range = 0..0;
+            cached.resize((range.end - range.start) as usize, 0);
+            state.read_range(range.start, &mut cached)?;
+            cached_range = range;
+        }
+        buffer.copy_from_slice(&cached[(offset - cached_range.start) as usize..][..buffer.len()]);
+        Ok(())
+    };
+    let mut pages = Vec::with_capacity(changes.indexes.len() * page_bytes as usize);
+    changes.read_pages(blocks, Some(&mut read_old), |_, page| {
+        pages.extend_from_slice(page);
+        Ok(())
+    })?;
+    Ok(pages)
+}
+
 /// Returns the pages to write, with the first, unless copying all of `new` is necessary or about as cheap.
 fn find_changes(
     blocks: &RepositoryBlocks,
@@ -250,7 +296,7 @@ fn find_changes(
         ChangedPages::find(blocks, (&old, old_size), (new, size), page_bytes, max_bytes).ok()??;
     let (mut indexes, mut header) = (std::mem::replace(&mut changes.indexes, [0].into()), None);
     changes
-        .read_pages(blocks, |_, page| {
+        .read_pages(blocks, None, |_, page| {
             header = Header::parse(page);
             Ok(())
         })

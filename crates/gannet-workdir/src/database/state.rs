@@ -10,7 +10,8 @@ use blake3::hazmat::{
     ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
 };
 use gannet_content::{Digest, compute_digest, get_thread_pool};
-use gannet_platform::FileExt;
+use gannet_platform::{FileExt, FileStat};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use rusqlite::{Connection, OptionalExtension};
 
@@ -20,6 +21,8 @@ use super::{Database, Header, VolatileFields, convert_error, header::HEADER_BYTE
 pub const MAX_PAGE_MEMORY_BYTES: u64 = 64 << 20;
 /// A power of two, so that each segment is a BLAKE3 subtree, and a multiple of every page size.
 const SEGMENT_BYTES: u64 = 128 << 10;
+/// Fewer segments are not worth waking another thread.
+const MIN_SEGMENTS_PER_JOB: usize = 16;
 
 /// By offset, pages that replace those of a file.
 pub type Pages = BTreeMap<u64, Vec<u8>>;
@@ -34,6 +37,10 @@ pub struct State<'a> {
     /// The hash of each segment that has not changed since the last digest.
     hashes: Vec<Option<ChainingValue>>,
 }
+
+/// The segment hashes of the largest database file that awaits its update, which then need not read it again.
+#[derive(Default)]
+pub struct InspectedHashes(Mutex<Option<(FileStat, Vec<Option<ChainingValue>>)>>);
 
 impl Database<'_> {
     /// Returns the state that the transaction of `connection` sees. There is none if the log is very
@@ -73,7 +80,43 @@ impl Database<'_> {
     }
 }
 
-impl State<'_> {
+impl InspectedHashes {
+    /// Keeps the hashes of `state`, whose file had `stat` before they were computed. A later write must change `stat`.
+    pub(super) fn store(&self, stat: FileStat, mut state: State) {
+        state.discard_replaced_hashes();
+        let mut entry = self.0.lock();
+        if entry
+            .as_ref()
+            .is_none_or(|(other, _)| other.inode == stat.inode || other.size <= stat.size)
+        {
+            *entry = Some((stat, state.hashes));
+        }
+    }
+
+    /// Gives `state` the stored hashes, if they are those of its file as it is now.
+    pub(super) fn restore(&self, state: &mut State) -> io::Result<()> {
+        let stat = FileStat::read(state.file)?;
+        if let Some((_, hashes)) = self.0.lock().take_if(|(stored, _)| *stored == stat) {
+            state.hashes = hashes;
+            state.discard_replaced_hashes();
+        }
+        Ok(())
+    }
+}
+
+impl<'a> State<'a> {
+    /// Returns the state that `file` has by itself.
+    pub fn from_file(file: &'a File) -> io::Result<Self> {
+        let size = file.metadata()?.len();
+        Ok(Self {
+            file,
+            file_size: size,
+            pages: Pages::new(),
+            size,
+            hashes: Vec::new(),
+        })
+    }
+
     pub fn get_size(&self) -> u64 {
         self.size
     }
@@ -98,8 +141,7 @@ impl State<'_> {
                 (self.read_range(offset, buffer)).map(|()| hash_segment(offset, buffer))
             }
         };
-        let hashes = iter_segments(self.size).map_init(Vec::new, hash);
-        let hashes = get_thread_pool().install(|| hashes.collect::<io::Result<Vec<_>>>())?;
+        let hashes = map_segments(self.size, hash)?;
         self.hashes = hashes.iter().copied().map(Some).collect();
         let [left, right] = merge_halves(&hashes);
         Ok(merge_subtrees_root(&left, &right, Mode::Hash).into())
@@ -122,20 +164,25 @@ impl State<'_> {
                 .filter(|(index, (old, new))| old != new || index * page_bytes >= self.size);
             Ok(Vec::from_iter(changed.map(|(index, _)| index)))
         };
-        let indexes = iter_segments(size).map_init(Default::default, compare);
-        Ok((get_thread_pool().install(|| indexes.collect::<io::Result<Vec<_>>>())?).concat())
+        Ok(map_segments(size, compare)?.concat())
     }
 
     /// Replaces the pages of `patch`, and extends the state to `size` bytes.
     pub fn apply_patch(&mut self, patch: Pages, size: u64) {
-        self.hashes.truncate((self.size / SEGMENT_BYTES) as usize);
-        for offset in patch.keys() {
+        self.pages.extend(patch);
+        self.size = size;
+        self.discard_replaced_hashes();
+    }
+
+    /// Keeps only the hashes of the whole segments that the state takes from its file.
+    fn discard_replaced_hashes(&mut self) {
+        self.hashes
+            .truncate((self.file_size / SEGMENT_BYTES) as usize);
+        for offset in self.pages.keys() {
             if let Some(hash) = self.hashes.get_mut((offset / SEGMENT_BYTES) as usize) {
                 *hash = None;
             }
         }
-        self.pages.extend(patch);
-        self.size = size;
     }
 
     /// Fills `buffer`, which is whole pages or the header, from `offset`.
@@ -163,22 +210,23 @@ pub fn open_page_table(connection: &Connection) -> bool {
 
 /// Returns the digest of `file`, which is read in parallel and must not change meanwhile.
 pub fn hash_file(file: &File) -> io::Result<Digest> {
-    let size = file.metadata()?.len();
-    let mut state = State {
-        file,
-        file_size: size,
-        pages: Pages::new(),
-        size,
-        hashes: Vec::new(),
-    };
-    state.compute_digest(None)
+    State::from_file(file)?.compute_digest(None)
 }
 
-/// Iterates over the indexes of the segments of `size` bytes.
-fn iter_segments(size: u64) -> impl IndexedParallelIterator<Item = usize> {
-    (0..size.div_ceil(SEGMENT_BYTES) as usize)
-        .into_par_iter()
-        .with_min_len(16)
+/// Calls `map_segment` with a reused buffer and the index of each segment of `size` bytes.
+fn map_segments<B: Default, T: Send>(
+    size: u64,
+    map_segment: impl Fn(&mut B, usize) -> io::Result<T> + Send + Sync,
+) -> io::Result<Vec<T>> {
+    let indexes = 0..size.div_ceil(SEGMENT_BYTES) as usize;
+    if indexes.len() < 2 * MIN_SEGMENTS_PER_JOB {
+        let mut buffer = B::default();
+        return indexes
+            .map(|index| map_segment(&mut buffer, index))
+            .collect();
+    }
+    let indexes = indexes.into_par_iter().with_min_len(MIN_SEGMENTS_PER_JOB);
+    get_thread_pool().install(|| indexes.map_init(B::default, map_segment).collect())
 }
 
 fn hash_segment(offset: u64, bytes: &[u8]) -> ChainingValue {

@@ -269,7 +269,7 @@ impl<'a> PathVersions<'a> {
                 .and_then(|_| file.write_all(page))
                 .map_err(ContentError::Output)
         };
-        changes.read_pages(&blocks, write_page).ok()?;
+        changes.read_pages(&blocks, None, write_page).ok()?;
         drop((changes, guard));
         (hash_file(&file).ok()? == content.digest).then_some(())
     }

@@ -63,6 +63,14 @@ impl Watcher {
         watcher
             .watch(root, RecursiveMode::Recursive)
             .inspect_err(|_| self.unwatch(root))?;
+        // Each write of a checkout there would wake the watcher. Only inotify has a watch per directory.
+        if let Some(watcher) = self
+            .watcher
+            .as_mut()
+            .filter(|_| gannet_platform::HAS_CLOSE_EVENTS)
+        {
+            let _ = watcher.unwatch(&root.join(gannet::STATE_DIRECTORY_NAME));
+        }
         Ok(true)
     }
 

@@ -335,8 +335,11 @@ impl LocalDevice {
     /// Drops the trees and database pages that are kept for reuse, which a long-running process does when it is idle.
     pub fn release_caches(&self) {
         // Closing an index can write, so it happens outside the lock.
-        let trees = std::mem::take(&mut *self.0.idle_trees.lock());
+        let mut trees = self.0.idle_trees.lock();
+        let (retained, closed) = trees.drain(..).partition(|(_, tree)| tree.is_retained());
+        *trees = retained;
         drop(trees);
+        drop(closed);
         if let Ok(store) = self.get_block_store() {
             store.shrink_caches();
         }

@@ -489,6 +489,8 @@ fn open_connection(path: &Path, vfs: Option<&str>) -> Result<Connection, Databas
         None => Connection::open(path)?,
     };
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    // SQLite otherwise compiles a statement again whenever a parameter of a range or a limit is bound.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     connection.busy_timeout(filesystem::LOCK_TIMEOUT)?;
     connection.set_prepared_statement_cache_capacity(64);
     Ok(connection)

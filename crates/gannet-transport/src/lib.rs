@@ -34,6 +34,7 @@ pub use error::TransportError;
 pub use https::tls;
 pub use identity::Identity;
 pub use listener::{HANDSHAKE_TIMEOUT, Listener, MAX_PENDING_HANDSHAKES};
+pub use tick::get_delay_until_tick;
 pub use timing::{MAX_DELAY_ALLOWANCE, PathTiming};
 pub use udp::{IDLE_TIMEOUT, MAX_UNVALIDATED_CONNECTIONS};
 

@@ -12,7 +12,13 @@ static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// Sleeps until the last tick within `max_delay`, or for all of `max_delay` if there is none.
 pub(crate) async fn sleep_until_tick(max_delay: Duration) {
-    tokio::time::sleep(compute_delay(EPOCH.elapsed(), max_delay)).await;
+    tokio::time::sleep(get_delay_until_tick(max_delay)).await;
+}
+
+/// Returns the time until the process's last shared wake-up within `max_delay`, or `max_delay` if there is none.
+pub fn get_delay_until_tick(max_delay: Duration) -> Duration {
+    let now = tokio::time::Instant::now().into_std();
+    compute_delay(now.saturating_duration_since(*EPOCH), max_delay)
 }
 
 fn compute_delay(now: Duration, max_delay: Duration) -> Duration {

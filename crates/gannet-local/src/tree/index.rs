@@ -3,7 +3,12 @@
 //! The index may lag the history by [`MAX_UNINDEXED_OPERATIONS`], which each reader replays in memory.
 //! A commit, a status and a small sync therefore rarely write to it, and a small repository has none.
 
-use std::{cell::OnceCell, mem, path::Path};
+use std::{
+    cell::OnceCell,
+    mem,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use gannet_core::{History, RepositoryId, RepositoryState, scan_entries};
 use gannet_model::Keyring;
@@ -33,6 +38,10 @@ const MAX_UNINDEXED_PATHS: usize = 32_768;
 pub(crate) const MAX_DEFERRED_OPERATIONS: u64 = 8192;
 const MAX_DEFERRED_BYTES: u64 = 2 << 20;
 
+/// An unused index stays open for this long, unless it holds more paths in memory. Opening it costs more than a small update.
+const MAX_RETAINED_DURATION: Duration = Duration::from_mins(5);
+const MAX_RETAINED_PATHS: usize = 1024;
+
 /// A write visits each page once, so a larger cache would only hold memory.
 const WRITER_CACHE_KIB: i64 = 1024;
 
@@ -45,6 +54,8 @@ pub(crate) struct TreeIndex {
     backlog: Backlog,
     /// What the next write starts from.
     prefetch: Option<Prefetch>,
+    /// When the last snapshot ended.
+    release_time: Option<Instant>,
     /// Whether an update tolerates a longer backlog before it writes.
     pub is_write_deferred: bool,
 }
@@ -109,6 +120,13 @@ impl TreeIndex {
         Ok(true)
     }
 
+    /// Returns whether the index is worth keeping open while it is not in use.
+    pub fn is_retained(&self) -> bool {
+        self.prefetch.is_none()
+            && self.overlay.states.len() <= MAX_RETAINED_PATHS
+            && (self.release_time).is_some_and(|time| time.elapsed() < MAX_RETAINED_DURATION)
+    }
+
     pub fn has_prefetch(&self) -> bool {
         self.prefetch.is_some()
     }
@@ -138,7 +156,11 @@ impl TreeIndex {
     /// Ends the snapshot of a tree that had `overlay`, and returns the index for reuse.
     pub(super) fn release_snapshot(self, overlay: Overlay) -> Result<Self> {
         self.end_read()?;
-        Ok(Self { overlay, ..self })
+        Ok(Self {
+            overlay,
+            release_time: Some(Instant::now()),
+            ..self
+        })
     }
 
     pub(super) fn get_connection(&self) -> Option<&Connection> {

@@ -193,12 +193,12 @@ impl Shared {
         let state = &mut *guard;
         state.engine.set_time(self.get_time());
         let value = change(state);
+        let mut jobs = Vec::new();
         while state.worker_count < self.worker_limit
             && let Some(job) = state.engine.poll_job()
         {
             state.worker_count += 1;
-            let shared = self.clone();
-            self.runtime.spawn_blocking(move || shared.run_jobs(job));
+            jobs.push(job);
         }
         for id in state.engine.take_woken_links() {
             if let Some(link) = state.links.get(&id) {
@@ -229,6 +229,12 @@ impl Shared {
         }) {
             state.next_timeout = timeout;
             self.timer_changed.notify_one();
+        }
+        // A woken thread may preempt this one, and would then wait for the lock.
+        drop(guard);
+        for job in jobs {
+            let shared = self.clone();
+            self.runtime.spawn_blocking(move || shared.run_jobs(job));
         }
         value
     }

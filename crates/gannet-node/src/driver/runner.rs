@@ -12,6 +12,7 @@ use std::{
 use bytes::Bytes;
 use gannet_core::{BlockId, RepositoryId, StorageError, Write, WriteOutcome};
 use gannet_sync::session::{Session, Statistics, StreamActivity};
+use gannet_transport::get_delay_until_tick;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
     time::{Instant, sleep_until},
@@ -265,7 +266,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
     fn check_stall(&mut self, expectation: Expectation) -> Result<(), ConnectionError> {
         let now = Instant::now();
         if now >= self.next_check_time {
-            self.next_check_time = now + self.status.get_keepalive_request();
+            self.next_check_time = now + get_delay_until_tick(self.status.get_keepalive_request());
         }
         let worker = self.get_worker();
         // A slow local disk is not the remote's fault.

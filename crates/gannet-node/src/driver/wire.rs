@@ -583,7 +583,7 @@ async fn detect_silence(counters: &ByteCounters, status: &WireStatus) -> Connect
     let (mut previous_bytes, mut silence) = (counters.get_bytes_received(), Duration::ZERO);
     loop {
         // Intervals are counted, so that a pause of this process is not taken for silence.
-        let interval = status.get_keepalive_request();
+        let interval = gannet_transport::get_delay_until_tick(status.get_keepalive_request());
         sleep(interval).await;
         let bytes = counters.get_bytes_received();
         let is_silent = bytes == previous_bytes && status.is_reading.load(Relaxed);

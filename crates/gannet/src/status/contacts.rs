@@ -1,7 +1,13 @@
 //! When each repository last synced with each remote and why it fails since, in one file per remote.
 //! The next sync rewrites a lost file.
 
-use std::{collections::BTreeMap, fs, io, path::PathBuf, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, Write},
+    path::PathBuf,
+    time::SystemTime,
+};
 
 use gannet_core::{PeerKey, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -58,7 +64,7 @@ impl Device {
         let directory = self.get_home().join(DIRECTORY_NAME);
         fs::create_dir_all(&directory)?;
         let file = tempfile::NamedTempFile::new_in(directory)?;
-        fs::write(&file, serde_json::to_vec(&contacts)?)?;
+        file.as_file().write_all(&serde_json::to_vec(&contacts)?)?;
         file.persist(self.get_contact_path(remote))?;
         Ok(())
     }

@@ -42,7 +42,8 @@ const MAX_PEER_CONNECTION_COUNT: usize = 256;
 const MAX_DISCOVERED_PEER_COUNT: usize = 1024;
 /// A connection on the local network that outlives an outage resumes later than a new one starts.
 const NEIGHBOR_IDLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
-const NETWORK_THREAD_COUNT: usize = 2;
+/// Sessions and storage run on blocking threads. A second worker would be woken for most events, and find no work.
+const NETWORK_THREAD_COUNT: usize = 1;
 /// How long a stop waits for running commits and checkouts. Interrupting one loses nothing.
 const STOP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 

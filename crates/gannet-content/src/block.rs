@@ -28,6 +28,7 @@ const MIN_SAVING_DIVISOR: usize = 32;
 pub(super) const RAW_ENCODING: u8 = 0;
 const ZSTD_ENCODING: u8 = 1;
 pub(super) const TOKEN_DELTA_ENCODING: u8 = 2;
+pub(super) const TEXT_DELTA_ENCODING: u8 = 3;
 /// Set in the encoding byte if zeros and their count, in two bytes, follow the body.
 const PADDED_FLAG: u8 = 0x80;
 const TAG_BYTES: usize = 16;

@@ -12,7 +12,10 @@ use super::{
     BlockSink, ContentWriter, MemoryBlocks, PreviousVersion,
     block::seal,
     compute_digest,
-    delta::deflate::tokens::{restore_file, tokenize_file},
+    delta::deflate::{
+        text::{decode_text, encode_text},
+        tokens::{restore_file, tokenize_file},
+    },
     read_blocks,
     rebuild::{list_retained_blocks, rebuild_blocks},
 };
@@ -42,12 +45,14 @@ pub fn fuzz_content(input: &[u8]) {
     }
 }
 
-/// Reads `input` as a deflate stream and as a token form, and checks that tokens restore their file.
+/// Reads `input` as a deflate stream, a token form and a text form, and checks that tokens restore their file.
 pub fn fuzz_tokens(input: &[u8]) {
     if let Some(tokens) = tokenize_file(input, &[0], MAX_SIZE as usize) {
         assert!(restore_file(&tokens, input.len()).as_deref() == Some(input));
     }
     let _ = restore_file(input, 1 << 16);
+    let _ = encode_text(input, 1 << 16);
+    let _ = decode_text(input, 1 << 16);
 }
 
 /// Applies the edits that `input` describes to one file, and checks that each version reads back.

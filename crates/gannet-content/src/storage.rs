@@ -16,7 +16,7 @@ pub trait BlockSink: Sync {
     fn add_root(&self, _root: Root) {}
 
     /// Learns that the new root `id` is a token delta, which older builds cannot read.
-    fn mark_token_delta(&self, _id: BlockId) {}
+    fn mark_token_delta(&self, _id: BlockId, _form: gannet_model::kinds::DeltaForm) {}
 }
 
 /// One repository's stored blocks.

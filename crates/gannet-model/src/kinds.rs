@@ -58,12 +58,24 @@ const BODY_KINDS: &[ExtensionKind] = &[
     COUNTERSIGNATURE,
 ];
 
-/// An empty record which says that reading a root of its operation needs token deltas.
-pub(crate) const TOKEN_DELTAS: ExtensionKind = ExtensionKind {
-    number: 5,
-    role: Role::Writer,
-    is_critical: true,
-};
+/// What a token delta patches. Its value is the number of an empty record, which says that a root of the operation needs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeltaForm {
+    /// Deflate streams with their Huffman coding undone.
+    Tokens = 5,
+    /// The inflated streams of a workbook.
+    Text = 6,
+}
+
+impl DeltaForm {
+    pub(crate) const fn get_record_kind(self) -> ExtensionKind {
+        ExtensionKind {
+            number: self as _,
+            role: Role::Writer,
+            is_critical: true,
+        }
+    }
+}
 
 /// The index of a change that merged the versions that it supersedes, and then its lineage, if that fits.
 pub(crate) const LINEAGE: ExtensionKind = ExtensionKind {
@@ -73,7 +85,11 @@ pub(crate) const LINEAGE: ExtensionKind = ExtensionKind {
 };
 
 /// The kinds of [`Payload::records`](crate::Payload::records).
-pub(crate) const RECORD_KINDS: &[ExtensionKind] = &[LINEAGE, TOKEN_DELTAS];
+pub(crate) const RECORD_KINDS: &[ExtensionKind] = &[
+    LINEAGE,
+    DeltaForm::Tokens.get_record_kind(),
+    DeltaForm::Text.get_record_kind(),
+];
 
 /// The first part of a payload that only a newer build can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -167,7 +167,7 @@ impl Index {
 }
 
 /// Returns the length of the longest common prefix of `left` and `right`.
-fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
+pub(super) fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
     const STEP: usize = 32;
     let steps = (left.as_chunks::<STEP>().0.iter()).zip(right.as_chunks::<STEP>().0);
     let start = STEP * steps.take_while(|(left, right)| left == right).count();

@@ -192,8 +192,8 @@ impl BlockSink for Importer {
         self.roots.lock().push(root);
     }
 
-    fn mark_token_delta(&self, id: BlockId) {
-        self.repository.mark_token_delta(id);
+    fn mark_token_delta(&self, id: BlockId, form: gannet_model::kinds::DeltaForm) {
+        self.repository.mark_token_delta(id, form);
     }
 }
 

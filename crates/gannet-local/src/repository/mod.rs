@@ -46,7 +46,7 @@ struct RepositoryParts {
     recovery_secret: Option<DeviceSecret>,
     idle_author: Mutex<Option<Author>>,
     /// The token deltas that were stored under the current writer.
-    token_delta_roots: Mutex<Vec<gannet_core::BlockId>>,
+    token_delta_roots: Mutex<Vec<(gannet_core::BlockId, gannet_model::kinds::DeltaForm)>>,
     idle_keyring: Mutex<Option<Keyring>>,
     /// The operations that inline content was last read from, oldest first.
     recent_payloads: Mutex<VecDeque<(OperationId, Arc<Payload>)>>,

@@ -105,8 +105,12 @@ impl LocalRepository {
     }
 
     /// Tells the current writer that `root` is a new token delta.
-    pub(crate) fn mark_token_delta(&self, root: gannet_core::BlockId) {
-        self.0.token_delta_roots.lock().push(root);
+    pub(crate) fn mark_token_delta(
+        &self,
+        root: gannet_core::BlockId,
+        form: gannet_model::kinds::DeltaForm,
+    ) {
+        self.0.token_delta_roots.lock().push((root, form));
     }
 
     fn get_lock_path(&self) -> PathBuf {

@@ -12,7 +12,7 @@ use super::Author;
 use crate::{
     Change, Content, EpochKey, Error, MAX_CHANGES_PER_OPERATION, MAX_INLINE_BYTES,
     MAX_MESSAGE_BYTES, MAX_SUPERSEDED_VERSIONS, Payload, Result, TreePath, VersionRef,
-    kinds::TOKEN_DELTAS, kinds::check_not_suspended, payload::estimate_change_bytes,
+    kinds::DeltaForm, kinds::check_not_suspended, payload::estimate_change_bytes,
 };
 
 /// Exceeds the bytes of a changes body that are neither changes nor the message.
@@ -45,7 +45,7 @@ pub struct Transaction<'a> {
     /// The epoch for new operations, once every member is known to have been given its key.
     pub(super) epoch_key: Option<EpochKey>,
     /// The new roots that are token deltas. An operation that names one is pending on an older build.
-    pub token_delta_roots: Vec<BlockId>,
+    pub token_delta_roots: Vec<(BlockId, DeltaForm)>,
     /// By path, the encoded lineage of each file of the next commit that merges the versions it supersedes.
     pub lineages: BTreeMap<TreePath, Vec<u8>>,
 }
@@ -260,15 +260,15 @@ pub(super) fn create_payloads(
             }
         }
         let roots = payload.list_roots();
-        if transaction
-            .token_delta_roots
-            .iter()
-            .any(|root| roots.binary_search(root).is_ok())
-        {
-            payload.records.push(Extension {
-                kind: TOKEN_DELTAS,
-                data: Default::default(),
-            });
+        for form in [DeltaForm::Tokens, DeltaForm::Text] {
+            if (transaction.token_delta_roots.iter())
+                .any(|(root, other)| *other == form && roots.binary_search(root).is_ok())
+            {
+                payload.records.push(Extension {
+                    kind: form.get_record_kind(),
+                    data: Default::default(),
+                });
+            }
         }
         payload
     });

@@ -14,7 +14,7 @@ pub(crate) fn is_container(head: &[u8]) -> bool {
 }
 
 /// Returns the offsets at which streams start, in ascending order.
-pub(super) fn list_stream_starts(bytes: &[u8]) -> Vec<usize> {
+pub(crate) fn list_stream_starts(bytes: &[u8]) -> Vec<usize> {
     if bytes.starts_with(GZIP_MAGIC) {
         return Vec::from_iter(skip_gzip_header(bytes).map(|rest| bytes.len() - rest.len()));
     }

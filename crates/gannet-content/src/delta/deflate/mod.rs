@@ -1,10 +1,14 @@
 //! Deltas of files that their application compresses, such as workbooks. `docs/deltas.md` specifies the format.
 //!
-//! A *token delta* is a zstd patch between the token forms of two versions. Its chain ends in an ordinary version.
+//! A *token delta* is a zstd patch between the token forms, or the text forms, of two versions.
+//! Its chain ends in an ordinary version.
 
 mod bits;
 mod container;
+pub(crate) mod text;
 pub(crate) mod tokens;
+
+use std::cell::LazyCell;
 
 use bytes::Bytes;
 use gannet_core::{
@@ -12,14 +16,15 @@ use gannet_core::{
     block::{BlockParts, MIN_DELTA_LEVEL},
     codec::{DecodeError, Reader, Writer},
 };
+use gannet_model::kinds::DeltaForm;
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound};
 
-pub(crate) use self::container::is_container;
+pub(crate) use self::container::{is_container, list_stream_starts};
 use crate::{
     BlockDefect, BlockSource, ContentError, MAX_CHUNK_BYTES,
     block::{
-        BlockReference, TOKEN_DELTA_ENCODING, diagnose_defect, load_block, open_any_parent,
-        seal_delta, sum_tree_bytes,
+        BlockReference, TEXT_DELTA_ENCODING, TOKEN_DELTA_ENCODING, diagnose_defect, load_block,
+        open_any_parent, seal_delta, sum_tree_bytes,
     },
     manifest::Node,
     reader::read_unchecked,
@@ -28,7 +33,7 @@ use crate::{
 use gannet_model::BlockContent;
 
 use self::{
-    container::list_stream_starts,
+    text::{decode_text, encode_text},
     tokens::{restore_file, tokenize_file},
 };
 use super::{Layout, codec::DeltaBody};
@@ -41,6 +46,10 @@ const MAX_TOKEN_BYTES: usize = 128 << 20;
 const MAX_CHAIN_LENGTH: usize = 64;
 const MAX_PATCH_BYTES: usize = MAX_CHUNK_BYTES * 7 / 8;
 const PATCH_LEVEL: i32 = 9;
+/// The largest text form. [`compute_text_limit`] lowers it for a small file.
+const MAX_TEXT_BYTES: usize = 64 << 20;
+/// The text form, which takes several times as long, is tried if a patch of the tokens exceeds this fraction (1/N) of the file.
+const MAX_TOKEN_PATCH_DIVISOR: usize = 16;
 
 /// A version's token deltas, which may be none, and the ordinary version that they end in.
 pub(crate) struct TokenChain {
@@ -55,8 +64,15 @@ struct TokenDelta {
     level: u8,
     /// Where streams start in the base, if that is an ordinary version.
     base_starts: Vec<usize>,
-    token_length: usize,
+    form: DeltaForm,
+    form_length: usize,
     patch: Bytes,
+}
+
+/// One version, as a patch applies to it.
+struct Form {
+    kind: DeltaForm,
+    bytes: Vec<u8>,
 }
 
 impl TokenChain {
@@ -76,16 +92,18 @@ impl TokenChain {
             let block_length = bytes.len();
             let (parts, encoding) = open_any_parent(bytes, &reference.key, None)
                 .map_err(|defect| diagnose_defect(source, &id, defect))?;
-            if encoding != TOKEN_DELTA_ENCODING {
-                break;
-            }
+            let form = match encoding {
+                TOKEN_DELTA_ENCODING => DeltaForm::Tokens,
+                TEXT_DELTA_ENCODING => DeltaForm::Text,
+                _ => break,
+            };
             if deltas.len() == MAX_CHAIN_LENGTH {
                 return Err(
                     BlockDefect::exceed_limit("token delta count", MAX_CHAIN_LENGTH).in_block(id),
                 );
             }
             reference.link.tree_bytes = sum_tree_bytes(block_length, &parts.children);
-            let (delta, base) = TokenDelta::decode(reference, parts)
+            let (delta, base) = TokenDelta::decode(reference, parts, form)
                 .map_err(|error| BlockDefect::from(error).in_block(id))?;
             deltas.push(delta);
             reference = base;
@@ -124,8 +142,9 @@ impl TokenChain {
             return Err(BlockDefect::exceed_limit("content size", MAX_FILE_BYTES).in_block(link.id));
         }
         let limit = compute_token_limit(*size as usize);
-        let tokens = self.read_tokens(&self.read_base(source, limit)?, limit)?;
-        let bytes = restore_file(&tokens, *size as usize);
+        let form = self.read_form(&self.read_base(source, limit)?, limit)?;
+        let bytes =
+            (form.into_tokens(limit)).and_then(|tokens| restore_file(&tokens, *size as usize));
         Ok(Some(
             bytes.ok_or(BlockDefect::InvalidTokens.in_block(link.id))?,
         ))
@@ -148,27 +167,28 @@ impl TokenChain {
         let base = self.read_base(source, limit)?;
         let layout = Layout::load(source, &self.base, self.base_size)?;
         let base_node = layout.get_node(layout.deltas.len());
-        let seal_patch = |old_tokens: &[u8], base: Node, base_starts: &[usize]| {
-            let patch = create_patch(old_tokens, &tokens).filter(|_| base.level < u8::MAX)?;
+        let text = LazyCell::new(|| {
+            encode_text(&tokens, compute_text_limit(limit))
+                .filter(|text| decode_text(text, limit).as_ref() == Some(&tokens))
+        });
+        let seal_patch = |old: &Form, base: Node, base_starts: &[usize]| {
+            let (new, encoding) = match old.kind {
+                DeltaForm::Tokens => (&tokens, TOKEN_DELTA_ENCODING),
+                DeltaForm::Text => (text.as_ref()?, TEXT_DELTA_ENCODING),
+            };
+            let patch = create_patch(&old.bytes, new).filter(|_| base.level < u8::MAX)?;
             let body = DeltaBody {
                 base: base.reference,
                 base_level: base.level,
                 attachments: Vec::new(),
-                instructions: encode_instructions(base_starts, tokens.len(), &patch).into(),
+                instructions: encode_instructions(base_starts, new.len(), &patch).into(),
             };
             let links = body.list_links();
             let is_valid = body.instructions.len() <= MAX_PATCH_BYTES
-                && restore_file(&apply_patch(old_tokens, &patch, tokens.len())?, bytes.len())?
-                    == bytes;
-            let (level, sealed) = is_valid.then(|| {
-                seal_delta(
-                    storer.secret,
-                    base.level,
-                    &links,
-                    &body.encode(),
-                    TOKEN_DELTA_ENCODING,
-                )
-            })?;
+                && apply_patch(&old.bytes, &patch, new.len())? == *new
+                && restore_file(&tokens, bytes.len())? == bytes;
+            let (level, sealed) = is_valid
+                .then(|| seal_delta(storer.secret, base.level, &links, &body.encode(), encoding))?;
             let reference =
                 sealed.to_reference(BlockReference::UNKNOWN_DIGEST, bytes.len() as u64, &links);
             // A new reader fetches at most twice the file.
@@ -179,7 +199,19 @@ impl TokenChain {
                     block_count: base.block_count + 1,
                 },
                 sealed.block,
+                old.kind,
             ))
+        };
+        let seal_smallest = |old: Form, base: Node, base_starts: &[usize]| {
+            let first = seal_patch(&old, base.clone(), base_starts);
+            let is_final = old.kind == DeltaForm::Text
+                || (first.as_ref()).is_some_and(|(_, block, _)| {
+                    block.as_bytes().len() <= bytes.len() / MAX_TOKEN_PATCH_DIVISOR
+                })
+                || text.is_none();
+            let second = (!is_final).then(|| seal_patch(&old.into_text(limit)?, base, base_starts));
+            (first.into_iter().chain(second.flatten()))
+                .min_by_key(|(_, block, _)| block.as_bytes().len())
         };
         let mut delta = None;
         if let Some(newest) = self
@@ -192,23 +224,23 @@ impl TokenChain {
                 level: newest.level,
                 block_count: base_node.block_count + self.deltas.len() as u64,
             };
-            delta = seal_patch(&self.read_tokens(&base, limit)?, node, &[]);
+            delta = seal_smallest(self.read_form(&base, limit)?, node, &[]);
         }
         let delta = delta.or_else(|| {
             let base_starts = list_stream_starts(&base);
-            let delta = seal_patch(
-                &tokenize_file(&base, &base_starts, limit)?,
+            let delta = seal_smallest(
+                Form::from_file(&base, &base_starts, limit)?,
                 base_node,
                 &base_starts,
             )?;
             // An ordinary delta costs about the bytes between the first and the last difference.
             (delta.1.as_bytes().len() < measure_differing_range(&base, bytes) / 2).then_some(delta)
         });
-        let Some((node, block)) = delta else {
+        let Some((node, block, form)) = delta else {
             return Ok(None);
         };
         storer.sink.put_block(&block)?;
-        storer.sink.mark_token_delta(block.get_id());
+        storer.sink.mark_token_delta(block.get_id(), form);
         Ok(Some(node))
     }
 
@@ -226,26 +258,65 @@ impl TokenChain {
         Ok(bytes)
     }
 
-    /// Returns the token form of the newest delta, of which there is at least one. `base` is the ordinary version.
-    fn read_tokens(&self, base: &[u8], limit: usize) -> Result<Vec<u8>, ContentError> {
+    /// Returns the form that the newest delta gives, of which there is at least one. `base` is the ordinary version.
+    fn read_form(&self, base: &[u8], limit: usize) -> Result<Form, ContentError> {
         let oldest = self.deltas.last().expect("the caller has found a delta");
         let reject =
             |delta: &TokenDelta| BlockDefect::InvalidTokens.in_block(delta.reference.link.id);
-        let tokens =
-            tokenize_file(base, &oldest.base_starts, limit).ok_or_else(|| reject(oldest))?;
-        self.deltas.iter().rev().try_fold(tokens, |tokens, delta| {
-            let patched = (delta.token_length <= limit)
-                .then(|| apply_patch(&tokens, &delta.patch, delta.token_length));
-            patched.flatten().ok_or_else(|| reject(delta))
+        let form =
+            Form::from_file(base, &oldest.base_starts, limit).ok_or_else(|| reject(oldest))?;
+        self.deltas.iter().rev().try_fold(form, |form, delta| {
+            delta.apply_to(form, limit).ok_or_else(|| reject(delta))
         })
     }
 }
 
+impl Form {
+    fn from_file(bytes: &[u8], starts: &[usize], limit: usize) -> Option<Self> {
+        Some(Self {
+            kind: DeltaForm::Tokens,
+            bytes: tokenize_file(bytes, starts, limit)?,
+        })
+    }
+
+    fn into_text(self, limit: usize) -> Option<Self> {
+        let bytes = match self.kind {
+            DeltaForm::Tokens => encode_text(&self.bytes, compute_text_limit(limit))?,
+            DeltaForm::Text => self.bytes,
+        };
+        Some(Self {
+            kind: DeltaForm::Text,
+            bytes,
+        })
+    }
+
+    fn into_tokens(self, limit: usize) -> Option<Vec<u8>> {
+        match self.kind {
+            DeltaForm::Tokens => Some(self.bytes),
+            DeltaForm::Text => decode_text(&self.bytes, limit),
+        }
+    }
+}
+
 impl TokenDelta {
+    /// Returns the form of this delta's version. No chain returns to the token form, since each change of form is slow.
+    fn apply_to(&self, base: Form, limit: usize) -> Option<Form> {
+        let (base, max_length) = match self.form {
+            DeltaForm::Tokens => (base, limit),
+            DeltaForm::Text => (base.into_text(limit)?, compute_text_limit(limit)),
+        };
+        if base.kind != self.form || self.form_length > max_length {
+            return None;
+        }
+        let bytes = apply_patch(&base.bytes, &self.patch, self.form_length)?;
+        Some(Form { bytes, ..base })
+    }
+
     /// Decodes the delta block at `reference`, and returns it with its base.
     fn decode(
         reference: BlockReference,
         parts: BlockParts,
+        form: DeltaForm,
     ) -> Result<(Self, BlockReference), DecodeError> {
         let (level, base_level) = (
             parts.level,
@@ -258,14 +329,15 @@ impl TokenDelta {
                 reader.read_bounded("stream distance", (MAX_FILE_BYTES - start) as u64)? as usize;
             Ok(start)
         })?;
-        let token_length = reader.read_bounded("token length", MAX_TOKEN_BYTES as u64)? as usize;
+        let form_length = reader.read_bounded("token length", MAX_TOKEN_BYTES as u64)? as usize;
         let patch = reader.into_remainder();
         Ok((
             Self {
                 reference,
                 level,
                 base_starts,
-                token_length,
+                form,
+                form_length,
                 patch,
             },
             body.base,
@@ -273,14 +345,14 @@ impl TokenDelta {
     }
 }
 
-fn encode_instructions(base_starts: &[usize], token_length: usize, patch: &[u8]) -> Vec<u8> {
+fn encode_instructions(base_starts: &[usize], form_length: usize, patch: &[u8]) -> Vec<u8> {
     let (mut output, mut previous_start) = (Vec::new(), 0);
     output.write_varint(base_starts.len() as u64);
     for &start in base_starts {
         output.write_varint((start - previous_start) as u64);
         previous_start = start;
     }
-    output.write_varint(token_length as u64);
+    output.write_varint(form_length as u64);
     output.write_raw(patch);
     output
 }
@@ -288,6 +360,11 @@ fn encode_instructions(base_starts: &[usize], token_length: usize, patch: &[u8])
 /// Returns the largest token form in the chain of a file of `size` bytes. Small files are read many at once.
 fn compute_token_limit(size: usize) -> usize {
     (8 * size + (1 << 20)).min(MAX_TOKEN_BYTES)
+}
+
+/// Returns the largest text form in a chain whose token forms have at most `token_limit` bytes.
+fn compute_text_limit(token_limit: usize) -> usize {
+    (4 * token_limit).min(MAX_TEXT_BYTES)
 }
 
 /// Returns the length of `new` without the prefix and the suffix that it shares with `old`.

@@ -8,9 +8,9 @@ use std::{iter::repeat_n, sync::LazyLock};
 use super::bits::{BitReader, BitWriter, HuffmanCode};
 
 /// A token's first byte below this is the length of a literal run, minus 1.
-const END_TOKEN: u8 = 0x7f;
+pub(super) const END_TOKEN: u8 = 0x7f;
 /// Set in the first byte of a match, which is a 15-bit distance minus 1, and then a length minus 3.
-const MATCH_FLAG: u16 = 0x8000;
+pub(super) const MATCH_FLAG: u16 = 0x8000;
 const END_SYMBOL: usize = 256;
 /// For each length symbol, its least length minus 3.
 const LENGTH_BASES: [u16; 29] = [
@@ -44,6 +44,20 @@ enum BlockKind {
     Stored,
     Fixed,
     Dynamic(BlockCodes),
+}
+
+/// The part of a block that follows its header.
+pub(super) enum Block<'a, 'b> {
+    Stored(&'a [u8]),
+    /// The input, from the block's first token.
+    Compressed(&'a mut BitReader<'b>),
+}
+
+/// Appends tokens, and joins literals into runs.
+pub(super) struct TokenWriter<'a> {
+    pub output: &'a mut Vec<u8>,
+    /// The index of the length of the literal run that ends `output`.
+    run_index: Option<usize>,
 }
 
 /// Returns the token form of `bytes`, unless it exceeds `limit` bytes.
@@ -84,6 +98,37 @@ pub fn restore_file(tokens: &[u8], size: usize) -> Option<Vec<u8>> {
             return (output.len() == size).then_some(output);
         }
         restore_stream(&mut input, &mut BitWriter::new(&mut output), size)?;
+    }
+}
+
+/// Copies the token form `form`, except the tokens of compressed blocks, which `map_block` reads and replaces.
+pub(super) fn map_blocks(
+    form: &[u8],
+    mut map_block: impl FnMut(Block, &mut Vec<u8>) -> Option<()>,
+) -> Option<Vec<u8>> {
+    let (mut input, mut output) = (BitReader::new(form), Vec::new());
+    loop {
+        let raw_length = *input.read_bytes(4)?.first_chunk()?;
+        output.extend(raw_length);
+        output.extend_from_slice(input.read_bytes(u32::from_le_bytes(raw_length) as usize)?);
+        if input.position == form.len() * 8 {
+            return Some(output);
+        }
+        loop {
+            let mut writer = BitWriter::new(&mut output);
+            let (is_final, kind) = copy_block_header(&mut input, &mut writer)?;
+            let header_end = writer.pad_output().len();
+            input.skip_padding()?;
+            if let BlockKind::Stored = kind {
+                copy_stored_block(&mut input, &mut output)?;
+                map_block(Block::Stored(&output[header_end + 4..]), &mut Vec::new())?;
+            } else {
+                map_block(Block::Compressed(&mut input), &mut output)?;
+            }
+            if is_final {
+                break;
+            }
+        }
     }
 }
 
@@ -143,6 +188,33 @@ fn copy_stored_block(input: &mut BitReader, output: &mut Vec<u8>) -> Option<()> 
     Some(())
 }
 
+impl<'a> TokenWriter<'a> {
+    pub fn new(output: &'a mut Vec<u8>) -> Self {
+        Self {
+            output,
+            run_index: None,
+        }
+    }
+
+    pub fn write_literal(&mut self, literal: u8) {
+        match (self.run_index).filter(|index| self.output[*index] < END_TOKEN - 1) {
+            Some(index) => self.output[index] += 1,
+            None => {
+                self.run_index = Some(self.output.len());
+                self.output.push(0);
+            }
+        }
+        self.output.push(literal);
+    }
+
+    /// Takes the distance minus 1, and the length minus 3.
+    pub fn write_match(&mut self, distance: u16, length: u8) {
+        self.output.extend((MATCH_FLAG | distance).to_be_bytes());
+        self.output.push(length);
+        self.run_index = None;
+    }
+}
+
 impl BlockKind {
     fn get_codes(&self) -> Option<&BlockCodes> {
         match self {
@@ -189,29 +261,19 @@ impl BlockCodes {
         output: &mut Vec<u8>,
         limit: usize,
     ) -> Option<()> {
-        // The index of the length of the literal run that ends `output`.
-        let mut run_index = None;
-        while output.len() <= limit {
+        let mut writer = TokenWriter::new(output);
+        while writer.output.len() <= limit {
             let symbol = self.literals.read_symbol(input)?;
             if let Ok(literal) = u8::try_from(symbol) {
-                match run_index.filter(|index: &usize| output[*index] < END_TOKEN - 1) {
-                    Some(index) => output[index] += 1,
-                    None => {
-                        run_index = Some(output.len());
-                        output.push(0);
-                    }
-                }
-                output.push(literal);
+                writer.write_literal(literal);
             } else if symbol == END_SYMBOL {
-                output.push(END_TOKEN);
+                writer.output.push(END_TOKEN);
                 return Some(());
             } else {
                 let length = read_value(&LENGTH_BASES, symbol - END_SYMBOL - 1, input)?;
                 let distance =
                     read_value(&DISTANCE_BASES, self.distances.read_symbol(input)?, input)?;
-                output.extend((MATCH_FLAG | distance).to_be_bytes());
-                output.push(length as u8);
-                run_index = None;
+                writer.write_match(distance, length as u8);
             }
         }
         None

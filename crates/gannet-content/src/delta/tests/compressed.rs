@@ -8,7 +8,15 @@ use gannet_testing::generate_bytes;
 use super::*;
 use crate::{
     block::{TOKEN_DELTA_ENCODING, seal_delta},
-    delta::{Layout, codec::DeltaBody, deflate::TokenChain},
+    delta::{
+        Layout,
+        codec::DeltaBody,
+        deflate::{
+            TokenChain, list_stream_starts,
+            text::{decode_text, encode_text},
+            tokens::tokenize_file,
+        },
+    },
     rebuild::list_retained_blocks,
 };
 
@@ -139,4 +147,38 @@ fn damaged_patch_is_refused() {
         }
     }
     assert!(refused_count > instructions.len() / 2);
+}
+
+#[test]
+fn new_text_in_a_libreoffice_workbook_costs_a_small_part_of_it() {
+    let mut document = Document::new(WORKBOOKS[0].to_vec());
+    for index in [1, 0, 1] {
+        document.bytes = WORKBOOKS[index].to_vec();
+        let added_bytes = document.commit_version();
+        assert!(added_bytes < document.bytes.len() / 10, "{added_bytes}");
+    }
+    assert_eq!(document.count_token_deltas(), 3);
+}
+
+#[test]
+fn text_form_restores_the_tokens_of_another_encoder() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let cells = (0..300).map(|_| format!("<c t=\"s\"><v>{}</v></c>", rng.random_range(0..200)));
+    let sheet = [
+        String::from_iter(cells).into_bytes(),
+        generate_bytes(1, 3000),
+    ]
+    .concat();
+    for level in [0, 1, 6, 9] {
+        let file = compress_gzip(&sheet, level, 2000);
+        let tokens = tokenize_file(&file, &list_stream_starts(&file), 1 << 20).unwrap();
+        assert_eq!(encode_text(&tokens, sheet.len() / 2), None);
+        let form = encode_text(&tokens, 1 << 20).unwrap();
+        assert_eq!(decode_text(&form, 1 << 20), Some(tokens));
+        for _ in 0..200 {
+            let mut damaged = form.clone();
+            damaged[rng.random_range(0..form.len())] = rng.random();
+            assert!(decode_text(&damaged, 1 << 20).is_none_or(|tokens| tokens.len() <= 1 << 20));
+        }
+    }
 }

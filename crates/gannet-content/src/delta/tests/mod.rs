@@ -2,6 +2,7 @@ mod bounds;
 mod chains;
 mod compressed;
 mod edits;
+mod local_copy;
 mod rebuilding;
 mod vectors;
 
@@ -12,6 +13,12 @@ use gannet_core::{BlockId, block::BlockLink};
 use gannet_model::BlockContent;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+/// 450 rows as LibreOffice saves them, before and after a new text was entered in the sixth.
+const WORKBOOKS: [&[u8]; 2] = [
+    include_bytes!("survey.xlsx"),
+    include_bytes!("survey_with_new_text.xlsx"),
+];
 
 /// The versions of one file in one block store.
 struct Document {

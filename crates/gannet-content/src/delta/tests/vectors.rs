@@ -50,6 +50,15 @@ fn frozen_token_chain_is_readable() {
 }
 
 #[test]
+fn frozen_text_delta_is_readable() {
+    let document = load_vector(include_str!("text_delta.txt"), Some(WORKBOOKS[1].to_vec()));
+    let base = Document::new(WORKBOOKS[0].to_vec());
+    (document.blocks.0.lock()).extend(base.blocks.0.lock().clone());
+    document.assert_readable();
+    assert_eq!(document.get_chain_length(), 1);
+}
+
+#[test]
 fn frozen_chain_is_readable() {
     let [first, _, expected] = list_versions();
     let document = load_vector(CHAIN, Some(expected));

@@ -346,6 +346,28 @@ fn a_small_update_writes_only_its_pages() {
 }
 
 #[test]
+fn a_commit_after_the_inspection_invalidates_its_hashes() {
+    for checkpoint in ["", "PRAGMA wal_checkpoint(TRUNCATE)"] {
+        let [alice, bob] = create_replicas();
+        let writer = open_database(&alice, "wal");
+        insert_rows(&writer, "base", 5000);
+        exchange(&alice, &bob);
+        insert_rows(&writer, "z", 1);
+        bob.pull(&alice);
+        let connection = Rc::new(open_database(&bob, "wal"));
+        // The log then has pages but no edit, so the inspection hashes the file.
+        let sql = "UPDATE points SET author = 'temp' WHERE rowid = 1;
+                   UPDATE points SET author = 'base' WHERE rowid = 1";
+        connection.execute_batch(sql).unwrap();
+        let sql = format!("UPDATE points SET author = 'edit' WHERE rowid = 2500; {checkpoint}");
+        let editor = connection.clone();
+        let edit = move |index| _ = (index == 0).then(|| editor.execute_batch(&sql).unwrap());
+        run_with_faults(usize::MAX, edit, || bob.workdir.checkout(None));
+        assert_eq!(summarize_rows(&connection), "base=4999,edit=1");
+    }
+}
+
+#[test]
 fn a_small_merge_writes_only_its_pages() {
     let [alice, bob] = create_replicas();
     let writer = open_database(&alice, "wal");

@@ -491,7 +491,7 @@ impl Stager<'_> {
         // A time that the file system cannot represent is no reason to withhold the file.
         let _ = set_mtime(&file, entry.mtime_ns).and_then(|()| mark_unread(&file));
         let stat = FileStat::read(&file).map_err(ContentError::Output)?;
-        if self.is_syncing && !self.locked.installer.is_copied_in_place(name, old) {
+        if self.is_syncing && !self.locked.installer.is_copied_in_place(name, old.clone()) {
             start_writeback(&file, 0..stat.size);
             match &self.unsynced_files {
                 Some(files) => files.lock().push((slot, file)),
@@ -517,7 +517,7 @@ impl Stager<'_> {
         // A read that updates the access time would destroy the proof that no program has loaded the file.
         let record = task.record.as_ref().filter(|_| READS_KEEP_ACCESS_TIMES);
         let (Some((old, None)), Some(ContentRef::Blocks(old_content))) =
-            (old, record.map(|record| record.content))
+            (old, record.map(|record| &record.content))
         else {
             return Ok(false);
         };
@@ -528,7 +528,7 @@ impl Stager<'_> {
         };
         match read_from_local_copy(
             blocks,
-            (&old_content, old.stat.size),
+            (old_content, old.stat.size),
             (content, task.get_size()),
             &mut |offset, buffer| file.read_exact_at(buffer, offset),
             output,

@@ -99,6 +99,14 @@ impl VolatileFields {
         self.0.starts_with(&other.0[..JOURNAL_MODE_RANGE.len()])
     }
 
+    /// Writes the fields into `bytes`, if those start with a header.
+    pub fn replace_in(&self, bytes: &mut [u8]) {
+        if let Some(mut header) = Header::parse(bytes) {
+            header.set_volatile_fields(self);
+            bytes[..HEADER_BYTES].copy_from_slice(&header.0);
+        }
+    }
+
     pub fn encode(&self, output: &mut Vec<u8>) {
         output.write_raw(&self.0);
     }

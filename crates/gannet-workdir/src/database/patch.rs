@@ -10,14 +10,14 @@ use std::{
     path::PathBuf,
 };
 
-use gannet_content::{ChangedPages, ContentError, read_blocks};
+use gannet_content::{ChangedPages, ContentError, ReadAt, read_blocks};
 use gannet_local::{FileEntry, RepositoryBlocks};
 use gannet_model::{BlockContent, ContentRef};
 use gannet_platform::FileExt;
 use rusqlite::Connection;
 
 use super::{
-    Database, Header, ReplacedDatabase, SideFile, convert_error,
+    Database, Header, ReplacedDatabase, SideFile, VolatileFields, convert_error,
     header::{HEADER_BYTES, JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE},
     install::convert_busy,
     open_connection,
@@ -43,23 +43,45 @@ impl Workdir {
         slot: &str,
         output: &mut impl Write,
     ) -> Result<(), ContentError> {
-        if let Some(changes) = replaced
+        if let Some((indexes, pages)) = replaced
             .as_ref()
-            .and_then(|replaced| find_changes(blocks, replaced, content, entry.size))
+            .and_then(|replaced| self.find_patch(blocks, (entry, content), replaced))
         {
-            let pages = self
-                .visit_replaced_state(entry, |state| {
-                    Ok(read_pages(blocks, &changes, Some(&state)))
-                })
-                .unwrap_or_else(|| read_pages(blocks, &changes, None))?;
-            output.write_all(&pages).map_err(ContentError::Output)?;
-            return (self.write_indexes(slot, &changes.indexes)).map_err(ContentError::Output);
+            return (output.write_all(&pages))
+                .and_then(|()| self.write_indexes(slot, &indexes))
+                .map_err(ContentError::Output);
         }
         // An earlier batch that installed nothing may have left one.
         if replaced.is_some() {
             let _ = fs::remove_file(self.get_index_path(slot));
         }
         read_blocks(blocks, content, entry.size, output)
+    }
+
+    /// Returns the indexes and the bytes of the pages to write, with the first, unless copying all of `new` is necessary or about as cheap.
+    fn find_patch(
+        &self,
+        blocks: &RepositoryBlocks,
+        (entry, new): (&FileEntry, &BlockContent),
+        replaced: &ReplacedDatabase,
+    ) -> Option<(BTreeSet<u64>, Vec<u8>)> {
+        let (ContentRef::Blocks(old), old_size) = replaced.patchable_version.clone()? else {
+            return None;
+        };
+        let (old, new) = ((&old, old_size), (new, entry.size));
+        let (page_bytes, max_bytes) = replaced.get_patch_limits(entry.size)?;
+        // Whatever fails here fails again, and is reported, when all of it is read.
+        let mut changes = ChangedPages::find(blocks, old, new, page_bytes, max_bytes).ok()??;
+        changes.indexes.insert(0);
+        let read_from_state = |fields| {
+            self.visit_replaced_state(entry, |state| {
+                Ok(read_pages_from_state(blocks, &changes, &state, &fields))
+            })
+        };
+        let pages = (replaced.fields.and_then(read_from_state))
+            .unwrap_or_else(|| collect_pages(blocks, &changes, None))?;
+        (replaced.accepts_patch(&Header::parse(&pages)?, entry.size))
+            .then_some((changes.indexes, pages))
     }
 
     /// Like [`Self::stage_blocks`], for the view `entry`.
@@ -92,7 +114,7 @@ impl Workdir {
         io::copy(&mut view, output).map(drop)
     }
 
-    /// Like [`find_changes`], with the page size. A view has no piece table, so its file `view` is
+    /// Like [`Self::find_patch`], with the page size. A view has no piece table, so its file `view` is
     /// compared with the database.
     fn compare_view(
         &self,
@@ -251,56 +273,39 @@ impl ReplacedDatabase {
 }
 
 /// Returns the concatenated pages of `changes`. What they share with `old_state` is read from there.
-fn read_pages(
+/// `fields` are those of its version.
+fn read_pages_from_state(
     blocks: &RepositoryBlocks,
     changes: &ChangedPages,
-    old_state: Option<&State>,
-) -> Result<Vec<u8>, ContentError> {
+    old_state: &State,
+    fields: &VolatileFields,
+) -> Option<Vec<u8>> {
     let (page_bytes, mut cached_range, mut cached) = (changes.page_bytes, 0..0, Vec::new());
     let mut read_old = |offset: u64, buffer: &mut [u8]| {
-        // The header's volatile fields may differ from those of the version.
-        let state =
-            (old_state.filter(|_| offset >= HEADER_BYTES as u64)).ok_or(io::ErrorKind::NotFound)?;
         let end = offset + buffer.len() as u64;
         if offset < cached_range.start || end > cached_range.end {
             let range = offset - offset % page_bytes..end.next_multiple_of(page_bytes);
             cached_range = 0..0;
             cached.resize((range.end - range.start) as usize, 0);
-            state.read_range(range.start, &mut cached)?;
+            old_state.read_range(range.start, &mut cached)?;
+            if range.start == 0 {
+                fields.replace_in(&mut cached);
+            }
             cached_range = range;
         }
         buffer.copy_from_slice(&cached[(offset - cached_range.start) as usize..][..buffer.len()]);
         Ok(())
     };
-    let mut pages = Vec::with_capacity(changes.indexes.len() * page_bytes as usize);
-    changes.read_pages(blocks, Some(&mut read_old), |_, page| {
-        pages.extend_from_slice(page);
-        Ok(())
-    })?;
-    Ok(pages)
+    collect_pages(blocks, changes, Some(&mut read_old))
 }
 
-/// Returns the pages to write, with the first, unless copying all of `new` is necessary or about as cheap.
-fn find_changes(
+fn collect_pages(
     blocks: &RepositoryBlocks,
-    replaced: &ReplacedDatabase,
-    new: &BlockContent,
-    size: u64,
-) -> Option<ChangedPages> {
-    let (ContentRef::Blocks(old), old_size) = replaced.patchable_version.clone()? else {
-        return None;
-    };
-    let (page_bytes, max_bytes) = replaced.get_patch_limits(size)?;
-    // Whatever fails here fails again, and is reported, when all of it is read.
-    let mut changes =
-        ChangedPages::find(blocks, (&old, old_size), (new, size), page_bytes, max_bytes).ok()??;
-    let (mut indexes, mut header) = (std::mem::replace(&mut changes.indexes, [0].into()), None);
-    changes
-        .read_pages(blocks, None, |_, page| {
-            header = Header::parse(page);
-            Ok(())
-        })
-        .ok()?;
-    changes.indexes.append(&mut indexes);
-    replaced.accepts_patch(&header?, size).then_some(changes)
+    changes: &ChangedPages,
+    read_old: Option<ReadAt>,
+) -> Option<Vec<u8>> {
+    let mut pages = Vec::with_capacity(changes.indexes.len() * changes.page_bytes as usize);
+    let append_page = |_, page: &[u8]| pages.write_all(page).map_err(ContentError::Output);
+    changes.read_pages(blocks, read_old, append_page).ok()?;
+    Some(pages)
 }

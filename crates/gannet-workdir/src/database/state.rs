@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{Database, Header, VolatileFields, convert_error, header::HEADER_BYTES};
+use super::{Database, Header, VolatileFields, convert_error};
 
 /// The most bytes of pages that a state or an update holds in memory. Above it, every page is copied.
 pub const MAX_PAGE_MEMORY_BYTES: u64 = 64 << 20;
@@ -125,9 +125,8 @@ impl<'a> State<'a> {
     pub fn compute_digest(&mut self, fields: Option<&VolatileFields>) -> io::Result<Digest> {
         let mut first = vec![0; self.size.min(SEGMENT_BYTES) as usize];
         self.read_range(0, &mut first)?;
-        if let Some((mut header, fields)) = Header::parse(&first).zip(fields) {
-            header.set_volatile_fields(fields);
-            first[..HEADER_BYTES].copy_from_slice(&header.0);
+        if let Some(fields) = fields {
+            fields.replace_in(&mut first);
         }
         if self.size <= SEGMENT_BYTES {
             return Ok(compute_digest(&first));

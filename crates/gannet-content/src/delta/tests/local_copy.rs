@@ -27,7 +27,7 @@ fn shared_bytes_come_from_the_file_of_any_earlier_version() {
     for row_count in [3000, 120_000] {
         let (mut document, mut versions) = (Document::with_rows(row_count), Vec::new());
         for round in 0..4 {
-            versions.push((document.content, document.bytes.clone()));
+            versions.push((document.content.clone(), document.bytes.clone()));
             document.change_rows(5);
             match round % 2 {
                 0 => document.bytes.rotate_left(20_000),
@@ -45,10 +45,14 @@ fn shared_bytes_come_from_the_file_of_any_earlier_version() {
 #[test]
 fn bytes_that_the_file_lacks_come_from_the_blocks() {
     let mut document = Document::with_rows(3000);
-    let first = (document.content, document.size, document.bytes.clone());
+    let first = (
+        document.content.clone(),
+        document.size,
+        document.bytes.clone(),
+    );
     document.bytes.drain(5000..6000);
     document.commit_version();
-    let (content, bytes) = (document.content, document.bytes.clone());
+    let (content, bytes) = (document.content.clone(), document.bytes.clone());
     (document.content, document.size, document.bytes) = first;
     let copied_bytes = read_from_copy(&document, (&content, bytes.len() as u64), &bytes);
     assert_eq!(copied_bytes.unwrap(), 0);
@@ -57,7 +61,11 @@ fn bytes_that_the_file_lacks_come_from_the_blocks() {
 #[test]
 fn modified_file_is_refused() {
     let mut document = Document::with_rows(3000);
-    let (content, size, mut bytes) = (document.content, document.size, document.bytes.clone());
+    let (content, size, mut bytes) = (
+        document.content.clone(),
+        document.size,
+        document.bytes.clone(),
+    );
     document.append_rows(1);
     document.commit_version();
     let result = read_from_copy(&document, (&content, size), &bytes[..5000]);

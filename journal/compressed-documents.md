@@ -30,11 +30,25 @@ Size of a token delta, as a part of the file:
 
 `gzip -1` and `-9` cost 0.08% to 0.16%.
 
-## What still misses 10%
+## Renumbered shared strings
 
 A string that is new to a LibreOffice `.xlsx` renumbers all later shared strings, so most rows of the sheet's XML change: 18.1% at 1.27 MB, 16.7% at 160 kB
 and 14.4% at 27 kB. Patch level 19 instead of 9 gave 15.5% for three times the time. A patch of the inflated text would be 9.1% at level 9 and 3.2% at level 19,
 but needs one of the two rejected ways to restore the stream.
+
+The *text form* takes the idea of `preflate-rs` without the dependency. A match finder of 60 lines, which is part of the format, predicts zlib's tokens at its default level,
+and the form lists the exceptions. Any encoder's stream is thus restored, and LibreOffice's parallel chunks only add exceptions. Each string index becomes the distance to its
+last use, which renumbering does not change, so level 9 suffices. The two steps were not measured apart.
+
+| LibreOffice `.xlsx`, new text in the sixth row | File | Delta | Part |
+|---|---|---|---|
+| 450 rows with a unique string each | 26 kB | 473 | 1.8% |
+| 3,000 rows with repeated strings | 131 kB | 921 | 0.70% |
+| 25,000 rows with repeated strings | 1.01 MB | 4,409 | 0.44% |
+| 22,000 rows with a unique string each | 1.00 MB | 4,409 | 0.44% |
+
+Committing and reading 1 MB, which is 9 MB of text, took about 3 s together in a test build on a loaded machine. So the form is tried only if a token patch exceeds a
+sixteenth of the file. A chain then keeps it, since each change of form costs a reader another pass. An encoder with another parser, such as zlib-ng, was not measured.
 
 ## The base of a renamed and edited file
 

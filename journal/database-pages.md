@@ -29,3 +29,17 @@ subtrees proves that the result is the new version, before anything is written.
 
 One of 15 is above the goal of 500 ms, although the time includes the download. db02993 also has one worker per repository, which was not separated.
 The commit that follows an update still copies an open database to compare it, after the rows are visible.
+
+## One pass instead of two
+
+The inspection and the update each hashed the whole file. The update now reuses the inspection's hashes of the segments that the log does not touch, if the file's
+metadata is unchanged and was not racy. That also shortens the write lock. Skipping the inspection instead would take that lock for every retry on an edited database.
+Measured with the other changes of [local work](local-work.md), while three other workloads shared the disk:
+
+| Run | f79097c | After |
+|---|---|---|
+| 1 | 245, 290, 263, 222, 208 | 217, 105, 159, 106, 140 |
+| 2 | 290, 212, 227, 212, 224 | 202, 101, 136, 109, 115 |
+| 3 | 251, 242, 216, 242, 240 | 214, 111, 104, 117, 133 |
+
+The sample of 536 ms did not recur with either build. Why the first update is slower was not examined.

@@ -18,11 +18,12 @@ use gannet_memory::MemoryStorage;
 use gannet_node::{
     blocks::BlockService,
     driver::{
-        Node, PartyKind, RemoteOutcome, RemotePlan, SyncDelegate, SyncSettings, sync_remotes,
+        Node, PartyKind, RemoteOutcome, RemotePlan, RemoteSet, SyncDelegate, SyncSettings,
+        sync_remotes,
     },
 };
 use gannet_transport::{Identity, url::RemoteUrl};
-use tokio::task::JoinHandle;
+use tokio::{task::JoinHandle, time::timeout};
 
 use self::lan::{LanServer, connect_neighbors};
 use super::{
@@ -56,7 +57,11 @@ pub struct SimulatedDevice {
     lan_port: Option<u16>,
     lan_server: Option<LanServer>,
     neighbors: Arc<OnceLock<Vec<RemoteUrl>>>,
+    site_syncs: SiteSyncs,
 }
+
+/// Has a receiver for each unfinished sync of a site's devices.
+pub type SiteSyncs = tokio::sync::watch::Sender<()>;
 
 struct Delegate {
     events: EventSink,
@@ -108,12 +113,17 @@ impl SimulatedDevice {
             lan_port: None,
             lan_server: None,
             neighbors: Arc::default(),
+            site_syncs: SiteSyncs::default(),
         }
     }
 
     /// Starts to serve the local network, and returns the port. `neighbors` is set before the first sync.
-    pub fn join_lan(&mut self, neighbors: Arc<OnceLock<Vec<RemoteUrl>>>) -> Result<u16> {
-        self.neighbors = neighbors;
+    pub fn join_lan(
+        &mut self,
+        neighbors: Arc<OnceLock<Vec<RemoteUrl>>>,
+        site_syncs: SiteSyncs,
+    ) -> Result<u16> {
+        (self.neighbors, self.site_syncs) = (neighbors, site_syncs);
         self.start_lan_server(0)
     }
 
@@ -132,7 +142,7 @@ impl SimulatedDevice {
             .map_or(Ok(()), Err)?)
     }
 
-    /// Returns a sync of all repositories, on the node of its local network or else on a new one.
+    /// Returns a sync of all repositories, on the node of its local network or else on a new one. Only the latter has outcomes.
     pub fn create_sync(
         &self,
         request: SyncRequest,
@@ -160,7 +170,22 @@ impl SimulatedDevice {
         let lan_node = self.lan_server.as_ref().map(|server| server.node.clone());
         let neighbors = self.neighbors.get().cloned().unwrap_or_default();
         let repositories = Vec::from_iter(self.remotes.iter().map(|entry| entry.repository));
+        let (site_syncs, own_sync) = (self.site_syncs.clone(), self.site_syncs.subscribe());
         async move {
+            // As a daemon, it follows changes, and stays connected while its neighbors may depend on it.
+            if let Some(node) = lan_node {
+                let _neighbors = connect_neighbors(&node, neighbors, &repositories);
+                let remotes = RemoteSet::new(node, None);
+                remotes.set_plans(plans, |_, _| false);
+                let result = timeout(request.timeout, remotes.wait_until_finished(&delegate)).await;
+                (delegate.events)(SyncEvent::Ended(
+                    result.err().map(|error| error.to_string()),
+                ));
+                drop(own_sync);
+                site_syncs.closed().await;
+                remotes.stop().await;
+                return Vec::new();
+            }
             if !request.is_operations_only {
                 node = node.with_blocks(BlockService::new(
                     delegate.blocks.clone(),
@@ -171,9 +196,7 @@ impl SimulatedDevice {
                 timeout: Some(request.timeout),
                 waits_for_remotes: true,
             };
-            let node = lan_node.unwrap_or_else(|| Arc::new(node));
-            let _neighbors = connect_neighbors(&node, neighbors, &repositories);
-            let outcomes = sync_remotes(&node, plans, settings, &delegate).await;
+            let outcomes = sync_remotes(&Arc::new(node), plans, settings, &delegate).await;
             let error = describe_error(&outcomes, &delegate);
             (delegate.events)(SyncEvent::Ended(error));
             outcomes

@@ -100,6 +100,7 @@ pub fn create_sites(
             .iter()
             .any(|other| other.fetch_group == group.name);
         let (mut members, mut lan_members) = (Vec::new(), Vec::new());
+        let site_syncs = tokio::sync::watch::Sender::default();
         for image in images {
             let (device_index, pin) = (image.device_index, image.secret.get_peer_key());
             let mut device: Box<dyn FleetDevice> = match plan.devices[device_index].is_full {
@@ -121,7 +122,7 @@ pub fn create_sites(
                         let neighbors = Arc::<OnceLock<_>>::default();
                         let (link, port) = (
                             network.add_lan_link(run),
-                            device.join_lan(neighbors.clone())?,
+                            device.join_lan(neighbors.clone(), site_syncs.clone())?,
                         );
                         lan_members.push((Endpoint { link, port, pin }, neighbors));
                     }

@@ -188,6 +188,7 @@ impl Dialer {
                 false => self.fallback.get_throttled_period_limit(),
             },
             observations: self.fallback.observations.clone(),
+            probe_round_trip,
         };
         let probe_result = self.probe_result.lock().take();
         let (reader, writer) =
@@ -280,15 +281,28 @@ impl Dialer {
 
     /// Completes when the current connection should be replaced: UDP is throttled, TCP has failed
     /// its trial, a stream has replaced UDP for `udp_retry_delay`, the local address has changed, or the link has an outage.
-    pub async fn wait_for_protocol_change(&self, udp_retry_delay: Option<Duration>) {
+    pub async fn wait_for_protocol_change(
+        &self,
+        udp_retry_delay: Option<Duration>,
+        probe_request: Option<&Notify>,
+    ) {
+        let no_request = Notify::new();
+        let probe_request = probe_request.unwrap_or(&no_request);
         let timing = self.get_handle().get_timing();
         let keepalive_interval = self
             .server
             .options
             .keepalive_interval
             .filter(|_| !self.server.memory.lock().is_loopback());
-        let outage = keepalive_interval
-            .map(|interval| outage::detect_outage(&self.server, &self.counters, &timing, interval));
+        let outage = keepalive_interval.map(|interval| {
+            outage::detect_outage(
+                &self.server,
+                &self.counters,
+                &timing,
+                interval,
+                probe_request,
+            )
+        });
         let address_change = async {
             let next_hop = *self.fallback.observations.next_hop.wait().await;
             local_address::detect_address_change(next_hop, &self.counters).await;

@@ -108,6 +108,27 @@ impl DialOptions {
 }
 
 impl RouteMemory {
+    /// Records a handshake on `route` that took `duration`, and the round trip of the probe before it.
+    pub(super) fn record_handshake(
+        &mut self,
+        route: Route,
+        mut duration: Duration,
+        probe_round_trip: Option<Duration>,
+    ) {
+        if let Route::Udp(address) = route {
+            self.add_addresses(&[address]);
+            if let Some(round_trip) = probe_round_trip {
+                // A site's follower waits behind its leader's first flight, and sends too little to measure the new path.
+                duration = duration.min(round_trip * 3 / 2 + ROUND_TRIP_JITTER);
+                if !self.matches_round_trip(round_trip) {
+                    (self.upload_capacity, self.download_capacity) = (0, 0);
+                }
+            }
+        }
+        self.route = Some(route);
+        self.round_trip_ms = duration.as_millis().try_into().unwrap_or(u16::MAX);
+    }
+
     /// Returns whether a probe's `round_trip` is that of the remembered path, whose capacities then apply.
     /// The remembered time includes a handshake and a full packet, so it may be somewhat longer.
     pub fn matches_round_trip(&self, round_trip: Duration) -> bool {
@@ -149,6 +170,22 @@ impl FromStr for Protocol {
             "tcp" => Ok(Self::Tcp),
             "https" | "tls" => Ok(Self::Https),
             _ => Err(TransportError::UnknownProtocol { value: text.into() }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn capacities_outlast_a_queued_handshake_but_not_a_change_of_path() {
+        let route = Route::Udp(([192, 0, 2, 1], 7447).into());
+        let (mut memory, seconds) = (RouteMemory::default(), Duration::from_secs);
+        for (probe_seconds, expected_capacity) in [(1, 0), (1, 3000), (1, 3000), (4, 0)] {
+            memory.upload_capacity = 3000;
+            memory.record_handshake(route, seconds(8), Some(seconds(probe_seconds)));
+            assert_eq!(memory.upload_capacity, expected_capacity);
         }
     }
 }

@@ -5,7 +5,10 @@
 
 use std::{future::pending, sync::Arc, time::Duration};
 
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{Route, Server, probe::run_probe};
 use crate::{
@@ -23,11 +26,13 @@ const ALLOWANCE_DIVISOR: u32 = 4;
 
 /// Completes, with the length of the silence, once the server answers neither the connection with
 /// `counters` nor new probes. On a stream, it sends something at least every `keepalive_interval`.
+/// `probe_request` reports that the link has returned, so that no queue explains the unanswered probes.
 pub(super) async fn detect_outage(
     server: &Arc<Server>,
     counters: &ByteCounters,
     timing: &PathTiming,
     keepalive_interval: Duration,
+    probe_request: &Notify,
 ) -> Duration {
     loop {
         let (silence_start, received_bytes) =
@@ -43,11 +48,16 @@ pub(super) async fn detect_outage(
         let probing = probe_until_answered(server, route, interval, || {
             counters.get_bytes_received() != received_bytes
         });
-        if timeout(PROBE_COUNT * interval + queue_delay, probing)
-            .await
-            .is_err()
-            && counters.get_bytes_received() == received_bytes
-        {
+        let wait_for_deadline = async {
+            sleep(PROBE_COUNT * interval).await;
+            timeout(queue_delay, probe_request.notified()).await
+        };
+        let is_unanswered = tokio::select! {
+            biased;
+            () = probing => false,
+            _ = wait_for_deadline => true,
+        };
+        if is_unanswered && counters.get_bytes_received() == received_bytes {
             return silence_start.elapsed();
         }
     }
@@ -107,6 +117,44 @@ async fn probe_until_answered(
             .is_ok()
         {
             return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DialOptions, Dialer, Identity, timing::Allowance, url::RemoteUrl};
+
+    #[tokio::test(start_paused = true)]
+    async fn probe_request_ends_the_wait_for_a_queue_but_not_the_first_probes() {
+        let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (address, identity) = (
+            silent_socket.local_addr().unwrap(),
+            Identity::from_seed(&[1; 32]),
+        );
+        let url = RemoteUrl::new(address, identity.get_peer_key());
+        let dialer =
+            Dialer::new(&url, &identity, DialOptions::default(), Default::default()).unwrap();
+        dialer.server.memory.lock().route = Some(Route::Udp(address));
+        let timing = PathTiming::new(Allowance {
+            delay: Duration::from_secs(80),
+            ..Allowance::default()
+        });
+        for (request_delay_ms, expected_seconds) in [(2500, 20..30), (10_000, 10..11)] {
+            let probe_request = Notify::new();
+            let detection = detect_outage(
+                &dialer.server,
+                &dialer.counters,
+                &timing,
+                Duration::from_secs(1),
+                &probe_request,
+            );
+            let (silence, ()) = tokio::join!(detection, async {
+                sleep(Duration::from_millis(request_delay_ms)).await;
+                probe_request.notify_waiters();
+            });
+            assert!(expected_seconds.contains(&silence.as_secs()), "{silence:?}");
         }
     }
 }

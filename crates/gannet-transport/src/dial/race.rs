@@ -64,6 +64,7 @@ pub(super) struct RacePlan {
     pub prefers_tcp: bool,
     pub throttled_period_limit: u32,
     pub observations: Arc<Observations>,
+    pub probe_round_trip: Option<Duration>,
 }
 
 pub(super) struct Race {
@@ -364,14 +365,7 @@ impl Race {
             drop(plan.observations.next_hop.set(NextHop::find(address)));
         }
         tracing::debug!(remote = %plan.server.url, ?route, ?round_trip, "handshake completed");
-        {
-            let mut memory = plan.server.memory.lock();
-            memory.route = Some(route);
-            memory.round_trip_ms = round_trip.as_millis().try_into().unwrap_or(u16::MAX);
-            if let Route::Udp(address) = route {
-                memory.add_addresses(&[address]);
-            }
-        }
+        (plan.server.memory.lock()).record_handshake(route, round_trip, plan.probe_round_trip);
         let is_automatic = plan.server.options.protocol == Protocol::Auto;
         if let Some(flight) = flight {
             flight.monitor.publish_timing(&plan.timing);

@@ -113,8 +113,9 @@ pub(super) async fn run_client(
     let wait_for_protocol_change = async {
         let udp_retry_delay = (context.policy == RetryPolicy::Live)
             .then(|| FALLBACK_TIMEOUT_FACTOR * plan.options.idle_timeout);
+        let probe_request = context.node.site.as_ref().map(|site| &site.probe_request);
         tokio::select! {
-            () = dialer.wait_for_protocol_change(udp_retry_delay) => {}
+            () = dialer.wait_for_protocol_change(udp_retry_delay, probe_request) => {}
             () = context.wait_for_budget_change() => {}
         }
         is_protocol_change_due = true;

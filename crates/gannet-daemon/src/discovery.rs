@@ -35,6 +35,7 @@ pub(super) struct Discovery(Arc<Browser>);
 struct Browser {
     service: ServiceDaemon,
     own_key: PeerKey,
+    announcement: ServiceInfo,
     /// It is no larger than the bounded cache of mdns-sd.
     keys_by_instance: Mutex<HashMap<String, PeerKey>>,
     handle_event: Box<dyn Fn(DiscoveryEvent) + Send + Sync>,
@@ -51,6 +52,7 @@ impl Discovery {
         let discovery = Self(Arc::new(Browser {
             service: ServiceDaemon::new()?,
             own_key,
+            announcement: build_announcement(own_key, listen_address, link_local_port)?,
             keys_by_instance: Mutex::default(),
             handle_event: Box::new(handle_event),
         }));
@@ -64,11 +66,6 @@ impl Discovery {
             address if address.is_unspecified() => IfKind::All,
             address => IfKind::Addr(address),
         })?;
-        service.register(build_announcement(
-            own_key,
-            listen_address,
-            link_local_port,
-        )?)?;
         discovery.0.start_query()?;
         Ok(discovery)
     }
@@ -85,8 +82,10 @@ impl Discovery {
 }
 
 impl Browser {
-    /// Replaces the running query, whose thread then ends.
+    /// Announces this device and replaces the running query, whose thread then ends.
     fn start_query(self: &Arc<Self>) -> Result<(), mdns_sd::Error> {
+        // A device does not answer its own query, so those that it finds would not find it.
+        self.service.register(self.announcement.clone())?;
         let (events, browser) = (self.service.browse(SERVICE_TYPE)?, self.clone());
         thread::spawn(move || {
             events

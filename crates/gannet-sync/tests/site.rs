@@ -55,6 +55,64 @@ fn only_an_equal_join_number_with_a_greater_key_displaces_a_leader() {
 }
 
 #[test]
+fn leader_that_has_started_wins_a_tie_with_a_device_that_still_waits() {
+    let started_key = PeerKey([3; 32]);
+    let mut started = Scheduler::new(started_key);
+    let relay = add_relay(&mut started);
+    assert_eq!(poll_at(&mut started, relay, 0).starts.len(), 1);
+    let link = started.add_remote(
+        LOCAL_KEY,
+        [REPOSITORY],
+        RemoteKind::Neighbor,
+        Path::default(),
+    );
+
+    let mut site = Scheduler::new(LOCAL_KEY);
+    site.add_remote(
+        started_key,
+        [REPOSITORY],
+        RemoteKind::Neighbor,
+        Path::default(),
+    );
+    let relay = add_relay(&mut site);
+    assert!(poll_at(&mut site, relay, 200).starts.is_empty());
+    site.handle_message(started_key, 1, started.poll_message(link).unwrap());
+    assert!(poll_at(&mut site, relay, 1000).starts[0].1.is_follower);
+}
+
+#[test]
+fn operations_that_arrive_during_the_first_exchange_need_no_pull_unless_it_fails() {
+    for (result, expected) in [
+        (ExchangeResult::Complete, true),
+        (ExchangeResult::Failed, false),
+    ] {
+        let mut site = Scheduler::new(LOCAL_KEY);
+        let relay = add_relay(&mut site);
+        assert!(!poll_at(&mut site, relay, 0).starts[0].1.skips_if_covered);
+        site.request_exchanges(relay, [REPOSITORY], Cause::ForeignOperations);
+        site.finish_exchange(relay, &REPOSITORY, result);
+        assert_eq!(
+            poll_at(&mut site, relay, 10).starts[0].1.skips_if_covered,
+            expected
+        );
+    }
+}
+
+#[test]
+fn follower_postpones_its_first_exchange_with_a_neighbor_that_has_announced_nothing() {
+    let mut site = Scheduler::new(LOCAL_KEY);
+    add_neighbor(&mut site, PeerKey([3; 32]), 1);
+    let link = site.add_remote(
+        PeerKey([7; 32]),
+        [REPOSITORY],
+        RemoteKind::Neighbor,
+        Path::default(),
+    );
+    assert!(poll_at(&mut site, link, 200).starts.is_empty());
+    assert_eq!(poll_at(&mut site, link, 1000).starts.len(), 1);
+}
+
+#[test]
 fn device_that_arrives_later_follows_whatever_its_key() {
     let mut site = Scheduler::new(LOCAL_KEY);
     add_neighbor(&mut site, PeerKey([3; 32]), 1);

@@ -41,8 +41,8 @@ pub(super) struct Entry {
     pub failure_count: u32,
     /// When the latest exchange of this connection started.
     pub start_time: Option<Duration>,
-    /// When the latest exchange of this connection that succeeded ended.
-    pub sync_time: Option<Duration>,
+    /// Whether an exchange of this connection has succeeded.
+    pub has_synced: bool,
     /// Whether it has followed since its last ordinary exchange, so that the relay may hold more than the checkpoint shows.
     pub has_followed: bool,
 }
@@ -123,8 +123,7 @@ impl Request {
 }
 
 impl Entry {
-    pub fn add_request(&mut self, mut new: Request) {
-        new.needs_pull |= self.sync_time.is_none() || self.failure_count > 0;
+    pub fn add_request(&mut self, new: Request) {
         match &mut self.state {
             State::Idle => self.state = State::Due(new),
             State::Due(request) => *request = request.merge(Some(new)),
@@ -135,7 +134,7 @@ impl Entry {
     }
 
     /// Ends the running exchange.
-    pub fn finish_exchange(&mut self, result: ExchangeResult, now: Duration) {
+    pub fn finish_exchange(&mut self, result: ExchangeResult) {
         let State::Running {
             role,
             mut request,
@@ -146,7 +145,7 @@ impl Entry {
         };
         self.state = match result {
             ExchangeResult::Complete => {
-                (self.failure_count, self.sync_time) = (0, Some(now));
+                (self.failure_count, self.has_synced) = (0, true);
                 self.has_followed = matches!(role, Role::Follower(_));
                 next.map_or(State::Idle, State::Due)
             }
@@ -159,12 +158,7 @@ impl Entry {
             }
             ExchangeResult::Failed => {
                 self.failure_count = self.failure_count.saturating_add(1);
-                next.map_or(State::Idle, |next| {
-                    State::Due(Request {
-                        needs_pull: true,
-                        ..next
-                    })
-                })
+                next.map_or(State::Idle, State::Due)
             }
         };
     }
@@ -183,7 +177,12 @@ impl Entry {
             State::Due(request) => request.is_required,
             State::Running { request, next, .. } => request.merge(next).is_required,
         };
-        self.has_followed && self.sync_time.is_some() && self.failure_count == 0 && !is_required
+        self.has_followed && self.has_succeeded() && !is_required
+    }
+
+    /// Returns whether an exchange of this connection has succeeded, and none has failed since.
+    pub fn has_succeeded(&self) -> bool {
+        self.has_synced && self.failure_count == 0
     }
 
     pub fn is_pending(&self) -> bool {

@@ -54,11 +54,13 @@ impl Scheduler {
         {
             return Decision::Run(Role::Leader);
         }
-        // No leader is known to reach a neighbor that has not announced the repository.
-        let index =
-            (self.iter_candidates(repository, None)).position(|other| other.key == neighbor.key);
+        // No leader is known to reach a neighbor that has not announced the repository. A new one has had no time to.
+        let is_first = !neighbor.entries[repository].has_synced;
+        let index = (self.iter_candidates(repository, None))
+            .position(|other| other.key == neighbor.key)
+            .or(is_first.then_some(0));
         // The first exchange lets blocks pass between the two.
-        let is_urgent = neighbor.entries[repository].sync_time.is_none()
+        let is_urgent = is_first
             || (self
                 .iter_candidates(repository, None)
                 .max_by_key(|other| other.rank))
@@ -78,8 +80,6 @@ impl Scheduler {
     pub(super) fn is_levelling(&self, repository: &RepositoryId) -> bool {
         let mut entries =
             (self.iter_neighbors()).filter_map(|(_, neighbor)| neighbor.entries.get(repository));
-        entries.any(|entry| {
-            entry.is_pending() && entry.sync_time.is_none() && entry.failure_count == 0
-        })
+        entries.any(|entry| entry.is_pending() && !entry.has_synced && entry.failure_count == 0)
     }
 }

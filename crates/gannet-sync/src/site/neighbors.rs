@@ -192,7 +192,7 @@ impl Scheduler {
         }
     }
 
-    /// Takes a join number above every neighbor's, once the remote `id` permits, as in Lamport's bakery
+    /// Takes an even join number above every neighbor's, once the remote `id` permits, as in Lamport's bakery
     /// algorithm. So a device that arrives later never displaces a leader.
     pub(super) fn join_site(&mut self, id: RemoteId) {
         let relay = self.remotes.get(&id).filter(|remote| remote.is_relay());
@@ -202,8 +202,16 @@ impl Scheduler {
             let numbers = (self.iter_neighbors()).filter_map(|(_, neighbor)| {
                 Some(self.announcements.get(&neighbor.key)?.join_number)
             });
-            self.join_number = numbers.max().unwrap_or(0).saturating_add(1);
+            self.join_number = numbers.max().unwrap_or(0).saturating_add(3) & !1;
             self.join_time = self.now;
+            self.handle_remote_change(true);
+        }
+    }
+
+    /// Lowers an even join number by 1, so that a leader whose first flight has left wins a tie with one that still waits.
+    pub(super) fn confirm_join_number(&mut self) {
+        if self.join_number > 0 && self.join_number.is_multiple_of(2) {
+            self.join_number -= 1;
             self.handle_remote_change(true);
         }
     }

@@ -135,10 +135,7 @@ impl Scheduler {
     ) -> RemoteId {
         match kind {
             RemoteKind::Relay { .. } => self.announce_uplink(),
-            RemoteKind::Neighbor if self.count_neighbors() == 0 => {
-                self.await_neighbors(super::timing::CONNECTION_DELAY)
-            }
-            RemoteKind::Neighbor => {}
+            RemoteKind::Neighbor => self.await_neighbors(super::timing::CONNECTION_DELAY),
         }
         self.last_id += 1;
         self.known_keys.insert(key);
@@ -212,7 +209,7 @@ impl Scheduler {
         };
         let entry = remote.entries.entry(*repository).or_default();
         let had_failed = entry.failure_count > 0;
-        entry.finish_exchange(result, self.now);
+        entry.finish_exchange(result);
         if !entry.is_pending() {
             remote.active.remove(repository);
         }
@@ -289,7 +286,11 @@ impl Scheduler {
         plan: &mut Plan,
     ) {
         let (mut options, now) = (self.build_options(id, &repository, role), self.now);
-        self.wakeups.has_messages |= self.remotes[&id].is_relay();
+        let is_relay = self.remotes[&id].is_relay();
+        self.wakeups.has_messages |= is_relay;
+        if is_relay && role == Role::Leader {
+            self.confirm_join_number();
+        }
         let Some(entry) = self.get_entry_mut(id, &repository) else {
             return;
         };
@@ -298,7 +299,7 @@ impl Scheduler {
             State::Running { request, next, .. } => (request, next, &mut plan.restarts),
             State::Idle => return,
         };
-        options.skips_if_covered = !request.needs_pull;
+        options.skips_if_covered = !request.needs_pull && entry.has_succeeded();
         exchanges.push((repository, options));
         entry.start_time = Some(now);
         entry.has_followed |= matches!(role, Role::Follower(_));

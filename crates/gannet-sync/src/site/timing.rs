@@ -6,10 +6,10 @@ use std::time::Duration;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The time allowed for a message to a neighbor on a busy machine.
 pub(super) const MESSAGE_DELAY: Duration = Duration::from_millis(40);
-/// The time in which the neighbors of a returning local network connect to each other.
+/// A returning local network counts as formed once no neighbor has connected for this long.
 pub(super) const CONNECTION_DELAY: Duration = Duration::from_millis(100);
-/// The time for an mDNS query, its answer and a connection.
-pub(super) const DISCOVERY_DELAY: Duration = Duration::from_millis(250);
+/// The longest wait for an mDNS query, its answer and a connection. Half a round trip of the uplink bounds it too.
+pub(super) const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 
 /// On a path with a shorter round trip, the detour through a neighbor takes about as long as a small transfer.
 const FAST_ROUND_TRIP: Duration = Duration::from_millis(100);

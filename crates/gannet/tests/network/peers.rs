@@ -91,3 +91,22 @@ fn discovered_peer_is_contacted_only_once_it_is_a_member() {
         proxy.get_connection_count() > 0
     });
 }
+
+#[test]
+fn removed_peer_stays_until_its_connection_ends() {
+    let environment = Environment::new();
+    let alice = environment.create_repository("alice", "survey", &[]);
+    let (server, url) = alice.serve();
+    let bob = environment.add_writer(&alice, &url, "bob");
+    let (network, _) = bob.serve();
+    network.add_peer(url.clone()).unwrap();
+    wait_until("the peer is connected", || {
+        network.get_status().remotes[0].is_connected
+    });
+    network.remove_peer(&url.pin).unwrap();
+    assert_eq!(network.get_status().remotes.len(), 1);
+    drop(server);
+    wait_until("the peer is removed", || {
+        network.get_status().remotes.is_empty()
+    });
+}

@@ -298,7 +298,7 @@ impl LiveNetwork {
         self.reload()
     }
 
-    /// Undoes [`Self::add_peer`].
+    /// Undoes [`Self::add_peer`] once the peer is disconnected. A lost announcement must not end a working connection.
     pub fn remove_peer(&self, key: &PeerKey) -> Result<()> {
         self.shared.peers.lock().remove(key);
         self.reload()
@@ -389,6 +389,16 @@ impl Shared {
         Ok(())
     }
 
+    /// Lists the removed peers that are still remotes, and whose state matches `is_connected`.
+    fn list_removed_peers(&self, is_connected: bool) -> impl Iterator<Item = RemoteUrl> {
+        let urls = self.engine.remotes.map_remotes(|remote| {
+            let (plan, state) = (remote.get_plan(), remote.get_status().state);
+            (plan.is_member_only && (state == ConnectionState::Connected) == is_connected)
+                .then(|| plan.url.clone())
+        });
+        (urls.into_iter().flatten()).filter(|url| !self.peers.lock().contains_key(&url.pin))
+    }
+
     fn plan_remotes(&self) -> Result<Vec<RemotePlan>> {
         let configs = self.device.get_registry().load()?;
         let followed = configs
@@ -398,7 +408,8 @@ impl Shared {
             .flat_map(|(id, config)| config.remotes.iter().map(|remote| (*id, remote.clone())));
         let mut plans = group_remotes(remotes, DEFAULT_IDLE_TIMEOUT);
         let own_key = self.engine.node.get_identity().get_peer_key();
-        let peers = self.peers.lock().clone();
+        let mut peers = self.peers.lock().clone();
+        peers.extend(self.list_removed_peers(true).map(|url| (url.pin, url)));
         for url in peers.into_values().filter(|url| url.pin != own_key) {
             let mut shared = BTreeSet::new();
             for repository in self.device.list_repositories()? {

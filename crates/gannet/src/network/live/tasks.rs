@@ -37,7 +37,9 @@ impl Shared {
         loop {
             self.engine.members_changed.notified().await;
             let shared = self.clone();
-            if !self.peers.lock().is_empty()
+            let is_peer =
+                (self.engine.remotes).map_remotes(|remote| remote.get_plan().is_member_only);
+            if (is_peer.contains(&true) || !self.peers.lock().is_empty())
                 && let Err(error) = run_blocking(move || shared.update_remotes()).await
             {
                 tracing::warn!(%error, "cannot update the list of peers");
@@ -61,6 +63,9 @@ impl Shared {
         loop {
             self.engine.results_changed.notified().await;
             sleep(CONTACT_DELAY).await;
+            if self.list_removed_peers(false).next().is_some() {
+                self.engine.members_changed.notify_one();
+            }
             if contact_time.elapsed() >= CONTACT_INTERVAL {
                 contact_time = Instant::now();
                 recorded.retain(|_, result| !matches!(result, ContactResult::Synced { .. }));

@@ -60,6 +60,8 @@ macro_rules! forward_block_storage {
                 -> Vec<($crate::BlockId, $crate::transfer::PartialBlock)>;
             get_root_states(repository: &$crate::RepositoryId, ids: &[$crate::BlockId])
                 -> Vec<$crate::transfer::RootState>;
+            find_complete_roots(repository: &$crate::RepositoryId, prefixes: &[$crate::transfer::RootPrefix])
+                -> Vec<Option<$crate::BlockId>>;
             list_wants(repository: &$crate::RepositoryId, after: Option<(u64, $crate::BlockId)>, limit: usize)
                 -> Vec<$crate::transfer::Want>;
             sum_wants(repository: &$crate::RepositoryId) -> u64;

@@ -55,6 +55,13 @@ pub trait BlockStorage: Send + Sync {
         ids: &[BlockId],
     ) -> Result<Vec<RootState>, BlockStorageError>;
 
+    /// Returns, for each of `prefixes`, a root that has it and is [`RootState::Complete`], if there is one.
+    fn find_complete_roots(
+        &self,
+        repository: &RepositoryId,
+        prefixes: &[RootPrefix],
+    ) -> Result<Vec<Option<BlockId>>, BlockStorageError>;
+
     /// Lists at most `limit` wanted roots in (size, id) order, starting after `after`.
     fn list_wants(
         &self,
@@ -326,6 +333,14 @@ pub enum TransferUpdate {
         tags: Option<Vec<LossTag>>,
         loss_cursor: Option<u64>,
     },
+}
+
+/// The leading bytes of a root's id.
+pub type RootPrefix = [u8; 4];
+
+/// Returns the prefix of the root `id`.
+pub fn get_root_prefix(id: &BlockId) -> RootPrefix {
+    std::array::from_fn(|index| id.0[index])
 }
 
 /// Names a repository only to those who know its id.

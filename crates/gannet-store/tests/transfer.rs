@@ -7,7 +7,7 @@ use gannet_core::{
     block::VerifiedBlock,
     transfer::{
         Ban, BlockStorage, MAX_PARTIAL_BLOCKS, PartialBlock, Root, RootCursor, RootState,
-        StoreRevision, TransferBatch, TransferUpdate, compute_loss_tag,
+        StoreRevision, TransferBatch, TransferUpdate, compute_loss_tag, get_root_prefix,
     },
 };
 use gannet_memory::build_plain_tree;
@@ -206,7 +206,10 @@ fn lost_block_makes_its_root_wanted_and_is_reported_until_it_is_regained() {
             .get_root_states(&REPOSITORY, &[root.id, intact.id])
             .unwrap()
     };
+    let prefixes = [root.id, intact.id, BlockId::ZERO].map(|id| get_root_prefix(&id));
+    let find_roots = || store.find_complete_roots(&REPOSITORY, &prefixes).unwrap();
     assert_eq!(get_states(), [RootState::Wanted; 2]);
+    assert_eq!(find_roots(), [None; 3]);
     assert_eq!(store.list_losses(0).unwrap().0, [REPOSITORY]);
     assert_eq!(
         [(); 2].map(|()| store.reconcile_damage().unwrap()),
@@ -214,6 +217,7 @@ fn lost_block_makes_its_root_wanted_and_is_reported_until_it_is_regained() {
     );
     store.set_wants(&REPOSITORY, &[]).unwrap();
     assert_eq!(get_states(), [RootState::Wanted, RootState::Complete]);
+    assert_eq!(find_roots(), [None, Some(intact.id), None]);
     let (repositories, loss_cursor) = store.list_losses(0).unwrap();
     assert_eq!(
         (repositories, store.list_losses(loss_cursor).unwrap().0),

@@ -16,8 +16,8 @@ use gannet_core::{
     block::VerifiedBlock,
     transfer::{
         BlockStorage, BlockStorageError, PartialBlock, Quota, RELEASED_TREE_BYTES, RemoteRecord,
-        Root, RootCursor, RootState, StoreRevision, TransferBatch, TransferUpdate, Usage, Want,
-        compute_loss_tag, finish_root_page, measure_stored_tree,
+        Root, RootCursor, RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate,
+        Usage, Want, compute_loss_tag, finish_root_page, measure_stored_tree,
     },
 };
 
@@ -347,6 +347,20 @@ impl BlockStorage for MemoryStorage {
             _ => RootState::Wanted,
         };
         Ok(ids.iter().map(|id| get_state((*repository, *id))).collect())
+    }
+
+    fn find_complete_roots(
+        &self,
+        repository: &RepositoryId,
+        prefixes: &[RootPrefix],
+    ) -> Result<Vec<Option<BlockId>>, BlockStorageError> {
+        let state = self.lock();
+        let find_root = |prefix: &RootPrefix| {
+            let keys = (state.roots.keys())
+                .filter(|key| key.0 == *repository && key.1.0.starts_with(prefix));
+            (keys.map(|key| key.1).min()).filter(|_| !state.damaged.contains(repository))
+        };
+        Ok(prefixes.iter().map(find_root).collect())
     }
 
     fn list_wants(

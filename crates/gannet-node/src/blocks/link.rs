@@ -149,6 +149,11 @@ impl LinkHandle {
         .await;
     }
 
+    /// Records that the peer answers `ShortOffer`.
+    pub(crate) fn enable_short_offers(&self) {
+        (self.shared).update(|state| state.engine.enable_short_offers(self.id));
+    }
+
     /// Withdraws the streams to a peer that does not implement them.
     pub(crate) fn disable_streams(&self) {
         (self.shared).update(|state| state.engine.disable_streams(self.id));

@@ -106,6 +106,10 @@ pub enum ControlMessage {
 impl Capabilities {
     /// The responder takes the block streams that follow a push.
     pub const STREAMS: Self = Self(1);
+    /// The responder answers `ShortOffer`.
+    pub const SHORT_OFFERS: Self = Self(8);
+    /// What a responder that transfers blocks states.
+    pub const BLOCKS: Self = Self(Self::STREAMS.0 | Self::SHORT_OFFERS.0);
 
     /// Returns whether every bit of `other` is set.
     pub fn contains(self, other: Self) -> bool {

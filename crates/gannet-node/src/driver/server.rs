@@ -212,16 +212,14 @@ impl<A: Authorizer> Server<A> {
         };
         let (policy, has_token) = self.authorizer.authorize(&key, &hello);
         let is_mirror = policy.can_watch_all();
-        drop(
-            endpoints.local_hello.send(Hello {
-                capabilities: (node.blocks.as_ref())
-                    .map_or_else(Capabilities::default, |_| Capabilities::STREAMS),
-                kind: node.kind,
-                keepalive_interval: endpoints.status.get_keepalive_request(),
-                token: None,
-                is_token_accepted: has_token,
-            }),
-        );
+        drop(endpoints.local_hello.send(Hello {
+            capabilities:
+                (node.blocks.as_ref()).map_or_else(Capabilities::default, |_| Capabilities::BLOCKS),
+            kind: node.kind,
+            keepalive_interval: endpoints.status.get_keepalive_request(),
+            token: None,
+            is_token_accepted: has_token,
+        }));
         let lane = BlockLane {
             peer: Peer {
                 key,

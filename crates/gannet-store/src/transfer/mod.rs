@@ -15,7 +15,7 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     transfer::{
         BlockStorage, BlockStorageError, PartialBlock, Quota, RemoteRecord, Root, RootCursor,
-        RootState, StoreRevision, TransferBatch, TransferUpdate, Usage, Want,
+        RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate, Usage, Want,
     },
 };
 use rusqlite::{Connection, OptionalExtension};
@@ -219,6 +219,16 @@ impl BlockStorage for BlockStore {
     ) -> Result<Vec<RootState>, BlockStorageError> {
         Ok(self.read_repository(repository, |connection, number| {
             roots::get_states(connection, number, ids)
+        })?)
+    }
+
+    fn find_complete_roots(
+        &self,
+        repository: &RepositoryId,
+        prefixes: &[RootPrefix],
+    ) -> Result<Vec<Option<BlockId>>, BlockStorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            roots::find_complete(connection, number, prefixes)
         })?)
     }
 

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gannet_core::{
     BlockId, RepositoryId,
     block::{MAX_TREE_BYTES, VerifiedBlock},
-    transfer::{RELEASED_TREE_BYTES, Root, RootCursor, RootState, measure_tree},
+    transfer::{RELEASED_TREE_BYTES, Root, RootCursor, RootPrefix, RootState, measure_tree},
 };
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
@@ -364,6 +364,23 @@ pub(super) fn get_states(
             })
         })
         .collect()
+}
+
+pub(super) fn find_complete(
+    connection: &Connection,
+    repository: i64,
+    prefixes: &[RootPrefix],
+) -> Result<Vec<Option<BlockId>>, StoreError> {
+    let mut select = connection.prepare_cached(
+        "SELECT id FROM roots WHERE repository = ?1 AND id >= ?2 ORDER BY id LIMIT 1",
+    )?;
+    let find_root = |prefix: &RootPrefix| {
+        let next = select.query_row((repository, prefix), |row| row.get(0).map(BlockId));
+        let id = next.optional()?.filter(|id| id.0.starts_with(prefix));
+        let states = get_states(connection, repository, id.as_slice())?;
+        Ok(id.filter(|_| states == [RootState::Complete]))
+    };
+    prefixes.iter().map(find_root).collect()
 }
 
 pub(super) fn list_wants(

@@ -229,6 +229,11 @@ impl Engine {
         self.update_link(id, |link, _| link.disable_streams());
     }
 
+    /// Records that a peer answers `ShortOffer`.
+    pub fn enable_short_offers(&mut self, id: LinkId) {
+        self.update_link(id, |link, _| link.offerer.can_shorten = true);
+    }
+
     /// Returns whether blocks that follow received operations of `repository` are not durable yet.
     pub fn is_receiving(&self, repository: &RepositoryId) -> bool {
         self.shared.scheduler.is_receiving(repository)
@@ -536,6 +541,11 @@ impl Engine {
         let mut offerer = std::mem::take(&mut link.offerer);
         let message =
             offerer.poll_message(|repository, root| self.is_offered_to_relay(repository, root));
+        // At a site, the relay usually has a root from the leader before the other devices offer it.
+        let message = match self.shared.scheduler.has_neighbor() {
+            true => message.map(|offer| offerer.shorten_offer(offer)),
+            false => message,
+        };
         self.links.get_mut(&id)?.offerer = offerer;
         message
     }

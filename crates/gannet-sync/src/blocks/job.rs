@@ -11,14 +11,15 @@ use gannet_core::{
     block::{BlockLink, MAX_MANIFEST_CHILDREN, VerifiedBlock},
     transfer::{
         BlockStorage, BlockStorageError, PartialBlock, Quota, RELEASED_TREE_BYTES, RemoteRecord,
-        Root, RootCursor, RootState, StoreRevision, Usage, Want, compute_loss_tag, read_verified,
+        Root, RootCursor, RootPrefix, RootState, StoreRevision, Usage, Want, compute_loss_tag,
+        read_verified,
     },
 };
 
 use super::{
     BlockKey, LinkId, PartyKind,
     limits::MAX_MESSAGE_ENTRIES,
-    message::{Holding, Message, OfferResult},
+    message::{Holding, Message, OfferResult, compute_root_digest},
     plan::{Plan, SizedIds},
     writer::WriteResult,
 };
@@ -69,6 +70,8 @@ pub(super) enum Completion {
 pub(super) enum LinkCompletion {
     Remote(RemoteRecord),
     Answer(Message),
+    /// The answer to a query about this repository.
+    Queried(RepositoryId, Message),
     /// With whether a stream listed the offers.
     Classified(OfferResults, bool),
     Listed(Vec<OfferPage>),
@@ -168,6 +171,25 @@ pub(super) fn answer_query(
         query_number,
         revision,
         holdings,
+    })
+}
+
+/// Answers `ShortOffer`. Without `repository`, the peer has no access, and no root is reported.
+pub(super) fn answer_short_offer(
+    storage: &dyn BlockStorage,
+    number: u64,
+    repository: Option<RepositoryId>,
+    prefixes: &[RootPrefix],
+) -> Result<Message, BlockStorageError> {
+    let roots = match repository {
+        Some(repository) => storage.find_complete_roots(&repository, prefixes)?,
+        None => vec![None; prefixes.len()],
+    };
+    Ok(Message::ShortReceipt {
+        number,
+        revision: storage.issue_revision()?,
+        is_held: roots.iter().map(Option::is_some).collect(),
+        digest: compute_root_digest(&Vec::from_iter(roots.into_iter().flatten())),
     })
 }
 

@@ -6,7 +6,7 @@ use gannet_core::{
     BlockId, RepositoryId, RepositoryPrefix,
     block::{MAX_BLOCK_BYTES, MAX_TREE_BYTES},
     codec::{DecodeError, Reader, Writer},
-    transfer::{LossTag, RootCursor, StoreRevision},
+    transfer::{LossTag, RootCursor, RootPrefix, StoreRevision},
 };
 
 use super::limits::{MAX_MESSAGE_ENTRIES, MAX_PIECE_BYTES, MAX_STREAM_BYTES};
@@ -18,6 +18,9 @@ const CHAIN_QUERY_KIND: u64 = OPTIONAL;
 const CHAIN_KIND: u64 = OPTIONAL | 1;
 const PAUSE_KIND: u64 = OPTIONAL | 2;
 const ARRIVAL_KIND: u64 = OPTIONAL | 3;
+const BARRIER_KIND: u64 = OPTIONAL | 8;
+const SHORT_OFFER_KIND: u64 = 24;
+const SHORT_RECEIPT_KIND: u64 = 25;
 
 /// A message of the blocks lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +65,19 @@ pub enum Message {
         revision: Option<StoreRevision>,
         roots: Vec<BlockId>,
     },
+    /// Names roots that the sender holds and expects the receiver to hold. It transfers nothing.
+    ShortOffer {
+        number: u64,
+        repository: RepositoryId,
+        prefixes: Vec<RootPrefix>,
+    },
+    /// Answers the `ShortOffer` with `number`. `digest` identifies the complete roots that have the marked prefixes.
+    ShortReceipt {
+        number: u64,
+        revision: StoreRevision,
+        digest: [u8; 32],
+        is_held: Vec<bool>,
+    },
     /// Asks for blocks, each from an offset. Entries are numbered from 0 and answered in order.
     Request {
         repository: RepositoryId,
@@ -81,6 +97,8 @@ pub enum Message {
     Absent,
     /// Precedes operations of the repository with this prefix, and promises a `Stream` after them.
     Announce(RepositoryPrefix),
+    /// As `Announce`, in the blocks lane: the next `Holdings` may report roots that a stream up to the promised one brings.
+    Barrier(RepositoryPrefix),
     /// Starts a stream.
     Stream(StreamHeader),
     /// The next bytes of the stream's payload.
@@ -114,7 +132,7 @@ pub enum Message {
 pub struct StreamHeader {
     /// The repository.
     pub repository: RepositoryId,
-    /// The `Announce` messages that it answers. It is 0 for roots that became complete later.
+    /// The `Announce` and `Barrier` messages that it answers. It is 0 for roots that became complete later.
     pub announcement_count: u64,
     /// Whether each version gets a `StreamReceipt`, and each root of `listed` a `Receipt`.
     pub is_offer: bool,
@@ -260,6 +278,27 @@ impl Message {
                 output.write_option(revision.as_ref(), write_revision);
                 output.write_list(roots, write_id);
             }
+            Self::ShortOffer {
+                number,
+                repository,
+                prefixes,
+            } => {
+                write_head(&mut output, SHORT_OFFER_KIND, repository);
+                output.write_varint(*number);
+                output.write_list(prefixes, |output, prefix| output.write_raw(prefix));
+            }
+            Self::ShortReceipt {
+                number,
+                revision,
+                digest,
+                is_held,
+            } => {
+                output.write_varint(SHORT_RECEIPT_KIND);
+                output.write_varint(*number);
+                write_revision(&mut output, revision);
+                output.write_raw(digest);
+                output.write_list(is_held, |output, flag| output.write_u8((*flag).into()));
+            }
             Self::Request {
                 repository,
                 piece_bytes,
@@ -296,6 +335,10 @@ impl Message {
             Self::Obsolete => output.write_u8(14),
             Self::Announce(prefix) => {
                 output.write_u8(15);
+                output.write_raw(prefix);
+            }
+            Self::Barrier(prefix) => {
+                output.write_varint(BARRIER_KIND);
                 output.write_raw(prefix);
             }
             Self::Stream(header) => {
@@ -384,6 +427,17 @@ impl Message {
                 revision: reader.read_option("revision", read_revision)?,
                 roots: read_entries(reader, read_id)?,
             },
+            SHORT_OFFER_KIND => Self::ShortOffer {
+                repository: read_repository(reader)?,
+                number: reader.read_varint()?,
+                prefixes: read_entries(reader, Reader::read_array)?,
+            },
+            SHORT_RECEIPT_KIND => Self::ShortReceipt {
+                number: reader.read_varint()?,
+                revision: read_revision(reader)?,
+                digest: reader.read_array()?,
+                is_held: read_entries(reader, |reader| reader.read_bool("held flag"))?,
+            },
             9 => Self::Request {
                 repository: read_repository(reader)?,
                 piece_bytes: read_length(reader, "piece length", MAX_PIECE_BYTES)?,
@@ -416,6 +470,7 @@ impl Message {
             }
             14 => Self::Obsolete,
             15 => Self::Announce(reader.read_array()?),
+            BARRIER_KIND => Self::Barrier(reader.read_array()?),
             16 => Self::Stream(StreamHeader {
                 repository: read_repository(reader)?,
                 announcement_count: reader.read_varint()?,
@@ -446,6 +501,12 @@ impl Message {
             kind => Self::Unknown(kind),
         })
     }
+}
+
+/// Returns the digest of a [`Message::ShortReceipt`] that acknowledges `ids`.
+pub fn compute_root_digest(ids: &[BlockId]) -> [u8; 32] {
+    let input = Vec::from_iter(ids.iter().flat_map(|id| id.0));
+    blake3::derive_key("gannet 2 short receipt", &input)
 }
 
 fn write_head(output: &mut Vec<u8>, kind: u64, repository: &RepositoryId) {

@@ -7,14 +7,15 @@ use std::{
 
 use gannet_core::{
     BlockId, RepositoryId,
-    transfer::{RELEASED_TREE_BYTES, Root},
+    transfer::{RELEASED_TREE_BYTES, Root, get_root_prefix},
 };
 
 use super::{
     OfferResult,
     job::OfferPage,
     limits::{MAX_MESSAGE_ENTRIES, MAX_OUTSTANDING_OFFERS, RETRY_INTERVAL},
-    message::Message,
+    message::{Message, compute_root_digest},
+    plan::SizedIds,
 };
 
 /// Limits the delay between retries of refused offers to 16 minutes.
@@ -26,6 +27,8 @@ const INITIAL_WINDOW: usize = 256;
 pub(super) const PAGE_LENGTH: usize = 2048;
 /// The roots that a device lists ahead of its offers to a relay, so that it knows the size of the upload.
 const MAX_MEASURED_ROOTS: usize = 131_072;
+/// A `ShortOffer` of fewer roots would save too little for the round trip that it may add.
+const MIN_SHORT_OFFER_ROOTS: usize = 4;
 
 struct Offer {
     repository: RepositoryId,
@@ -47,6 +50,10 @@ pub(super) struct Offerer {
     parked: Vec<Offer>,
     outstanding: BTreeMap<(RepositoryId, BlockId), u64>,
     answered_count: usize,
+    /// By number, the roots of each unanswered `ShortOffer`, which are in `outstanding` too.
+    short_offers: BTreeMap<u64, (RepositoryId, SizedIds)>,
+    /// Whether the remote answers `ShortOffer`.
+    pub can_shorten: bool,
     /// The roots that were offered in a stream and not refused. A listing may not show their acknowledgement yet.
     streamed: BTreeSet<(RepositoryId, BlockId)>,
     /// The repositories that are not listed, because an exchange is about to stream their new roots.
@@ -263,6 +270,45 @@ impl Offerer {
             }
         }
         message_repository.map(|repository| Message::Offer { repository, roots })
+    }
+
+    /// Turns `offer` into a `ShortOffer` if that is possible and saves bytes.
+    pub fn shorten_offer(&mut self, offer: Message) -> Message {
+        match offer {
+            Message::Offer { repository, roots }
+                if self.can_shorten && roots.len() >= MIN_SHORT_OFFER_ROOTS =>
+            {
+                let number = self.short_offers.keys().last().map_or(0, |last| last + 1);
+                let prefixes = roots.iter().map(|(id, _)| get_root_prefix(id)).collect();
+                self.short_offers.insert(number, (repository, roots));
+                Message::ShortOffer {
+                    number,
+                    repository,
+                    prefixes,
+                }
+            }
+            offer => offer,
+        }
+    }
+
+    /// Returns the roots that a `ShortReceipt` acknowledges and those that need an `Offer`, or `None` if it answers nothing.
+    pub fn split_short_offer(
+        &mut self,
+        number: u64,
+        digest: [u8; 32],
+        is_held: &[bool],
+    ) -> Option<(RepositoryId, Vec<BlockId>, SizedIds)> {
+        let (repository, mut roots) = (self.short_offers.remove(&number))
+            .filter(|(_, roots)| roots.len() == is_held.len())?;
+        let marked = roots.iter().zip(is_held).filter(|(_, is_held)| **is_held);
+        let held = Vec::from_iter(marked.map(|((id, _), _)| *id));
+        // Another digest means that the remote holds another root with one of the prefixes.
+        if compute_root_digest(&held) != digest {
+            return Some((repository, Vec::new(), roots));
+        }
+        let mut flags = is_held.iter();
+        roots.retain(|_| flags.next() == Some(&false));
+        Some((repository, held, roots))
     }
 
     /// Applies a receipt. Returns `false` if one of `roots` was not offered.

@@ -8,6 +8,7 @@ mod checker;
 mod custody;
 mod fetching;
 mod random;
+mod short_offers;
 mod streams;
 mod uploads;
 mod world;

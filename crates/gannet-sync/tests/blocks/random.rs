@@ -18,21 +18,26 @@ const RELAY: usize = DEVICE_COUNT;
 
 #[test]
 fn random_faults_never_break_an_invariant_and_content_converges() {
-    run_seeds(false);
+    run_seeds(false, false);
 }
 
 #[test]
 fn random_faults_with_streams_and_delta_chains_break_no_invariant() {
-    run_seeds(true);
+    run_seeds(true, false);
 }
 
-fn run_seeds(has_streams: bool) {
+#[test]
+fn random_faults_with_short_offers_break_no_invariant() {
+    run_seeds(true, true);
+}
+
+fn run_seeds(has_streams: bool, has_sites: bool) {
     let seeds = std::env::var("GANNET_BLOCK_SEEDS").unwrap_or("0..400".into());
     let (first, end) = seeds
         .split_once("..")
         .expect("GANNET_BLOCK_SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let result = std::panic::catch_unwind(|| run_seed(seed, has_streams));
+        let result = std::panic::catch_unwind(|| run_seed(seed, has_streams, has_sites));
         assert!(
             result.is_ok(),
             "reproduce with GANNET_BLOCK_SEEDS={seed}..{}",
@@ -41,8 +46,9 @@ fn run_seeds(has_streams: bool) {
     }
 }
 
-fn run_seed(seed: u64, has_streams: bool) {
+fn run_seed(seed: u64, has_streams: bool, has_sites: bool) {
     let mut world = World::new(seed);
+    world.has_sites = has_sites;
     world.max_job_delay = Duration::from_millis(*[1, 50, 1000].choose(&mut world.rng).unwrap());
     for index in 0..REPLICA_COUNT {
         world.add_node(if index < DEVICE_COUNT {

@@ -186,6 +186,40 @@ fn content_that_follows_its_operation_reaches_a_connected_member_unasked() {
 }
 
 #[test]
+fn late_root_is_not_requested_when_holdings_overtakes_its_stream() {
+    let (mut world, _) = create_edits(DEVICE, 0, 0);
+    let files = [(); 3].map(|()| world.add_file(1, 20_000, &[]));
+    let connection = world.connect(DEVICE, RELAY, Shape::new(80, 100));
+    world.stream_files(connection, 1, &files, MAX_STREAM_BYTES);
+    for file in &files {
+        world.run_for(SECOND / 4);
+        world.add_want(DEVICE, file);
+        world.insert_file(file.clone(), &[RELAY]);
+    }
+    world.settle(&[connection]);
+    assert!(files.iter().all(|file| world.is_complete(DEVICE, file)));
+    assert_eq!(world.connections[connection].ends[0].requested_count, 0);
+}
+
+#[test]
+fn late_root_that_no_stream_brings_is_requested_after_one_round_trip() {
+    let (mut world, _) = create_edits(DEVICE, 0, 0);
+    // The second version supersedes the first.
+    let files = [1, 2].map(|byte| world.files[0].append_delta(&[byte; 100]));
+    let connection = world.connect(DEVICE, RELAY, LINK);
+    world.stream_files(connection, 1, &files, MAX_STREAM_BYTES);
+    world.run_for(SECOND);
+    for file in &files {
+        world.insert_file(file.clone(), &[]);
+        let storage = &world.nodes[RELAY].storage;
+        storage.add_block(REPOSITORY, file.blocks.last().unwrap());
+        assert!(storage.add_root(REPOSITORY, file.root));
+    }
+    world.add_want(DEVICE, &files[0]);
+    assert_eq!(world.wait_for_file(DEVICE, &files[0]).as_secs(), 2);
+}
+
+#[test]
 fn root_that_one_device_streams_is_requested_from_another_only_if_that_stream_pauses() {
     for is_cut in [false, true] {
         let (mut world, edits) = create_edits(DEVICE, 1, 20_000);
@@ -234,6 +268,15 @@ fn missed_chain_costs_its_own_bytes_and_one_round_trip() {
 fn chain_without_a_stream_is_listed_instead_of_walked() {
     let (mut world, edits) = create_edits(RELAY, 100, 100);
     assert_eq!(download_files(&mut world, &edits, &edits[99..], 0).0, 4);
+}
+
+#[test]
+fn listed_chain_is_requested_in_order_when_a_peer_holds_a_part_of_it() {
+    let (mut world, edits) = create_edits(RELAY, 30, 100);
+    let [peer] = world.add_devices();
+    (world.nodes[peer].storage).add_block(REPOSITORY, edits[29].blocks.last().unwrap());
+    world.connect(DEVICE, peer, Shape::new(50_000, 4));
+    assert_eq!(download_files(&mut world, &[], &edits[29..], 0).0, 4);
 }
 
 #[test]

@@ -446,6 +446,9 @@ impl Client<'_> {
         if !can_follow {
             self.link.iter().for_each(|link| link.disable_streams());
         }
+        if (hello.capabilities).contains(super::Capabilities::SHORT_OFFERS) {
+            self.link.iter().for_each(|link| link.enable_short_offers());
+        }
         if self.is_device_at_relay() {
             let kind = RemoteKind::Relay { can_follow };
             self.join_site(kind);

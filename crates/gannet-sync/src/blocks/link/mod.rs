@@ -211,6 +211,7 @@ impl Link {
         let message = self.outbox.pop_front()?;
         match &message {
             Message::Holdings { holdings, .. } => self.unanswered_query_count -= holdings.len(),
+            Message::ShortReceipt { is_held, .. } => self.unanswered_offer_count -= is_held.len(),
             Message::Receipt { roots, .. } => self.unanswered_offer_count -= roots.len(),
             _ => {}
         }
@@ -275,6 +276,12 @@ impl Link {
             Err(error) => self.error = Some(error.into()),
             Ok(LinkCompletion::Remote(record)) => self.handle_remote(record, shared),
             Ok(LinkCompletion::Answer(message)) => self.outbox.push_back(message),
+            Ok(LinkCompletion::Queried(repository, answer)) => {
+                if matches!(answer, Message::Holdings { revision, .. } if revision.is_some()) {
+                    self.queue_barrier(repository);
+                }
+                self.outbox.push_back(answer);
+            }
             Ok(LinkCompletion::Classified(offer_results, is_listed)) => {
                 self.handle_offer_results(offer_results, is_listed, shared)
             }

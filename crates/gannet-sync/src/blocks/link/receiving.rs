@@ -110,6 +110,42 @@ impl Link {
                     )?;
                 }
             }
+            Message::ShortOffer {
+                number,
+                repository,
+                prefixes,
+            } => {
+                self.count_offers(prefixes.len())?;
+                let repository = self.granted.get(&repository).copied();
+                self.start_job(shared, move |context| {
+                    job::answer_short_offer(context.storage, number, repository, &prefixes)
+                        .map(LinkCompletion::Answer)
+                });
+            }
+            Message::ShortReceipt {
+                number,
+                revision,
+                digest,
+                is_held,
+            } => {
+                let (repository, held, roots) = (self
+                    .offerer
+                    .split_short_offer(number, digest, &is_held))
+                .ok_or(LinkError::UnexpectedMessage {
+                    message: "ShortReceipt",
+                })?;
+                (self.outbox)
+                    .extend((!roots.is_empty()).then_some(Message::Offer { repository, roots }));
+                if !held.is_empty() {
+                    let receipt = Message::Receipt {
+                        repository,
+                        offer_result: OfferResult::Held,
+                        revision: Some(revision),
+                        roots: held,
+                    };
+                    self.handle_message(receipt, shared)?;
+                }
+            }
             Message::Request {
                 repository,
                 piece_bytes,
@@ -135,7 +171,9 @@ impl Link {
                 shared.scheduler.handle_data(self.id, block_bytes, piece)?
             }
             Message::Absent => shared.scheduler.handle_absent(self.id)?,
-            Message::Announce(prefix) => shared.scheduler.handle_announcement(self.id, prefix),
+            Message::Announce(prefix) | Message::Barrier(prefix) => {
+                shared.scheduler.handle_announcement(self.id, prefix)
+            }
             Message::Stream(header) => {
                 if header.is_offer {
                     self.handle_offers(header.repository, header.listed.clone(), true, shared)?;
@@ -211,7 +249,7 @@ impl Link {
         if self.granted.contains(&repository) {
             self.start_job(shared, move |context| {
                 job::answer_query(context.storage, query_number, &repository, &ids)
-                    .map(LinkCompletion::Answer)
+                    .map(|answer| LinkCompletion::Queried(repository, answer))
             });
         } else {
             let holdings = vec![Holding::Absent; ids.len()];
@@ -268,6 +306,17 @@ impl Link {
         self.running_job_count + self.outbox.len() < MAX_CHAIN_LOOKUPS
     }
 
+    fn count_offers(&mut self, root_count: usize) -> Result<(), LinkError> {
+        self.unanswered_offer_count += root_count;
+        if self.unanswered_offer_count > MAX_OUTSTANDING_OFFERS {
+            return Err(LinkError::TooManyOutstanding {
+                entries: "offers",
+                limit: MAX_OUTSTANDING_OFFERS,
+            });
+        }
+        Ok(())
+    }
+
     /// Takes the roots of an `Offer`, or with `is_listed`, those that a stream lists.
     fn handle_offers(
         &mut self,
@@ -276,13 +325,7 @@ impl Link {
         is_listed: bool,
         shared: &mut Shared,
     ) -> Result<(), LinkError> {
-        self.unanswered_offer_count += roots.len();
-        if self.unanswered_offer_count > MAX_OUTSTANDING_OFFERS {
-            return Err(LinkError::TooManyOutstanding {
-                entries: "offers",
-                limit: MAX_OUTSTANDING_OFFERS,
-            });
-        }
+        self.count_offers(roots.len())?;
         let roots = self.refuse_ungranted(repository, roots);
         if roots.is_empty() {
             return Ok(());

@@ -36,6 +36,8 @@ pub(super) struct Streams {
     unanswered: VecDeque<Option<(RepositoryId, BlockId)>>,
     /// The repositories that had a stream. The peer may request their blocks before `Done`.
     pub repositories: BTreeSet<RepositoryId>,
+    /// The repositories whose late roots were planned since their last `Barrier`.
+    late_repositories: BTreeSet<RepositoryId>,
     is_disabled: bool,
 }
 
@@ -77,6 +79,18 @@ impl Link {
     pub fn retry_stream(&mut self, repository: RepositoryId) {
         if self.has_unsent_roots(&repository) && !self.streams.due.contains(&repository) {
             self.streams.due.push_back(repository);
+        }
+    }
+
+    /// Keeps the peer from requesting a late root of `repository` that the next `Holdings` reports. That
+    /// answer can overtake the root's stream, so a further stream, which may be empty, marks the end of the wait.
+    pub(super) fn queue_barrier(&mut self, repository: RepositoryId) {
+        if self.streams.late_repositories.remove(&repository) || self.has_unsent_roots(&repository)
+        {
+            (self.outbox).push_back(Message::Barrier(repository.get_prefix()));
+            let roots = self.streams.unsent_roots.entry(repository).or_default();
+            (roots.announced).push((Vec::new(), Box::new(|_| NewRoots::default())));
+            self.retry_stream(repository);
         }
     }
 
@@ -131,6 +145,7 @@ impl Link {
             for ids in announced.iter_mut().map(|(ids, _)| ids).chain([&mut late]) {
                 ids.retain(|id| !self.offerer.is_outstanding(repository, *id));
             }
+            (streams.late_repositories).extend(late.first().map(|_| repository));
             let budget = roots.budget;
             streams.planning = Some((repository, announced.len() as u64));
             self.running_job_count += 1;

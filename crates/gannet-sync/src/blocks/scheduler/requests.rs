@@ -352,7 +352,8 @@ impl Scheduler {
                 .random_state
                 .wrapping_mul(6_364_136_223_846_793_005)
                 .wrapping_add(1);
-            let choice_count = if has_partial_holder {
+            // A hinted block is discarded if it arrives before the block above it.
+            let choice_count = if has_partial_holder && root.hinted.is_empty() {
                 root.queue.len().min(RANDOM_CHOICE_COUNT)
             } else {
                 1

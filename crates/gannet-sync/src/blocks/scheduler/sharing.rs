@@ -27,6 +27,10 @@ impl Scheduler {
         source.meter.limit_round_trip(NEIGHBOR_ROUND_TRIP);
     }
 
+    pub fn has_neighbor(&self) -> bool {
+        self.sources.values().any(|source| source.is_neighbor)
+    }
+
     /// Lets relays supply the root `key`, unless a neighbor's answer to a new query shows that it holds the root.
     pub fn grant_uplink(&mut self, key: BlockKey) {
         let Some(index) = self.find_root_with(key, UplinkPermit::Requested) else {

@@ -31,8 +31,8 @@ const STREAM_TIMEOUT: Duration = Duration::from_secs(4);
 /// The incoming streams of one source.
 #[derive(Default)]
 pub(super) struct IncomingStreams {
-    /// By repository, the announcements that no stream has answered.
-    announcement_counts: BTreeMap<RepositoryPrefix, u64>,
+    /// By repository, the announcements that no stream has answered. It is negative if a stream has overtaken its `Barrier`.
+    announcement_counts: BTreeMap<RepositoryPrefix, i64>,
     named: BTreeMap<RepositoryId, NamedRoots>,
     /// The arriving stream. Its `payload_bytes` are those that have not arrived.
     arriving: Option<StreamHeader>,
@@ -65,7 +65,7 @@ struct UnwrittenVersion {
 impl IncomingStreams {
     /// Returns whether a stream of `repository` is announced or arriving.
     fn is_expected(&self, repository: &RepositoryId) -> bool {
-        (self.announcement_counts).contains_key(&repository.get_prefix())
+        self.announcement_counts.get(&repository.get_prefix()) > Some(&0)
             || (self.arriving.as_ref()).is_some_and(|stream| stream.repository == *repository)
     }
 
@@ -91,7 +91,7 @@ impl IncomingStreams {
 
     /// Returns whether the source has yet to send a part of a stream.
     pub fn is_pending(&self) -> bool {
-        self.arriving.is_some() || !self.announcement_counts.is_empty()
+        self.arriving.is_some() || self.announcement_counts.values().any(|count| *count > 0)
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -101,6 +101,14 @@ impl IncomingStreams {
     /// Returns the bytes of the arriving stream that have not arrived.
     pub fn get_missing_bytes(&self) -> u64 {
         (self.arriving.as_ref()).map_or(0, |stream| stream.payload_bytes as u64)
+    }
+
+    fn add_announcements(&mut self, prefix: RepositoryPrefix, added_count: i64) {
+        let counts = &mut self.announcement_counts;
+        let count = added_count.saturating_add(counts.remove(&prefix).unwrap_or(0));
+        if count != 0 && counts.len() < MAX_INTERESTS {
+            counts.insert(prefix, count);
+        }
     }
 
     fn find_named(&self, (repository, id): &BlockKey) -> Option<Option<u64>> {
@@ -133,10 +141,7 @@ impl Scheduler {
     }
 
     pub fn handle_announcement(&mut self, link: LinkId, prefix: RepositoryPrefix) {
-        let counts = &mut self.note_stream_activity(link).announcement_counts;
-        if counts.len() < MAX_INTERESTS {
-            *counts.entry(prefix).or_default() += 1;
-        }
+        self.note_stream_activity(link).add_announcements(prefix, 1);
     }
 
     pub fn start_stream(&mut self, link: LinkId, header: StreamHeader) -> Result<(), LinkError> {
@@ -145,10 +150,10 @@ impl Scheduler {
             return Err(LinkError::UnexpectedMessage { message: "Stream" });
         }
         let (repository, prefix) = (header.repository, header.repository.get_prefix());
-        let count = streams.announcement_counts.remove(&prefix).unwrap_or(0);
-        if count > header.announcement_count {
-            (streams.announcement_counts).insert(prefix, count - header.announcement_count);
-        }
+        streams.add_announcements(
+            prefix,
+            0i64.saturating_sub_unsigned(header.announcement_count),
+        );
         if let Some(named) = streams.named.get_mut(&repository) {
             named.has_stream = true;
         }

@@ -117,6 +117,8 @@ pub struct World {
     pub files: Vec<File>,
     /// A job starts, and later reports, after a random delay of up to this.
     pub max_job_delay: Duration,
+    /// Whether a device that dials a relay has an idle neighbor, and so sends `ShortOffer`.
+    pub has_sites: bool,
     now: Duration,
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
@@ -131,6 +133,7 @@ impl World {
             connections: Vec::new(),
             files: Vec::new(),
             max_job_delay: Duration::from_millis(1),
+            has_sites: false,
             now: START_TIME,
             events: BTreeMap::new(),
             event_count: 0,
@@ -231,6 +234,13 @@ impl World {
             shape,
             is_silent: false,
         });
+        if self.has_sites && kind == LinkKind::Relay {
+            self.update_end(index, 0, |engine, link| {
+                let neighbor = engine.attach(PeerKey([u8::MAX; 32]), LinkKind::Device);
+                engine.mark_neighbor(neighbor);
+                engine.enable_short_offers(link);
+            });
+        }
         self.update(initiator, |_| {});
         self.update(responder, |_| {});
         index

@@ -15,7 +15,7 @@ import {
 import { restoreFiles } from "./history.js";
 import { Fragment, h } from "./vendor/preact.js";
 
-/** @type {Record<string, string>} By a file's obstacle, or else by its state. */
+/** @type {Record<string, string>} By a file's `checkout_problem`, or else by its state. */
 const STATE_LABELS = {
   complete: "On this device",
   not_selected: "Not kept on this device",
@@ -179,7 +179,7 @@ function describeFile(file) {
   return [
     formatSize(size),
     `${author}, ${formatTime(modified)}`,
-    STATE_LABELS[file.obstacle ?? state] ?? STATE_LABELS[state],
+    STATE_LABELS[file.checkout_problem ?? state] ?? STATE_LABELS[state],
     describeCopies(file),
   ].join(" · ");
 }

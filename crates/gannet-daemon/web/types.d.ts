@@ -80,7 +80,7 @@ interface ListedFile {
   author_device?: string;
   is_unasked?: boolean;
   state: "complete" | "not_selected" | "waiting";
-  obstacle: string | null;
+  checkout_problem: string | null;
   holders: { name: string; is_relay: boolean }[];
 }
 interface Listing extends Paged {

@@ -21,13 +21,13 @@ export function summarizeDevice(status) {
   if (repositories.length === 0) return { verdict: "unknown", title: "No repositories yet", lines: [] };
   const attentionCount = repositories.filter((repository) => repository.verdict === "needs_attention").length;
   const unsent = repositories.filter((repository) => repository.problems.some(isUnsent));
-  const obstacles = unsent.flatMap((repository) => findObstacle(status, repository) ?? []);
+  const blockers = unsent.flatMap((repository) => findBlocker(status, repository) ?? []);
   const lines = [
-    ...describeUnsentWork(status, unsent, obstacles.length > 0),
-    ...new Set(obstacles),
+    ...describeUnsentWork(status, unsent, blockers.length > 0),
+    ...new Set(blockers),
     ...describeDownloads(status),
   ];
-  const isSending = unsent.length > obstacles.length || upload.remaining_bytes > 0;
+  const isSending = unsent.length > blockers.length || upload.remaining_bytes > 0;
   const duration = describeUploadDuration(status, unsent);
   const sendingTitle = duration ? `Stay online for ${duration}` : "Stay online: your work is not sent yet";
   if (attentionCount > 0) {
@@ -88,7 +88,7 @@ function describeUploadDuration(status, unsent) {
   const { remaining_seconds, bytes_per_second } = status.upload;
   if (!remaining_seconds) return "";
   const uncommittedBytes = unsent
-    .flatMap((repository) => (findObstacle(status, repository) ? [] : repository.problems))
+    .flatMap((repository) => (findBlocker(status, repository) ? [] : repository.problems))
     .reduce((total, problem) => total + (problem.kind === "uncommitted" ? problem.byte_count : 0), 0);
   const duration = formatDuration(remaining_seconds + uncommittedBytes / bytes_per_second);
   return duration === formatDuration(remaining_seconds) ? duration : `${duration} at most`;
@@ -119,7 +119,7 @@ function describeUnsentWork(status, unsent, isOffline) {
  * Returns why staying online does not send the work in `repository`, if it does not.
  * @param {DeviceStatus} status @param {Repository} repository
  */
-function findObstacle({ traffic }, repository) {
+function findBlocker({ traffic }, repository) {
   if (isRemoved(repository)) return "Work in a repository that removed this device is not sent.";
   if (hasProblem(repository, "read_only")) return "The changes of a reader are not sent.";
   if (hasProblem(repository, "paused")) return "Sync is paused. Resume it to send your work.";

@@ -27,6 +27,9 @@ pub use unix::*;
 #[cfg(windows)]
 pub use windows::*;
 
+/// What SQLite appends to a database's name for its write-ahead log, that log's index and its rollback journal.
+pub const SQLITE_SIDE_FILE_SUFFIXES: [&str; 3] = ["-wal", "-shm", "-journal"];
+
 /// The name of the SQLite VFS that takes no file locks.
 pub const SQLITE_VFS_WITHOUT_LOCKS: &str = if cfg!(windows) {
     "win32-none"

@@ -363,7 +363,7 @@ fn reach_fault_point() -> Result<()> {
 fn write_marker(state_path: &Path, repository: &RepositoryId) -> io::Result<()> {
     create_directory(state_path)?;
     // Records without a marker belong to an unknown repository.
-    for suffix in ["", "-wal", "-shm", "-journal"] {
+    for suffix in std::iter::once("").chain(gannet_platform::SQLITE_SIDE_FILE_SUFFIXES) {
         match fs::remove_file(state_path.join(format!("{STATE_FILE_NAME}{suffix}"))) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}

@@ -1,10 +1,10 @@
 //! Entry points for fuzzing this crate's private decoders, past their checksums and encryption.
 
 use gannet_core::codec::Reader;
-
 use gannet_local::registry;
+use gannet_model::keyring;
 
-use crate::{Base, Device, RepositoryConfig, TreeCursor, keyring, read_bundle_repository};
+use crate::{Base, Device, RepositoryConfig, TreeCursor, read_bundle_repository};
 
 /// Decodes `input` as the registry file, a label's plaintext, an invitation, an organization's rows and
 /// entries, a base and a tree cursor.

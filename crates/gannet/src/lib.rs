@@ -57,16 +57,13 @@ pub use gannet_local::{
     registry::{Configs, MAX_REMOTE_COUNT, Registry, RemoteConfig, RepositoryConfig},
 };
 pub use gannet_model::{
-    Author, Base, BlockContent, Change, CommitSequence, Content, ContentRef, Cutoff,
-    DIRECTORY_MARKER_NAME, DeviceSecret, Edit, EpochCheckpoint, EpochKey, Error as ModelError,
-    FileData, FileSet, GenesisOptions, Keyring, LogEntry, LogEvent, MAX_CHANGES_PER_OPERATION,
-    MAX_INLINE_BYTES, MAX_LABEL_NAME_BYTES, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES,
-    MAX_PATH_DEPTH, MAX_PAYLOAD_BYTES, MAX_SHARED_SEALS_PER_COMMIT, MAX_SUPERSEDED_VERSIONS,
-    MIN_ID_PREFIX_DIGITS, Member, PathError, PathViolation, Payload, PayloadError, RemovalOptions,
-    RemovalPlan, STATE_DIRECTORY_NAME, SecretKey, Transaction, TreePath, VersionRef,
-    WrittenOperation, author, change, custody, decrypt_repository_name, derive_changes,
-    export_history, find_operation, history, is_directory_marker, keyring, keys, kinds,
-    list_members, list_removal_targets, member, path, payload, release as release_rules,
+    Author, Base, BlockContent, Change, Content, ContentRef, Cutoff, DIRECTORY_MARKER_NAME,
+    DeviceSecret, Edit, EpochKey, Error as ModelError, FileData, FileSet, GenesisOptions, Keyring,
+    LogEntry, LogEvent, MAX_CHANGES_PER_OPERATION, MAX_INLINE_BYTES, MAX_LABEL_NAME_BYTES,
+    MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_DEPTH, MAX_PAYLOAD_BYTES,
+    MAX_SUPERSEDED_VERSIONS, MIN_ID_PREFIX_DIGITS, Member, PathError, PathViolation, Payload,
+    PayloadError, RemovalOptions, RemovalPlan, STATE_DIRECTORY_NAME, SecretKey, Transaction,
+    TreePath, VersionRef, WrittenOperation, custody, derive_changes, keys, member,
 };
 pub use gannet_store::{StoreError, filesystem::LockedFile, format_causes};
 pub use gannet_transport::url::RemoteUrl;

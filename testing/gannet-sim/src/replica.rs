@@ -5,14 +5,15 @@ use std::{cell::RefCell, collections::BTreeSet, ops::ControlFlow, sync::Arc};
 use gannet::{
     Author, Base, BaseSource, BlockContent, Content, DeviceSecret, Edit, FileData, FileEntry,
     GenesisOptions, HeldFile, Keyring, ModelError, Transaction, Tree, TreePath, VersionRef,
-    derive_changes,
-    history::{Direction, Effectiveness, create_log_entry, visit_canonical},
-    member::MemberNames,
-    release_rules::{FileVersion, VersionCollector},
+    derive_changes, member::MemberNames,
 };
 use gannet_core::{
     BlockId, Body, DeviceKey, History, MemoryHistory, OperationId, RepositoryId, RepositoryState,
     Role, VerifiedSegment,
+};
+use gannet_model::{
+    history::{Direction, Effectiveness, create_log_entry, visit_canonical},
+    release::{FileVersion, VersionCollector},
 };
 use gannet_workdir_rules::VersionGraph;
 use rand::SeedableRng;

@@ -6,13 +6,12 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use gannet::{
-    Author, Change, DeviceSecret, GenesisOptions, VersionRef, payload::MAX_BATCH_OPERATIONS,
-};
+use gannet::{Author, Change, DeviceSecret, GenesisOptions, VersionRef};
 use gannet_core::{
     GrantId, HashedSegment, Locator, MemoryHistory, Origin, PeerKey, RepositoryState, Role,
     SegmentBuilder, VerifiedSegment, verify_batch,
 };
+use gannet_model::payload::MAX_BATCH_OPERATIONS;
 use rand::Rng;
 
 use super::{Archive, PayloadSource, payload::create_change};

@@ -29,11 +29,11 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
     let (repository, path) = (&target.repository, target.resolve_path(&arguments.path)?);
     let approver = open_approver(repository, arguments.recovery_home.as_deref())?;
     let (keeps_current, dry_run) = (arguments.keep_current, arguments.dry_run);
-    repository.require_admin()?;
+    repository.manage_releases().require_admin()?;
     let workdir = target.open_workdir()?.filter(|_| !dry_run);
     if let Some(workdir) = &workdir {
         // An uncommitted edit would bring the file back. A path without a version is refused before it gets one.
-        repository.purge_path(
+        repository.manage_releases().purge_path(
             &path,
             PurgeOptions {
                 keeps_current,
@@ -47,7 +47,7 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
         };
         workdir.commit(&options)?.check()?;
     }
-    let report = repository.purge_path(
+    let report = repository.manage_releases().purge_path(
         &path,
         PurgeOptions {
             keeps_current,
@@ -55,9 +55,9 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
         },
     )?;
     if let Some(approver) = approver.as_ref().filter(|_| !dry_run) {
-        let mut releases = approver.list_pending_releases(true)?;
+        let mut releases = approver.manage_releases().list_pending_releases(true)?;
         releases.retain(|release| report.release_ids.contains(&release.id));
-        approver.approve_releases(&releases)?;
+        approver.manage_releases().approve_releases(&releases)?;
     }
     let mut freed_bytes = 0;
     if !dry_run {
@@ -98,7 +98,10 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
         });
     }
     if !dry_run {
-        print_remainder(context.ui, &repository.get_purge_remainder()?);
+        print_remainder(
+            context.ui,
+            &repository.manage_releases().get_purge_remainder()?,
+        );
     }
     print_limitations(context.ui, &report);
     Ok(())
@@ -110,10 +113,10 @@ pub fn erase_released_content(
     repository: &Repository,
     workdir: Option<&Workdir>,
 ) -> Result<(u64, CheckoutReport)> {
-    let freed_bytes = repository.apply_releases()?;
+    let freed_bytes = repository.manage_releases().apply_releases()?;
     let checkout = workdir.map(|workdir| workdir.checkout(None)).transpose()?;
     Ok((
-        freed_bytes + repository.apply_releases()?,
+        freed_bytes + repository.manage_releases().apply_releases()?,
         checkout.unwrap_or_default(),
     ))
 }
@@ -122,8 +125,11 @@ pub fn run_retention_command(context: &mut Context, command: RetentionCommand) -
     let repository = context.get_target()?.repository;
     let (mut released, mut is_dry_run) = (VersionTotals::default(), false);
     let policy = match command {
-        RetentionCommand::Show => repository.get_retention()?,
-        RetentionCommand::Off => repository.set_retention(None).map(|()| None)?,
+        RetentionCommand::Show => repository.manage_releases().get_retention()?,
+        RetentionCommand::Off => repository
+            .manage_releases()
+            .set_retention(None)
+            .map(|()| None)?,
         RetentionCommand::Set {
             days,
             versions,
@@ -134,9 +140,14 @@ pub fn run_retention_command(context: &mut Context, command: RetentionCommand) -
                 version_count: versions.unwrap_or(0),
             };
             if !dry_run {
-                repository.set_retention(Some(policy))?;
+                repository.manage_releases().set_retention(Some(policy))?;
             }
-            (released, is_dry_run) = (repository.apply_retention(policy, dry_run)?, dry_run);
+            (released, is_dry_run) = (
+                repository
+                    .manage_releases()
+                    .apply_retention(policy, dry_run)?,
+                dry_run,
+            );
             Some(policy)
         }
     };
@@ -175,7 +186,10 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
     let target = context.get_target()?;
     let repository = &target.repository;
     let (releases, freed_bytes) = match command {
-        ReleaseCommand::List => (repository.list_pending_releases(false)?, None),
+        ReleaseCommand::List => (
+            repository.manage_releases().list_pending_releases(false)?,
+            None,
+        ),
         ReleaseCommand::Approve(arguments) => {
             approve_releases(repository, target.open_workdir()?.as_ref(), &arguments)?
         }
@@ -192,7 +206,7 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
             "is_approvable": release.is_approvable,
         })
     }));
-    let remainder = repository.get_purge_remainder()?;
+    let remainder = repository.manage_releases().get_purge_remainder()?;
     let blockers = Vec::from_iter(remainder.blockers.iter().map(|blocker| {
         json!({
             "path": blocker.path.as_str(),
@@ -243,7 +257,9 @@ fn approve_releases(
     arguments: &ApproveArguments,
 ) -> Result<(Vec<PendingRelease>, Option<u64>)> {
     let approver = open_approver(repository, arguments.recovery_home.as_deref())?;
-    let mut releases = repository.list_pending_releases(approver.is_some())?;
+    let mut releases = repository
+        .manage_releases()
+        .list_pending_releases(approver.is_some())?;
     let mut ids = Vec::new();
     for prefix in &arguments.ids {
         let id = repository.find_operation(prefix)?.id;
@@ -263,6 +279,7 @@ fn approve_releases(
     approver
         .as_ref()
         .unwrap_or(repository)
+        .manage_releases()
         .approve_releases(&releases)?;
     Ok((
         releases,

@@ -66,7 +66,12 @@ pub fn leave_repository(
     let (id, config) = (target.repository.get_id(), target.repository.get_config()?);
     let report = (target.repository.leave(&options, is_forced))
         .map_err(|error| explain_refusal("the repository stays on this device", error))?;
-    if !target.repository.list_unapproved_releases()?.is_empty() {
+    if !target
+        .repository
+        .manage_releases()
+        .list_unapproved_releases()?
+        .is_empty()
+    {
         context.ui.print_warning("this device keeps released content that is not approved, and never erases it after leaving; to erase it, run `gannet release approve` before `gannet leave`, or after a new `gannet clone`");
     }
     let json = json!({"repository_id": id.to_string(), "freed_bytes": report.freed_bytes, "retained_bytes": report.retained_bytes});

@@ -5,8 +5,9 @@ mod reports;
 
 use std::path::Path;
 
-use gannet::{Author, Keyring, invitation::Invitation, keyring::list_epochs};
+use gannet::{Author, Keyring, invitation::Invitation};
 use gannet_core::{Body, History, InvitationTerms, Keys, Role};
+use gannet_model::keyring::list_epochs;
 use serde_json::json;
 
 use crate::{

@@ -10,7 +10,7 @@ const MAX_NAMED_PATHS: usize = 5;
 /// Erases the content of the pending purges, after a question that names them.
 pub(super) fn approve_purges(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
-    let mut purges = repository.list_pending_releases(false)?;
+    let mut purges = repository.manage_releases().list_pending_releases(false)?;
     purges.retain(|release| release.is_purge && release.is_approvable);
     if purges.is_empty() {
         return Err(ApiError::Refused(
@@ -28,8 +28,8 @@ pub(super) fn approve_purges(call: &Call) -> ApiResult {
             flag,
         });
     }
-    repository.approve_releases(&purges)?;
-    repository.apply_releases()?;
+    repository.manage_releases().approve_releases(&purges)?;
+    repository.manage_releases().apply_releases()?;
     Ok(Value::Null)
 }
 
@@ -52,7 +52,7 @@ fn describe_purges(repository: &Repository, purges: &[PendingRelease]) -> ApiRes
             paths.join(", ")
         );
     }
-    let scope = match repository.require_admin() {
+    let scope = match repository.manage_releases().require_admin() {
         Ok(_) => {
             "this device? As an admin, you also approve that for the relays and other devices."
         }

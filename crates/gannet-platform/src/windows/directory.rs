@@ -36,7 +36,6 @@ use crate::{FileStat, Node, format_displaced_name, is_valid_windows_name};
 
 /// A file that stays in use for about twice this long is left for the next checkout.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(16);
-const SQLITE_SUFFIXES: [&str; 3] = ["-journal", "-wal", "-shm"];
 /// The length of an 8.3 name.
 const MAX_SHORT_NAME_CHARACTERS: usize = 12;
 
@@ -320,7 +319,10 @@ impl Directory {
 /// Deleting a journal is what commits its transaction. Without POSIX semantics a deleted file keeps its
 /// name until its last handle closes, and SQLite may then roll it back. It repeats a refused deletion.
 fn get_share_mode(name: &str) -> u32 {
-    match SQLITE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix)) {
+    match crate::SQLITE_SIDE_FILE_SUFFIXES
+        .iter()
+        .any(|suffix| name.ends_with(suffix))
+    {
         true => FILE_SHARE_READ | FILE_SHARE_WRITE,
         false => SHARE_ALL,
     }

@@ -53,10 +53,11 @@ impl SideFile {
     }
 
     fn get_suffix(self) -> &'static str {
+        let [wal, wal_index, journal] = gannet_platform::SQLITE_SIDE_FILE_SUFFIXES;
         match self {
-            Self::Wal => "-wal",
-            Self::WalIndex => "-shm",
-            Self::Journal => "-journal",
+            Self::Wal => wal,
+            Self::WalIndex => wal_index,
+            Self::Journal => journal,
         }
     }
 

@@ -8,13 +8,13 @@ use std::{
 };
 
 use gannet_core::{GrantRecord, RepositoryId, RepositoryState};
+use gannet_model::keyring::check_name;
 use gannet_node::driver::RepositoryError;
 use gannet_sync::session::{ExchangeError, Refusal};
 
 use super::{Invitation, InvitationError, Target};
 use crate::{
     Device, DeviceSecret, Error, LocalError, ModelError, RemoteConfig, Repository, Result,
-    keyring::check_name,
     member::{find_sponsor, iter_grants, list_redemptions},
     network::{self, EventCallback, SyncOptions, SyncProblem, SyncReport},
     workdir::Workdir,

@@ -8,12 +8,11 @@ use gannet_core::{
     Body, Extension, RepositoryId, RepositoryState,
     codec::{DecodeError, Reader, Writer},
 };
+use gannet_model::kinds::INVITATION_TARGETS;
 use gannet_transport::url::RemoteUrl;
 
 use super::InvitationError;
-use crate::{
-    DeviceSecret, EpochKey, RepositoryConfig, Result, keys::Zeroizing, kinds::INVITATION_TARGETS,
-};
+use crate::{DeviceSecret, EpochKey, RepositoryConfig, Result, keys::Zeroizing};
 
 const PREFIX: &str = "gannet://join/";
 const FORMAT_VERSION: u8 = 1;

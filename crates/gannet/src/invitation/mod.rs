@@ -294,7 +294,7 @@ fn list_expired_keys(
     };
     // Any member can write an expired invitation that names a device's key, and that must not remove the device.
     let has_only_expired_grants = |key: &DeviceKey| {
-        crate::list_removal_targets(state, revoker, key.signing, &RemovalOptions::default())
+        gannet_model::list_removal_targets(state, revoker, key.signing, &RemovalOptions::default())
             .is_ok_and(|grants| grants.into_iter().all(is_expired))
     };
     let expired =

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gannet_core::{Body, DeviceKey, InvitationTerms, MemberState, PeerKey, RepositoryState};
+use gannet_model::kinds::DEVICE_REPORT;
 
 use super::{DEFAULT_LIFETIME, compute_expiry_s};
 use crate::{
     Device, Repository, Result,
-    kinds::DEVICE_REPORT,
     member::{find_sponsor, list_redemptions},
     network::{self, SyncOptions},
 };

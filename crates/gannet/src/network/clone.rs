@@ -94,7 +94,7 @@ impl Repository {
     pub fn adopt_shared_name(&self) -> Result<()> {
         if self.get_state()?.get_position() > 0
             && let Some(name) = self.local.get_shared_name()?
-            && crate::keyring::check_name(&name).is_ok()
+            && gannet_model::keyring::check_name(&name).is_ok()
         {
             self.update_config(|config| {
                 config.name = name;

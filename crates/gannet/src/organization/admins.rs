@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use gannet_core::{Body, Extension, PeerKey, RepositoryState, Role};
+use gannet_model::kinds::ORGANIZATION_ADMINS;
 
-use crate::{kinds::ORGANIZATION_ADMINS, member::find_active_grant};
+use crate::member::find_active_grant;
 
 /// Returns the body with which `author` names `admins`, unless it has named them all in `state` or is the only one.
 pub(super) fn build_admin_list(

@@ -106,7 +106,7 @@ impl Device {
     /// Creates an organization, offline, with this device as its admin.
     pub fn create_organization(&self, options: &OrganizationOptions) -> Result<Organization> {
         let name = format!("{NAME_PREFIX}{}", options.name);
-        crate::keyring::check_name(&name)?;
+        gannet_model::keyring::check_name(&name)?;
         if self.find_organization(Some(&options.name)).is_ok() {
             return Err(OrganizationError::AlreadyExists {
                 name: options.name.clone(),

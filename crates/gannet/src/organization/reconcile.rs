@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gannet_content::get_thread_pool;
 use gannet_core::Role;
+use gannet_model::list_removal_targets;
 use rayon::prelude::*;
 
 use super::{
@@ -15,7 +16,6 @@ use super::{
 use crate::{
     DeviceSecret, Error, Member, ModelError, RemovalOptions, Result,
     invitation::{DEFAULT_LIFETIME, Invitation},
-    list_removal_targets,
     member::{find_active_grant, list_linked_keys},
 };
 

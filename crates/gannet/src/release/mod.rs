@@ -73,10 +73,23 @@ impl VersionTotals {
     }
 }
 
+/// Purges versions of one repository, applies its retention policy and approves its releases.
+#[derive(Clone, Copy, Debug)]
+pub struct ReleaseManager<'a> {
+    repository: &'a Repository,
+}
+
 impl Repository {
+    /// Returns the handle for purges, retention and approvals.
+    pub fn manage_releases(&self) -> ReleaseManager<'_> {
+        ReleaseManager { repository: self }
+    }
+}
+
+impl ReleaseManager<'_> {
     /// Returns the releases that wait for an approval on this device. It reads no file version.
     pub fn list_unapproved_releases(&self) -> Result<Vec<ActiveRelease>> {
-        let state = self.get_state()?;
+        let state = self.repository.get_state()?;
         if !state.has_releases() {
             return Ok(Vec::new());
         }
@@ -87,7 +100,7 @@ impl Repository {
 
     /// Returns the releases that wait for an approval on this device or, with `includes_local`, on any other.
     pub fn list_pending_releases(&self, includes_local: bool) -> Result<Vec<PendingRelease>> {
-        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         let mut releases = match includes_local {
             true => state.list_releases(history)?,
             false => self.list_releases(&state)?,
@@ -134,10 +147,10 @@ impl Repository {
             return Err(Error::ReleaseNotApprovable { id: release.id });
         }
         let ids = Vec::from_iter(releases.iter().map(|release| release.id));
-        let is_own_key = self.local.get_signer()?.get_peer_key()
-            == self.get_device().get_secret()?.get_peer_key();
+        let is_own_key = self.repository.local.get_signer()?.get_peer_key()
+            == self.repository.get_device().get_secret()?.get_peer_key();
         if !ids.is_empty() && (!is_own_key || self.require_admin().is_ok()) {
-            self.lock()?.run_transaction(|transaction| {
+            self.repository.lock()?.run_transaction(|transaction| {
                 transaction.require_role(Role::Admin)?;
                 create_countersignatures(&ids)
                     .try_for_each(|body| Ok(_ = transaction.push_body(body)?))
@@ -151,11 +164,11 @@ impl Repository {
     ///
     /// Every sync calls it after its checkout. Without new releases it reads only the new operations.
     pub fn apply_releases(&self) -> Result<u64> {
-        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         if !state.has_releases() {
             return Ok(0);
         }
-        let (store, mut freed_bytes) = (self.get_device().get_block_store()?, 0);
+        let (store, mut freed_bytes) = (self.repository.get_device().get_block_store()?, 0);
         let releases = self.list_releases(&state)?;
         if !store.has_applied_releases(history, &state, &releases)?
             || self.is_purge_review_due(&state, &releases)?
@@ -168,23 +181,29 @@ impl Repository {
 
     /// Reads all versions, replaces deltas of purged content if `may_write`, and returns the erased bytes.
     fn review_and_erase(&self, may_write: bool) -> Result<u64> {
-        let last_written = self.local.get_last_written();
-        let (history, state) = (self.get_history()?, &*self.get_state()?);
+        let last_written = self.repository.local.get_last_written();
+        let (history, state) = (
+            self.repository.get_history()?,
+            &*self.repository.get_state()?,
+        );
         let (releases, versions) = (self.list_releases(state)?, self.list_all_versions()?);
-        let mut review = PurgeReview::new(self, state, &releases, &versions)?;
+        let mut review = PurgeReview::new(self.repository, state, &releases, &versions)?;
         if may_write && review.write_replacements()? {
             return self.review_and_erase(false);
         }
         // No commit may rely on a block while it is being erased.
-        let (workdir, writer) = (Workdir::open_configured(self)?, self.lock()?);
-        if self.local.get_last_written() != last_written {
+        let (workdir, writer) = (
+            Workdir::open_configured(self.repository)?,
+            self.repository.lock()?,
+        );
+        if self.repository.local.get_last_written() != last_written {
             drop((workdir, writer));
             return self.review_and_erase(may_write);
         }
         let working_roots =
             workdir.map_or(Ok(Vec::new()), |workdir| workdir.list_working_roots())?;
         let mut visible_roots = Vec::new();
-        for entry in self.get_tree()?.iter_block_files()? {
+        for entry in self.repository.get_tree()?.iter_block_files()? {
             visible_roots.extend(entry?.content.get_root());
         }
         let (protected_roots, is_partial) =
@@ -198,7 +217,8 @@ impl Repository {
             roots: std::mem::take(&mut review.plan.roots),
             protected_roots,
         };
-        let freed_bytes = (self.get_device().get_block_store()?).apply_releases(&plan, &|| true)?;
+        let freed_bytes =
+            (self.repository.get_device().get_block_store()?).apply_releases(&plan, &|| true)?;
         drop(writer);
         review.finish()?;
         Ok(freed_bytes)
@@ -206,18 +226,21 @@ impl Repository {
 
     /// Lets each withdrawn root that a new operation names be offered and fetched again.
     pub(crate) fn reinstate_referenced_roots(&self) -> Result<()> {
-        let store = self.get_device().get_block_store()?;
-        if store.has_withdrawals(&self.get_id())? {
-            store.reinstate_referenced_roots(self.get_history()?, &*self.get_state()?)?;
+        let store = self.repository.get_device().get_block_store()?;
+        if store.has_withdrawals(&self.repository.get_id())? {
+            store.reinstate_referenced_roots(
+                self.repository.get_history()?,
+                &*self.repository.get_state()?,
+            )?;
         }
         Ok(())
     }
 
     /// Returns the releases of `state`, with this device's own approvals.
     fn list_releases(&self, state: &RepositoryState) -> Result<Vec<ActiveRelease>> {
-        let mut releases = state.list_releases(self.get_history()?)?;
+        let mut releases = state.list_releases(self.repository.get_history()?)?;
         if releases.iter().any(|release| !release.is_approved) {
-            let settings: ReleaseSettings = self.local.read_json(SETTINGS_EXTENSION)?;
+            let settings: ReleaseSettings = self.repository.local.read_json(SETTINGS_EXTENSION)?;
             for release in &mut releases {
                 release.is_approved |= settings.approved_ids.contains(&release.id.0);
             }
@@ -226,17 +249,18 @@ impl Repository {
     }
 
     fn approve_locally(&self, ids: &[OperationId]) -> Result<()> {
-        Ok(self
-            .local
-            .update_json(SETTINGS_EXTENSION, |settings: &mut ReleaseSettings| {
+        Ok(self.repository.local.update_json(
+            SETTINGS_EXTENSION,
+            |settings: &mut ReleaseSettings| {
                 settings.approved_ids.extend(ids.iter().map(|id| id.0));
                 Ok(())
-            })?)
+            },
+        )?)
     }
 
     /// Fails unless the signer is an admin that may change the repository.
     pub fn require_admin(&self) -> Result<()> {
-        Ok((self.lock()?)
+        Ok((self.repository.lock()?)
             .run_transaction(|transaction| Ok(transaction.require_role(Role::Admin)?))?)
     }
 }

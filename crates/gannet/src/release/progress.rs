@@ -12,6 +12,7 @@ use gannet_model::release::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    ReleaseManager,
     concurrent::{Descendants, Purge, SegmentGraph},
     replacement::LocalContent,
 };
@@ -75,13 +76,13 @@ pub(super) struct PurgeReview<'a> {
     progress: PurgeProgress,
 }
 
-impl Repository {
+impl ReleaseManager<'_> {
     /// Returns what purges have not erased. It reads no file version.
     pub fn get_purge_remainder(&self) -> Result<PurgeRemainder> {
-        if !self.get_state()?.has_releases() {
+        if !self.repository.get_state()?.has_releases() {
             return Ok(PurgeRemainder::default());
         }
-        let progress: PurgeProgress = self.local.read_json(PROGRESS_EXTENSION)?;
+        let progress: PurgeProgress = self.repository.local.read_json(PROGRESS_EXTENSION)?;
         let blockers =
             (progress.blockers.into_iter()).filter_map(|(path, operation, author, size)| {
                 Some(PurgeBlocker {
@@ -104,17 +105,17 @@ impl Repository {
         state: &RepositoryState,
         releases: &[ActiveRelease],
     ) -> Result<bool> {
-        let mut progress: PurgeProgress = self.local.read_json(PROGRESS_EXTENSION)?;
+        let mut progress: PurgeProgress = self.repository.local.read_json(PROGRESS_EXTENSION)?;
         if releases.iter().all(|release| release.kind != PURGE) {
             return Ok(progress != PurgeProgress::default());
         }
-        let store = self.get_device().get_block_store()?;
+        let store = self.repository.get_device().get_block_store()?;
         let absent_roots = Vec::from_iter(progress.absent_roots.iter().copied().map(BlockId));
         // A repair can shorten the history.
         let is_due = progress.position > state.get_position()
             || progress.releases_digest != compute_releases_digest(releases)
-            || (store.are_complete(&self.get_id(), &absent_roots)?).contains(&true)
-            || !SegmentGraph::read(self.get_history()?, state, progress.position)?
+            || (store.are_complete(&self.repository.get_id(), &absent_roots)?).contains(&true)
+            || !SegmentGraph::read(self.repository.get_history()?, state, progress.position)?
                 .extend_descendants(&mut progress.descendants);
         if !is_due && state.get_position() > progress.position + MAX_REREAD_SEGMENTS {
             progress.position = state.get_position();
@@ -124,13 +125,16 @@ impl Repository {
     }
 
     fn store_purge_progress(&self, progress: PurgeProgress) -> Result<()> {
-        if progress == self.local.read_json(PROGRESS_EXTENSION)? {
+        if progress == self.repository.local.read_json(PROGRESS_EXTENSION)? {
             return Ok(());
         }
-        Ok(self.local.update_json(PROGRESS_EXTENSION, |stored| {
-            *stored = progress;
-            Ok(())
-        })?)
+        Ok(self
+            .repository
+            .local
+            .update_json(PROGRESS_EXTENSION, |stored| {
+                *stored = progress;
+                Ok(())
+            })?)
     }
 }
 
@@ -202,7 +206,9 @@ impl<'a> PurgeReview<'a> {
             (PURGE, &self.rebased_deltas),
         ] {
             if self.role >= Some(kind.role) && !copies.is_empty() {
-                self.repository.replace_versions(kind, copies)?;
+                self.repository
+                    .manage_releases()
+                    .replace_versions(kind, copies)?;
                 has_written = true;
             }
         }
@@ -220,7 +226,9 @@ impl<'a> PurgeReview<'a> {
                 .request_roots(&self.requests)?;
             self.repository.manage_files().update_wants()?;
         }
-        self.repository.store_purge_progress(self.progress)
+        self.repository
+            .manage_releases()
+            .store_purge_progress(self.progress)
     }
 
     /// Returns the versions that may be edits of the content of an approved purge, and are concurrent

@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashSet};
 use gannet_core::{BlockId, OperationId, PURGE, ReleaseCoverage};
 use gannet_model::release::{FileVersion, VersionCopy};
 
-use super::VersionTotals;
-use crate::{Edit, Repository, Result, TreePath};
+use super::{ReleaseManager, VersionTotals};
+use crate::{Edit, Result, TreePath};
 
 /// The options of [`Repository::purge_path`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,7 +39,7 @@ pub struct PurgeReport {
     pub unexamined_paths: BTreeSet<TreePath>,
 }
 
-impl Repository {
+impl ReleaseManager<'_> {
     /// Deletes the files at or below `path`, releases all their versions, and approves that on this device.
     ///
     /// It works offline and needs the admin role. A checkout and [`Self::apply_releases`] then erase the content here.
@@ -72,7 +72,7 @@ impl Repository {
         report
             .unexamined_paths
             .extend(unexamined.iter().map(|version| version.path.clone()));
-        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         let mut approved = state.list_releases(history)?;
         approved.retain(|release| release.is_approved);
         let coverage = ReleaseCoverage::read(history, &state, &approved)?;
@@ -90,7 +90,7 @@ impl Repository {
         );
 
         let (deleted, mut dependent): (Vec<_>, Vec<_>) =
-            (self.get_tree()?.list_files(None)?.into_iter())
+            (self.repository.get_tree()?.list_files(None)?.into_iter())
                 .partition(|entry| is_deleted(&entry.base.source_path));
         dependent.retain(|entry| {
             entry
@@ -102,12 +102,14 @@ impl Repository {
         if options.dry_run {
             return Ok(report);
         }
-        self.manage_files().request_roots(&Vec::from_iter(
-            unexamined
-                .iter()
-                .filter_map(|version| Some((version.get_root()?, version.size))),
-        ))?;
-        self.manage_files().require_custody(&dependent)?;
+        self.repository
+            .manage_files()
+            .request_roots(&Vec::from_iter(
+                unexamined
+                    .iter()
+                    .filter_map(|version| Some((version.get_root()?, version.size))),
+            ))?;
+        self.repository.manage_files().require_custody(&dependent)?;
         let kept = versions
             .iter()
             .rev()
@@ -118,7 +120,9 @@ impl Repository {
             file: None,
             base: Some(entry.base),
         });
-        self.lock()?.commit(deletions.collect(), "Purge")?;
+        self.repository
+            .lock()?
+            .commit(deletions.collect(), "Purge")?;
 
         let versions = self.list_all_versions()?;
         let released = versions
@@ -136,7 +140,7 @@ impl Repository {
         versions: &'a [FileVersion],
         roots: &mut HashSet<BlockId>,
     ) -> Result<Vec<&'a FileVersion>> {
-        let store = self.get_device().get_block_store()?;
+        let store = self.repository.get_device().get_block_store()?;
         let versions_of_path = versions
             .iter()
             .filter(|version| version.path.is_within(path));
@@ -177,7 +181,7 @@ impl Repository {
         let unexamined_roots =
             Vec::from_iter(unexamined.iter().filter_map(|version| version.get_root()));
         let mut withdrawals = store
-            .get_withdrawals(&self.get_id(), &unexamined_roots)?
+            .get_withdrawals(&self.repository.get_id(), &unexamined_roots)?
             .into_iter();
         unexamined.retain(|_| withdrawals.next() == Some(None));
         Ok(unexamined)
@@ -224,7 +228,8 @@ impl Repository {
         root: BlockId,
         is_purged: impl FnMut(&BlockId) -> bool,
     ) -> Result<Option<bool>> {
-        let chain = (self.get_device().get_block_store()?).read_chain(&self.get_id(), &root)?;
+        let chain = (self.repository.get_device().get_block_store()?)
+            .read_chain(&self.repository.get_id(), &root)?;
         let is_delta = chain.bases.iter().any(is_purged);
         Ok((is_delta || !chain.is_truncated).then_some(is_delta))
     }

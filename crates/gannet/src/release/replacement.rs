@@ -10,6 +10,7 @@ use gannet_core::{BlockId, DeltaChain, ExtensionKind};
 use gannet_local::get_unix_time_s;
 use gannet_model::release::{ContentSource, FileVersion, VersionCopy, commit_copies};
 
+use super::ReleaseManager;
 use crate::{
     ContentRef, Error, FileData, Repository, Result,
     content::{ContentError, Importer},
@@ -43,7 +44,7 @@ impl ContentSource for LocalContent<'_> {
     }
 }
 
-impl Repository {
+impl ReleaseManager<'_> {
     /// Commits `copies`, and names their originals in releases of `kind`.
     pub(super) fn replace_versions(
         &self,
@@ -65,8 +66,8 @@ impl Repository {
         if copies.is_empty() {
             return Ok(());
         }
-        let mut writer = self.lock()?;
-        let importer = Importer::new(self, &writer.get_epoch_key()?)?;
+        let mut writer = self.repository.lock()?;
+        let importer = Importer::new(self.repository, &writer.get_epoch_key()?)?;
         let (mut files, mut latest_files) = (Vec::new(), HashMap::new());
         for &VersionCopy { original, source } in copies {
             let file = FileData {
@@ -96,7 +97,7 @@ impl Repository {
         // The base of a delta must be readable.
         previous.map(|_| importer.flush_blocks()).transpose()?;
         let (blocks, previous) = (
-            self.local.get_blocks()?,
+            self.repository.local.get_blocks()?,
             previous.map(|file| (file.content.to_ref(), file.size)),
         );
         let (content, size) = thread::scope(|scope| -> Result<_> {

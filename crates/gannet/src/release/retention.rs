@@ -5,8 +5,8 @@ use gannet_local::get_unix_time_s;
 use gannet_model::release::select_expired;
 use serde::{Deserialize, Serialize};
 
-use super::{ReleaseSettings, SETTINGS_EXTENSION, VersionTotals};
-use crate::{Repository, Result};
+use super::{ReleaseManager, ReleaseSettings, SETTINGS_EXTENSION, VersionTotals};
+use crate::Result;
 
 const SECONDS_PER_DAY: i64 = 86_400;
 
@@ -19,10 +19,11 @@ pub struct RetentionPolicy {
     pub version_count: u32,
 }
 
-impl Repository {
+impl ReleaseManager<'_> {
     /// Returns the policy that this device applies. With none, it releases nothing.
     pub fn get_retention(&self) -> Result<Option<RetentionPolicy>> {
         Ok(self
+            .repository
             .local
             .read_json::<ReleaseSettings>(SETTINGS_EXTENSION)?
             .retention)
@@ -31,12 +32,13 @@ impl Repository {
     /// Sets the policy that this device applies once a day, starting in a day. A policy needs the admin role.
     pub fn set_retention(&self, policy: Option<RetentionPolicy>) -> Result<()> {
         policy.map(|_| self.require_admin()).transpose()?;
-        Ok(self
-            .local
-            .update_json(SETTINGS_EXTENSION, |settings: &mut ReleaseSettings| {
+        Ok(self.repository.local.update_json(
+            SETTINGS_EXTENSION,
+            |settings: &mut ReleaseSettings| {
                 (settings.retention, settings.retention_applied_at) = (policy, get_unix_time_s());
                 Ok(())
-            })?)
+            },
+        )?)
     }
 
     /// Releases the versions beyond `policy` that are not released yet, unless `dry_run` is set, and returns their totals.
@@ -58,7 +60,7 @@ impl Repository {
 
     /// Applies this device's policy if it was last applied a day ago.
     pub(crate) fn apply_due_retention(&self) -> Result<()> {
-        let settings: ReleaseSettings = self.local.read_json(SETTINGS_EXTENSION)?;
+        let settings: ReleaseSettings = self.repository.local.read_json(SETTINGS_EXTENSION)?;
         let is_due =
             get_unix_time_s().abs_diff(settings.retention_applied_at) >= SECONDS_PER_DAY as u64;
         // A device that is no longer an admin keeps syncing.

@@ -5,22 +5,24 @@ use std::collections::HashSet;
 use gannet_core::{ExtensionKind, OperationId, Release, RootReference};
 use gannet_model::release::{FileVersion, VersionCollector, create_releases};
 
-use crate::{LogOptions, Repository, Result};
+use super::ReleaseManager;
+use crate::{LogOptions, Result};
 
-impl Repository {
+impl ReleaseManager<'_> {
     /// Returns all versions that this device can decrypt, newest first.
     pub(super) fn list_all_versions(&self) -> Result<Vec<FileVersion>> {
         let mut collector = VersionCollector::default();
-        self.for_each_log_entry(&LogOptions::default(), |entry| {
-            collector.add_entry(entry);
-            Ok(())
-        })?;
+        self.repository
+            .for_each_log_entry(&LogOptions::default(), |entry| {
+                collector.add_entry(entry);
+                Ok(())
+            })?;
         Ok(collector.versions)
     }
 
     /// Returns the references of all releases that no removal has cancelled.
     pub(super) fn list_released_references(&self) -> Result<HashSet<RootReference>> {
-        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         let mut references = HashSet::new();
         for release in state.list_releases(history)? {
             references.extend(release.read_references(history, &state)?);
@@ -37,8 +39,13 @@ impl Repository {
         if versions.is_empty() {
             return Ok(Vec::new());
         }
-        let releases = create_releases(self.get_history()?, &*self.get_state()?, kind, versions)?;
-        Ok(self.lock()?.run_transaction(|transaction| {
+        let releases = create_releases(
+            self.repository.get_history()?,
+            &*self.repository.get_state()?,
+            kind,
+            versions,
+        )?;
+        Ok(self.repository.lock()?.run_transaction(|transaction| {
             transaction.require_role(kind.role)?;
             (releases.iter().flat_map(Release::to_bodies))
                 .map(|body| Ok(transaction.push_body(body)?.id))

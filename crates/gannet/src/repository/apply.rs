@@ -9,14 +9,14 @@ use std::{
 
 use bytes::Bytes;
 use gannet_core::{OperationId, Role};
+use gannet_local::{convert_to_unix_ns, get_unix_time_s};
+use gannet_model::{CommitSequence, payload::NANOSECONDS_PER_SECOND};
 
 use super::Repository;
 use crate::{
-    Base, CommitSequence, Content, ContentRef, Edit, Error, FileData, MAX_INLINE_BYTES, Result,
-    Transaction, Tree, TreePath, content::Importer, derive_changes,
-    payload::NANOSECONDS_PER_SECOND,
+    Base, Content, ContentRef, Edit, Error, FileData, MAX_INLINE_BYTES, Result, Transaction, Tree,
+    TreePath, content::Importer, derive_changes,
 };
-use gannet_local::{convert_to_unix_ns, get_unix_time_s};
 
 /// One operation of [`Repository::apply`].
 #[derive(Clone, Debug, PartialEq, Eq)]

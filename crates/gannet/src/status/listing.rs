@@ -57,7 +57,7 @@ pub struct ListedFile {
     /// Whether this device has it.
     pub state: FileState,
     /// What keeps its current version out of the working directory, if it is selected.
-    pub obstacle: Option<ProblemKind>,
+    pub checkout_problem: Option<ProblemKind>,
     /// Its modification time, in Unix seconds.
     pub modified: i64,
 }
@@ -167,10 +167,11 @@ impl Repository {
             self.manage_files().get_file_states(&entries, workdir)?,
             self.create_locator(workdir)?,
         );
-        let obstacles = self.find_obstacles(&tree, workdir, entries.iter().zip(&states))?;
+        let checkout_problems =
+            self.find_checkout_problems(&tree, workdir, entries.iter().zip(&states))?;
         let files = entries.into_iter().zip(states).map(|(entry, state)| {
             Ok(ListedFile {
-                obstacle: obstacles.get(entry.path.as_str()).copied(),
+                checkout_problem: checkout_problems.get(entry.path.as_str()).copied(),
                 modified: entry.get_modification_time(),
                 location: locate_file(entry)?,
                 state,
@@ -222,30 +223,30 @@ impl Repository {
         ))
     }
 
-    /// Returns [`ListedFile::obstacle`] of `files`, by path.
-    fn find_obstacles<'a>(
+    /// Returns [`ListedFile::checkout_problem`] of `files`, by path.
+    fn find_checkout_problems<'a>(
         &self,
         tree: &Tree,
         workdir: Option<&Workdir>,
         files: impl Iterator<Item = (&'a FileEntry, &'a FileState)>,
     ) -> Result<HashMap<String, ProblemKind>> {
-        let mut obstacles = HashMap::new();
+        let mut checkout_problems = HashMap::new();
         for (entry, state) in files.filter(|(_, state)| **state != FileState::NotSelected) {
             if !workdir.map_or(Ok(*state == FileState::Complete), |workdir| {
                 workdir.has_file(entry)
             })? {
-                obstacles.insert(entry.path.to_string(), ProblemKind::Outdated);
+                checkout_problems.insert(entry.path.to_string(), ProblemKind::Outdated);
             }
         }
-        if !obstacles.is_empty() {
+        if !checkout_problems.is_empty() {
             let pending = self.find_pending_files(tree, workdir)?;
             for (kind, file) in self.classify_pending_files(tree, &pending)? {
-                obstacles
+                checkout_problems
                     .entry(file.path)
-                    .and_modify(|obstacle| *obstacle = kind);
+                    .and_modify(|checkout_problem| *checkout_problem = kind);
             }
         }
-        Ok(obstacles)
+        Ok(checkout_problems)
     }
 }
 

@@ -24,9 +24,10 @@ pub use self::{
     locations::{FileLocation, Holder},
     problem::{Problem, ProblemFile, ProblemKind, Verdict},
 };
+use gannet_model::history::Effectiveness;
+
 use crate::{
     Conflict, LostVersion, NewMember, Repository, RepositoryConfig, Result, Tree, TreePath,
-    history::Effectiveness,
     workdir::{
         BlockedFile, Notice, Scope, SkipReason, SkippedPath, UncommittedChange, Workdir,
         WorkdirError,
@@ -234,7 +235,7 @@ impl Repository {
             ProblemKind::NeedsNewerRelease,
             status.operations_unsupported,
         );
-        let releases = self.list_unapproved_releases()?;
+        let releases = self.manage_releases().list_unapproved_releases()?;
         status.releases_pending = releases.len() as u64;
         let purge_count = releases
             .iter()
@@ -245,7 +246,7 @@ impl Repository {
         {
             status.add_operations(ProblemKind::PendingPurge, purge_count as u64);
         }
-        let blockers = self.get_purge_remainder()?.blockers;
+        let blockers = self.manage_releases().get_purge_remainder()?.blockers;
         if !blockers.is_empty() {
             let mut authors = self.local.create_author_index()?;
             for blocker in blockers {

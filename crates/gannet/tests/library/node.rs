@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use gannet::{
     Author, Content, Cutoff, DeviceSecret, Edit, FileData, GenesisOptions, Member, RemovalOptions,
-    RemovalPlan, Result, Transaction, Tree, TreePath, derive_changes, list_members,
+    RemovalPlan, Result, Transaction, Tree, TreePath, derive_changes,
 };
 use gannet_core::{
     DeviceKey, History, Locator, MemoryHistory, RepositoryId, RepositoryState, Role,
     VerifiedSegment, scan_segments,
 };
+use gannet_model::list_members;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use gannet::{
     Change, Cutoff, Device, FileData, FileEntry, Keyring, LogEvent, LogOptions, Repository,
-    RepositoryConfig, Tree, TreeCursor, TreePath, VersionRef, export_history,
+    RepositoryConfig, Tree, TreeCursor, TreePath, VersionRef,
 };
 use gannet_core::{Body, Changes, RepositoryState, Role, VerifiedSegment};
+use gannet_model::export_history;
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},

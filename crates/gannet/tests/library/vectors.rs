@@ -9,7 +9,7 @@ use bytes::Bytes;
 use data_encoding::HEXLOWER;
 use gannet::{
     Base, BlockContent, Change, Content, DeviceSecret, EpochKey, FileData, Keyring, Payload, Tree,
-    TreePath, VersionRef, decrypt_repository_name, export_history, list_members,
+    TreePath, VersionRef,
 };
 use gannet_content::{
     BlockSink, BlockSource, ContentError, ContentWriter, PreviousVersion, read_blocks,
@@ -23,6 +23,7 @@ use gannet_core::{
     commit_to_successor,
     transfer::compute_loss_tag,
 };
+use gannet_model::{decrypt_repository_name, export_history, list_members};
 use gannet_testing::generate_bytes;
 
 const VECTORS: &str = include_str!("vectors/0.1.0.txt");

@@ -191,7 +191,12 @@ impl Pass<'_> {
         if let Some(commit) = &request.commit {
             self.commit(commit);
             // The commit may name a withdrawn root, which this sync must offer. A failure recurs after the checkout.
-            drop(self.open.repository.reinstate_referenced_roots());
+            drop(
+                self.open
+                    .repository
+                    .manage_releases()
+                    .reinstate_referenced_roots(),
+            );
             // A single sync connects next, and updates the directory afterwards.
             if !self.engine.is_live() {
                 return;
@@ -310,8 +315,9 @@ impl Pass<'_> {
         };
         let last_written = has_releases().then(|| repository.local.get_last_written());
         let result = repository
+            .manage_releases()
             .apply_due_retention()
-            .and_then(|()| repository.apply_releases());
+            .and_then(|()| repository.manage_releases().apply_releases());
         if let Err(error) = result {
             self.report.update = Some(Err(error));
         }
@@ -387,7 +393,7 @@ impl Pass<'_> {
             repository.adopt_shared_name()?;
         }
         if let Some(blocks) = engine.node.get_blocks() {
-            repository.reinstate_referenced_roots()?;
+            repository.manage_releases().reinstate_referenced_roots()?;
             repository.manage_files().update_wants()?;
             blocks.refresh(self.id);
         }

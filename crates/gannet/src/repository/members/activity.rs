@@ -4,12 +4,14 @@ use std::{collections::HashMap, ops::ControlFlow, time::Duration};
 
 use gannet_core::PeerKey;
 use gannet_local::{get_unix_time_s, home::read_json_file};
-use gannet_model::custody::get_segment_author;
+use gannet_model::{
+    custody::get_segment_author,
+    history::{OperationView, list_entries_at, visit_descending},
+    keyring::check_name,
+};
 
 use crate::{
     Device, Repository, Result,
-    history::{OperationView, list_entries_at, visit_descending},
-    keyring::check_name,
     member::{DeviceDetails, map_device_details},
     replace_private_file,
 };

@@ -18,9 +18,11 @@ pub use self::{
     removal::{Removal, RemovalRequest},
     silence::SilentDevice,
 };
+use gannet_model::list_members;
+
 use super::Repository;
 use crate::{
-    Member, ModelError, Result, list_members,
+    Member, ModelError, Result,
     member::{find_active_grant, list_linked_keys},
 };
 

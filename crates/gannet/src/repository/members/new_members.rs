@@ -1,11 +1,11 @@
 //! Tells admins who was added, and by whom.
 
 use gannet_core::{GrantRecord, Role};
+use gannet_model::history::Effectiveness;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Repository, Result,
-    history::Effectiveness,
     member::{find_active_grant, find_sponsor, is_grant_active, iter_grants},
 };
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use gannet_core::{Body, DeviceKey, Extension, MemberState, MembershipRecord, Role};
+use gannet_model::kinds::RELAY_ADDRESS;
 use gannet_transport::url::RemoteUrl;
 
 use super::removal::is_record_held;
-use crate::{Device, LocalError, RemoteConfig, Repository, Result, kinds::RELAY_ADDRESS};
+use crate::{Device, LocalError, RemoteConfig, Repository, Result};
 
 /// The file that maps each announced URL that this device has seen to whether it added a remote for it.
 const ANNOUNCED_EXTENSION: &str = "announced";

@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 
 use gannet_core::{Body, Coverage, DeviceKey, MembershipRecord, PeerKey};
+use gannet_model::list_removal_targets;
 
 use crate::{
     Device, Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
-    list_removal_targets,
     member::{
         find_active_grant, has_key_prefix, list_linked_keys, prefer_removable, select_members,
     },

@@ -1,10 +1,10 @@
 //! Writes and applies releases by the production rules of replacement and erasure.
 
-use gannet::release_rules::{
-    ContentSource, ErasurePlan, FileVersion, commit_copies, create_releases,
-};
 use gannet_core::{BlockId, DeltaChain, ExtensionKind, OperationId, REPLACEMENT, ReleaseCoverage};
 use gannet_memory::MemoryStorage;
+use gannet_model::release::{
+    ContentSource, ErasurePlan, FileVersion, commit_copies, create_releases,
+};
 
 use super::{Catalog, Device, FILE_SIZE};
 use crate::{Violation, replica::describe_file};

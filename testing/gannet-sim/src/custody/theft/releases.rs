@@ -1,13 +1,11 @@
 //! The steps that write, approve and apply releases.
 
-use gannet::{
-    Edit,
-    release_rules::{FileVersion, select_expired},
-};
+use gannet::Edit;
 use gannet_core::{
     History, OperationId, PURGE, RELEASE, RELEASE_KINDS, REPLACEMENT, ReleaseCoverage, ReplicaKind,
     RootReference, create_countersignatures,
 };
+use gannet_model::release::{FileVersion, select_expired};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{OWNER, STOLEN, World};

@@ -46,7 +46,8 @@ const REMEDIES = {
   },
   incomplete_purge: {
     title: "A purge is incomplete",
-    advice: "These versions may keep purged content. If they remain after everyone has synced, an admin purges them too.",
+    advice:
+      "These versions may keep purged content. If they remain after everyone has synced, an admin purges them too.",
     canRetry: true,
   },
   contested_invitation: { advice: "Remove the device that was not invited.", link: ["members", "Review members"] },

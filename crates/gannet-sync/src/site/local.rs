@@ -11,6 +11,7 @@ use super::{
     RemoteId, Scheduler,
     entry::{Role, State},
     scheduler::Decision,
+    timing::MESSAGE_DELAY,
 };
 
 /// A follower compares a repository with its leader, or for the first time, once it has been unchanged for this long.
@@ -39,8 +40,10 @@ impl Scheduler {
         let State::Due(request) = neighbor.entries[repository].state else {
             return Decision::Continue;
         };
-        if self.now < self.formation_deadline {
-            return Decision::Wait(self.formation_deadline);
+        // Until a tie is resolved, several devices would each exchange with every neighbor.
+        let start_time = self.formation_deadline.max(self.join_time + MESSAGE_DELAY);
+        if self.now < start_time {
+            return Decision::Wait(start_time);
         }
         let rank = self.get_rank();
         let relays = (self.remotes.values())

@@ -67,7 +67,7 @@ Relay CPU s on `workloads/daemon-storm.toml` with 8 cores, which the generator s
 The gain is within the noise of these machines, and far from the goal of a half. In the profile, the UDP connections and their socket take 34%, sessions 16%,
 block jobs 10%, sleeps 8%, handshakes 5% and the history's writer 3%. Most packets carry catch-up data, which updates do not change.
 
-## A request can still cross a late stream
+## A request could still cross a late stream
 
 `round_trips::exchange_that_crosses_an_update_does_not_repeat_its_stream` fails in 1% to 2% of runs with 48 copies at once (3 of 300, and 16 of 700 with tracing), and failed once in CI under load.
 The crossing exchange is not the cause. The relay forwards an operation before its blocks are written, and streams them later. The receiver assumes that the answer to its
@@ -75,4 +75,8 @@ query arrives behind that stream, and two things break the order: the answer can
 It then requests the root, and gets it twice. The result is right.
 
 Holding the answer until the stream's header is sent gained nothing by itself (38 of 2,000), and was not kept. Sending `Holdings` in the session lane as well should close the race, but 0.2.0
-skips such frames, and it could then be handled after a later `Invalidate`, which risks a false "held". The defect is open, and the test is unchanged.
+skips such frames, and it could then be handled after a later `Invalidate`, which risks a false "held". 
+
+**The fix** keeps `Holdings` in its lane and does not delay it. A `Barrier` before it announces one more stream, which may be empty, and the receiver already waits for
+announced streams. That stream can overtake its `Barrier`, so the count of announcements is signed. It costs 50 bytes, on a link that has had late roots.
+The test is unchanged, and passed 600 of 600 runs, 16 at once, at a load average of 200. Without the fix, `late_root_is_not_requested_when_holdings_overtakes_its_stream` requests 2 of 3 roots.

@@ -57,8 +57,8 @@ every neighbour: at 14 daemons the local network carried about 4 times the neede
 
 - **Huts are bound by their payload.** One window with a single leader had a floor of 41 kB and 18.1 s, and took 32.8 s. The leader sent 21 kB of operations
   and 32 kB of deltas, one per save, and the three followers about 10 kB of packets beyond their first flights. Payload, headers and two round trips alone are 1.3 floors.
-  Seeds 5 and 6 had medians of 1.69 and 2.42 floors before, and 1.71 and 1.55 after. The 2.42 includes the stall below.
+  Seeds 5 to 7 had medians of 1.69, 2.42 and 1.26 floors before, and 1.71, 1.55 and 1.44 after. The 2.42 includes the stall below, so no gain in time is shown.
 - Followers query the relay for every root that their leader is about to get, which is 5% of a hut's messages upward.
-- A hut's connection can still survive an outage.
+- A hut's connection can still survive an outage. With seed 7, three did and the fourth device found no neighbour in time: 57 s, or 3.6 floors.
 - Every pair of neighbours still exchanges each repository once per connection.
 - On the loaded machine, listing the network interfaces blocked all daemons at once for 5 to 22 s in some runs. No site forms meanwhile, and each device downloads alone.

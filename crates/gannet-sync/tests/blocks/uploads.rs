@@ -378,6 +378,25 @@ fn resumed_upload_knows_its_remainder_from_the_first_request_and_counts_every_se
 }
 
 #[test]
+fn remaining_upload_includes_a_stream_that_waits_behind_another() {
+    let mut world = World::new(24);
+    let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));
+    let connection = world.dial(device, relay, Shape::new(3, 1000));
+    let mut total_bytes = 0;
+    for _ in 0..2 {
+        let files = Vec::from_iter((0..50).map(|_| world.add_file(1, 4000, &[device])));
+        world.stream_files(connection, 0, &files, 1 << 20);
+        total_bytes += files.iter().map(|file| file.bytes).sum::<u64>();
+    }
+    world.wait_until(|world| world.get_progress(device).offered_bytes > total_bytes / 2);
+    let upload = world.get_progress(device).upload;
+    assert!(
+        upload.transferred_bytes + upload.remaining_bytes >= total_bytes,
+        "{upload:?}"
+    );
+}
+
+#[test]
 fn upload_resumes_in_a_round_trip_after_its_process_was_killed() {
     for block_count in [1, 5] {
         let mut world = World::new(22);

@@ -130,6 +130,8 @@ impl Link {
     pub fn add_upload(&self, flow: &mut Flow, now: Duration) {
         let ((queued_bytes, outstanding_bytes), balance) =
             (self.offerer.sum_offered_bytes(), &self.sent_balance);
+        let planned_bytes = self.streams.messages.iter().map(sum_offered_bytes);
+        let queued_bytes = planned_bytes.fold(queued_bytes, u64::saturating_add);
         // An upload has not ended before its receipt.
         let unconfirmed_bytes = balance.undelivered_bytes.max(outstanding_bytes.min(1));
         flow.transferred_bytes = flow

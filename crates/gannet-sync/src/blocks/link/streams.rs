@@ -31,7 +31,7 @@ pub(super) struct Streams {
     due: VecDeque<RepositoryId>,
     /// The repository whose plan job is running, and the announcements that its stream answers.
     planning: Option<(RepositoryId, u64)>,
-    messages: VecDeque<Message>,
+    pub messages: VecDeque<Message>,
     /// The versions that wait for a `StreamReceipt`, each with its root if that counts as offered.
     unanswered: VecDeque<Option<(RepositoryId, BlockId)>>,
     /// The repositories that had a stream. The peer may request their blocks before `Done`.

@@ -114,14 +114,15 @@ the admin saw a complete purge while relays waited for their grace period.
 The relay's own step for purged deltas became a case of `ReleaseCoverage::find_released_roots`, and the simulation got honest purges, replacements and forged copies.
 It then found four faults in the new rule, which the process tests had passed:
 
-| First seed | Fault | Fix |
+| Seed | Fault | Fix |
 |---|---|---|
 | 60 | A writer committed any current version again that it could read only under another root. Copies with different roots then replaced each other without end. | Only a version that a replacement has named |
 | 1375 | A root with one purged reference and one replaced reference was never erased, since the purged one had no copy. | An approved reference needs none. |
 | 34, 470 | A conflict protected a delta that had partly arrived or that retention had released, and with it the base. | A conflict protects nothing that reaches purged blocks. |
 | 596 | A purged working file stayed, unreported, because its successor had not arrived. | It is reported. |
 
-10,000 seeds then passed, with 22,085 copies and 4,567 deltas that the relay erased with their bases.
+10,000 seeds then passed, with 22,085 copies and 4,567 deltas that the relay erased with their bases. Five faults planted in the new rule fail at seeds 6, 41, 74, 88 and 5,719.
+The last leaves a revived version without its copy. The first 2,000 seeds miss it, so planted faults now get 10,000.
 
 A process test found a race: a copy that arrived between the decision and the record of absent roots started no further review. Completeness is now read first.
 

@@ -79,7 +79,7 @@ const fn simulate_theft(
 ) -> Mutation {
     Mutation {
         checker: (
-            "run -q -p gannet-sim --bin gannet-sim -- --theft --count 2000",
+            "run -q -p gannet-sim --bin gannet-sim -- --theft --count 10000",
             failure_text,
         ),
         ..simulate(name, path, original, replacement)

@@ -162,6 +162,19 @@ reason against `ReplaceFileW`. The cost is an instant without the file. A progra
 Linux without an exchange is unchanged. exfat-fuse has neither `RENAME_NOREPLACE` nor hard links, so the second rename would have the same race. On NFS and ntfs-3g
 `link` could serve as that rename, at the price of opens that fail where none does today.
 
+### Results
+
+Up to eight runs at once, each with its own seed, at a load of 75 to 290 on 32 cores.
+
+| Build | Runs | Failures |
+|---|---|---|
+| With the watcher, the Windows GDAL and the database probes, writing no header without oplocks | 29 | None |
+| With the header and the two renames | 6 | None |
+| The same after the split of the library | 32 | 1: before the first turn, `export-history` exited with status 66 and no output |
+
+Gannet has no status 66, which is the low byte of `STATUS_DLL_INIT_FAILED`. 893 starts of `gannet --version` did not reproduce it. At the same load, a run of all tests under Wine, stopped
+after 282, had one failure: `CreateProcess` returned `ERROR_INTERNAL_ERROR`.
+
 ## Not done
 
 Open-file detection on macOS, extended attributes on macOS, alternate data streams, and notifications between processes on Windows.

@@ -45,3 +45,17 @@ With a first timeout of 1 s when no data is outstanding, the worst used 252 (one
 
 That was one of two causes, and the failed runs' logs do not say which they had. In the other, TCP won the handshake because the relay answered UDP late, and TCP's keepalives
 exceed a limit that is stated for UDP. The tests now block TCP until they start to measure. On 2 overloaded cores, 2 of 18 runs still failed because the daemon took 27 to 30 s to start.
+
+## Surviving a lost probe: not built
+
+A lost probe or answer costs one interval: 2.1 s over TCP, which is 6 floors at an airport, and 1.25 s over UDP, which is 0.6 floors over Iridium.
+In 139 airport samples on a loaded machine, six had that loss, among them the five worst. The options are computed from packet sizes.
+
+| Option | A day without the relay | Verdict |
+|---|---|---|
+| Probes in pairs | 4.5 MB over UDP | Over the budget |
+| Pairs at twice the interval | Unchanged | The benchmark counts from the first packet, so its p99 would fall. From the link's return, the mean wait would double, and p99 rise from 1.9 to 2.5 s. |
+| The handshake as the probe, to gain a round trip | 13 MB | Over the budget |
+| A SYN every second, as the kernel repeats it | 5.2 MB | Over the budget, and still 4 floors |
+| A UDP probe every second | 2.97 MB | Gains 0.25 s and leaves no margin |
+| Faster probes in an outage's first minutes | Depends on the outages | It fits the workload's gaps of 20 to 60 s, and not a night without a link. |

@@ -115,3 +115,36 @@ In the slowest, 32 first answers overflowed a queue of 12 packets, and 290 of 44
 A camp's round trip is under 100 ms, so by the [site rules](site-leader.md) each of its four devices downloads everything itself: their downloads were nearly equal in every window.
 Three of four copies are 61% of its bytes. In both groups, what other sites push later in a window is on the wire and in no floor. So the ratio grows with the window's length and
 with the share of small catch-ups, and says little about the transport. A hut downloads once. Its small packets are 30% of its bytes, since each follower keeps its own connection.
+
+## 32 devices
+
+A capture of `auto,32,22,1500` at 1.80 times the payload had 28.8 kB per device. The UDP flows were not the excess.
+
+| Bytes per device | Purpose |
+|---|---|
+| 3,400 | SYNs to the relay's port, which the kernel repeats about seven times behind the 17 s queue, with their answers and resets. Over half are the checks of stalled flows. |
+| 700 | The same for port 443 |
+| 1,460 | UDP probes, their answers, and ICMP errors for answers to closed sockets |
+| 3,800 | Acknowledgements, pings, handshake copies and short messages |
+
+TCP also won the race on five devices, and then kept the queue full. A probe expired after 10 s, inside the queue, so it never revealed a dropped first flight.
+The simulation's probes never expire, which hid this.
+
+| Change, each added to those above | Bytes over the payload, each run |
+|---|---|
+| None | 1.80, and 1.67 to 1.79 earlier |
+| A connection's probes last as long as its timeout, and TCP waits for the repeated flight | 1.67 |
+| Probes keep their sockets after the race; an unmeasured flow takes its stall timeout from its neighbours | 1.68 |
+| TCP waits after every loss of the flight; pairs count from 300 bytes. **As built.** | 1.74, 1.70, 1.66 |
+
+TCP now wins on 0 to 2 devices, and ICMP errors fell from 450 to about 250 bytes. The total is within the spread of the earlier runs, so **no gain in bytes is shown**, and eight devices stay at 1.56.
+About 3 kB per device leave before anything has been answered. A device that remembers UDP sends no SYN for up to 8 s, but this measurement is a first contact.
+
+| Rejected | 32 real devices | Of the sweep's 1,790 links up to 128 kbit/s and 50 kB, misses and worst bytes |
+|---|---|---|
+| As built | 1.66 to 1.74 | 9, 1.64 |
+| Behind a long queue, only a ping follows a lost flight | 1.63 to 1.70 | 18, 1.97 |
+| The smallest window is one packet. It is two in effect, since full packets are 10 bytes below the limit. | 1.65 to 1.79 | 9, 1.60 |
+| Also, an unmeasured flow takes its share from its neighbours' allowance | 1.67 to 1.82 | 9, 1.60 |
+
+**Left.** A full queue that passes pings and drops data also looks like a path MTU below 1,232 bytes, and one traced flow fell back to 548-byte packets.

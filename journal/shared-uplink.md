@@ -130,3 +130,22 @@ address per site. The probable cause is that UDP divides a measured capacity amo
 
 The tail is not fixed. A site's first window, with five levels of dependencies, takes 1.5 to 2.2 floors for its last device, and later
 windows without any dependency 1.1 to 1.8. So most of the excess is the fixed cost of twelve connections, not duplicate segments.
+
+## Twelve devices, several repositories
+
+Each exchange judged its neighbours by its own repository. A neighbour pushes its repositories in turn, so the later exchanges saw no progress and sent copies.
+News in any exchange now counts for all. `crowded-sites.toml`, seed 28, simulated devices on idle cores, one run of each option by itself.
+Cells are floors at the median and p90, and for the first group the upload bytes over the floor's.
+
+| Option | Without media | With media |
+|---|---|---|
+| Before | 1.30, 1.85, 1.58 | 2.10, 3.35 |
+| **News counts for every exchange** | 1.28, 1.76, 1.51 | 1.98, 2.93 |
+| Always 64 polls, which bounds what any rule for polls can gain | 1.28, 1.75, 1.50 | 2.01, unfinished |
+| No upload is exempt from `Pause` | 1.28, 1.84, 1.59 | 1.78, 4.72 |
+| 4 KiB of unsent data on an unmeasured shared link | 1.25, 1.98, 1.56 | 2.38, 6.07 |
+| First flights of 3 kB | 1.31, 2.17, 1.62 | 1.95, unfinished |
+| All but the 64 polls, with pairs from 300 bytes | 1.27, 1.65, 1.50 | 1.64, 3.06 |
+
+I expected copies to be the main cause of the tail, and they are 5% of the upload. The times of single runs are too noisy to rank the other options, and none reaches 1.5 floors.
+The exemption was kept, since it protects documents behind a shared address.

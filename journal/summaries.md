@@ -41,3 +41,42 @@ that starts the changed repositories without knowing the device's cursors.
 `gannet-bench shapes --only many-repositories`, on a loaded machine. A packet capture shows 1 round trip for an unchanged sync or a push, and 2 for a fetch. The device's own work added 0.8 s.
 IP bytes in both directions are 3.4 to 3.6 kB when nothing has changed, of which under 0.5 kB are the stream. The rest is handshakes, padding, repair, pings and the TCP probe.
 With one to three changed repositories, they are 3.7 to 6.2 kB.
+
+## The fixed cost, again
+
+A capture of an unchanged sync of 1,000 repositories at 600 ms had 3,170 to 3,243 IP bytes. The gains below are the sizes of the packets that each change removes.
+
+| Change | Bytes |
+|---|---|
+| With UDP remembered, TCP is dialled only after twice the last handshake's time | 224 |
+| Both sides time their first ping by the remembered round trip, and not at 250 ms | About 480, with the answers |
+| Both together, measured | 2,507 remain |
+| A flight with a summary is not padded, since its downloads start in the second round trip anyway | 270 to 560 |
+
+Without padding, an answer above about 2.2 kB waits one round trip for address validation. By packet sizes that is 45 changed repositories of 1,000, against 75 before.
+Repair symbols are the largest remaining cost, 1.6 kB of a fetch from three repositories. They stay, because each saves a round trip at a loss.
+
+The same sync took 1.9 CPU seconds on a loaded machine. Two costs grew with the square of the repository count.
+
+| Cause | Share of the profile | Fix |
+|---|---|---|
+| Each of 6,005 reads of a repository's settings read and compared the 472 kB registry | About a third | The file is read again only if its metadata changed, or was too recent to prove anything |
+| Each worker pass woke two waiters that examine every repository under the workers' lock | A few percent, and most of 37,000 `futex` calls are suspected | They are woken when a thread finds the queue empty |
+
+**Wrong turn.** The first fix distrusted metadata for 3 s, for FAT. The 500-repository shape syncs right after it changes the settings, and stayed at 1.41 round trips.
+Timestamps with a fraction of a second are now trusted after 50 ms.
+
+What remains is linear: each repository's state is loaded before the first packet, and its wants are computed after the answer.
+
+### A third round trip for the downloads
+
+`unchanged-repositories.toml` had its worst samples where a download exceeded the 11 packets that an unmeasured shared link gets. The first answer could have measured the link,
+but [split tails](../docs/transport.md#udp-sending-rules) had made its packets smaller than the 500 bytes that counted as a pair. Pairs now count from 300 bytes.
+Seed 27 on idle cores, simulated devices, one run each: floors at the median, p90 and worst, and the share within 1.5.
+
+| Smallest pair | 22 kbit/s | Four devices on 128 kbit/s |
+|---|---|---|
+| 500 bytes | 1.29, 1.45, 1.60, 96% | 1.32, 1.66, 1.79, 73% |
+| 300 bytes | 1.29, 1.45, 1.55, 95% | 1.30, 1.52, 1.70, 86% |
+
+It costs one of the sweep's 1,790 narrow links the goal: one device at 2 kbit/s now takes 2.24 floors.

@@ -58,3 +58,8 @@ Noise. A device's key also signs operations.
 Noise uses the secret only for X25519 results that go straight into HKDF, after small-order keys are rejected. Thormarker ("On using the same key pair for Ed25519 and an
 X25519 based KEM", IACR ePrint 2021/509) proves joint security for that use in the random oracle model. I read descriptions of the paper, not the paper. libsodium documents the same
 conversion, and both it and ed25519-dalek advise separate keys where possible. No published proof covers Noise IK itself, so this is an argument and deserves outside review.
+
+## The limit, with more seeds
+
+Seeds 310 to 312 met the limit in both groups on idle cores ([figures](../docs/performance.md#transport)). The airport's margin is thin where a lost SYN, which costs 2.1 s, meets no large catch-up in the baseline.
+Seeds 302 to 304 ran with the earlier code on a machine at six times its capacity. There the proxy group missed once, with 1,568 against 1,072 ms.

@@ -59,3 +59,5 @@ In 139 airport samples on a loaded machine, six had that loss, among them the fi
 | A SYN every second, as the kernel repeats it | 5.2 MB | Over the budget, and still 4 floors |
 | A UDP probe every second | 2.97 MB | Gains 0.25 s and leaves no margin |
 | Faster probes in an outage's first minutes | Depends on the outages | It fits the workload's gaps of 20 to 60 s, and not a night without a link. |
+
+On idle cores, a lost probe took an Iridium sample to 1.69 floors. The two worse ones of 134, at 2.14 and 3.13, were in a daemon's first second. Their first answer came 1 s late, for a cause that was not traced.

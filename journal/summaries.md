@@ -51,7 +51,7 @@ A capture of an unchanged sync of 1,000 repositories at 600 ms had 3,170 to 3,24
 | With UDP remembered, TCP is dialled only after twice the last handshake's time | 224 |
 | Both sides time their first ping by the remembered round trip, and not at 250 ms | About 480, with the answers |
 | Both together, measured | 2,507 remain |
-| A flight with a summary is not padded, since its downloads start in the second round trip anyway | 270 to 560 |
+| A flight with a summary is not padded, since its downloads start in the second round trip anyway | 635, measured: 1,872 remain |
 
 Without padding, an answer above about 2.2 kB waits one round trip for address validation. By packet sizes that is 45 changed repositories of 1,000, against 75 before.
 Repair symbols are the largest remaining cost, 1.6 kB of a fetch from three repositories. They stay, because each saves a round trip at a loss.

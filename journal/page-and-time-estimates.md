@@ -157,6 +157,8 @@ What remains:
 Rejected after a replay: ignoring the first segment gained 9 samples over TCP, but nearly doubled the upload times that were under half the truth (7 to 13).
 A shortest window as long as the wait for the first byte changed nothing over TCP.
 
+[Control before content](control-before-content.md) continues this.
+
 ## Pushed changes
 
 With polling alone the page stayed green for up to a second after a save. One request now waits for the schedule's change count, and its

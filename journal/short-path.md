@@ -119,6 +119,7 @@ One `sync` at 88/22 kbit/s uploads twelve files of 12 kB and fetches four of 100
 
 The first two were wrong guesses at the first cause: the early buffer had accepted all 148 kB within a millisecond. Each bounds the same wait once the handshake has ended.
 The 32 KiB that an unmeasured flow accepts, and two writes of 16 KiB, still precede the first request.
+[Control before content](control-before-content.md) removed those waits.
 
 ## An exchange that crosses an update
 

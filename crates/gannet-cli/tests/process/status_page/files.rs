@@ -142,6 +142,8 @@ fn search_ignores_accents_and_finds_deleted_files_which_are_restored_whole() {
         search_files(browser, "plot-14", "plots/2/plot-14.txt");
         check_screen(browser, "files-deleted");
         browser.activate_control("Files");
+        // A navigation moves the focus, which would take it from the next control.
+        browser.wait_for_text("6 entries");
         controls
             .iter()
             .for_each(|control| browser.activate_control(control));

@@ -45,4 +45,17 @@ What else is large has a user: `cargo tree --prune` saves 13 for merging, 12 for
 ## Build and CI time
 
 In one CI run of 15 minutes the tests ran for 7, many of them waiting on emulated links, and the six builds for other targets started after them.
-Those builds and the lints of the fuzz targets now start first, at the lowest priority. The effect on CI's time, and that of the split on a clean build, was not measured.
+Those builds and the lints of the fuzz targets now start first, at the lowest priority. The effect on CI's time was not measured.
+
+**Wrong guess: smaller crates shorten the clean build.** Download, `cargo build --release --timings` and the demo took 119 s on 32 idle cores (one run, at `da19f97`).
+An earlier commit took 115 to 121 s. The critical path:
+
+| Step | Seconds |
+|---|---|
+| Downloads | 6 |
+| Build tools | 7 |
+| SQLite's one C file, then `rusqlite` | 45 |
+| `gannet-sqlite` to `gannet-daemon` | 28 |
+| `gannet-cli`, with thin LTO | 33 |
+
+Not tried: SQLite at optimization level 1, and no LTO in `release`. Both may cost run time, which has to be measured with them.

@@ -205,6 +205,7 @@ fn label_refusal(error: &ExchangeError) -> &'static str {
         ExchangeError::Refused(Refusal::UnknownRepository) => "unknown_repository",
         ExchangeError::Refused(Refusal::NotMember) => "not_member",
         ExchangeError::Refused(Refusal::Revoked) => "revoked",
+        ExchangeError::Refused(Refusal::CatchingUp) => "catching_up",
         ExchangeError::Storage(_) => "storage",
         _ => "invalid_data",
     }

@@ -1,7 +1,7 @@
 //! The responder's side of one repository's exchange.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -21,6 +21,9 @@ use crate::session::{
     roots::RootRecorder,
     sender::Sender,
 };
+
+/// The most operations of other authors that an initiator without a cursor may push while a mirror supplies them.
+const MAX_REFILL_OPERATION_COUNT: u64 = 256;
 
 /// How an exchange ends.
 pub(super) enum Stop {
@@ -249,6 +252,13 @@ impl Exchange {
         outbox: &mut Outbox,
     ) -> Result<(), Stop> {
         if self.phase == Phase::Comparing {
+            if self.cursor.position == 0
+                && !self.open.is_pull_only
+                && policy.is_catching_up(&self.get_repository())
+                && self.count_missing_foreign_operations() > MAX_REFILL_OPERATION_COUNT
+            {
+                return Err(Refusal::CatchingUp.into());
+            }
             self.compare_tips(history, channel, outbox)?;
         }
         if self.phase != Phase::Streaming {
@@ -403,6 +413,20 @@ impl Exchange {
         }
         self.phase = Phase::Streaming;
         Ok(())
+    }
+
+    /// Returns how far the stated tips are ahead of the snapshot, in logs that are not known to be the initiator's.
+    fn count_missing_foreign_operations(&self) -> u64 {
+        let state = self.sender.get_state();
+        let tips = state.get_branches().iter().map(|branch| branch.tip);
+        let held: HashMap<_, _> = tips.map(|tip| (tip.log, tip.sequence + 1)).collect();
+        (self.stated_tips.iter())
+            .filter(|tip| state.get_log_author(&tip.log) != Some(self.peer))
+            .map(|tip| {
+                let held_count = held.get(&tip.log).copied().unwrap_or(0);
+                tip.sequence.saturating_add(1).saturating_sub(held_count)
+            })
+            .fold(0, u64::saturating_add)
     }
 
     /// Tells the initiator of stated logs that other devices have pushed, so that it need not poll for them.

@@ -30,6 +30,7 @@ exfat_skips=(
     "${ntfs_skips[@]}"
     --skip names_that_sort_around_the_separator # A name with a line break.
     --skip rewrite_with_the_same_size_and_mtime # A change time.
+    --skip crash_between_link_and_unlink        # Hard links.
     --skip tests::unread_links::                # Hard links.
 )
 

@@ -353,7 +353,7 @@ impl<'a> Installer<'a> {
             (Some(old), Some(_)) => (self.staging).exchange(slot, directory, name, |file| {
                 check_displaced_file(file, old).is_err()
             }),
-            (Some(_), None) => directory.rename_new(name, &self.staging, slot),
+            (Some(_), None) => directory.rename_to_private(name, &self.staging, slot),
             (None, _) => match self.staging.rename_new(slot, directory, name) {
                 Err(_) if matches!(directory.get_node(name), Ok(Some(Node::Directory))) => {
                     remove_empty_tree(directory, name, 0).map_err(|_| CheckoutError::Directory)?;

@@ -11,7 +11,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{FileStat, Node};
+use crate::{FileStat, Node, format_displaced_name};
 
 /// Whether [`sync_file_system`] waits for the writes, so that many files can share one call.
 pub const CAN_SYNC_FILE_SYSTEM: bool = cfg!(target_os = "linux");
@@ -148,29 +148,43 @@ impl Directory {
         Ok(rustix::fs::unlinkat(&self.0, name, AtFlags::REMOVEDIR)?)
     }
 
-    /// Renames `name` to `target_name` in `target`, and fails with `AlreadyExists` if that is taken.
+    /// Renames `name`, which no other program replaces, to `target_name` in `target`, and fails with
+    /// `AlreadyExists` if that is taken. Without `RENAME_NOREPLACE`, a crash can leave both names.
+    /// Without hard links either, a file that is created just before the rename is replaced.
     pub fn rename_new(&self, name: &str, target: &Self, target_name: &str) -> io::Result<()> {
-        match rustix::fs::renameat_with(
-            &self.0,
-            name,
-            &target.0,
-            target_name,
-            RenameFlags::NOREPLACE,
-        ) {
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
-                match target.get_node(target_name)? {
-                    Some(_) => Err(io::ErrorKind::AlreadyExists.into()),
-                    None => Ok(rustix::fs::renameat(&self.0, name, &target.0, target_name)?),
-                }
+        if self.try_rename(name, target, target_name, RenameFlags::NOREPLACE)? {
+            return Ok(());
+        }
+        match rustix::fs::linkat(&self.0, name, &target.0, target_name, AtFlags::empty()) {
+            Ok(()) => {
+                // The target exists, so a failure here must not be reported as if nothing had moved.
+                let _ = self.remove_file(name);
+                Ok(())
             }
-            result => Ok(result?),
+            Err(Errno::EXIST) => Err(Errno::EXIST.into()),
+            Err(_) => self.rename_if_absent(name, target, target_name),
         }
     }
 
-    /// Atomically swaps `name` with `target_name` in `target`. Where the file system cannot, a hard
-    /// link keeps the target while it is replaced. Without hard links either, `name` becomes a copy of
-    /// the replaced file. It is left absent if that does not fit, or is large and `is_modified` returns
-    /// false for it after the rename.
+    /// Like [`Self::rename_new`], where other programs may replace `name`, but none creates `target_name`.
+    pub fn rename_to_private(
+        &self,
+        name: &str,
+        target: &Self,
+        target_name: &str,
+    ) -> io::Result<()> {
+        match self.try_rename(name, target, target_name, RenameFlags::NOREPLACE)? {
+            true => Ok(()),
+            false => self.rename_if_absent(name, target, target_name),
+        }
+    }
+
+    /// Swaps `name` with `target_name` in `target`, atomically if the file system can. Otherwise, as on
+    /// Windows, the target first gets the name from [`format_displaced_name`], where it stays after a
+    /// crash, or after an error if a program has taken its name meanwhile.
+    ///
+    /// Without hard links either, `name` becomes a copy of the replaced file. It is left absent if that
+    /// does not fit, or is large and `is_modified` returns false for it after the rename.
     pub fn exchange(
         &self,
         name: &str,
@@ -178,40 +192,84 @@ impl Directory {
         target_name: &str,
         is_modified: impl FnOnce(&File) -> bool,
     ) -> io::Result<()> {
+        if self.try_rename(name, target, target_name, RenameFlags::EXCHANGE)? {
+            return Ok(());
+        }
+        let probe_name = format!("{name}.probe");
+        if rustix::fs::linkat(&self.0, name, &self.0, &probe_name, AtFlags::empty()).is_err() {
+            return self.replace_and_copy(name, target, target_name, is_modified);
+        }
+        self.remove_file(&probe_name)?;
+        let displaced_name = format_displaced_name(name);
+        target.rename_to_private(target_name, self, &displaced_name)?;
+        let result = self.rename_new(name, target, target_name);
+        // The result tells whether the target was replaced, so a failure here must not change it.
+        let _ = match result {
+            Ok(()) => self.rename_to_private(&displaced_name, self, name),
+            Err(_) => self.rename_new(&displaced_name, target, target_name),
+        };
+        result
+    }
+
+    /// Implements [`Self::exchange`] where every rename replaces its target. Moving the target away first
+    /// would lose more saves (`journal/platforms.md`). Fails with `AlreadyExists` if it detects one.
+    fn replace_and_copy(
+        &self,
+        name: &str,
+        target: &Self,
+        target_name: &str,
+        is_modified: impl FnOnce(&File) -> bool,
+    ) -> io::Result<()> {
         const MAX_UNMODIFIED_COPY_BYTES: u64 = 64 << 20;
-        match rustix::fs::renameat_with(
-            &self.0,
-            name,
-            &target.0,
-            target_name,
-            RenameFlags::EXCHANGE,
-        ) {
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
-                let link_name = format!("{name}.replaced");
-                let linked = rustix::fs::linkat(
-                    &target.0,
-                    target_name,
-                    &self.0,
-                    &link_name,
-                    AtFlags::empty(),
-                );
-                let replaced = linked.is_err().then(|| target.open_file(target_name));
-                rustix::fs::renameat(&self.0, name, &target.0, target_name)?;
-                // The target is replaced, so a failure here must not be reported as if nothing had moved.
-                let kept = replaced.map_or(Ok(()), |opened| {
-                    let (file, stat) = opened?;
-                    match stat.size <= MAX_UNMODIFIED_COPY_BYTES || is_modified(&file) {
-                        true => self.write_copy(&file, &link_name),
-                        false => Err(io::ErrorKind::FileTooLarge.into()),
-                    }
-                });
-                let _ = match kept {
-                    Ok(()) => self.rename_new(&link_name, self, name),
-                    Err(_) => self.remove_file(&link_name),
-                };
-                Ok(())
-            }
-            result => Ok(result?),
+        let (replaced, stat) = target.open_file(target_name)?;
+        // A save that starts during the last check is lost. These lookups fill the kernel's caches, so
+        // that neither the check nor the rename's path resolution waits for a FUSE server.
+        self.get_node(name)?;
+        target.get_node(target_name)?;
+        target.wait_for_renames(target_name);
+        if !matches!(target.get_node(target_name)?, Some(Node::File(found)) if found.inode == stat.inode)
+        {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        rustix::fs::renameat(&self.0, name, &target.0, target_name)?;
+        if stat.size <= MAX_UNMODIFIED_COPY_BYTES || is_modified(&replaced) {
+            let copy_name = format!("{name}.replaced");
+            // The target is replaced, so a failure here must not be reported as if nothing had moved.
+            let _ = match self.write_copy(&replaced, &copy_name) {
+                Ok(()) => self.rename_to_private(&copy_name, self, name),
+                Err(_) => self.remove_file(&copy_name),
+            };
+        }
+        Ok(())
+    }
+
+    /// Waits for the renames that hold or await this directory's lock in the kernel. Linux takes that
+    /// lock for an `unlink` of `name` with a trailing slash, and then always rejects the call.
+    fn wait_for_renames(&self, name: &str) {
+        if cfg!(any(target_os = "linux", target_os = "android")) {
+            let _ = self.remove_file(&format!("{name}/"));
+        }
+    }
+
+    /// Renames `name` with `flags`, or returns false if the file system does not support them.
+    fn try_rename(
+        &self,
+        name: &str,
+        target: &Self,
+        target_name: &str,
+        flags: RenameFlags,
+    ) -> io::Result<bool> {
+        match rustix::fs::renameat_with(&self.0, name, &target.0, target_name, flags) {
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    /// Checks that `target_name` is absent, and renames `name` in a separate system call.
+    fn rename_if_absent(&self, name: &str, target: &Self, target_name: &str) -> io::Result<()> {
+        match target.get_node(target_name)? {
+            Some(_) => Err(io::ErrorKind::AlreadyExists.into()),
+            None => Ok(rustix::fs::renameat(&self.0, name, &target.0, target_name)?),
         }
     }
 

@@ -193,6 +193,15 @@ impl Directory {
             .map_err(convert_sharing_violation)
     }
 
+    pub fn rename_to_private(
+        &self,
+        name: &str,
+        target: &Self,
+        target_name: &str,
+    ) -> io::Result<()> {
+        self.rename_new(name, target, target_name)
+    }
+
     /// Windows cannot swap two names, and a rename that replaces could destroy a concurrent save. So the
     /// target first gets the name from [`format_displaced_name`], where it stays after a crash, or after an
     /// error if a program has taken its name meanwhile. Fails with `ResourceBusy` if the target is open.

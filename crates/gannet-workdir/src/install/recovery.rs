@@ -12,7 +12,7 @@ use crate::{
     database::Database,
     destination::{CleanFile, Destinations},
     error::CheckoutError,
-    filesystem::{DirectoryCache, FileStat, list_ancestors, split_path},
+    filesystem::{DirectoryCache, FileStat, Node, list_ancestors, split_path},
     record::{Fingerprint, Record},
     state::{StateUpdate, Variable},
 };
@@ -136,10 +136,21 @@ impl Installer<'_> {
     ) -> Result<()> {
         let name = gannet_platform::format_displaced_name(slot);
         let displaced = self.identify_file(&self.staging, &name, path)?;
-        if !displaced.is_present || self.staging.rename_new(&name, &self.staging, slot).is_ok() {
+        let complete_exchange = || self.staging.rename_to_private(&name, &self.staging, slot);
+        if !displaced.is_present || complete_exchange().is_ok() {
             return Ok(());
         }
         if let Some((directory, target_name)) = self.prepare_parent(path, destinations)? {
+            // A rename that consists of `link` and `unlink` may have stopped between the two.
+            if let Ok(Some(Node::File(staged))) = self.staging.get_node(slot)
+                && let Ok(Some(Node::File(current))) = directory.get_node(target_name)
+                && staged.inode == current.inode
+                && staged.matches_after_rename(&current)
+            {
+                return (self.staging.remove_file(slot))
+                    .and_then(|()| complete_exchange())
+                    .map_err(|error| self.describe_check_failure(path, error));
+            }
             match self.staging.rename_new(&name, directory, target_name) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 // An error keeps the journal, so that the absent file is not committed as deleted.

@@ -48,7 +48,40 @@ fn interrupted_checkout_writes_no_operation_even_if_the_tree_moves_on() {
     }
 }
 
-/// On Windows an exchange is three renames. This test reverses the last ones after a crash.
+/// Leaves an update of `path` as a crash before its last rename does, with the text `displaced` in the
+/// old file. Returns the path of the staging slot.
+fn interrupt_exchange(
+    remote: &Replica,
+    local: &Replica,
+    path: &str,
+    displaced: &str,
+) -> &'static str {
+    prepare_change(remote, local, path, Some("old"), Some("new"));
+    let has_exchanged = (0..FAULT_POINT_BOUND).any(|crash_index| {
+        run_with_faults(crash_index, |_| {}, || local.workdir.checkout(None));
+        local.read_text(path).unwrap() == "new"
+    });
+    assert!(has_exchanged);
+    let slot = ".gannet/staging/0";
+    let displaced_path = local.get_path(&gannet_platform::format_displaced_name(slot));
+    fs::rename(local.get_path(slot), &displaced_path).unwrap();
+    fs::write(displaced_path, displaced).unwrap();
+    slot
+}
+
+#[test]
+fn crash_between_link_and_unlink_restores_the_displaced_edit() {
+    let [remote, local] = create_replicas();
+    let slot = interrupt_exchange(&remote, &local, "a", "edited");
+    fs::hard_link(local.get_path("a"), local.get_path(slot)).unwrap();
+
+    local.commit();
+
+    assert_eq!(local.read_text("a").unwrap(), "edited");
+    assert_eq!(local.read_files().len(), 1);
+}
+
+/// An exchange that is not atomic is three renames. This test reverses the last ones after a crash.
 #[test]
 fn crash_between_the_renames_of_an_exchange_loses_no_file() {
     let [remote, local] = create_replicas();
@@ -60,16 +93,7 @@ fn crash_between_the_renames_of_an_exchange_loses_no_file() {
         ("e", 2, "old", None, &["new"]),
         ("f", 2, "edited", None, &["edited"]),
     ] {
-        prepare_change(&remote, &local, path, Some("old"), Some("new"));
-        let has_exchanged = (0..FAULT_POINT_BOUND).any(|crash_index| {
-            run_with_faults(crash_index, |_| {}, || local.workdir.checkout(None));
-            local.read_text(path).unwrap() == "new"
-        });
-        assert!(has_exchanged);
-        let slot = ".gannet/staging/0";
-        let displaced_path = local.get_path(&gannet_platform::format_displaced_name(slot));
-        fs::rename(local.get_path(slot), &displaced_path).unwrap();
-        fs::write(displaced_path, displaced).unwrap();
+        let slot = interrupt_exchange(&remote, &local, path, displaced);
         if rename_count == 1 {
             fs::rename(local.get_path(path), local.get_path(slot)).unwrap();
         }

@@ -14,7 +14,7 @@ use std::{
 
 use gannet_platform::Directory;
 
-/// Suspends this thread's later file system calls, and returns the descriptor that resumes them.
+/// Suspends this thread's later file system calls and sleeps, and returns the descriptor that resumes them.
 fn install_filter() -> OwnedFd {
     use libc::*;
     let create_instruction = |code: u32, k, jf| sock_filter {
@@ -31,6 +31,7 @@ fn install_filter() -> OwnedFd {
         SYS_unlinkat,
         SYS_fstat,
         SYS_newfstatat,
+        SYS_clock_nanosleep,
     ] {
         filter.push(create_instruction(BPF_JMP | BPF_JEQ, number as u32, 1));
         filter.push(create_instruction(BPF_RET, SECCOMP_RET_USER_NOTIF, 0));
@@ -77,6 +78,30 @@ fn handle_calls(listener: OwnedFd, mut get_errno: impl FnMut(libc::seccomp_data)
     }
 }
 
+/// Runs `update` in `root` without rename flags, and calls `before_call` with each system call's number.
+fn run_update(
+    root: &Path,
+    has_hard_links: bool,
+    update: fn(&Directory) -> io::Result<()>,
+    mut before_call: impl FnMut(i64),
+) -> io::Result<()> {
+    let directory = Directory::open(root).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    let updater = thread::spawn(move || {
+        sender.send(install_filter()).unwrap();
+        update(&directory)
+    });
+    handle_calls(receiver.recv().unwrap(), |call| {
+        before_call(call.nr.into());
+        match call.nr.into() {
+            libc::SYS_renameat2 if call.args[4] != 0 => libc::EINVAL,
+            libc::SYS_linkat if !has_hard_links => libc::EPERM,
+            _ => 0,
+        }
+    });
+    updater.join().unwrap()
+}
+
 /// Runs `update` once per system call that it makes, with `save` just before that call.
 /// Returns the numbers of the calls at which the saved content was lost.
 fn find_lossy_calls(
@@ -91,14 +116,8 @@ fn find_lossy_calls(
         for name in names {
             fs::write(root.path().join(name), name).unwrap();
         }
-        let directory = Directory::open(root.path()).unwrap();
         let mut calls = Vec::new();
-        let (sender, receiver) = mpsc::channel();
-        let updater = thread::spawn(move || {
-            sender.send(install_filter()).unwrap();
-            update(&directory)
-        });
-        handle_calls(receiver.recv().unwrap(), |call| {
+        let result = run_update(root.path(), has_hard_links, update, |call| {
             if let Ok(text) = fs::read_to_string(root.path().join("target")) {
                 assert!(
                     ["staged", "target", "saved"].contains(&&*text),
@@ -108,14 +127,8 @@ fn find_lossy_calls(
             if calls.len() == save_index {
                 save(root.path());
             }
-            calls.push(i64::from(call.nr));
-            match i64::from(call.nr) {
-                libc::SYS_renameat2 if call.args[4] != 0 => libc::EINVAL,
-                libc::SYS_linkat if !has_hard_links => libc::EPERM,
-                _ => 0,
-            }
+            calls.push(call);
         });
-        let result = updater.join().unwrap();
         let Some(&call) = calls.get(save_index) else {
             assert!(save_index > 1, "the filter missed the fallback's calls");
             result.unwrap();
@@ -139,9 +152,12 @@ fn save_in_place(root: &Path) {
     fs::write(root.join("target"), "saved").unwrap();
 }
 
+fn exchange_files(root: &Directory) -> io::Result<()> {
+    root.exchange("staged", root, "target", |_| false)
+}
+
 fn find_lossy_exchange_calls(has_hard_links: bool, save: fn(&Path)) -> Vec<i64> {
-    let exchange = |root: &Directory| root.exchange("staged", root, "target", |_| false);
-    find_lossy_calls(has_hard_links, &["staged", "target"], exchange, save)
+    find_lossy_calls(has_hard_links, &["staged", "target"], exchange_files, save)
 }
 
 #[test]
@@ -173,4 +189,19 @@ fn creation_with_hard_links_and_removal_lose_no_save() {
             );
         }
     }
+}
+
+#[test]
+fn exchange_without_hard_links_copies_after_the_last_writer_closes() {
+    let root = tempfile::tempdir().unwrap();
+    let staged_path = root.path().join("staged");
+    fs::write(&staged_path, "staged").unwrap();
+    let mut writer = Some(fs::File::create(root.path().join("target")).unwrap());
+    let result = run_update(root.path(), false, exchange_files, |call| {
+        if let Some(mut file) = writer.take_if(|_| call == libc::SYS_clock_nanosleep) {
+            io::Write::write_all(&mut file, b"saved").unwrap();
+        }
+    });
+    result.unwrap();
+    assert_eq!(fs::read_to_string(staged_path).unwrap(), "saved");
 }

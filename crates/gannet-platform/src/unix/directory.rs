@@ -4,6 +4,7 @@ use std::{
     fs::{File, FileTimes},
     io,
     path::Path,
+    time::{Duration, Instant},
 };
 
 use rustix::{
@@ -11,7 +12,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{FileStat, Node, format_displaced_name};
+use crate::{FileStat, Node, format_displaced_name, has_writer};
 
 /// Whether [`sync_file_system`] waits for the writes, so that many files can share one call.
 pub const CAN_SYNC_FILE_SYSTEM: bool = cfg!(target_os = "linux");
@@ -221,6 +222,7 @@ impl Directory {
         is_modified: impl FnOnce(&File) -> bool,
     ) -> io::Result<()> {
         const MAX_UNMODIFIED_COPY_BYTES: u64 = 64 << 20;
+        const WRITER_TIMEOUT: Duration = Duration::from_secs(5);
         let (replaced, stat) = target.open_file(target_name)?;
         // A save that starts during the last check is lost. These lookups fill the kernel's caches, so
         // that neither the check nor the rename's path resolution waits for a FUSE server.
@@ -232,6 +234,11 @@ impl Directory {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         rustix::fs::renameat(&self.0, name, &target.0, target_name)?;
+        // A program may have opened the file during the rename. The copy would miss its later writes.
+        let deadline = Instant::now() + WRITER_TIMEOUT;
+        while has_writer(&replaced) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         if stat.size <= MAX_UNMODIFIED_COPY_BYTES || is_modified(&replaced) {
             let copy_name = format!("{name}.replaced");
             // The target is replaced, so a failure here must not be reported as if nothing had moved.

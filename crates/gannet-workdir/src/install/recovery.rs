@@ -144,7 +144,6 @@ impl Installer<'_> {
             // A rename that consists of `link` and `unlink` may have stopped between the two.
             if let Ok(Some(Node::File(staged))) = self.staging.get_node(slot)
                 && let Ok(Some(Node::File(current))) = directory.get_node(target_name)
-                && staged.inode == current.inode
                 && staged.matches_after_rename(&current)
             {
                 return (self.staging.remove_file(slot))

@@ -159,8 +159,7 @@ sees only the linked old file. A thread that timed its rename to hit `Directory:
 Windows now renames the old file away through an exclusive handle, and then moves the new one in without replacing. Recovery handles a crash between the two, which had been the
 reason against `ReplaceFileW`. The cost is an instant without the file. A program that creates it then makes a conflict, which loses nothing.
 
-Linux without an exchange is unchanged. exfat-fuse has neither `RENAME_NOREPLACE` nor hard links, so the second rename would have the same race. On NFS and ntfs-3g
-`link` could serve as that rename, at the price of opens that fail where none does today.
+Linux [followed later](#linux-without-an-exchange).
 
 ### Results
 
@@ -174,6 +173,44 @@ Up to eight runs at once, each with its own seed, at a load of 75 to 290 on 32 c
 
 Gannet has no status 66, which is the low byte of `STATUS_DLL_INIT_FAILED`. 893 starts of `gannet --version` did not reproduce it. At the same load, a run of all tests under Wine, stopped
 after 282, had one failure: `CreateProcess` returned `ERROR_INTERNAL_ERROR`.
+
+## Linux without an exchange
+
+Neither ntfs-3g nor exfat-fuse has `RENAME_EXCHANGE` or `RENAME_NOREPLACE`. The second seems to work on an existing target, because the kernel
+returns `EEXIST` itself. Both have `O_EXCL`, which would show a partial file. Only ntfs-3g has `link`. NFS was not tested.
+
+A C prototype swept 1,000 saves over 0.7 ms around the start of each sequence, once, on a loaded machine. Saves lost:
+
+| Sequence | Mount | By rename | In place |
+|---|---|---|---|
+| Link the target, rename over it (the old code) | ntfs-3g | 503 | 0 |
+| **Rename it away, link the new file** | ntfs-3g | 0 | 0 |
+| Open the target, rename over it (the old code) | exfat-fuse | 558 | 0 |
+| Rename it away, check, rename | exfat-fuse | 48 | 13 |
+| The same, with inotify as the last check | exfat-fuse | 64 | 30 |
+| Open, compare the inode number, rename | exfat-fuse | 426 | |
+| **Open, wait for the directory's lock, compare, rename** | exfat-fuse | 5 | 0 |
+
+With hard links, Windows' sequence and its recovery now serve. Recovery has one more state, between `link` and `unlink`. A working file is
+never moved by that pair, since the `unlink` could remove a save.
+
+The plan was to use that sequence on exfat-fuse too. But a check for an absent name is a request to the server, during which saves queue on the
+directory's lock and then run just before the rename. A check of a present name is answered from the kernel's cache. Alone it gains little, since
+it misses a rename in progress. `unlink("name/")`, which Linux always rejects, waits for that one.
+
+The prototype read its descriptor after the save had ended. The product copied at once, so on exfat-fuse it lost 62 to 92 of 1,000 saves in place, with the old
+sequence and the new. An unlinked file cannot get its name back, so the copy now waits until the lease shows no writer, for at most 5 seconds.
+
+The product's calls, with 1,000 saves swept over 1 ms, three runs each at a load of about 50:
+
+| Saves lost | ntfs-3g before | After | exfat-fuse before | After |
+|---|---|---|---|---|
+| By rename, during `exchange` | 74, 112, 107 | 0, 0, 0 | 78, 113, 189 | 1, 6, 4 |
+| In place, during `exchange` | 0, 0, 0 | 0, 0, 0 | 92, 81, 67 | 0, 0, 0 |
+| By rename, during the creation of that path | 20, 70, 34 | 0, 0, 0 | 44, 34, 53 | 39, 39, 36 |
+
+On ntfs-3g a lease does not see a descriptor of another link to the file, so a writer is invisible once its file was put back.
+`gannet-platform`'s test `concurrent_saves` injects a save before each system call.
 
 ## Not done
 

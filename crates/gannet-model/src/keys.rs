@@ -8,7 +8,10 @@ use aws_lc_rs::{
 };
 use bytes::Bytes;
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
-use gannet_core::{DeviceKey, EpochId, PeerKey};
+use gannet_core::{
+    DeviceKey, EpochId, PeerKey,
+    codec::{DecodeError, Reader},
+};
 use hpke::{
     Deserializable, Kem, OpModeR, OpModeS, Serializable, aead::ChaCha20Poly1305, kdf::HkdfSha256,
     kem::X25519HkdfSha256,
@@ -245,6 +248,15 @@ impl fmt::Debug for EpochKey {
 /// A symmetric key or a seed. Its clones share one allocation, so moving one leaves no copy behind.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SecretKey(Arc<Zeroizing<[u8; 32]>>);
+
+impl SecretKey {
+    /// Reads a key without a copy on the stack, which the unused bytes of a later value could carry to the heap.
+    pub fn read(reader: &mut Reader) -> std::result::Result<Self, DecodeError> {
+        let mut key = Arc::new(Zeroizing::new([0; 32]));
+        Arc::make_mut(&mut key).copy_from_slice(&reader.read_raw(32)?);
+        Ok(Self(key))
+    }
+}
 
 impl From<[u8; 32]> for SecretKey {
     fn from(bytes: [u8; 32]) -> Self {

@@ -8,7 +8,7 @@ use gannet_core::{
     codec::{DecodeError, Reader, Writer},
 };
 use gannet_local::FileEntry;
-use gannet_model::{Base, BlockContent, ContentRef};
+use gannet_model::{Base, BlockContent, ContentRef, SecretKey};
 use gannet_workdir_rules::EarlierBases;
 
 use super::{database::VolatileFields, examine::compute_prefix_digest, filesystem::FileStat};
@@ -117,7 +117,7 @@ impl Record {
         let blocks = reader.read_option("block flag", |reader| {
             Ok(BlockContent {
                 root: BlockId(reader.read_array()?),
-                key: reader.read_array()?.into(),
+                key: SecretKey::read(reader)?,
                 digest,
             })
         })?;

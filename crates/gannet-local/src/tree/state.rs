@@ -7,7 +7,7 @@ use gannet_core::{
     BlockId, OperationId,
     codec::{DecodeError, Reader, Writer},
 };
-use gannet_model::{BlockContent, ContentRef, FileData, VersionRef};
+use gannet_model::{BlockContent, ContentRef, FileData, SecretKey, VersionRef};
 
 use super::deletion::Deletion;
 
@@ -109,7 +109,7 @@ impl Version {
             0 => ContentRef::Inline { hash },
             _ => ContentRef::Blocks(BlockContent {
                 root: BlockId(hash),
-                key: reader.read_array()?.into(),
+                key: SecretKey::read(reader)?,
                 digest: reader.read_array()?,
             }),
         };

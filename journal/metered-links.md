@@ -46,6 +46,11 @@ With a first timeout of 1 s when no data is outstanding, the worst used 252 (one
 That was one of two causes, and the failed runs' logs do not say which they had. In the other, TCP won the handshake because the relay answered UDP late, and TCP's keepalives
 exceed a limit that is stated for UDP. The tests now block TCP until they start to measure. On 2 overloaded cores, 2 of 18 runs still failed because the daemon took 27 to 30 s to start.
 
+## The first probes of an outage
+
+The first probes of TCP and HTTPS waited 3.9 s plus 16 round trips, in which the kernel sends seven SYNs each at 300 ms (computed). The test of the daily budget
+then measured 3.04 MB in five of six runs. After UDP has worked, they now wait 3.9 s plus 4 round trips, and the later long probes are unchanged.
+
 ## Surviving a lost probe: not built
 
 A lost probe or answer costs one interval: 2.1 s over TCP, which is 6 floors at an airport, and 1.25 s over UDP, which is 0.6 floors over Iridium.

@@ -86,6 +86,10 @@ impl ProbeHistory {
             || matches!((self.rank, self.route), (Rank::Unlikely, Route::Https(_)));
         match (self.route, is_long) {
             (Route::Udp(_), _) => UDP_LIFETIMES[usize::from(is_long)],
+            // Every outage pays for this probe, and the kernel repeats its SYN each second.
+            _ if self.rank == Rank::Unlikely && self.probe_count == 0 => {
+                LONG_STREAM_LIFETIME + 4 * round_trip
+            }
             (_, true) => LONG_STREAM_LIFETIME + 16 * round_trip,
             (_, false) => SHORT_LIFETIME.max(2 * round_trip),
         }

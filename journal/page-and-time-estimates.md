@@ -164,6 +164,8 @@ A shortest window as long as the wait for the first byte changed nothing over TC
 With polling alone the page stayed green for up to a second after a save. One request now waits for the schedule's change count, and its
 answer triggers a poll. A waiting request in every tab would use up the browser's six connections, so the tab with a Web Lock waits for
 all. The poll each second stays: it detects a hung daemon and samples the rates.
+A slow status is returned as outdated, and only the next poll fetched its successor, so a test without polls timed out on a loaded machine.
+A document with an outdated status now counts as a change.
 
 ## Cost of an open page
 

@@ -243,7 +243,7 @@ impl Schedule {
         self.update(|state| state.is_stopping = true);
     }
 
-    fn announce_change(&self) {
+    pub fn announce_change(&self) {
         self.change_count.send_modify(|count| *count += 1);
     }
 

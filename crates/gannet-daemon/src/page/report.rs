@@ -124,6 +124,10 @@ impl Reporter {
             .1;
         let inputs = self.list_inputs(state, &configs, &activities)?;
         let statuses = self.cache.get_statuses(device, &inputs, traffic_time);
+        if statuses.iter().flatten().any(|cached| cached.is_outdated) {
+            // This document lacks a change, so the page must request another one.
+            self.services.schedule.announce_change();
+        }
         let sources = (configs.keys().zip(&statuses).zip(activities))
             .map(|((id, cached), activity)| {
                 (

@@ -32,6 +32,13 @@ proves that nothing has the file open, the version's header bytes are written ba
 After a crash between the backup's commit and the removal of its staged file, recovery compares the content. If an application has
 committed on top by then, it cannot tell on which version, and the result is a needless conflict, never a loss.
 
+The short season hit that interval intermittently: a killed device committed its colleagues' rows as its own, and the merge was refused.
+Wrong guess: that a new refusal rule caused it. A `SIGKILL` directly after SQLite unlinks its journal reproduces it.
+A patch now adds a large pseudorandom increment to the schema cookie, and records the result in the staging directory before it commits.
+Applications only add 1 for each schema change, so recovery detects the commit under later edits. An increment of 1 would take an
+application's `VACUUM` for the update, and then revert the update's rows. A backup sets the cookie itself, so it keeps the ambiguity, and
+patches are now used up to 4 MiB even if most pages changed.
+
 ## Locks
 
 - SQLite's busy timeout sleeps ever longer, and makes about a dozen attempts in 500 ms. Against a rollback-mode writer in a tight loop, 5 and 10 of

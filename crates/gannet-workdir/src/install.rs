@@ -294,12 +294,16 @@ impl<'a> Installer<'a> {
             unreachable!("an update in place has a database and a staged file");
         };
         reach_fault_point()?;
-        let updated = (self.open_database(step, directory, old))
-            .and_then(|database| database.update_in_place(slot, (old, replaced), new));
+        let updated = (self.open_database(step, directory, old)).and_then(|database| {
+            database
+                .update_in_place(slot, (old, replaced), new)
+                .map(|()| database)
+        });
         reach_fault_point()?;
-        Ok(updated.map(|()| {
-            // Recovery compares the content if the slot is still there.
+        Ok(updated.map(|database| {
+            // While the slot exists, recovery needs the schema cookie, which `finish_update` overwrites.
             let _ = self.staging.remove_file(slot);
+            database.finish_update(new);
             Some(invalidate_stat(new.clone()))
         }))
     }

@@ -88,7 +88,7 @@ impl Database<'_> {
     /// Durably replaces the pages with those of the staged file `slot`, which is the version of `new`,
     /// unless an application has committed since `old` was inspected. After an error nothing has changed.
     pub fn update_in_place(
-        self,
+        &self,
         slot: &str,
         (old, replaced): (&CleanFile, &ReplacedDatabase),
         new: &Record,
@@ -109,16 +109,17 @@ impl Database<'_> {
                 .map_err(convert_busy)?;
         }
         match self.workdir.is_patch(slot) {
-            true => self.apply_patch(&target, slot, (old, replaced), new)?,
-            false => self.copy_all_pages(&mut target, slot, (old, replaced), new)?,
+            true => self.apply_patch(&target, slot, (old, replaced), new),
+            false => self.copy_all_pages(&mut target, slot, (old, replaced), new),
         }
-        drop(target);
-        // The rows are installed, whatever becomes of the metadata.
+    }
+
+    /// Gives the updated file the metadata and header of `new`. Errors are ignored, since the rows are installed.
+    pub fn finish_update(self, new: &Record) {
         if self.stat.executable != new.stat.executable {
             let _ = set_executable(&self.file, new.executable);
         }
         let _ = self.write_header(new, true);
-        Ok(())
     }
 
     /// Returns whether the staged file `slot` may give the key of a row to another row. A commit after

@@ -17,7 +17,7 @@ use gannet_platform::FileExt;
 use rusqlite::Connection;
 
 use super::{
-    Database, Header, ReplacedDatabase, SideFile, VolatileFields, convert_error,
+    Database, Header, ReplacedDatabase, SideFile, VolatileFields, begin_reading, convert_error,
     header::{HEADER_BYTES, JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE},
     install::convert_busy,
     open_connection,
@@ -31,6 +31,10 @@ use crate::{
 
 /// SQLite uses the page at this offset for locks, and never stores it.
 const LOCK_PAGE_OFFSET: u64 = 1 << 30;
+/// A patch of up to this size is used even if it has most pages, since recovery can detect its commit.
+const SMALL_PATCH_BYTES: u64 = 4 << 20;
+/// The most schema changes by applications after which recovery still detects a patch's commit.
+const MAX_SCHEMA_CHANGE_COUNT: u32 = 1 << 12;
 
 impl Workdir {
     /// Writes `content`, which is that of `entry`, to `output`, the staged file `slot`. For an update
@@ -164,6 +168,11 @@ impl Workdir {
         self.get_staging_path().join(format!("{slot}.indexes"))
     }
 
+    /// Returns the path of the file with the schema cookie that the patch in `slot` commits.
+    fn get_cookie_path(&self, slot: &str) -> PathBuf {
+        self.get_staging_path().join(format!("{slot}.cookie"))
+    }
+
     pub(super) fn read_patch(&self, slot: &str, page_bytes: u64) -> io::Result<Pages> {
         let mut file = File::open(self.get_staging_path().join(slot))?;
         let indexes = fs::read(self.get_index_path(slot))?;
@@ -187,6 +196,18 @@ impl Database<'_> {
         };
         (self.get_stat(SideFile::Wal)).is_none_or(|wal| wal.size <= MAX_PAGE_MEMORY_BYTES)
             && self.read_with_flags(is_readable).unwrap_or(false)
+    }
+
+    /// Returns whether the schema cookie proves that the patch in `slot` was committed, whatever
+    /// applications have committed since. Fails if no cookie was recorded for `slot`.
+    pub fn has_committed_patch(&self, slot: &str) -> io::Result<bool> {
+        let mut patch_cookie = [0; 4];
+        File::open(self.workdir.get_cookie_path(slot))?.read_exact(&mut patch_cookie)?;
+        let cookie = self.read_with_flags(|flags| {
+            begin_reading(&open_connection(&self.absolute_path, flags)?)
+        })?;
+        let change_count = (cookie as u32).wrapping_sub(u32::from_be_bytes(patch_cookie));
+        Ok(change_count <= MAX_SCHEMA_CHANGE_COUNT)
     }
 
     /// Commits the patch in `slot` through `connection`, if the database has the version `old` and
@@ -235,7 +256,10 @@ impl Database<'_> {
             first_page[range.clone()].copy_from_slice(&header[range]);
         }
         first_page[28..32].copy_from_slice(&((new.stat.size / page_bytes) as u32).to_be_bytes());
-        let cookie = read_word(&header, SCHEMA_COOKIE_RANGE.start).wrapping_add(1);
+        // A schema change adds 1 to the cookie, so a large pseudorandom increment identifies this commit.
+        let increment = (1 << 30) + (read_word(new.content.get_digest(), 0) >> 1);
+        let cookie = read_word(&header, SCHEMA_COOKIE_RANGE.start).wrapping_add(increment);
+        fs::write(self.workdir.get_cookie_path(slot), cookie.to_be_bytes())?;
         first_page[SCHEMA_COOKIE_RANGE].copy_from_slice(&cookie.to_be_bytes());
         patch.remove(&LOCK_PAGE_OFFSET);
         let write_pages = || {
@@ -259,8 +283,8 @@ impl ReplacedDatabase {
     fn get_patch_limits(&self, size: u64) -> Option<(u64, u64)> {
         let ((_, old_size), page_bytes) =
             (self.patchable_version.clone()?, self.writable_page_bytes?);
-        (size >= old_size && size.is_multiple_of(page_bytes))
-            .then_some((page_bytes, MAX_PAGE_MEMORY_BYTES.min(size / 2)))
+        let max_bytes = (size / 2).clamp(SMALL_PATCH_BYTES, MAX_PAGE_MEMORY_BYTES);
+        (size >= old_size && size.is_multiple_of(page_bytes)).then_some((page_bytes, max_bytes))
     }
 
     /// Returns whether a patch can give the database the content that has `header` and `size` bytes.

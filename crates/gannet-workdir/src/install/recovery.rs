@@ -100,7 +100,9 @@ impl Installer<'_> {
         if let Some(new) = entry.new.as_ref().filter(|_| entry.is_in_place) {
             // In doubt the old record stays, which at worst makes the next commit a conflict.
             return Ok(matches!(self.staging.get_node(&slot), Ok(None))
-                || self.has_database_version(&entry.path, new).unwrap_or(false));
+                || self
+                    .is_database_updated(&entry.path, &slot, new)
+                    .unwrap_or(false));
         }
         let new = entry.new.as_ref().map(Record::get_fingerprint);
         self.recover_exchange(&entry.path, &slot, &[entry.old, new], destinations)?;
@@ -162,10 +164,16 @@ impl Installer<'_> {
         }
     }
 
-    fn has_database_version(&self, path: &TreePath, record: &Record) -> io::Result<bool> {
+    fn is_database_updated(
+        &self,
+        path: &TreePath,
+        slot: &str,
+        record: &Record,
+    ) -> io::Result<bool> {
         let directory = self.workdir.root.open_descendant(split_path(path).0)?;
         match Database::open(self.workdir, &directory, path, record.stat.size)? {
-            Some(database) => Ok(database.find_unchanged_stat(record)?.is_some()),
+            Some(database) => Ok(database.has_committed_patch(slot).unwrap_or(false)
+                || database.find_unchanged_stat(record)?.is_some()),
             None => Ok(false),
         }
     }

@@ -289,6 +289,33 @@ fn no_crash_or_commit_during_an_update_loses_rows() {
     }
 }
 
+#[test]
+fn edit_after_an_interrupted_update_is_committed_on_the_version_that_it_changed() {
+    for (journal_mode, sql) in [("wal", ""), ("delete", ""), ("delete", "VACUUM")] {
+        let run_case = |crash_index| {
+            let [alice, bob] = create_shared_database(journal_mode);
+            // This changes more than half of the pages.
+            insert_rows(&open_database(&alice, journal_mode), "a", 600);
+            bob.pull(&alice);
+            let point_count = run_with_faults(crash_index, |_| {}, || bob.workdir.checkout(None));
+            let connection = open_database(&bob, journal_mode);
+            insert_rows(&connection, "b", 3);
+            connection.execute_batch(sql).unwrap();
+            drop(connection);
+            exchange(&alice, &bob);
+            assert_eq!(
+                summarize_files(&alice),
+                ["a=600,b=3,base=500"],
+                "journal_mode {journal_mode}, sql {sql:?}, crash_index {crash_index}"
+            );
+            point_count
+        };
+        for crash_index in 0..run_case(usize::MAX) {
+            run_case(crash_index);
+        }
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn an_embedding_application_keeps_its_locks() {

@@ -1,6 +1,6 @@
-//! Targets for what reads users' files: the search for a save's base, and imports.
+//! Targets for what reads users' files: the search for a save's base, deltas and imports.
 
-use std::{fs, sync::LazyLock};
+use std::{fs, io::Write, sync::LazyLock};
 
 use gannet_workdir_rules::{SaveEvidence, find_origin};
 
@@ -19,19 +19,94 @@ static DATABASE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     fs::read(file.path()).unwrap()
 });
 
-/// Returns [`DATABASE`] with one byte replaced for each (offset, value) in `script`.
-fn damage_database(script: &[u8]) -> Vec<u8> {
-    let mut bytes = DATABASE.clone();
+/// A PNG image, a baseline JPEG image and a progressive one.
+static IMAGES: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
+    let samples = Vec::from_iter((0..20 * 18 * 3).map(|index| (index / 7) as u8));
+    [None, Some(false), Some(true)].map(|is_progressive| {
+        let mut bytes = Vec::new();
+        if let Some(is_progressive) = is_progressive {
+            let mut encoder = jpeg_encoder::Encoder::new(&mut bytes, 50);
+            encoder.set_progressive(is_progressive);
+            (encoder.encode(&samples, 20, 18, jpeg_encoder::ColorType::Rgb)).unwrap();
+        } else {
+            let mut encoder = png::Encoder::new(&mut bytes, 20, 18);
+            encoder.set_color(png::ColorType::Rgb);
+            (encoder.write_header().unwrap().write_image_data(&samples)).unwrap();
+        }
+        bytes
+    })
+});
+
+/// The path and the XML of one member of each kind of document.
+const DOCUMENT_MEMBERS: [(&str, &str); 4] = [
+    (
+        "map.qgs",
+        r#"<!DOCTYPE qgis><qgis a="1"><mapcanvas><x>1</x></mapcanvas><layer b="2" a="1">nests &amp; eggs</layer></qgis>"#,
+    ),
+    (
+        "doc.kml",
+        "<kml><Placemark><name>a</name></Placemark></kml>",
+    ),
+    (
+        "xl/worksheets/sheet1.xml",
+        r#"<row><c r="A1" t="n"><v>0</v></c><c r="C1"><f>COUNT(A:A)</f><v>1</v></c></row>"#,
+    ),
+    (
+        "content.xml",
+        r#"<table:table-row><table:table-cell table:number-columns-repeated="2"><text:p>a b c d e</text:p></table:table-cell></table:table-row>"#,
+    ),
+];
+
+/// Returns `original` with one byte replaced for each (offset, value) in `script`.
+pub fn damage_bytes(original: &[u8], script: &[u8]) -> Vec<u8> {
+    let mut bytes = original.to_vec();
     for [high, low, value] in script.as_chunks().0 {
-        bytes[usize::from(u16::from_be_bytes([*high, *low])) % DATABASE.len()] = *value;
+        bytes[usize::from(u16::from_be_bytes([*high, *low])) % original.len()] = *value;
     }
     bytes
 }
 
 pub fn fuzz_saved_database(input: &[u8]) {
-    let damaged = damage_database(input);
-    check_origin(&Versions([&damaged, &DATABASE, &damaged]));
-    check_origin(&Versions([&damaged, &damaged, &DATABASE]));
+    check_both_origins(&DATABASE, &damage_bytes(&DATABASE, input));
+}
+
+pub fn fuzz_saved_image(input: &[u8]) {
+    if let [selector, script @ ..] = input {
+        let image = &IMAGES[usize::from(*selector) % IMAGES.len()];
+        check_both_origins(image, &damage_bytes(image, script));
+    }
+}
+
+/// Damages a document's XML, and then its ZIP container.
+pub fn fuzz_saved_document(input: &[u8]) {
+    if let [selector, script @ ..] = input {
+        let (path, xml) = DOCUMENT_MEMBERS[usize::from(*selector) % DOCUMENT_MEMBERS.len()];
+        let archive = build_archive(path, xml.as_bytes());
+        let damaged_xml = damage_bytes(xml.as_bytes(), script);
+        check_both_origins(&archive, &build_archive(path, &damaged_xml));
+        check_both_origins(&archive, &damage_bytes(&archive, script));
+    }
+}
+
+/// Stores versions of a compressed worksheet. Each 4 bytes of `input` are a compression level, a cell,
+/// its new shared string, which renumbers the later ones, and the choice of a malformed prefix for each index.
+pub fn fuzz_workbook_edits(input: &[u8]) {
+    let mut indexes = Vec::from_iter((0..600).map(|cell| cell % (cell % 3 * 400 + 7)));
+    let build_version = |&[level, cell, new_index, prefix]: &[u8; 4]| {
+        (indexes.iter_mut()).for_each(|index| *index += u32::from(*index >= u32::from(new_index)));
+        indexes.insert(cell.into(), new_index.into());
+        let level = flate2::Compression::new(u32::from(level % 10));
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), level);
+        let prefix = ["0", "+", "-", "x"]
+            .get(usize::from(!prefix))
+            .unwrap_or(&"");
+        let cells = (indexes.iter()).map(|index| format!(r#"<c t="s"><v>{prefix}{index}</v></c>"#));
+        encoder
+            .write_all(String::from_iter(cells).as_bytes())
+            .unwrap();
+        encoder.finish().unwrap()
+    };
+    gannet_content::fuzzing::check_versions(input.as_chunks().0.iter().take(70).map(build_version));
 }
 
 pub fn fuzz_saved_text(input: &[u8]) {
@@ -67,6 +142,22 @@ impl SaveEvidence for Versions<'_> {
     fn is_update_unread(&self) -> bool {
         false
     }
+}
+
+fn build_archive(path: &str, content: &[u8]) -> Vec<u8> {
+    let mut archive = rawzip::ZipArchiveWriter::new(Vec::new());
+    let (mut entry, config) = archive.new_file(path).start().unwrap();
+    let mut writer = config.wrap(&mut entry);
+    writer.write_all(content).unwrap();
+    let (_, descriptor) = writer.finish().unwrap();
+    entry.finish(descriptor).unwrap();
+    archive.finish().unwrap()
+}
+
+/// Saves `damaged` over `original`, and over itself with `original` as the older base.
+fn check_both_origins(original: &[u8], damaged: &[u8]) {
+    check_origin(&Versions([damaged, original, damaged]));
+    check_origin(&Versions([damaged, damaged, original]));
 }
 
 fn check_origin(versions: &Versions) {

@@ -10,7 +10,7 @@ use gannet_model::BlockContent;
 
 use super::{
     BlockSink, ContentWriter, MemoryBlocks, PreviousVersion,
-    block::seal,
+    block::{TEXT_DELTA_ENCODING, seal},
     compute_digest,
     delta::deflate::{
         text::{decode_text, encode_text},
@@ -52,15 +52,25 @@ pub fn fuzz_tokens(input: &[u8]) {
     }
     let _ = restore_file(input, 1 << 16);
     let _ = encode_text(input, 1 << 16);
-    let _ = decode_text(input, 1 << 16);
+    // A text form needs a shared string, whose prefix the fuzzer does not guess.
+    if let Some(tokens) = decode_text(&[input, br#"t="s"><v>+1<"#].concat(), 1 << 16) {
+        let _ = encode_text(&tokens, 1 << 16);
+    }
 }
 
 /// Applies the edits that `input` describes to one file, and checks that each version reads back.
 pub fn fuzz_edits(input: &[u8]) {
-    let blocks = MemoryBlocks::default();
-    let mut reader = Reader::new(input.to_vec());
-    let (mut bytes, mut previous) = (Vec::new(), PreviousVersion::default());
-    while apply_edit(&mut reader, &mut bytes).is_ok() && bytes.len() as u64 <= MAX_SIZE {
+    let (mut reader, mut bytes) = (Reader::new(input.to_vec()), Vec::new());
+    check_versions(std::iter::from_fn(|| {
+        apply_edit(&mut reader, &mut bytes).ok()?;
+        (bytes.len() as u64 <= MAX_SIZE).then(|| bytes.clone())
+    }));
+}
+
+/// Stores each of `versions` against the one before it, and checks that it reads back.
+pub fn check_versions(versions: impl Iterator<Item = Vec<u8>>) {
+    let (blocks, mut previous) = (MemoryBlocks::default(), PreviousVersion::default());
+    for bytes in versions {
         let (content, size) = ContentWriter::new(&blocks, &[0; 32])
             .write_blocks(&mut &bytes[..], &previous)
             .expect("memory does not fail");
@@ -104,7 +114,7 @@ fn build_block(
     };
     let is_delta = level >= 4;
     let (encoding, size) = (
-        reader.read_u8()? % 3,
+        reader.read_u8()? % (TEXT_DELTA_ENCODING + 1),
         reader.read_bounded("size", MAX_SIZE)?,
     );
     let (mut header, mut body, mut links) = (Vec::new(), Vec::new(), Vec::new());

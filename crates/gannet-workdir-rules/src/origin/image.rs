@@ -4,8 +4,8 @@ use std::io::Cursor;
 
 use zune_jpeg::JpegDecoder;
 
-/// The largest decoded image, which is 67 megapixels with an alpha channel.
-const MAX_DECODED_BYTES: usize = 256 << 20;
+/// The largest decoded image, which is 67 megapixels with an alpha channel. The fuzzer has a lower allocation limit.
+const MAX_DECODED_BYTES: usize = if cfg!(fuzzing) { 1 << 20 } else { 256 << 20 };
 /// The width and height of a tile, in pixels. JPEG keeps the mean of such a block best.
 const TILE_SIDE: usize = 8;
 /// The largest difference in a tile's mean, out of 255, that encoding it again explains.

@@ -55,10 +55,48 @@ impl BlockStore {
         state: &RepositoryState,
         releases: &[ActiveRelease],
     ) -> Result<ReleasedRoots, StoreError> {
-        ReleaseCoverage::read(history, state, releases)?
+        let repository = state.get_repository();
+        let mut roots = ReleaseCoverage::read(history, state, releases)?
             .find_released_roots(ReplicaKind::Relay, |root| {
-                self.read_chain(&state.get_repository(), root)
-            })
+                self.read_chain(&repository, root)
+            })?;
+        self.add_unreferenced_deltas(history, &repository, &mut roots)?;
+        Ok(roots)
+    }
+
+    /// Adds to `roots` each delta that no operation names, as an interrupted commit leaves it, and whose base
+    /// an approved purge erases. No commit may be running.
+    pub fn add_unreferenced_deltas(
+        &self,
+        history: &dyn History,
+        repository: &RepositoryId,
+        roots: &mut ReleasedRoots,
+    ) -> Result<(), StoreError> {
+        let erased = ReleasedRoot {
+            is_approved: true,
+            is_purged: true,
+        };
+        if !roots.values().any(|state| *state == erased) {
+            return Ok(());
+        }
+        // By root, whether it is erased already, so that its chain cannot be read.
+        let mut candidates = HashMap::new();
+        self.for_each_root(repository, |root| Ok(_ = candidates.insert(root.id, false)))?;
+        let withdrawn = self.read_repository(repository, list_withdrawn_roots)?;
+        candidates.extend((withdrawn.into_iter()).map(|(root, state)| (root, state == erased)));
+        (history.get_state_or_empty(repository)?).for_each_reference(
+            history,
+            0,
+            |_, _, root| _ = candidates.remove(root),
+        )?;
+        for (root, is_erased) in candidates {
+            if is_erased
+                || self.read_chain(repository, &root)?.find_purged_base(roots) == Some(erased)
+            {
+                roots.insert(root, erased);
+            }
+        }
+        Ok(())
     }
 
     /// Follows the delta bases of `root`, as far as they are held.

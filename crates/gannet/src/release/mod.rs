@@ -206,6 +206,8 @@ impl ReleaseManager<'_> {
         for entry in self.repository.get_tree()?.iter_block_files()? {
             visible_roots.extend(entry?.content.get_root());
         }
+        let store = self.repository.get_device().get_block_store()?;
+        store.add_unreferenced_deltas(history, &state.get_repository(), &mut review.plan.roots)?;
         let (protected_roots, is_partial) =
             review
                 .plan
@@ -217,8 +219,7 @@ impl ReleaseManager<'_> {
             roots: std::mem::take(&mut review.plan.roots),
             protected_roots,
         };
-        let freed_bytes =
-            (self.repository.get_device().get_block_store()?).apply_releases(&plan, &|| true)?;
+        let freed_bytes = store.apply_releases(&plan, &|| true)?;
         drop(writer);
         review.finish()?;
         Ok(freed_bytes)

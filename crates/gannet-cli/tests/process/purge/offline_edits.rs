@@ -440,3 +440,38 @@ fn concurrent_rename_is_reported_until_its_path_is_purged() {
     sync_all(&[&team.author, &team.admin]);
     assert_safe(&team.admin);
 }
+
+#[test]
+fn delta_of_an_interrupted_commit_keeps_no_purged_content() {
+    let team = Team::new(300_000, &[]);
+    {
+        // A commit that is killed before its operation is written leaves the same state.
+        let device = gannet::Device::open(&team.author.home).unwrap();
+        let repository = device.list_repositories().unwrap().remove(0);
+        let base = repository
+            .get_tree()
+            .unwrap()
+            .list_files(None)
+            .unwrap()
+            .remove(0);
+        let epoch_key = repository.lock().unwrap().get_epoch_key().unwrap();
+        let importer = gannet::content::Importer::new(&repository, &epoch_key).unwrap();
+        let previous = Some((&base.content, base.size));
+        (importer.import_version(&mut &team.edit_content(100)[..], previous)).unwrap();
+        importer.flush().unwrap();
+    }
+    assert_ne!(team.author.get_status()["blocks_not_held"], 0);
+    team.author.run_ok(&["sync"]);
+    team.purge_file();
+    sync_all(&[&team.author, &team.other]);
+    team.assert_erased(&[&team.author, &team.admin, &team.other]);
+    wait_until_erased(&team.relay, &team.samples);
+
+    // The next purge must not turn the erased delta into a lost root.
+    team.admin.write_file("data.bin", generate_bytes(2, 10_000));
+    team.admin.commit();
+    team.purge_file();
+    team.author.run_ok(&["sync"]);
+    team.author.run_ok(&["verify"]);
+    assert_eq!(team.author.get_status()["verdict"], "safe");
+}

@@ -130,3 +130,8 @@ fn a_seed_reproduces_its_run() {
         }
     }
 }
+
+#[test]
+fn purge_completes_after_retention_has_erased_the_copy_of_a_delta() {
+    gannet_sim::run_theft_seed(131_006_289, false).unwrap();
+}

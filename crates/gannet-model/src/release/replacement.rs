@@ -231,6 +231,8 @@ impl<S: ContentSource> Planner<'_, S> {
         let is_approved = self.coverage.get_reference_state(&reference).is_approved;
         // An author does not wait for the approval, because relays decline its delta after their grace period.
         let is_due = base.is_approved || (is_own && !is_purged);
+        // Retention can erase a copy before this device has fetched it.
+        let is_erased = |copy: &&FileVersion| copy.is_erased(&self.roots);
         Ok(if !is_due {
             Action::Keep
         } else if is_approved || has_own_copy || !self.source.is_readable(version)? {
@@ -242,6 +244,8 @@ impl<S: ContentSource> Planner<'_, S> {
             Action::CopyFrom(version)
         } else if self.find_readable(&copies)?.is_some() {
             Action::Discard
+        } else if copies.iter().all(is_erased) {
+            Action::CopyFrom(version)
         } else {
             Action::FetchCopies
         })

@@ -203,3 +203,51 @@ The changed tests and the simulation's excuses since 69e02b2 were reviewed. Ever
 - The idle tests drop TCP while the daemon connects, so they no longer measure a daemon that TCP won.
 - The planted fault "update an open database through a resolution" is caught by a unit test, and no longer by the simulation.
 - `numbers_that_equal_a_renumbered_key_by_chance_are_merged` lost its cases `chicks`, `plot_id` and `nest_id`, since such columns of the renumbered table are now asked about. Only `chicks` has a test of that question.
+
+## Review of the changes since f79097c
+
+The reviewer wrote none of that range. The two fixes below are the reviewer's, and nobody else has checked them. The machine was heavily loaded.
+Site runs had `--purge --compact --mirror --rounds 6 --faults 8`.
+
+| Run | Commit | Size | Violations |
+|---|---|---|---|
+| `gannet-check run --kills 1500 --seed 1310000`, and `--scenario field --seed 1320000` | 9c2136c | 1,803 and 1,745 kills | 0 |
+| The site, seeds 13301 to 13306: one with f79097c as `--old-relay`, one with it as `--old-devices 2`, two with `--purge-shared` | 9c2136c | 5,252 writes, 335 kills | 1, seed 13306 |
+| `gannet-sim --seed 131000000 --count 20000`, also with `--custody` | 9c2136c | 20,000 seeds each | 0 |
+| The same with `--directories`, continued after the violation | 9c2136c | 20,000 seeds | 1, open |
+| The same with `--theft`, which stopped at the violation | 9c2136c | 6,290 seeds | 1 |
+| `mutations`, in two processes from both ends of the list | 9c2136c | 45 planted faults | All caught |
+| Homes and a relay of f79097c, upgraded during a purge; a text delta for a device of f79097c | 9c2136c | One temporary script | 0 |
+| `gannet-check run --kills 400 --seed 1330000`, and `--scenario field --seed 1340000`; site seeds 13306 and 13307 with `--purge-shared` | d56b528 with the first fix | 628, 607 and 102 kills | 0 |
+| `gannet-sim --theft`, from seeds 0 and 131006289 | 9c2136c with the second fix | 500 and 4,001 seeds | 0 |
+| `gannet-check run --kills 600 --seed 1350000`, and `--scenario field --seed 1360000`; site seeds 13308 and, with `--purge-shared`, 13309 | 308c63e | 757, 828 and 116 kills | 0 |
+| `fuzz/run 60` | 9c2136c, 308c63e | 36 targets; 25.5 million inputs in the second run | 0 |
+
+Power loss and Wine were not run.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A complete delta that no operation names kept its purged base stored, and the purge counted as complete. After a wipe the relay refused it, so it stayed "not held". The inferred origin is a commit that was killed between its blocks and its operation. | Site seed 13306 | Devices and relays erase it with its base. `delta_of_an_interrupted_commit_keeps_no_purged_content` fails with the earlier binary. A purge that was applied earlier is completed at the next release. |
+| A device waited for another writer's copy of a delta after retention had erased that copy, so the purge stayed incomplete. | `--theft --seed 131006289`, now a test | A writer copies the delta again. A reader still waits and reports it. |
+
+**`--directories --seed 131008988` still fails.** A stale save equalled a conflict copy byte for byte, and its user deleted that copy before the commit.
+Renaming the copy over the file gives the same files, and is a documented resolution, so the commit superseded the update, which stays in the history.
+The manual now states this case. The check was not given an exemption, since that needs its own review.
+
+### Changed tests
+
+| Change | As strict as before |
+|---|---|
+| Three summary seeds became `summary_does_not_keep_the_cursor_of_a_relay_that_was_refilled_in_another_order` | Yes. It fails when the cursor is left out of the hash. |
+| Two planted theft faults expect the messages of new checks | Yes. Without the new checks, the old ones catch them at seeds 2 and 92. |
+| `check_last_copies` accepts any root with equal content | Yes. Only the new replacements make such roots, and each erasure now has its own check. |
+| `admin_replaces_the_deltas_…` expects no approval, and the carrier in `relay_declines_…` is a reader | The rule changed. Both assert more, and a planted fault covers an unverified copy. |
+| `join_by_generated_keys_is_kept_or_refused` | Its former independent layers are now refused, and another pair must merge. |
+| `valid_address_token_lets_the_server_send_30_kb_…` writes in a task | The assertions on the received bytes are unchanged. It no longer requires that the server buffers 30 kB at once. |
+| `open_writer_is_detected` opens the file as SQLite does | On Linux. On Windows it no longer covers a writer that shares deletion. This was not restored. |
+| The others | Renames, reordered or added assertions, and changes of the API |
+
+Four fuzz targets are new: `saved_image`, `saved_document`, `content_workbook` and `merge_other_files`. `content` now includes encoding 3, and `content_tokens` supplies a shared string.
+
+Reading found no fault in staging from the replaced file, the exchange on Windows, `ShortOffer`, the registry's cache, the text form, the order of lanes or `Truncate`.
+One assumption is new: the last check before a database's patch reuses segment hashes while the file's metadata is unchanged, where it used to hash every page.

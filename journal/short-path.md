@@ -173,3 +173,19 @@ would be unsafe, since the relay need not record its bases as roots. One Iridium
 | A further version with the same content, committed before the push | No new format, but a neighbour's edit of the real version would conflict with it. |
 
 The `pushed` stage of `many-saves.toml`, which [streams](streams-and-updates.md) had moved from 25.5 to 39.2 s, is 23.1 s at 2f93c45.
+
+## Stages at 308c63e
+
+Median ms of the nine runs in `docs/performance.md`.
+
+| Group | Link detected | First answer | Pushed | Operations stored | Synced | Checkout done |
+|---|---|---|---|---|---|---|
+| `office` | 31 | 67 | 82 | 75 | 85 | 121 |
+| `airport_wifi` | 151 | 329 | 803 | 828 | 844 | 861 |
+| `campus_proxy` | 63 | 275 | 347 | 342 | 355 | 387 |
+| `starlink_camp` | 58 | 121 | 204 | 210 | 221 | 289 |
+| `vsat_ship` | 694 | 1,672 | 2,629 | 2,596 | 2,810 | 1,233 |
+| `iridium_hut` | 802 | 1,653 | 2,555 | 2,528 | 2,569 | 2,934 |
+| `narrowband_hut` | 1,580 | 4,406 | 15,004 | 18,096 | 15,779 | 7,146 |
+
+The same measurement found the storm's fast links and `returning_fast` slower than in 0.1.0. Neither was profiled.

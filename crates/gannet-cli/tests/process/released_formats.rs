@@ -4,12 +4,13 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Device, Environment, Relay, assert_converged, read_files, sync_all};
+use crate::harness::{
+    Device, Environment, Relay, assert_converged, read_files, sync_all, wait_until,
+};
 
-const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
-/// Extracts the fixture of `release` and starts its relay.
-fn extract_fixture(environment: &Environment, release: &str) -> Relay {
+fn extract_fixture(environment: &Environment, release: &str) {
     let archive_path = format!(
         "{}/tests/releases/{release}.tar.gz",
         env!("CARGO_MANIFEST_DIR")
@@ -18,7 +19,6 @@ fn extract_fixture(environment: &Environment, release: &str) -> Relay {
     tar::Archive::new(decoder)
         .unpack(environment.get_path(""))
         .unwrap();
-    environment.start_relay("relay")
 }
 
 /// Returns the fixture's device `name`, with its home pointed at its new path and at `relay`.
@@ -51,7 +51,8 @@ fn test_each_release(test: impl Fn(&Environment, &Relay, [Device; 4])) {
     for release in RELEASES {
         eprintln!("release {release}");
         let environment = Environment::new();
-        let relay = extract_fixture(&environment, release);
+        extract_fixture(&environment, release);
+        let relay = environment.start_relay("relay");
         let names = ["alice", "bob", "carol", "dave"];
         test(
             &environment,
@@ -83,9 +84,9 @@ fn collect_records(device: &Device) -> BTreeSet<String> {
             Some("csv") => {
                 records.extend(String::from_utf8(content).unwrap().lines().map(Into::into))
             }
-            Some("sqlite") => {
+            Some("sqlite" | "gpkg") => {
                 let database = rusqlite::Connection::open(device.directory.join(path)).unwrap();
-                let query = "SELECT id || ' ' || observer || ' ' || count FROM counts";
+                let query = "SELECT rowid || ' ' || observer || ' ' || count FROM counts";
                 let mut statement = database.prepare(query).unwrap();
                 let rows = statement.query_map([], |row| row.get::<_, String>(0));
                 records.extend(rows.unwrap().map(Result::unwrap));
@@ -157,7 +158,14 @@ fn released_bundle_applies() {
             .run_ok(&[&select[..], &["export-history"]].concat())
             .stdout;
         assert!(history == bob.export_history());
-        for (path, expected) in bob.read_files() {
+        // From 0.3.0 on, an author has its own version of a conflict under the plain name.
+        let is_in_conflict = |path: &str| path.starts_with("notes.");
+        let mut files = read_files(&environment.get_path("expected/files"));
+        files.retain(|path, _| is_in_conflict(path));
+        assert_eq!(files.len(), 2);
+        let authored = bob.read_files().into_iter();
+        files.extend(authored.filter(|(path, _)| !is_in_conflict(path)));
+        for (path, expected) in files {
             let actual = dave.run_ok(&[&select[..], &["cat", &path]].concat()).stdout;
             assert!(actual == expected, "{path}");
         }
@@ -188,8 +196,14 @@ fn opened_stores_and_new_bundles_state_a_later_version() {
 
 #[test]
 fn released_organization_syncs_with_its_conflicts_invitation_and_courier() {
+    RELEASES[1..].iter().copied().for_each(test_organization);
+}
+
+fn test_organization(release: &str) {
+    eprintln!("release {release}");
     let environment = Environment::new();
-    let relay = extract_fixture(&environment, "0.2.0");
+    extract_fixture(&environment, release);
+    let relay = environment.start_relay("relay");
     let [office, erin, frank, porter, mut grace] = ["office", "erin", "frank", "porter", "grace"]
         .map(|name| relocate_device(&environment, &relay, name));
     for device in [&erin, &frank] {
@@ -236,4 +250,73 @@ fn released_organization_syncs_with_its_conflicts_invitation_and_courier() {
     office.run_ok(&["sync", "--all"]);
     frank.run(&["sync"]).assert_status(1);
     erin.run_ok(&["sync"]);
+}
+
+/// Extracts the repository `season` of 0.3.0, and starts its restored relay with `arguments`.
+fn open_season(environment: &Environment, arguments: &[&str]) -> (Relay, [Device; 3]) {
+    extract_fixture(environment, "0.3.0");
+    let relay = environment.start_relay_with("restored-relay", arguments);
+    let devices = ["heidi", "ivan", "judy"].map(|name| relocate_device(environment, &relay, name));
+    (relay, devices)
+}
+
+/// Asserts that a clone of `season` from `relay` has the files that the release had, merged ones included.
+fn assert_season_clones_whole(environment: &Environment, relay: &Relay, device: &Device) {
+    let url = replace_address(&read_expected(environment, "season_url"), relay);
+    device.run_ok(&["clone", &url, "."]);
+    assert!(device.read_files() == read_files(&environment.get_path("expected/season")));
+}
+
+#[test]
+fn released_views_lineages_and_purges_open_whole_and_sync() {
+    let environment = Environment::new();
+    let (relay, [heidi, ivan, judy]) = open_season(&environment, &[]);
+    for device in [&heidi, &ivan] {
+        assert_opens_whole(&environment, device);
+        assert_eq!(device.run_json(&["commit"])["operation_ids"], json!([]));
+        assert_eq!(device.get_status()["conflicts"], json!([]));
+    }
+    assert_season_clones_whole(&environment, &relay, &judy);
+    let count_releases = || {
+        ivan.run_json(&["release", "list"])["releases"]
+            .as_array()
+            .unwrap()
+            .len()
+    };
+    assert_eq!(count_releases(), 2);
+    ivan.run_ok(&["release", "approve", "--all"]);
+
+    // The new rows are edits of a merged view and of a version with a lineage.
+    let mut expected_records = collect_records(&judy);
+    assert_eq!(expected_records.len(), (1 + 20 + 2 * 2) + 4);
+    for (device, id) in [(&heidi, 2), (&ivan, 3)] {
+        let row = format!("after-{},1,shag", device.name);
+        let text = device.read_text("counts.csv").unwrap();
+        device.write_file("counts.csv", format!("{text}{row}\n"));
+        expected_records.insert(row);
+
+        let statement = format!("DELETE FROM counts WHERE fid = {id}");
+        let database = rusqlite::Connection::open(device.directory.join("nests.gpkg")).unwrap();
+        assert_eq!(database.execute(&statement, []).unwrap(), 1);
+        expected_records.retain(|record| !record.starts_with(&format!("{id} ")));
+    }
+    sync_all(&[&heidi, &ivan, &judy]);
+    assert_converged(&[&heidi, &ivan, &judy]);
+    assert_eq!(collect_records(&judy), expected_records);
+    assert_eq!(count_releases(), 0);
+}
+
+#[test]
+#[ignore = "operator-1"]
+fn released_restored_relay_keeps_current_files_when_it_applies_a_release() {
+    let environment = Environment::new();
+    let (mut relay, [.., judy]) = open_season(&environment, &[]);
+    relay.enable_metrics();
+    let initial_bytes = relay.read_metric("block_bytes");
+    relay.arguments.push("--release-grace=1s".into());
+    relay.restart();
+    wait_until("the relay has erased pending.dat", || {
+        relay.read_metric("block_bytes") + 40_000 <= initial_bytes
+    });
+    assert_season_clones_whole(&environment, &relay, &judy);
 }

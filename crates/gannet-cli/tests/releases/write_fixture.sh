@@ -12,6 +12,11 @@
 #   frank   a writer with conflicts against erin, and a delta that only the courier has carried
 #   porter  the courier
 #   grace   has an open invitation, in `expected/invitation`, with the longest lifetime: ten years
+# From 0.3.0 on, it also holds the repository `season` on `restored-relay`, which was restored from a backup with `--repair`.
+# One purge is applied everywhere. A second purge, and a retention release of the delta bases of survey.dat, are pending.
+#   heidi   the creator; has a merged view of counts.csv, and a workbook delta
+#   ivan    a reader that became a writer; has edited the merged nests.gpkg, which records a lineage
+#   judy    a reader that has not cloned
 # `expected/` has what the release itself reads from them, and the files after it syncs them.
 set -euo pipefail
 gannet=$(realpath "$1") output=$(realpath "$2") root=$(mktemp -d)
@@ -22,9 +27,10 @@ run_gannet() {
     mkdir -p "$1/files"
     (cd "$1/files" && "$gannet" --quiet --home ../home "${@:2}")
 }
+# Takes PORT [DATA_DIRECTORY [OPTION]...].
 start_relay() {
     rm -f relay.url
-    "$gannet" relay --data relay --listen "127.0.0.1:$1" >relay.url 2>/dev/null &
+    "$gannet" relay --data "${2:-relay}" --listen "127.0.0.1:$1" "${@:3}" >relay.url 2>/dev/null &
     relay_pid=$!
     until [ -s relay.url ]; do sleep 0.05; done
 }
@@ -78,6 +84,63 @@ write_organization() {
     devices+=(office erin frank porter organization)
 }
 
+# Appends a feature with the observer NAME to that device's nests.gpkg.
+add_nest() {
+    printf 'observer,count,WKT\n%s,%s,POINT (-5 55)\n' "$1" "$2" >nest.csv
+    ogr2ogr -append -nln counts -a_srs EPSG:4326 -oo AUTODETECT_TYPE=YES -oo KEEP_GEOM_COLUMNS=NO "$1/files/nests.gpkg" nest.csv
+}
+write_workbook() {
+    python3 -c 'import sys, openpyxl
+workbook = openpyxl.Workbook()
+for index in range(int(sys.argv[1])):
+    workbook.active.append([index, index * index % 9973])
+workbook.save("heidi/files/budget.xlsx")' "$1"
+}
+
+write_season() {
+    start_relay 0 restored-relay
+    local url name
+    url=$(run_gannet heidi init --json --name season --member-name heidi --relay "$(cat relay.url)" \
+        --recovery-key "$(run_gannet recovery id)" | jq -r .url)
+    for name in ivan judy; do run_gannet heidi member add "$(run_gannet $name id)" --name $name --role reader; done
+    { echo label,number,species && print_rows first 20; } >heidi/files/counts.csv
+    add_nest heidi 101
+    write_workbook 2000
+    for name in purged pending survey; do head -c 40000 /dev/urandom >heidi/files/$name.dat; done
+    sync_all heidi
+    run_gannet ivan clone "$url" .
+    run_gannet heidi member role ivan writer
+    run_gannet heidi purge purged.dat --recovery-home "$root/recovery/home"
+    write_workbook 2005
+    for _ in 1 2 3; do
+        head -c 500 /dev/urandom >>heidi/files/survey.dat
+        sync_all heidi ivan
+    done
+    run_gannet heidi purge pending.dat
+    run_gannet heidi retention set --versions 1
+    run_gannet heidi retention off
+    sync_all heidi ivan
+
+    for name in heidi ivan; do
+        print_rows "only-$name" 2 >>$name/files/counts.csv
+        add_nest $name 102
+    done
+    sync_all heidi ivan heidi
+    add_nest ivan 103
+    sync_all ivan heidi
+
+    rsync -a --sparse --modify-window=-1 --exclude '*.sqlite*' restored-relay/ relay-backup/
+    stop_relay
+    rm -r restored-relay && mv relay-backup restored-relay
+    start_relay 0 restored-relay --repair
+    stop_relay
+    echo "$url" >expected/season_url
+    for name in heidi ivan; do run_gannet $name export-history >expected/$name.history; done
+    cp -a heidi/files expected/season && rm -r expected/season/.gannet
+    devices+=(heidi ivan judy restored-relay restored-relay.identity)
+}
+
+has_purge=$("$gannet" --help | grep purge || true)
 has_organizations=$("$gannet" --help | grep organization || true)
 start_relay 0
 port=$(sed 's/.*:\([0-9]*\)?.*/\1/' relay.url)
@@ -131,14 +194,17 @@ mkdir expected
 devices=(alice bob carol)
 if [ -n "$has_organizations" ]; then write_organization; fi
 stop_relay
+if [ -n "$has_purge" ]; then write_season; fi
 echo "$url" >expected/url
 for name in alice bob carol; do run_gannet $name export-history >expected/$name.history; done
-archive() { tar --format=pax --owner=0 --group=0 --exclude='*-shm' --file fixture.tar "$@"; }
+# The spare files only occupy space.
+archive() { tar --format=pax --owner=0 --group=0 --exclude='*-shm' --exclude='spare-for-*' --file fixture.tar "$@"; }
 archive --create "${devices[@]}" dave recovery relay relay.identity survey.bundle
 
 start_relay "$port"
 for name in alice bob; do run_gannet $name sync; done
+run_gannet dave clone "$url" .
 stop_relay
-cp -a bob/files expected/files && rm -r expected/files/.gannet
+cp -a dave/files expected/files && rm -r expected/files/.gannet
 archive --append expected
 gzip -9 <fixture.tar >"$output"

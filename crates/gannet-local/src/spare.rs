@@ -1,7 +1,7 @@
 //! Files that only occupy space, and are deleted when other programs have filled the disk. Opening a
 //! store and recording an eviction both write before anything is freed.
 
-use std::{fs, path::Path};
+use std::{fs, io::Write, path::Path};
 
 use gannet_model::STATE_DIRECTORY_NAME;
 use gannet_store::filesystem::DiskSpace;
@@ -36,11 +36,15 @@ impl Spare {
     fn create_if_absent(&self, directory: &Path) {
         let path = directory.join(self.name);
         let has_room = |space: DiskSpace| space.free_bytes > 2 * EVICTION_SPARE.size as u64;
-        if !path.exists() && DiskSpace::measure(directory).is_ok_and(has_room) {
+        // Power loss can leave the name without the content.
+        let is_complete = fs::metadata(&path).is_ok_and(|file| file.len() == self.size as u64);
+        if !is_complete && DiskSpace::measure(directory).is_ok_and(has_room) {
             // A file system may compress zeros.
             let mut bytes = vec![0; self.size];
             blake3::Hasher::new().finalize_xof().fill(&mut bytes);
-            if fs::write(&path, bytes).is_err() {
+            let written = fs::File::create(&path)
+                .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()));
+            if written.is_err() {
                 let _ = fs::remove_file(path);
             }
         }

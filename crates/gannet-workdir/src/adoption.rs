@@ -11,9 +11,11 @@ use rayon::prelude::*;
 use super::{
     Locked, Scope, Workdir,
     database::Header,
+    durability::issue_stat,
+    examine::compute_prefix_digest,
     filesystem::{Directory, DirectoryCache, FileStat, Node},
     ignore::{IgnoreRules, is_version_control_path},
-    record::{Fingerprint, Record},
+    record::Record,
     scan::Candidate,
     state::{StateUpdate, Variable},
 };
@@ -132,35 +134,15 @@ impl Workdir {
     /// Bases each untracked file on the current or earlier version of its path that it equals, and
     /// rebuilds the blocks of the current ones. An outdated copy is then updated, and is no conflict.
     pub fn adopt_files(&self) -> Result<()> {
-        let locked = self.lock()?;
-        let mut candidates = self.scan(&Scope::all(), &Default::default())?.candidates;
-        candidates.retain(|candidate| candidate.record.is_none());
-        let clock_ns = locked.read_clock_ns()?;
-        let files = (candidates.par_iter()).map_init(
-            || DirectoryCache::new(&self.root),
-            |directories, candidate| {
-                Some((
-                    candidate.path.clone(),
-                    self.hash_file(directories, candidate)?,
-                ))
-            },
-        );
-        let mut files: HashMap<_, _> = get_thread_pool().install(|| files.flatten().collect());
-        let mut update = StateUpdate::default();
-        let mut adopt = |entry: FileEntry| {
-            if (files.get(&entry.path))
-                .is_some_and(|(digest, ..)| digest == entry.content.get_digest())
-                && let Some((_, stat, header)) = files.remove(&entry.path)
-            {
-                let mut record = Record::new(&entry, stat.to_cached(clock_ns));
-                record.database = header.map(|header| header.get_volatile_fields());
-                update.records.push((entry.path, Some(record)));
-            }
-            files.is_empty()
-        };
+        self.lock()?.adopt_files()
+    }
+
+    /// Calls `visit` with each current file, and then with each version in the history unless its last
+    /// result was `true`.
+    fn visit_versions(&self, mut visit: impl FnMut(FileEntry) -> bool) -> Result<()> {
         let mut is_done = false;
         for entry in self.repository.get_tree()?.iter_files(None)? {
-            is_done = adopt(entry?);
+            is_done = visit(entry?);
         }
         if !is_done {
             self.repository
@@ -170,19 +152,12 @@ impl Workdir {
                     {
                         let entries = (payload.changes.iter())
                             .filter_map(|change| FileEntry::from_change(&operation, change));
-                        entries.for_each(|entry| _ = adopt(entry));
+                        entries.for_each(|entry| _ = visit(entry));
                     }
                     Ok(())
                 })?;
         }
-        update.variables.extend([
-            (Variable::CheckoutCursor, None),
-            (Variable::RecordCursor, None),
-        ]);
-        self.state.apply(&update)?;
-        let paths = update.records.into_iter().map(|(path, _)| path);
-        locked.store_adopted_content(&Vec::from_iter(paths))?;
-        self.request_outdated_roots()
+        Ok(())
     }
 
     /// Returns `None` if the file cannot be read or changes. The next commit then examines it.
@@ -190,16 +165,96 @@ impl Workdir {
         &self,
         directories: &mut DirectoryCache,
         candidate: &Candidate,
+        clock_ns: i64,
     ) -> Option<(Digest, FileStat, Option<Header>)> {
         let (directory, _) = directories.open_parent(&candidate.path).ok()?;
         let file = self.open_guarded(directory, &candidate.path).ok()?;
+        let stat = issue_stat(&file, candidate.stat, clock_ns).ok()?;
         let header = Header::read(&file).ok()?;
-        let digest = Fingerprint::compute(&file, &candidate.stat).ok()?.digest;
-        (FileStat::read(&file).ok()? == candidate.stat).then_some((digest, candidate.stat, header))
+        let digest = compute_prefix_digest(&file, stat.size).ok()?;
+        (FileStat::read(&file).ok()? == candidate.stat).then_some((digest, stat, header))
     }
 }
 
 impl Locked<'_> {
+    /// Completes records that are new, lost or from release 0.3.0, so that no command takes their absence
+    /// for an edit. After a crash, the next call repeats it.
+    pub(super) fn initialize_records(&self) -> Result<()> {
+        let (workdir, state) = (self.workdir, &self.workdir.state);
+        if state.get_variable(Variable::IsInitialized)?.is_some() {
+            return Ok(());
+        }
+        if state.has_tracked_files()? {
+            // That release trusted the metadata of files that had a writer, or were not on disk.
+            let mut update = workdir.invalidate_all_stats()?;
+            (update.variables).push((Variable::IsInitialized, Some(Vec::new())));
+            state.apply(&update)?;
+        } else if workdir.repository.get_state()?.get_position() > 0 {
+            self.adopt_files()?;
+        }
+        Ok(())
+    }
+
+    fn adopt_files(&self) -> Result<()> {
+        let workdir = self.workdir;
+        let mut candidates = match workdir.repository.get_state()?.get_position() {
+            0 => return Ok(()),
+            _ => workdir.scan(&Scope::all(), &Default::default())?.candidates,
+        };
+        candidates.retain(|candidate| candidate.record.is_none());
+        if candidates.is_empty() {
+            return Ok((workdir.state).set_variable(Variable::IsInitialized, Some(Vec::new()))?);
+        }
+        let clock_ns = self.read_clock_ns()?;
+        // Only a file with the size of some version of its path is worth hashing.
+        let mut sizes: HashMap<_, _> = (candidates.iter())
+            .map(|candidate| (&candidate.path, candidate.stat.size))
+            .collect();
+        workdir.visit_versions(|entry| {
+            if sizes.get(&entry.path) == Some(&entry.size) {
+                sizes.remove(&entry.path);
+            }
+            sizes.is_empty()
+        })?;
+        let candidates: Vec<_> = (candidates.iter())
+            .filter(|candidate| !sizes.contains_key(&candidate.path))
+            .collect();
+        let files = (candidates.par_iter()).map_init(
+            || DirectoryCache::new(&workdir.root),
+            |directories, candidate| {
+                Some((
+                    candidate.path.clone(),
+                    workdir.hash_file(directories, candidate, clock_ns)?,
+                ))
+            },
+        );
+        let mut files: HashMap<_, _> = get_thread_pool().install(|| files.flatten().collect());
+        let mut update = StateUpdate::default();
+        workdir.visit_versions(|entry| {
+            if (files.get(&entry.path))
+                .is_some_and(|(digest, ..)| digest == entry.content.get_digest())
+                && let Some((_, stat, header)) = files.remove(&entry.path)
+            {
+                let mut record = Record::new(&entry, stat);
+                record.database = header.map(|header| header.get_volatile_fields());
+                update.records.push((entry.path, Some(record)));
+            }
+            files.is_empty()
+        })?;
+        update.variables.extend([
+            (Variable::CheckoutCursor, None),
+            (Variable::RecordCursor, None),
+            (Variable::IsInitialized, Some(Vec::new())),
+        ]);
+        // Without a record, an outdated file would be committed. So a failure repeats the whole adoption.
+        workdir.require_durable_files(&Vec::from_iter(update.list_present_paths()))?;
+        workdir.state.apply(&update)?;
+        workdir.state.sync()?;
+        let paths = update.records.into_iter().map(|(path, _)| path);
+        self.store_adopted_content(&Vec::from_iter(paths))?;
+        workdir.request_outdated_roots()
+    }
+
     /// Stores the blocks of the adopted files at `paths`, so that no sync fetches them.
     pub(super) fn store_adopted_content(&self, paths: &[TreePath]) -> Result<()> {
         let (workdir, repository) = (self.workdir, &self.workdir.repository);

@@ -19,7 +19,8 @@ use rayon::prelude::*;
 
 use super::{
     Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
-    commit_recovery::{WrittenFile, encode_journal, sync_working_files},
+    commit_recovery::{WrittenFile, encode_journal},
+    durability::SyncFailures,
     examine::{Alternatives, ExaminationResult, Examiner},
     file_sets::{reconcile_results, sort_keeping_sets},
     filesystem::DirectoryCache,
@@ -411,14 +412,16 @@ impl Committer<'_> {
         }
         let Batch {
             edits,
-            files,
+            mut files,
             mut update,
         } = std::mem::take(&mut self.batch);
         let workdir = self.examiner.workdir;
         if edits.is_empty() && update.records.is_empty() {
             return Ok(workdir.state.apply(&update)?);
         }
-        if !edits.is_empty() {
+        if edits.is_empty() {
+            (self.report.skipped).extend(workdir.sync_recorded_files(&mut update));
+        } else {
             self.report.written_count += files.len();
             let marker_count = edits
                 .iter()
@@ -426,24 +429,22 @@ impl Committer<'_> {
                 .count();
             self.report.directory_count += marker_count;
             self.report.deleted_count += edits.len() - files.len() - marker_count;
-            let commit = std::thread::scope(|scope| {
-                scope.spawn(|| sync_working_files(workdir, &files, self.examiner.clock_ns));
-                if let Some(importer) = self.examiner.importer.get() {
-                    let roots: HashSet<_> = files
-                        .iter()
-                        .filter_map(|file| file.content.get_root())
-                        .collect();
-                    importer.flush_selected(|root| roots.contains(root))?;
-                }
-                workdir.state.set_variable(
-                    Variable::CommitJournal,
-                    Some(encode_journal(&edits, &files)),
-                )?;
-                reach_fault_point()?;
-                self.examiner.use_writer(|writer| {
-                    Ok(writer.commit(edits, self.options.message.unwrap_or(""))?)
-                })
+            let failures = self.sync_content(&edits, &files, &update)?;
+            let mut journal_update = StateUpdate::default();
+            journal_update.remove_records(&failures);
+            update.remove_records(&failures);
+            files.retain(|file| !failures.contains_key(&file.path));
+            workdir.state.apply(&journal_update)?;
+            workdir.state.set_variable(
+                Variable::CommitJournal,
+                Some(encode_journal(&edits, &files)),
+            )?;
+            workdir.state.sync()?;
+            reach_fault_point()?;
+            let commit = self.examiner.use_writer(|writer| {
+                Ok(writer.commit(edits, self.options.message.unwrap_or(""))?)
             })?;
+            (self.report.skipped).extend(workdir.discard_cached_content(failures));
             reach_fault_point()?;
             self.report.operation_ids.extend(commit.operation_ids);
             let mut bases = commit.bases;
@@ -484,7 +485,32 @@ impl Committer<'_> {
             &TreeCursor::from_history(workdir.repository.get_state()?.get_totals().cursor),
             !self.lost_bases.is_empty(),
         );
-        Ok(workdir.state.apply(&update)?)
+        workdir.state.apply(&update)?;
+        // Recovery cannot find a version that a later sync has superseded.
+        Ok(workdir.state.sync()?)
+    }
+
+    /// Makes the blocks of `files` durable, and the working files that `edits` and `update` describe.
+    fn sync_content(
+        &self,
+        edits: &[Edit],
+        files: &[WrittenFile],
+        update: &StateUpdate,
+    ) -> Result<SyncFailures> {
+        let workdir = self.examiner.workdir;
+        let paths = edits.iter().map(|edit| &edit.path);
+        let paths = Vec::from_iter(paths.chain(update.list_present_paths()));
+        std::thread::scope(|scope| {
+            let failures = scope.spawn(|| workdir.sync_paths(&paths));
+            if let Some(importer) = self.examiner.importer.get() {
+                let roots: HashSet<_> = files
+                    .iter()
+                    .filter_map(|file| file.content.get_root())
+                    .collect();
+                importer.flush_selected(|root| roots.contains(root))?;
+            }
+            Ok((failures.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
     }
 }
 

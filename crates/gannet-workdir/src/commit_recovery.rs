@@ -3,27 +3,21 @@
 //! The operations and the records are in different databases. A journal, written before the
 //! operations and cleared with the records, lists the paths whose records may be behind.
 
-use std::collections::BTreeSet;
-
 use gannet_core::codec::{DecodeError, Reader, Writer};
 use gannet_local::FileEntry;
 use gannet_model::{ContentRef, Edit, TreePath};
 use gannet_workdir_rules::EarlierBases;
 
 use super::{
-    Locked, Workdir,
+    Locked,
     database::VolatileFields,
-    filesystem::{DirectoryCache, FileStat, list_ancestors, split_path, sync_file_system},
-    install::should_sync_separately,
+    filesystem::FileStat,
     record::{Fingerprint, Record, decode_stat, encode_stat},
     saves::StaleBase,
     state::{StateUpdate, Variable},
     versions::{LiveVersions, find_equal_entry},
 };
 use crate::Result;
-
-/// The age at which the kernel has written a change to disk by itself.
-const WRITEBACK_TIME_NS: i64 = 60_000_000_000;
 
 /// A file that a commit writes, whose record lacks only the base.
 pub(super) struct WrittenFile {
@@ -76,7 +70,8 @@ impl Locked<'_> {
             (Variable::CommitJournal, None),
             (Variable::RecordCursor, None),
         ]);
-        Ok(state.apply(&update)?)
+        state.apply(&update)?;
+        Ok(state.sync()?)
     }
 }
 
@@ -121,41 +116,4 @@ pub(super) fn decode_journal(
             reader.read_option("file flag", decode_file)?,
         ))
     })
-}
-
-/// Makes the recently written `files` durable. Otherwise power loss could truncate or remove one
-/// after its version was saved, and the next commit would publish that as an edit.
-pub(super) fn sync_working_files(workdir: &Workdir, files: &[WrittenFile], clock_ns: i64) {
-    let is_recent = |file: &&WrittenFile| {
-        file.stat == file.stat.to_untrusted()
-            || clock_ns.saturating_sub(file.stat.ctime_ns) < WRITEBACK_TIME_NS
-    };
-    let paths: Vec<_> = files
-        .iter()
-        .filter(is_recent)
-        .map(|file| file.path.as_str())
-        .collect();
-    let parents: BTreeSet<_> = paths
-        .iter()
-        .flat_map(|path| list_ancestors(path))
-        .map(|path| split_path(path).0)
-        .collect();
-    // The versions are safe in the store either way, so a failure does not fail the commit.
-    if !should_sync_separately(paths.len().max(parents.len())) {
-        let _ = sync_file_system(&workdir.root);
-        return;
-    }
-    let mut directories = DirectoryCache::new(&workdir.root);
-    for path in paths {
-        let _ = directories
-            .open_parent(path)
-            .and_then(|(directory, _)| workdir.open_guarded(directory, path))
-            .and_then(|file| gannet_platform::sync_read_only_file(&file));
-    }
-    for parent in parents {
-        let _ = workdir
-            .root
-            .open_descendant(parent)
-            .and_then(|directory| directory.sync());
-    }
 }

@@ -10,6 +10,7 @@ use gannet_model::{MAX_PATH_DEPTH, STATE_DIRECTORY_NAME, TreePath};
 use super::{
     Workdir,
     database::{Database, ReplacedDatabase},
+    durability::issue_stat,
     error::CheckoutError,
     filesystem::{
         Directory, DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path,
@@ -101,9 +102,12 @@ impl<'a> Inspector<'a> {
         if stat == record.stat && (self.has_modes || stat.ctime_ns > stat.mtime_ns) {
             return Ok(Some((CleanFile { fingerprint, stat }, None)));
         }
-        if stat.size != record.stat.size
-            || Fingerprint::compute(&directory.open_file(name)?.0, &stat)? != fingerprint
-        {
+        if stat.size != record.stat.size {
+            return Err(CheckoutError::UncommittedEdit);
+        }
+        let (file, _) = directory.open_file(name)?;
+        let issued_stat = issue_stat(&file, stat, self.clock_ns)?;
+        if Fingerprint::compute(&file, &stat)? != fingerprint {
             if stat == record.stat {
                 // The next commit must read the file.
                 let (mut update, stat) = (StateUpdate::default(), stat.to_untrusted());
@@ -121,7 +125,7 @@ impl<'a> Inspector<'a> {
             }
             return Err(CheckoutError::UncommittedEdit);
         }
-        let stat = stat.to_cached(self.clock_ns);
+        let stat = issued_stat;
         Ok(Some((CleanFile { fingerprint, stat }, None)))
     }
 }

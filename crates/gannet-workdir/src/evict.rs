@@ -386,6 +386,11 @@ impl Locked<'_> {
             repository.manage_files().select_uploaded(&roots)?,
             repository.manage_files().get_custodies(&roots)?,
         );
+        // From here on, each of these files may be the only copy of its content.
+        let dropped = (files.iter().zip(&is_complete))
+            .filter(|(_, is_complete)| **is_complete && !dry_run)
+            .map(|(file, _)| &file.path);
+        workdir.require_durable_files(&Vec::from_iter(dropped))?;
         let (rebuilder, mut directories) = (
             repository.create_rebuilder()?,
             DirectoryCache::new(&workdir.root),

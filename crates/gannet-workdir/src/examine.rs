@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 
 use super::{
     ProgressCounter, Workdir,
-    database::{self, Database, Header, Snapshot, VolatileFields},
+    database::{self, Database, Header, Snapshot, VolatileFields, is_database_size},
+    durability::{clean_mapped_pages, issue_stat},
     filesystem::{DirectoryCache, FileStat, has_writer, is_absent},
     record::{Fingerprint, Record},
     renames::RenameSources,
@@ -83,8 +84,8 @@ struct Source<'a> {
     file: &'a File,
     /// The metadata to record.
     stat: FileStat,
-    /// Whether reading fails as soon as `file` has other metadata than `stat`.
-    requires_stat: bool,
+    /// If present, reading fails as soon as `file` has other metadata.
+    required_stat: Option<FileStat>,
 }
 
 enum Failure {
@@ -146,17 +147,23 @@ impl Examiner<'_> {
                         .was_never_read(&candidate.path, &file, &record.stat)
                 })
         });
+        if is_database_size(candidate.stat.size) {
+            // An application keeps its database open for hours, in which each scan would copy an untrusted one.
+            clean_mapped_pages(&*self.workdir.open_guarded(directory, &candidate.path)?)?;
+        }
         if let Some(database) = Database::open(
             self.workdir,
             directory,
             &candidate.path,
             candidate.stat.size,
         )? {
-            let mut result = database.read_snapshot(self.clock_ns, |snapshot| {
-                let file = snapshot.file;
-                let result = self.read_database(snapshot, candidate, alternatives)?;
-                self.add_stale_base(result, file, candidate, is_unread)
-            })??;
+            let mut result =
+                database.read_snapshot(self.clock_ns, |Snapshot { file, stat }| {
+                    let stat = stat.to_cached(self.clock_ns);
+                    let snapshot = Snapshot { file, stat };
+                    let result = self.read_database(snapshot, candidate, alternatives)?;
+                    self.add_stale_base(result, file, candidate, is_unread)
+                })??;
             if let ExaminationResult::Unchanged(record) | ExaminationResult::Adopted(record) =
                 &mut result
             {
@@ -220,13 +227,13 @@ impl Examiner<'_> {
         }
         let source = Source {
             file,
-            stat,
-            requires_stat: true,
+            stat: issue_stat(file, stat, self.clock_ns)?,
+            required_stat: Some(stat),
         };
         let (result, digest) = self.read_source(source, candidate, alternatives)?;
         let result = self.add_stale_base(result, file, candidate, is_update_unread)?;
-        if stat.is_racy(self.clock_ns) {
-            // A write in the same clock tick would not show in the metadata.
+        if source.stat != stat {
+            // A write in the same clock tick, or through a mapping, would not show in the metadata.
             file.rewind()?;
             if Fingerprint::compute(file, &stat)?.digest != digest {
                 return Err(Failure::Unstable);
@@ -263,7 +270,7 @@ impl Examiner<'_> {
         let source = Source {
             file,
             stat,
-            requires_stat: false,
+            required_stat: None,
         };
         let (result, _) = self.read_source(source, candidate, alternatives)?;
         Ok(result.with_database(fields))
@@ -376,13 +383,15 @@ impl Examiner<'_> {
             digest,
             executable: stat.executable,
         };
+        // `stat` may be untrusted, and then has no change time.
+        let ctime_ns = stat.ctime_ns.max(candidate.stat.ctime_ns);
         let has_late_timestamp = self.includes_late_timestamps
-            && stat.mtime_ns.abs_diff(stat.ctime_ns) > MIN_EXPLICIT_TIME_OFFSET_NS
+            && stat.mtime_ns == candidate.stat.mtime_ns
+            && stat.mtime_ns.abs_diff(ctime_ns) > MIN_EXPLICIT_TIME_OFFSET_NS
             && candidate.record.as_ref().is_some_and(|record| {
                 record.stat.mtime_ns != stat.mtime_ns
-                    && record.stat.mtime_ns.abs_diff(stat.ctime_ns) < LATE_TIMESTAMP_WINDOW_NS
+                    && record.stat.mtime_ns.abs_diff(ctime_ns) < LATE_TIMESTAMP_WINDOW_NS
             });
-        let stat = stat.to_cached(self.clock_ns);
         match &candidate.record {
             Some(record)
                 if record.get_fingerprint() == fingerprint
@@ -418,7 +427,7 @@ impl Examiner<'_> {
                 executable,
             },
             digest,
-            stat: stat.to_cached(self.clock_ns),
+            stat,
             database: None,
             stale_base: None,
         }
@@ -493,11 +502,12 @@ impl ExaminationResult {
     }
 }
 
-/// Returns the metadata of the file of `candidate` if it still has the content of its record.
+/// Returns the metadata to record for the file of `candidate` if it still has the content of its record.
 pub(super) fn find_unchanged_stat(
     workdir: &Workdir,
     directories: &mut DirectoryCache,
     candidate: &Candidate,
+    clock_ns: i64,
 ) -> Option<FileStat> {
     let (record, size) = (candidate.record.as_ref()?, candidate.stat.size);
     let (directory, name) = directories.open_parent(&candidate.path).ok()?;
@@ -509,6 +519,7 @@ pub(super) fn find_unchanged_stat(
         return None;
     }
     let (file, stat) = directory.open_file(name).ok()?;
+    let stat = issue_stat(&file, stat, clock_ns).ok()?;
     (Fingerprint::compute(&file, &stat).ok()? == record.get_fingerprint()).then_some(stat)
 }
 
@@ -530,12 +541,12 @@ impl Read for StableInput<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Source {
             file,
-            stat,
-            requires_stat,
+            required_stat,
+            ..
         } = self.source;
         let length = file.take(self.remaining_bytes).read(buffer)?;
         let is_short = length == 0 && self.remaining_bytes > 0 && !buffer.is_empty();
-        if is_short || requires_stat && FileStat::read(file)? != stat {
+        if is_short || required_stat.is_some() && Some(FileStat::read(file)?) != required_stat {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         self.remaining_bytes -= length as u64;

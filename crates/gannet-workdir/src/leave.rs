@@ -60,6 +60,10 @@ impl FileManager<'_> {
                 result => result.map_err(WorkdirError::from_io("remove", &path))?,
             }
         }
+        if let Some(path) = &state_path {
+            // After power loss, a marker would register the directory again.
+            gannet_platform::sync_directory(path).map_err(WorkdirError::from_io("sync", path))?;
+        }
         // It is absent unless a file was merged.
         let _ = fs::remove_dir_all(
             device

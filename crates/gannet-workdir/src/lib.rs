@@ -18,6 +18,7 @@ mod deletion_burst;
 mod deletions;
 mod destination;
 mod directories;
+mod durability;
 mod error;
 mod evict;
 mod examine;
@@ -266,6 +267,7 @@ impl Workdir {
         };
         locked.recover_commit()?;
         locked.refresh_capabilities()?;
+        locked.initialize_records()?;
         Ok(Some(locked))
     }
 

@@ -65,6 +65,8 @@ pub(super) enum Variable {
     HasLostBases = 6,
     /// What earlier commits saw of the files that were being written.
     GrowingFiles = 7,
+    /// Present once the files that preceded this database are adopted, or the records of 0.3.0 are invalidated.
+    IsInitialized = 8,
     /// The directories that were mount points when their files were committed.
     MountPoints = 20,
     /// The recent notices.
@@ -295,6 +297,14 @@ impl State {
                 Ok((checksum == compute_content_checksum(&content)).then_some(content))
             });
             Ok(content.optional()?.flatten())
+        })
+    }
+
+    /// Returns whether any file has, or once had, a record.
+    pub fn has_tracked_files(&self) -> Result<bool> {
+        self.database.read(|connection| {
+            let sql = "SELECT 1 FROM files UNION ALL SELECT 1 FROM removed_files";
+            Ok(connection.prepare_cached(sql)?.exists([])?)
         })
     }
 

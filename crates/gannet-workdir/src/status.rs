@@ -84,14 +84,16 @@ impl Workdir {
         let locked = self.try_lock().ok().flatten();
         self.check_marker()?;
         let lost_bases = self.find_lost_bases()?;
-        let scan = self.scan(scope, &lost_bases)?;
+        let mut scan = self.scan(scope, &lost_bases)?;
         let clock_ns = match &locked {
             Some(locked) if !scan.candidates.is_empty() => locked.read_clock_ns().ok(),
             _ => None,
         };
         let unchanged = (scan.candidates.par_iter()).map_init(
             || DirectoryCache::new(&self.root),
-            |directories, candidate| find_unchanged_stat(self, directories, candidate),
+            |directories, candidate| {
+                find_unchanged_stat(self, directories, candidate, clock_ns.unwrap_or(i64::MIN))
+            },
         );
         let unchanged: Vec<_> = get_thread_pool().install(|| unchanged.collect());
         let mut update = StateUpdate::default();
@@ -113,13 +115,9 @@ impl Workdir {
                     size,
                 }),
                 (Some(record), Some(stat)) if !lost_bases.contains(&path) => {
-                    let refreshed = clock_ns.map(|clock_ns| Record {
-                        stat: stat.to_cached(clock_ns),
-                        ..record
-                    });
-                    update
-                        .records
-                        .extend(refreshed.map(|record| (path, Some(record))));
+                    if clock_ns.is_some() {
+                        update.records.push((path, Some(Record { stat, ..record })));
+                    }
                 }
                 (Some(_), _) => changes.push(UncommittedChange {
                     path,
@@ -128,6 +126,7 @@ impl Workdir {
                 }),
             }
         }
+        scan.skipped.extend(self.sync_recorded_files(&mut update));
         // The refresh is an optimization, and a full disk must not hide the status.
         let _ = self.state.apply(&update);
         changes.extend(scan.missing.into_iter().map(|(path, _)| UncommittedChange {

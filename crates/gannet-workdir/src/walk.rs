@@ -68,6 +68,9 @@ pub enum SkipReason {
     /// Reading it failed.
     #[error("cannot read it: {0}")]
     Unreadable(String),
+    /// Flushing it to disk failed. Its version is saved, but it is untracked until a flush succeeds.
+    #[error("cannot flush it to disk: {0}")]
+    NotDurable(String),
     /// The block store has no room for it.
     #[error("{0}")]
     OutOfSpace(String),
@@ -112,7 +115,10 @@ pub(super) struct MountPoint {
 impl SkipReason {
     /// Returns whether the user must act for the path to be committed as they expect.
     pub fn is_error(&self) -> bool {
-        matches!(self, Self::Unreadable(_) | Self::OutOfSpace(_))
+        matches!(
+            self,
+            Self::Unreadable(_) | Self::NotDurable(_) | Self::OutOfSpace(_)
+        )
     }
 }
 

@@ -22,7 +22,11 @@ pub struct GuardedFile {
 
 /// Returns whether `file` has other descriptors.
 pub fn get_file_use(file: &File) -> FileUse {
-    match run_exclusively(file, || ()) {
+    convert_probe(run_exclusively(file, || ()))
+}
+
+fn convert_probe(result: io::Result<()>) -> FileUse {
+    match result {
         Ok(()) => FileUse::Closed,
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => FileUse::Open,
         Err(_) => FileUse::Unknown,
@@ -46,8 +50,12 @@ pub fn run_exclusively<T>(file: &File, action: impl FnOnce() -> T) -> io::Result
 /// The kernel refuses a read lease in exactly that case. It also refuses one on another user's
 /// file and on some network file systems, where the answer is `false`.
 pub fn has_writer(file: &File) -> bool {
-    run_with_lease(file, libc::F_RDLCK as _, || ())
-        .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    probe_writer(file) == FileUse::Open
+}
+
+/// Like [`has_writer`], but distinguishes "no writer" from "unknown".
+pub fn probe_writer(file: &File) -> FileUse {
+    convert_probe(run_with_lease(file, libc::F_RDLCK as _, || ()))
 }
 
 #[cfg(any(target_os = "linux", target_os = "android"))]

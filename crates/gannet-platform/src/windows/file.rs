@@ -148,9 +148,12 @@ pub fn set_file_times(file: &File, times: FileTimes) -> io::Result<()> {
 }
 
 /// A flush needs write access. Without oplocks that could fail a program's open, so it is skipped.
+/// So it is if the file is read-only, or another program denies that access.
 pub fn sync_read_only_file(file: &File) -> io::Result<()> {
-    OplockedFile::reopen(file, FILE_GENERIC_WRITE, SHARE_ALL)?
-        .map_or(Ok(()), |file| file.sync_all())
+    match OplockedFile::reopen(file, FILE_GENERIC_WRITE, SHARE_ALL) {
+        Ok(Some(file)) => ignore_unsupported(file.sync_all()),
+        Ok(None) | Err(_) => Ok(()),
+    }
 }
 
 pub fn sync_directory(path: &Path) -> io::Result<()> {

@@ -22,7 +22,11 @@ pub struct GuardedFile(File);
 
 /// On a file system without oplocks the answer is `false`, since asking could fail a program's open.
 pub fn has_writer(file: &File) -> bool {
-    probe_file(file, FILE_READ_DATA) == FileUse::Open
+    probe_writer(file) == FileUse::Open
+}
+
+pub fn probe_writer(file: &File) -> FileUse {
+    probe_file(file, FILE_READ_DATA)
 }
 
 /// It overlooks a reader that permits deletion.

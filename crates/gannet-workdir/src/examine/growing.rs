@@ -92,7 +92,7 @@ impl Examiner<'_> {
                 size,
                 ..stat.to_untrusted()
             },
-            requires_stat: false,
+            required_stat: None,
         };
         let (result, digest) = self.read_source(source, candidate, alternatives)?;
         match compute_prefix_digest(file, size)? == digest {

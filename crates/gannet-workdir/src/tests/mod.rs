@@ -4,6 +4,7 @@ mod conflicts;
 mod crashes;
 mod databases;
 mod directories;
+pub(super) mod durability;
 mod edit_log;
 mod file_sets;
 mod files;

@@ -192,7 +192,7 @@ impl Repository {
         }
         for skipped in &uncommitted.skipped {
             let kind = match skipped.reason {
-                SkipReason::Unreadable(_) => ProblemKind::Unreadable,
+                SkipReason::Unreadable(_) | SkipReason::NotDurable(_) => ProblemKind::Unreadable,
                 SkipReason::Unmounted => ProblemKind::Unmounted,
                 _ => ProblemKind::Skipped,
             };

@@ -149,9 +149,11 @@ fn get_error_code(error: &DeviceError) -> &'static str {
         Local(LocalError::UnknownRepository { .. })
         | Local(LocalError::UnknownRemote { .. })
         | Model(UnknownMember { .. } | NoMatchingMember { .. } | UnknownOperation { .. })
-        | Workdir(WorkdirError::NoSuchFile { .. } | WorkdirError::MissingMarker { .. }) => {
-            "not_found"
-        }
+        | Workdir(
+            WorkdirError::NoSuchFile { .. }
+            | WorkdirError::NotRestored { .. }
+            | WorkdirError::MissingMarker { .. },
+        ) => "not_found",
         Model(
             InsufficientRole { .. }
             | NotMember { .. }
@@ -241,6 +243,9 @@ pub fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
             "run `gannet pin` with its path, then `gannet sync`"
         }
         Workdir(WorkdirError::NoSuchFile { .. }) => "`gannet ls` lists the files",
+        Workdir(WorkdirError::NotRestored { .. }) => {
+            "`gannet log PATH` lists its versions, and `gannet restore PATH --at OPERATION` returns one that is not erased"
+        }
         Workdir(WorkdirError::NoConflict { .. }) => "`gannet conflicts` lists those that do",
         Workdir(WorkdirError::MissingMarker { .. }) => MISSING_DIRECTORY_HINT,
         Workdir(WorkdirError::AlreadyUsed { .. }) => {

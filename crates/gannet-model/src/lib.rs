@@ -34,4 +34,5 @@ pub use path::{
 };
 pub use payload::{
     MAX_CHANGES_PER_OPERATION, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, Payload, PayloadError,
+    estimate_change_bytes,
 };

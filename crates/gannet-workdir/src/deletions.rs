@@ -1,17 +1,18 @@
 //! Tells the user of many received deletions, and undoes them.
 
-use std::{collections::HashMap, time::Duration};
+mod last_versions;
+pub(crate) mod undo;
+
+use std::{cell::OnceCell, collections::HashMap, time::Duration};
 
 use gannet_content::Digest;
-use gannet_core::Locator;
-use gannet_local::{FileEntry, LogOptions, Tree};
-use gannet_model::{ContentRef, Edit, LogEvent, TreePath, VersionRef};
+use gannet_core::{Locator, ReleaseCoverage};
+use gannet_local::Tree;
+use gannet_model::{TreePath, VersionRef};
 
-use super::{
-    Notice, RestoreReport, Workdir, file_sets::list_unit_paths, plan::Task,
-    restore::MAX_BATCH_FILES,
-};
-use crate::{FileManager, Result};
+pub use self::undo::UnrestoredFile;
+use super::{Notice, RestoreReport, Workdir, plan::Task, record::Record};
+use crate::{FileManager, ManageFiles, Result};
 
 /// Deletions that are received within this time of each other share a notice.
 const NOTICE_MERGE_INTERVAL: Duration = Duration::from_secs(600);
@@ -23,6 +24,8 @@ pub(super) struct DeletionCounter {
     counts: HashMap<[u8; 8], u32>,
     /// The lowest of the deleting operations, and a path that it deleted.
     first: Option<(VersionRef, TreePath)>,
+    /// Read for the first deletion. It is `None` if the history has no purge.
+    coverage: OnceCell<Option<ReleaseCoverage>>,
 }
 
 impl DeletionCounter {
@@ -34,7 +37,7 @@ impl DeletionCounter {
                 let is_later =
                     |deletion: &VersionRef| record.base.versions.first() < Some(deletion);
                 if let Some(deletion) = tree.find_deletion(&task.path)?.filter(is_later)
-                    && !workdir.is_purged(&record.content)?
+                    && !self.is_purged(workdir, tree, record)?
                 {
                     *self
                         .counts
@@ -57,6 +60,25 @@ impl DeletionCounter {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns whether a purge, which may be pending, names a version of `record`.
+    fn is_purged(&self, workdir: &Workdir, tree: &Tree, record: &Record) -> Result<bool> {
+        let repository = &workdir.repository;
+        if self.coverage.get().is_none() {
+            let _ = (self.coverage).set(repository.manage_files().read_purge_coverage()?);
+        }
+        let Some(Some(coverage)) = self.coverage.get() else {
+            return Ok(false);
+        };
+        for version in &record.base.versions {
+            if (repository.find_version(tree, &record.base.source_path, version)?)
+                .is_some_and(|entry| undo::is_entry_purged(&entry, coverage))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Stores the notice of these deletions, together with those just before.
@@ -92,13 +114,6 @@ impl DeletionCounter {
 }
 
 impl Workdir {
-    fn is_purged(&self, content: &ContentRef) -> Result<bool> {
-        let store = self.repository.get_device().get_block_store()?;
-        let states =
-            store.get_withdrawals(&self.repository.get_id(), content.get_root().as_slice())?;
-        Ok(states.iter().flatten().any(|state| state.is_purged))
-    }
-
     /// Returns the notices without the deletions that `tree` has undone, on whichever device.
     pub fn list_current_notices(&self, tree: &Tree) -> Result<Vec<Notice>> {
         let mut notices = self.list_notices()?;
@@ -135,6 +150,9 @@ impl Workdir {
 }
 
 impl FileManager<'_> {
+    /// The message of the commit in which a purge deletes files. Nothing else records a purge of inline content.
+    pub const PURGE_MESSAGE: &'static str = "Purge";
+
     /// Brings back every deleted file at or below `path`, as a new commit. It undoes no rename.
     pub fn restore_all_deleted(
         &self,
@@ -176,106 +194,5 @@ impl FileManager<'_> {
             })?;
         }
         Ok(report)
-    }
-
-    /// Commits again the last version of each file at or below `prefix` that satisfies `is_included` and was
-    /// deleted at `min_depth` or above.
-    pub(super) fn undo_committed_deletions(
-        &self,
-        prefix: Option<&TreePath>,
-        min_depth: u64,
-        is_included: &dyn Fn(&TreePath) -> bool,
-        message: &str,
-    ) -> Result<RestoreReport> {
-        let versions = self.list_deleted_versions(prefix, min_depth, is_included)?;
-        let (edits, entries): (Vec<_>, Vec<_>) = versions.into_iter().unzip();
-        self.require_contents(&entries)?;
-        let mut report = RestoreReport {
-            file_count: (edits.iter())
-                .filter(|edit| !edit.path.is_directory_marker())
-                .count(),
-            ..RestoreReport::default()
-        };
-        for batch in edits.chunks(MAX_BATCH_FILES) {
-            let commit = self.repository.lock()?.commit(batch.to_vec(), message)?;
-            report.operation_ids.extend(commit.operation_ids);
-        }
-        Ok(report)
-    }
-
-    /// Returns the last version of each path that was deleted at `min_depth` or above, with the edit that restores it.
-    fn list_deleted_versions(
-        &self,
-        prefix: Option<&TreePath>,
-        min_depth: u64,
-        is_included: &dyn Fn(&TreePath) -> bool,
-    ) -> Result<Vec<(Edit, FileEntry)>> {
-        let (tree, mut targets, mut first_depth) =
-            (self.repository.get_tree()?, HashMap::new(), u64::MAX);
-        let parts = list_unit_paths(prefix);
-        for prefix in &parts {
-            for deletion in tree.iter_deletions(prefix.as_ref())? {
-                let (path, deletion) = deletion?;
-                if deletion.version.depth >= min_depth && is_included(&path) {
-                    first_depth = first_depth.min(deletion.version.depth);
-                    targets.extend(
-                        deletion
-                            .targets
-                            .into_iter()
-                            .max()
-                            .map(|target| (path, target)),
-                    );
-                }
-            }
-        }
-        drop(tree);
-        if targets.is_empty() {
-            return Ok(Vec::new());
-        }
-        // Content that was added before the first deletion is no rename of a deleted file.
-        let min_depth = if min_depth == 0 {
-            first_depth
-        } else {
-            min_depth
-        };
-        let (mut versions, mut addition_counts) = (Vec::new(), HashMap::<Digest, usize>::new());
-        self.repository
-            .for_each_log_entry(&LogOptions::default(), |operation| {
-                let (LogEvent::Changed(payload), false) = (&operation.event, operation.is_revoked)
-                else {
-                    return Ok(());
-                };
-                for change in &payload.changes {
-                    let Some(entry) = FileEntry::from_change(&operation, change) else {
-                        continue;
-                    };
-                    if targets.get(&entry.path) == entry.base.versions.first() {
-                        let edit = Edit {
-                            path: change.path.clone(),
-                            file: change.file.clone(),
-                            base: None,
-                        };
-                        versions.push((edit, entry));
-                    } else if operation.depth >= min_depth
-                        && change.supersedes.is_empty()
-                        && entry.size > 0
-                    {
-                        *addition_counts
-                            .entry(*entry.content.get_digest())
-                            .or_default() += 1;
-                    }
-                }
-                Ok(())
-            })?;
-        versions.retain(
-            |(_, entry)| match addition_counts.get_mut(entry.content.get_digest()) {
-                Some(count @ 1..) => {
-                    *count -= 1;
-                    false
-                }
-                _ => true,
-            },
-        );
-        Ok(versions)
     }
 }

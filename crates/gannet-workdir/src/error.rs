@@ -9,7 +9,7 @@ use gannet_core::RepositoryId;
 use gannet_local::LocalError;
 use gannet_model::TreePath;
 
-use super::SkippedPath;
+use super::{SkippedPath, deletions::UnrestoredFile};
 
 /// The result of a working directory call.
 pub type Result<T, E = WorkdirError> = std::result::Result<T, E>;
@@ -66,6 +66,9 @@ pub enum WorkdirError {
     /// No file matches a path.
     #[error("no file is at or below {path:?} in that version of the repository")]
     NoSuchFile { path: String },
+    /// Every deleted file at or below a path stays deleted.
+    #[error("{first} (files not restored: {count})")]
+    NotRestored { first: UnrestoredFile, count: usize },
     /// A path has no conflict copy.
     #[error("{path:?} has no conflict")]
     NoConflict { path: TreePath },

@@ -1,20 +1,26 @@
 //! Restores earlier versions and resolves conflicts. Both commit first, so neither can discard an edit.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use gannet_core::OperationId;
-use gannet_local::{FileEntry, Tree};
+use gannet_local::{FileEntry, Importer, RepositoryWriter, Tree};
 use gannet_model::{Base, Edit, FileData, FileSet, TreePath};
 
 use super::{
     CheckoutReport, CommitOptions, CommitReport, Locked, MergeChoices, MergeError, SkipReason,
-    ToolFiles, Workdir, WorkdirError, file_sets::RestoredSets, merge::EditedCopy, plan::Task,
-    scope::Scope, state::StateUpdate, versions::LiveVersions,
+    ToolFiles, Workdir, WorkdirError,
+    deletions::UnrestoredFile,
+    file_sets::{RestoredSets, sort_keeping_sets},
+    merge::EditedCopy,
+    plan::Task,
+    scope::Scope,
+    state::StateUpdate,
+    versions::LiveVersions,
 };
 use crate::{FileManager, ManageFiles, Result};
 
 /// The most restored files in one transaction, which bounds the inline content in memory.
-pub(super) const MAX_BATCH_FILES: usize = 8192;
+const MAX_BATCH_FILES: usize = 8192;
 
 /// What a restore or a conflict resolution did.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +29,8 @@ pub struct RestoreReport {
     pub operation_ids: Vec<OperationId>,
     /// The number of files that it changed or brought back.
     pub file_count: usize,
+    /// The deleted files that it left deleted, in path order.
+    pub unrestored: Vec<UnrestoredFile>,
     /// The update of the working directory that followed, if there is one.
     pub checkout: CheckoutReport,
 }
@@ -52,23 +60,36 @@ impl FileManager<'_> {
     ) -> Result<RestoreReport> {
         let locked = workdir.map(Workdir::lock).transpose()?;
         let list_paths = |tree: &Tree| -> Result<_> {
-            let mut entries = tree.list_files(path)?;
+            let (mut entries, directories) =
+                (tree.list_files(path)?, tree.list_marked_directories(path)?);
+            let is_absent = entries.is_empty() && directories.is_empty();
+            // No version of a conflict stands for the file, unless the operation of `source` wrote it.
+            if let (Some(operation), [entry]) = (tree.get_rewound_operation(), &entries[..])
+                && entry.version != operation
+                && Some(&entry.path) == path
+            {
+                let conflicts = tree.list_conflicts()?.into_iter();
+                let copies = conflicts.flat_map(|conflict| conflict.copies);
+                entries.extend(copies.filter(|copy| {
+                    path.is_some_and(|path| {
+                        let source_path = &copy.base.source_path;
+                        source_path == path || FileSet::is_shared(source_path, path)
+                    })
+                }));
+            }
             if let Some(set) = path.and_then(|path| FileSet::find(path)) {
                 entries.extend(tree.list_set_parts(&set)?);
-                entries.sort_by(|left, right| left.path.cmp(&right.path));
-                entries.dedup_by(|left, right| left.path == right.path);
             }
-            Ok((entries, tree.list_marked_directories(path)?))
+            entries.sort_by(|left, right| left.path.cmp(&right.path));
+            entries.dedup_by(|left, right| left.path == right.path);
+            Ok((entries, directories, is_absent))
         };
-        let (entries, directories) = match source {
+        let (entries, directories, is_absent) = match source {
             Some(source) => list_paths(source)?,
             None => list_paths(&self.repository.get_tree()?)?,
         };
         let name = path.map_or(".", TreePath::as_str);
-        let (message, is_absent) = (
-            format!("Restore {name:.200}"),
-            entries.is_empty() && directories.is_empty(),
-        );
+        let message = format!("Restore {name:.200}");
         let mut report = RestoreReport::default();
         if source.is_none() {
             let burst = workdir
@@ -81,59 +102,28 @@ impl FileManager<'_> {
                 report = self.undo_committed_deletions(path, 0, &is_included, &message)?;
             }
         }
-        if is_absent && report.operation_ids.is_empty() {
-            return Err(WorkdirError::NoSuchFile { path: name.into() });
+        if is_absent && report.operation_ids.is_empty() && (source.is_none() || entries.is_empty())
+        {
+            let count = report.unrestored.len();
+            return Err(match report.unrestored.into_iter().next() {
+                Some(first) => WorkdirError::NotRestored { first, count },
+                None => WorkdirError::NoSuchFile { path: name.into() },
+            });
         }
         let scope = Scope::from_paths([path.map_or("", TreePath::as_str)]);
-        let sets;
-        let mut restored = Vec::new();
+        let mut restored = BTreeSet::new();
         if let Some(source) = source {
             if let Some(locked) = &locked {
-                locked.save_edits(&scope, false)?;
+                let mut commit = locked.save_edits(&scope, false)?;
+                // A file that the restore leaves alone needs no commit.
+                commit.skipped.retain(|skipped| {
+                    (entries.binary_search_by(|entry| entry.path.as_str().cmp(&skipped.path)))
+                        .is_ok()
+                });
+                require_committed(commit)?;
             }
-            let tree = self.repository.get_tree()?;
-            for entry in &entries {
-                let current = tree.get_file(&entry.path)?;
-                let is_equal = |current: &FileEntry| {
-                    current.content.get_digest() == entry.content.get_digest()
-                        && current.executable == entry.executable
-                };
-                if !current.as_ref().is_some_and(is_equal) {
-                    restored.push((entry, current.map(|current| current.base)));
-                }
-            }
-            sets = RestoredSets::find(restored.iter().map(|(entry, _)| *entry), source, &tree)?;
-            restored.retain(|(entry, _)| !sets.contains(entry));
-            restored.splice(
-                ..0,
-                sets.parts.iter().map(|(part, base)| (part, base.clone())),
-            );
-            let mut set_deletions = sets.deletions.clone();
-            let markers = (directories.iter())
-                .filter_map(|directory| tree.derive_marker_creation(directory).transpose())
-                .collect::<Result<Vec<_>, _>>()?;
-            drop(tree);
-            self.require_contents(restored.iter().map(|(entry, _)| *entry))?;
-            (report.operation_ids).extend(
-                self.repository
-                    .lock()?
-                    .commit(markers, &message)?
-                    .operation_ids,
-            );
-            for batch in restored.chunks(MAX_BATCH_FILES) {
-                let mut edits = self.copy_entries(
-                    batch
-                        .iter()
-                        .map(|(entry, base)| (*entry, &entry.path, base.clone())),
-                )?;
-                edits.append(&mut set_deletions);
-                report.operation_ids.extend(
-                    self.repository
-                        .lock()?
-                        .commit(edits, &message)?
-                        .operation_ids,
-                );
-            }
+            restored =
+                self.commit_past_files(source, &entries, &directories, &message, &mut report)?;
         }
         report.file_count += restored.len();
         if let Some(locked) = &locked {
@@ -146,16 +136,154 @@ impl FileManager<'_> {
                     .binary_search_by(|entry| entry.path.cmp(&path))
                     .is_ok()
                 {
-                    let is_counted = restored
-                        .binary_search_by(|(entry, _)| entry.path.cmp(&path))
-                        .is_ok();
-                    report.file_count += usize::from(!is_counted);
+                    report.file_count += usize::from(!restored.contains(&path));
                     missing_paths.push(path);
                 }
             }
             report.checkout = locked.undo_deletions(missing_paths)?;
         }
         Ok(report)
+    }
+
+    /// Commits those of `entries` and `directories` of `source` that differ from the current tree, and
+    /// returns the paths of the files.
+    fn commit_past_files(
+        &self,
+        source: &Tree,
+        entries: &[FileEntry],
+        directories: &[TreePath],
+        message: &str,
+        report: &mut RestoreReport,
+    ) -> Result<BTreeSet<TreePath>> {
+        let tree = self.repository.get_tree()?;
+        let (mut restored, mut replaced_views) = (Vec::new(), Vec::new());
+        for entry in entries {
+            let current = tree.get_file(&entry.path)?;
+            let is_equal = |current: &FileEntry| {
+                current.content.get_digest() == entry.content.get_digest()
+                    && current.executable == entry.executable
+            };
+            if !current.as_ref().is_some_and(is_equal) {
+                replaced_views.extend(current.clone().filter(FileEntry::is_view));
+                restored.push((entry, current.map(|current| current.base)));
+            }
+        }
+        let sets = RestoredSets::find(restored.iter().map(|(entry, _)| *entry), source, &tree)?;
+        restored.retain(|(entry, _)| !sets.contains(entry));
+        restored.extend(sets.parts.iter().map(|(part, base)| (part, base.clone())));
+        sort_keeping_sets(&mut restored, |(entry, _)| &entry.path, |_| ());
+        let markers = (directories.iter())
+            .filter_map(|directory| tree.derive_marker_creation(directory).transpose())
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut last_deletions = HashMap::new();
+        for (entry, _) in restored.iter().filter(|(_, base)| base.is_none()) {
+            let deletion = tree.find_deletion(&entry.path)?;
+            if let Some(deletion) = deletion
+                && tree.list_live_entries(&entry.path)?.is_empty()
+            {
+                last_deletions.insert(entry.path.clone(), deletion);
+            }
+        }
+        drop(tree);
+        let deleted = self.load_deleted_files(last_deletions)?;
+        // Every absent input is requested before the first error is returned.
+        let views = restored.iter().filter(|(entry, _)| entry.is_view());
+        let view_errors = Vec::from_iter(views.filter_map(|(view, _)| self.open_view(view).err()));
+        self.require_contents(restored.iter().map(|(entry, _)| *entry))?;
+        view_errors.into_iter().try_for_each(Err)?;
+        // A view is in no operation, so the history would not keep the file that is replaced.
+        let mut view_bases = self.commit_views(&replaced_views, true, &mut report.operation_ids)?;
+        (report.operation_ids).extend(self.commit_entries(Vec::new(), markers, message)?);
+        for batch in split_batches(&restored, |(entry, _)| &entry.path) {
+            let (mut copies, mut edits, mut batch_sets) = (Vec::new(), Vec::new(), BTreeSet::new());
+            for (entry, base) in batch {
+                let deleted = deleted.files.get(&entry.path);
+                let base = (view_bases.remove(&entry.path))
+                    .or_else(|| base.clone())
+                    .or_else(|| deleted.map(|file| file.get_base()));
+                copies.push((*entry, base));
+                edits.extend(deleted.map(|file| file.derive_deletion_edit()));
+                batch_sets.extend(FileSet::find(&entry.path));
+            }
+            let is_in_batch = |edit: &&Edit| {
+                FileSet::find(&edit.path).is_some_and(|set| batch_sets.contains(&set))
+            };
+            edits.extend(sets.deletions.iter().filter(is_in_batch).cloned());
+            (report.operation_ids).extend(self.commit_entries(copies, edits, message)?);
+        }
+        let paths = restored.iter().map(|(entry, _)| entry.path.clone());
+        Ok(paths.collect())
+    }
+
+    /// Commits `edits`, and the content of each of `copies` at its own path in place of a base.
+    pub(super) fn commit_entries(
+        &self,
+        copies: Vec<(&FileEntry, Option<Base>)>,
+        mut edits: Vec<Edit>,
+        message: &str,
+    ) -> Result<Vec<OperationId>> {
+        let (views, copies): (Vec<_>, Vec<_>) =
+            copies.into_iter().partition(|(entry, _)| entry.is_view());
+        edits.extend(
+            self.copy_entries(
+                (copies.into_iter()).map(|(entry, base)| (entry, &entry.path, base)),
+            )?,
+        );
+        let mut writer = self.repository.lock()?;
+        edits.extend(self.import_views(&mut writer, views, true)?);
+        Ok(writer.commit(edits, message)?.operation_ids)
+    }
+
+    /// Records each of the current `views` as a version, which is a delta of a member if `allows_delta`.
+    /// It adds the operations to `operation_ids`, and returns the new base of each path.
+    pub fn commit_views(
+        &self,
+        views: &[FileEntry],
+        allows_delta: bool,
+        operation_ids: &mut Vec<OperationId>,
+    ) -> Result<HashMap<TreePath, Base>> {
+        if views.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let mut writer = self.repository.lock()?;
+        let views = views.iter().map(|view| (view, Some(view.base.clone())));
+        let edits = self.import_views(&mut writer, views.collect(), allows_delta)?;
+        let commit = writer.commit(edits, "Record the merge of concurrent versions")?;
+        operation_ids.extend(commit.operation_ids);
+        Ok(commit.bases.into_iter().collect())
+    }
+
+    /// Stores the content of each of `views`, and returns the edits that the caller commits with `writer`.
+    fn import_views(
+        &self,
+        writer: &mut RepositoryWriter,
+        views: Vec<(&FileEntry, Option<Base>)>,
+        allows_delta: bool,
+    ) -> Result<Vec<Edit>> {
+        if views.is_empty() {
+            return Ok(Vec::new());
+        }
+        let importer = Importer::new(self.repository, &writer.get_epoch_key()?)?;
+        let mut edits = Vec::new();
+        for (view, base) in views {
+            let content = match allows_delta {
+                true => self.import_view(&importer, view)?,
+                false => importer.import_version(&mut self.open_view(view)?, None)?.0,
+            };
+            let file = FileData {
+                content,
+                size: view.size,
+                mtime_ns: view.mtime_ns,
+                executable: view.executable,
+            };
+            edits.push(Edit {
+                path: view.path.clone(),
+                file: Some(file),
+                base,
+            });
+        }
+        importer.flush()?;
+        Ok(edits)
     }
 
     /// Ends the conflict at `path`: it keeps what `path` contains now, or the conflict copy `kept_copy`.
@@ -283,15 +411,7 @@ impl FileManager<'_> {
                     is_before_merge: !matches!(resolution, Resolution::Keep(_)),
                     ..CommitOptions::default()
                 };
-                let commit = locked.commit(&options, true)?;
-                let mut skipped = commit.skipped.into_iter().filter(|skipped| {
-                    skipped.reason.is_error() || skipped.reason == SkipReason::BeingWritten
-                });
-                if let Some(first) = skipped.next() {
-                    let count = 1 + skipped.count();
-                    return Err(WorkdirError::NotCommitted { first, count });
-                }
-                report.operation_ids.extend(commit.operation_ids);
+                (report.operation_ids).extend(require_committed(locked.commit(&options, true)?)?);
             }
             shown_base = locked
                 .workdir
@@ -410,6 +530,33 @@ impl FileManager<'_> {
         });
         edits.collect()
     }
+}
+
+/// Returns the operations of `commit`, or fails if it left out a file that may have an edit.
+fn require_committed(commit: CommitReport) -> Result<Vec<OperationId>> {
+    let mut skipped = (commit.skipped.into_iter())
+        .filter(|skipped| skipped.reason.is_error() || skipped.reason == SkipReason::BeingWritten);
+    match skipped.next() {
+        Some(first) => Err(WorkdirError::NotCommitted {
+            first,
+            count: 1 + skipped.count(),
+        }),
+        None => Ok(commit.operation_ids),
+    }
+}
+
+/// Splits `items`, in which the parts of a set are adjacent, into transactions that split no set.
+pub(super) fn split_batches<T>(
+    mut items: &[T],
+    get_path: impl Fn(&T) -> &TreePath,
+) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let last_index = items.len().min(MAX_BATCH_FILES).checked_sub(1)?;
+        let last_path = get_path(&items[last_index]);
+        let other_parts = (items[last_index + 1..].iter())
+            .take_while(|item| FileSet::is_shared(last_path, get_path(item)));
+        items.split_off(..last_index + 1 + other_parts.count())
+    })
 }
 
 impl Locked<'_> {

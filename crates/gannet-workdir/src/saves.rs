@@ -69,7 +69,9 @@ impl Workdir {
                 source_path: path.clone(),
                 versions: versions.to_vec(),
             };
-            self.repository.manage_files().find_base_entry(&tree, &base)
+            self.repository
+                .manage_files()
+                .find_available_base_entry(&tree, &base)
         };
         let mut earlier_bases = record.earlier_bases.clone();
         if earlier_bases.iter().any(<[_]>::is_empty) {

@@ -105,7 +105,7 @@ impl Repository {
     ///
     /// With `prefix`, only the files at or below it are meaningful, which is cheaper.
     pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
-        Ok(self.local.get_tree_at(operation, prefix)?)
+        Ok(self.manage_files().get_tree_at(operation, prefix)?)
     }
 
     /// Returns how the current tree differs from that as of `operation`, at or below `prefix`.
@@ -114,7 +114,7 @@ impl Repository {
         operation: &Locator,
         prefix: Option<&TreePath>,
     ) -> Result<Vec<FileDifference>> {
-        Ok(self.local.diff(operation, prefix)?)
+        Ok((self.get_tree()?).diff(&self.get_tree_at(operation, prefix)?, prefix)?)
     }
 
     /// Returns the one operation whose id starts with the hexadecimal digits `prefix`.

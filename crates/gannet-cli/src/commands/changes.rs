@@ -191,8 +191,10 @@ pub fn restore_files(context: &mut Context, arguments: &RestoreArguments) -> Res
 }
 
 pub fn print_restore_report(ui: &mut Ui, report: &RestoreReport, summary: &str) -> Result<()> {
-    let json = json!({"operation_ids": format_ids(&report.operation_ids), "file_count": report.file_count});
+    let unrestored_paths = Vec::from_iter(report.unrestored.iter().map(|file| file.path.as_str()));
+    let json = json!({"operation_ids": format_ids(&report.operation_ids), "file_count": report.file_count, "unrestored_paths": unrestored_paths});
     ui.print_result(json, |ui| ui.print_line(summary))?;
+    ui.print_warnings(report.unrestored.iter().map(ToString::to_string));
     check_checkout(ui, &report.checkout)
 }
 

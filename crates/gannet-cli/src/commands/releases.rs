@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Result, bail};
 use gannet::{
-    Repository, TreePath,
+    MAX_INLINE_BYTES, Repository, TreePath,
     release::{
         PendingRelease, PurgeOptions, PurgeRemainder, PurgeReport, RetentionPolicy, VersionTotals,
     },
-    workdir::{CheckoutReport, CommitOptions, Scope, Workdir},
+    workdir::{ChangeKind, CheckoutReport, CommitOptions, Scope, UncommittedChange, Workdir},
 };
 use serde_json::json;
 
@@ -30,30 +30,45 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
     let approver = open_approver(repository, arguments.recovery_home.as_deref())?;
     let (keeps_current, dry_run) = (arguments.keep_current, arguments.dry_run);
     repository.manage_releases().require_admin()?;
-    let workdir = target.open_workdir()?.filter(|_| !dry_run);
-    if let Some(workdir) = &workdir {
+    let (workdir, scope) = (target.open_workdir()?, Scope::from_paths([path.as_str()]));
+    let run_purge = |dry_run| {
+        let options = PurgeOptions {
+            keeps_current,
+            dry_run,
+        };
+        repository.manage_releases().purge_path(&path, options)
+    };
+    let changes = (workdir.as_ref())
+        .map(|workdir| workdir.list_changes(&scope))
+        .transpose()?
+        .unwrap_or_default()
+        .changes;
+    if keeps_current {
+        require_no_edits(&changes)?;
+    } else if let Some(workdir) = workdir.as_ref().filter(|_| !dry_run) {
         // An uncommitted edit would bring the file back. A path without a version is refused before it gets one.
-        repository.manage_releases().purge_path(
-            &path,
-            PurgeOptions {
-                keeps_current,
-                dry_run: true,
-            },
-        )?;
+        run_purge(true)?;
+        // Missing files stay out of this commit, so that the purge deletes and counts them as a dry run does.
+        let edits = changes
+            .iter()
+            .filter(|change| change.kind != ChangeKind::Deleted);
+        let scope = match changes
+            .iter()
+            .all(|change| change.kind != ChangeKind::Deleted)
+        {
+            true => scope,
+            false => Scope::from_paths(edits.map(|change| change.path.as_str())),
+        };
         let options = CommitOptions {
-            scope: Some(&Scope::from_paths([path.as_str()])),
-            allow_mass_deletion: true,
+            scope: Some(&scope),
             ..CommitOptions::default()
         };
         workdir.commit(&options)?.check()?;
     }
-    let report = repository.manage_releases().purge_path(
-        &path,
-        PurgeOptions {
-            keeps_current,
-            dry_run,
-        },
-    )?;
+    let mut report = run_purge(dry_run)?;
+    if dry_run && !keeps_current {
+        add_uncommitted_changes(&mut report, &changes);
+    }
     if let Some(approver) = approver.as_ref().filter(|_| !dry_run) {
         let mut releases = approver.manage_releases().list_pending_releases(true)?;
         releases.retain(|release| report.release_ids.contains(&release.id));
@@ -105,6 +120,38 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
     }
     print_limitations(context.ui, &report);
     Ok(())
+}
+
+/// Fails if a tracked file among `changes` is edited or missing. Committing that would have the purge
+/// erase its current version, and leaving it would keep content that the user has removed.
+fn require_no_edits(changes: &[UncommittedChange]) -> Result<()> {
+    let edits = changes
+        .iter()
+        .filter(|change| change.kind != ChangeKind::Added);
+    let paths = BTreeSet::from_iter(edits.map(|change| change.path.clone()));
+    if !paths.is_empty() {
+        bail!(CommandError::new(
+            format!(
+                "--keep-current purged nothing, because these files are edited or missing and that is not committed: {}",
+                format_paths(&paths)
+            ),
+            "run `gannet commit` to make that the current state, or `gannet restore` to bring back missing files"
+        ));
+    }
+    Ok(())
+}
+
+/// Adds to the `report` of a dry run the versions that the purge first commits from `changes`.
+fn add_uncommitted_changes(report: &mut PurgeReport, changes: &[UncommittedChange]) {
+    for change in changes {
+        report.deleted_count += u64::from(change.kind == ChangeKind::Added);
+        if change.size > MAX_INLINE_BYTES as u64 {
+            report.totals.version_count += 1;
+            report.totals.byte_count += change.size;
+        } else {
+            report.inline_count += u64::from(change.size > 0);
+        }
+    }
 }
 
 /// Applies the releases as a sync does. Returns the erased bytes, and the report of the checkout

@@ -18,9 +18,7 @@ use gannet_model::{
 use gannet_workdir_rules::VersionGraph;
 
 use super::LocalRepository;
-use crate::{
-    CONFLICT_MARKER, FileDifference, FileEntry, Result, Tree, TreeCursor, tree::TreeIndex,
-};
+use crate::{CONFLICT_MARKER, FileEntry, Result, Tree, TreeCursor, tree::TreeIndex};
 
 /// The decrypted operations that a repository handle keeps. Files of one commit are mostly read in order.
 const MAX_RECENT_PAYLOADS: usize = 16;
@@ -78,16 +76,6 @@ impl LocalRepository {
             prefix = None;
         }
         self.use_keyring(|keyring| tree.rewind(history, &state, keyring, operation, prefix))
-    }
-
-    /// Returns how the current tree differs from that as of `operation`, at or below `prefix`.
-    pub fn diff(
-        &self,
-        operation: &Locator,
-        prefix: Option<&TreePath>,
-    ) -> Result<Vec<FileDifference>> {
-        self.get_tree()?
-            .diff(&self.get_tree_at(operation, prefix)?, prefix)
     }
 
     /// Returns [`Tree::load_version_graph`] of `tree`, which is of this repository.

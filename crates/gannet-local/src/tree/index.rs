@@ -146,6 +146,7 @@ impl TreeIndex {
             result => result,
         })?;
         Ok(Tree {
+            rewound_operation: None,
             overlay: mem::take(&mut self.overlay),
             index: self,
             layout: OnceCell::new(),

@@ -22,7 +22,7 @@ mod versions;
 
 use std::{cell::OnceCell, collections::BTreeMap, mem, ops::Bound};
 
-use gannet_core::{Cursor, History, RepositoryId};
+use gannet_core::{Cursor, History, OperationId, RepositoryId};
 use gannet_store::StoreError;
 use rusqlite::Connection;
 
@@ -56,6 +56,8 @@ pub struct Tree {
     /// The index below `overlay`. Its connection holds a read transaction until the tree is dropped.
     index: TreeIndex,
     layout: OnceCell<Layout>,
+    /// The operation of the last [`Tree::rewind`].
+    rewound_operation: Option<OperationId>,
     /// The repository whose device keeps `index` for reuse when the tree is dropped.
     pub(crate) owner: Option<LocalRepository>,
 }

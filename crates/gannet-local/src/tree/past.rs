@@ -1,6 +1,6 @@
 //! Earlier states of paths, from the positions at which each path was changed.
 
-use gannet_core::{History, Locator, RepositoryState};
+use gannet_core::{History, Locator, OperationId, RepositoryState};
 use gannet_model::{
     Keyring, TreePath,
     history::{Ancestry, Effectiveness, OperationView, list_entries_at, read_segments_at},
@@ -63,6 +63,7 @@ impl Tree {
         }
         // The result no longer follows the history, so the device must not reuse it.
         self.owner = None;
+        self.rewound_operation = Some(operation.id);
         self.layout.take();
         let mut states = std::mem::take(&mut self.overlay.states);
         merge_into(
@@ -73,6 +74,11 @@ impl Tree {
         )?;
         self.overlay.states = states;
         Ok(self)
+    }
+
+    /// Returns the operation that this tree was rewound to, unless it is a current tree.
+    pub fn get_rewound_operation(&self) -> Option<OperationId> {
+        self.rewound_operation
     }
 
     /// Returns the positions of the segments that change `prefix` or a path below it, in any order.

@@ -29,10 +29,11 @@ impl Committer<'_> {
                 continue;
             };
             let tree = &self.versions.tree;
-            let Some(entry) = &workdir
-                .repository
-                .manage_files()
-                .find_base_entry(tree, &record.base)?
+            let entry = (workdir.repository.manage_files())
+                .find_available_base_entry(tree, &record.base)?;
+            // Without the record's content, its versions stay live as they are.
+            let Some(entry) =
+                &entry.filter(|entry| entry.content.get_digest() == record.content.get_digest())
             else {
                 continue;
             };

@@ -103,7 +103,9 @@ impl FileManager<'_> {
             tree.list_concurrent_versions()?,
             read_outcomes(self.repository),
         );
-        if concurrent.is_empty() && old.is_empty() {
+        // Reading an earlier view stores its content too, which a purge must not leave behind.
+        let stored_tokens = directory.list_tokens();
+        if concurrent.is_empty() && old.is_empty() && stored_tokens.is_empty() {
             return Ok(());
         }
         let (setting, selection) = (
@@ -147,7 +149,11 @@ impl FileManager<'_> {
                 new.entry(name).or_default();
             }
         }
-        if new != old {
+        if new != old
+            || !stored_tokens
+                .iter()
+                .all(|token| used_tokens.contains(token))
+        {
             let store = directory.lock()?;
             let mut tokens = store.directory.list_tokens();
             tokens.retain(|token| !used_tokens.contains(token));

@@ -2,6 +2,7 @@
 
 mod automatic;
 mod difference;
+mod past;
 mod resolution;
 mod store;
 mod versions;

@@ -10,10 +10,13 @@ use std::{
 use gannet_core::{BlockId, OperationId};
 use gannet_local::{FileEntry, HeldFile, Importer, LocalError, Tree, tree::compute_view_token};
 use gannet_merge::{Lineage, MergeError, MergeOptions, VersionId};
-use gannet_model::{Base, BlockContent, Content, ContentRef, Edit, FileData, TreePath, VersionRef};
+use gannet_model::{
+    Base, BlockContent, Content, ContentRef, Edit, FileData, FileSet, TreePath, VersionRef,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    automatic::MergeSetting,
     convert_error,
     store::{ViewDirectory, ViewStore},
     versions::{PathVersions, to_version_ids},
@@ -31,6 +34,17 @@ pub(super) struct View {
     lineage: Lineage,
     /// The root, key and digest of the primary member, and its size, unless it is inline.
     delta_base: Option<([[u8; 32]; 3], u64)>,
+}
+
+impl View {
+    fn to_held_file(&self, base: &Base) -> HeldFile {
+        HeldFile {
+            base: base.clone(),
+            content: ContentRef::Inline { hash: self.digest },
+            size: self.size,
+            executable: self.executable,
+        }
+    }
 }
 
 /// Returns the base of a file at `path` that holds the view of `members`, which are ascending.
@@ -97,18 +111,8 @@ impl ViewStore {
 impl FileManager<'_> {
     /// Returns what a file with `base` holds, if that is a view that this device has computed.
     pub(crate) fn find_view(&self, base: &Base) -> Option<HeldFile> {
-        let View {
-            digest,
-            size,
-            executable,
-            ..
-        } = ViewDirectory::new(self.repository).read_view(base)?;
-        Some(HeldFile {
-            base: base.clone(),
-            content: ContentRef::Inline { hash: digest },
-            size,
-            executable,
-        })
+        let view = ViewDirectory::new(self.repository).read_view(base)?;
+        Some(view.to_held_file(base))
     }
 
     /// Returns the base of the view of `path` whose [`FileEntry::version`] is `token`.
@@ -117,18 +121,98 @@ impl FileManager<'_> {
         Some(to_base(path, &view.members)).filter(|base| compute_view_token(base) == *token)
     }
 
-    /// Returns the entry of a file with `base`, which may be a view and need not be current.
+    /// Returns the entry of a file with `base`, which need not be current, or `None` if the history lacks
+    /// one of its versions. Versions with different contents give their view or an error, never one of them.
     pub(crate) fn find_base_entry(&self, tree: &Tree, base: &Base) -> Result<Option<FileEntry>> {
-        let Some(highest) = base.versions.first() else {
+        let find_member =
+            |version| (self.repository).find_version(tree, &base.source_path, version);
+        let Some(Some(highest)) = base.versions.first().map(find_member).transpose()? else {
             return Ok(None);
         };
-        let entry = self
-            .repository
-            .find_version(tree, &base.source_path, highest)?;
-        Ok(match self.find_view(base) {
-            Some(view) => entry.map(|entry| view.into_view_entry(entry)),
-            None => entry,
-        })
+        if let Some(view) = self.find_view(base) {
+            return Ok(Some(view.into_view_entry(highest)));
+        }
+        for version in &base.versions[1..] {
+            match find_member(version)? {
+                None => return Ok(None),
+                Some(member) if member.content.get_digest() == highest.content.get_digest() => {}
+                Some(_) => return self.load_view_entry(base, &highest).map(Some),
+            }
+        }
+        Ok(Some(highest))
+    }
+
+    /// Like [`Self::find_base_entry`], but a view that cannot be computed on this device is `None` too.
+    pub(crate) fn find_available_base_entry(
+        &self,
+        tree: &Tree,
+        base: &Base,
+    ) -> Result<Option<FileEntry>> {
+        match self.find_base_entry(tree, base) {
+            Err(
+                WorkdirError::NotMerged { .. }
+                | WorkdirError::ContentPending { .. }
+                | WorkdirError::ContentNotSelected { .. }
+                | WorkdirError::VersionReleased { .. },
+            ) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Returns whether the concurrent versions of `path` are merged automatically.
+    pub fn is_merged_automatically(&self, tree: &Tree, path: &TreePath) -> Result<bool> {
+        let setting = MergeSetting::load(self.repository, tree)?;
+        Ok(setting.find_exclusion(path).is_none() && FileSet::find(path).is_none())
+    }
+
+    /// Returns the view of `base` with the path and time of `highest`, and stores its content.
+    /// If an input is absent, it fails and the next sync fetches that.
+    pub fn load_view_entry(&self, base: &Base, highest: &FileEntry) -> Result<FileEntry> {
+        let (_store, view) = self.lock_view(base)?;
+        Ok(view.into_view_entry(highest.clone()))
+    }
+
+    /// Returns the view of `base`, or `None` if it is not cached and an input is absent.
+    pub(super) fn find_or_merge_view(&self, base: &Base) -> Result<Option<HeldFile>> {
+        if let Some(view) = self.find_view(base) {
+            return Ok(Some(view));
+        }
+        let versions = PathVersions::load(self.repository, &base.source_path)?;
+        let store = ViewDirectory::new(self.repository).lock()?;
+        match store.load_view(&versions, &to_version_ids(&base.versions)) {
+            Ok((view, _)) => Ok(Some(view.to_held_file(base))),
+            Err(MergeError::MissingContent(_)) => Ok(None),
+            Err(error) => Err(convert_error(&base.source_path, error)),
+        }
+    }
+
+    /// Returns the view of `base`, and the locked store that has its content.
+    fn lock_view(&self, base: &Base) -> Result<(ViewStore, HeldFile)> {
+        let path = &base.source_path;
+        let versions = PathVersions::load(self.repository, path)?;
+        let store = ViewDirectory::new(self.repository).lock()?;
+        let error = match store.load_view(&versions, &to_version_ids(&base.versions)) {
+            Ok((view, _)) => return Ok((store, view.to_held_file(base))),
+            Err(error) => error,
+        };
+        drop(store);
+        if let MergeError::MissingContent(missing) = &error {
+            let entries = Vec::from_iter(missing.iter().map(|id| {
+                let (operation, file) = &versions.files[id];
+                FileEntry {
+                    path: path.clone(),
+                    base: to_base(path, &[*id]),
+                    version: *operation,
+                    size: file.size,
+                    mtime_ns: file.mtime_ns,
+                    executable: file.executable,
+                    content: file.content.to_ref(),
+                    position: 0,
+                }
+            }));
+            self.require_contents(&entries)?;
+        }
+        Err(convert_error(path, error))
     }
 
     /// Returns the content and size to store an edit against, given those of the file with `base`.
@@ -156,25 +240,23 @@ impl FileManager<'_> {
 
     /// Opens the verified content of `entry`, which is a view.
     pub(crate) fn open_view(&self, entry: &FileEntry) -> Result<io::BufReader<File>> {
-        let (store, path) = (
-            ViewDirectory::new(self.repository).lock()?,
-            &entry.base.source_path,
-        );
+        let mut store = ViewDirectory::new(self.repository).lock()?;
         let (content_path, expected) = (
             store.directory.get_content_path(&entry.version),
             entry.content.get_digest(),
         );
         if !hash_file(&content_path).is_ok_and(|digest| digest == *expected) {
-            let view = store.load_view(
-                &PathVersions::load(self.repository, path)?,
-                &to_version_ids(&entry.base.versions),
-            );
-            if view.map_err(|error| convert_error(path, error))?.0.digest != *expected {
-                return Err(WorkdirError::ContentPending { path: path.clone() });
+            drop(store);
+            let view;
+            (store, view) = self.lock_view(&entry.base)?;
+            if view.content.get_digest() != expected {
+                let path = entry.base.source_path.clone();
+                return Err(WorkdirError::ContentPending { path });
             }
         }
         let file =
             File::open(&content_path).map_err(WorkdirError::from_io("open", &content_path))?;
+        drop(store);
         Ok(io::BufReader::with_capacity(1 << 18, file))
     }
 

@@ -1,5 +1,7 @@
 //! Conflict copies, their resolution, and restoring earlier versions.
 
+mod restore;
+
 use super::*;
 
 /// Returns replicas on which `a.txt` has the concurrent versions `left` and `right`, and the copy's path.

@@ -3,10 +3,14 @@
 use std::collections::{BTreeSet, HashSet};
 
 use gannet_core::{BlockId, OperationId, PURGE, ReleaseCoverage};
-use gannet_model::release::{FileVersion, VersionCopy};
+use gannet_model::{
+    VersionRef,
+    release::{FileVersion, VersionCopy},
+};
+use gannet_workdir::{FileManager, WorkdirError};
 
 use super::{ReleaseManager, VersionTotals};
-use crate::{Edit, Result, TreePath};
+use crate::{Edit, FileEntry, Result, TreePath};
 
 /// The options of [`Repository::purge_path`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,7 +51,21 @@ impl ReleaseManager<'_> {
         self.require_admin()?;
         let (versions, mut report) = (self.list_all_versions()?, PurgeReport::default());
         let is_deleted = |other: &TreePath| other.is_within(path) && !options.keeps_current;
-        let is_kept = |version: &FileVersion| version.is_current() && !is_deleted(&version.path);
+        // A merged file stays as one new version, because its members may have what the merge lacks.
+        let views = match options.keeps_current {
+            true => self.list_views(path)?,
+            false => Vec::new(),
+        };
+        let members =
+            HashSet::<_>::from_iter(views.iter().flat_map(|view| {
+                (view.base.versions.iter()).map(|version| (&view.path, *version))
+            }));
+        let is_kept = |version: &FileVersion| {
+            let reference = VersionRef::new(version.depth, &version.operation.id);
+            version.is_current()
+                && !is_deleted(&version.path)
+                && !members.contains(&(&version.path, reference))
+        };
         if !versions.iter().any(|version| version.path.is_within(path)) {
             return Err(crate::Error::NoVersion { path: path.clone() });
         }
@@ -110,6 +128,7 @@ impl ReleaseManager<'_> {
                     .filter_map(|version| Some((version.get_root()?, version.size))),
             ))?;
         self.repository.manage_files().require_custody(&dependent)?;
+        (self.repository.manage_files()).commit_views(&views, false, &mut Vec::new())?;
         let kept = versions
             .iter()
             .rev()
@@ -122,7 +141,7 @@ impl ReleaseManager<'_> {
         });
         self.repository
             .lock()?
-            .commit(deletions.collect(), "Purge")?;
+            .commit(deletions.collect(), FileManager::PURGE_MESSAGE)?;
 
         let versions = self.list_all_versions()?;
         let released = versions
@@ -131,6 +150,31 @@ impl ReleaseManager<'_> {
         report.release_ids = self.release_versions(PURGE, &Vec::from_iter(released))?;
         self.approve_locally(&report.release_ids)?;
         Ok(report)
+    }
+
+    /// Returns the current merged views at or below `path`. It fails while the input of a merge is absent.
+    fn list_views(&self, path: &TreePath) -> Result<Vec<FileEntry>> {
+        let (tree, files) = (self.repository.get_tree()?, self.repository.manage_files());
+        let mut views = Vec::new();
+        for entries in tree.list_concurrent_versions()? {
+            let highest = &entries[0];
+            if !highest.path.is_within(path) {
+                continue;
+            }
+            let mut base = highest.base.clone();
+            (base.versions).extend(entries[1..].iter().flat_map(|entry| &entry.base.versions));
+            base.versions.sort_by(|left, right| right.cmp(left));
+            let view = (files.is_merged_automatically(&tree, &highest.path)?)
+                .then(|| files.load_view_entry(&base, highest));
+            match view {
+                // In a conflict, the working file may still hold the view of some of the versions.
+                None | Some(Err(WorkdirError::NotMerged { .. })) => {
+                    views.extend(tree.get_file(&highest.path)?.filter(FileEntry::is_view));
+                }
+                Some(view) => views.push(view?),
+            }
+        }
+        Ok(views)
     }
 
     /// Adds each delta of one of `roots` to them. Returns the versions that may be such deltas, and are not on this device.

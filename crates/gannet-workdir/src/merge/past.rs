@@ -1,0 +1,84 @@
+//! Shows the views of an earlier tree.
+
+use std::collections::HashMap;
+
+use gannet_core::Locator;
+use gannet_local::{BaseSource, FileEntry, HeldFile, LocalError, Tree, tree::compute_view_token};
+use gannet_model::{Base, ContentRef, TreePath, VersionRef};
+use gannet_workdir_rules::VersionGraph;
+
+use super::{MERGE_FILE_NAME, automatic::MergeSetting, versions::to_version_ids, views::to_base};
+use crate::{FileManager, Result, WorkdirError};
+
+/// The views of an earlier tree, which has no working files.
+struct PastViews(HashMap<TreePath, HeldFile>);
+
+impl BaseSource for PastViews {
+    fn get_held_file(&self, _: &TreePath) -> Result<Option<HeldFile>, LocalError> {
+        Ok(None)
+    }
+
+    fn is_own_version(&self, _: &FileEntry) -> Result<bool, LocalError> {
+        Ok(false)
+    }
+
+    fn load_version_graph(&self, _: &Tree, _: &Base) -> Result<VersionGraph, LocalError> {
+        Ok(VersionGraph::default())
+    }
+
+    fn find_view(&self, path: &TreePath, _: &[VersionRef]) -> Option<HeldFile> {
+        self.0.get(path).cloned()
+    }
+}
+
+impl FileManager<'_> {
+    /// Returns the files as of `operation`. A path that it wrote has that version, and any other whose
+    /// concurrent versions merge automatically has their view.
+    ///
+    /// A view whose inputs are absent is listed with the size of one member, and reading it fails.
+    /// With `prefix`, only the files at or below it are meaningful, which is cheaper.
+    pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
+        let mut tree = self.repository.get_tree_at(operation, prefix)?;
+        let mut concurrent = tree.list_concurrent_versions()?;
+        concurrent.retain(|entries| {
+            prefix.is_none_or(|prefix| entries[0].path.is_within(prefix))
+                && entries.iter().all(|entry| entry.version != operation.id)
+        });
+        if concurrent.is_empty() {
+            return Ok(tree);
+        }
+        let setting_path = TreePath::new_unchecked(MERGE_FILE_NAME);
+        let setting = MergeSetting::load(
+            self.repository,
+            &self
+                .repository
+                .get_tree_at(operation, Some(&setting_path))?,
+        )?;
+        let mut views = HashMap::new();
+        for entries in concurrent {
+            let highest = &entries[0];
+            if setting.find_exclusion(&highest.path).is_some() {
+                continue;
+            }
+            let members = to_version_ids(entries.iter().flat_map(|entry| &entry.base.versions));
+            let base = to_base(&highest.path, &members);
+            let view = match self.find_or_merge_view(&base) {
+                Ok(Some(view)) => view,
+                Err(WorkdirError::NotMerged { .. }) => continue,
+                Err(error) => return Err(error),
+                Ok(None) => HeldFile {
+                    // No content has this digest.
+                    content: ContentRef::Inline {
+                        hash: compute_view_token(&base).0,
+                    },
+                    base,
+                    size: highest.size,
+                    executable: highest.executable,
+                },
+            };
+            views.insert(highest.path.clone(), view);
+        }
+        tree.assign_names(Some(&PastViews(views)))?;
+        Ok(tree)
+    }
+}

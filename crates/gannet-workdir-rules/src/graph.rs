@@ -33,6 +33,12 @@ impl VersionGraph {
         self.0.get(version).map_or(&[], |node| &node.parents)
     }
 
+    /// Returns the changes that no other one supersedes.
+    pub fn list_heads(&self) -> Vec<VersionRef> {
+        let parents = BTreeSet::from_iter(self.0.values().flat_map(|node| &node.parents));
+        Vec::from_iter(self.0.keys().filter(|id| !parents.contains(id)).copied())
+    }
+
     /// Returns whether each member of `base` is one of `versions` or an ancestor of one.
     pub fn contains_base(&self, versions: &[VersionRef], base: &[VersionRef]) -> bool {
         let ancestors = self.collect_ancestors(versions);

@@ -9,12 +9,13 @@ use gannet_model::{EpochKey, LogEvent, TreePath, history::OperationView};
 use rayon::prelude::*;
 
 use super::{
-    Locked, Scope, Workdir,
+    BlockedFile, Locked, Scope, Workdir,
     database::Header,
     durability::issue_stat,
+    error::CheckoutError,
     examine::compute_prefix_digest,
     filesystem::{Directory, DirectoryCache, FileStat, Node},
-    ignore::{IgnoreRules, is_version_control_path},
+    ignore::{IgnoreRules, MissingPathMatcher, is_version_control_path},
     record::Record,
     scan::Candidate,
     state::{StateUpdate, Variable},
@@ -137,25 +138,32 @@ impl Workdir {
         self.lock()?.adopt_files()
     }
 
-    /// Calls `visit` with each current file, and then with each version in the history unless its last
+    /// Calls `visit` with each current file within `prefix`, and then with each version in the history unless its last
     /// result was `true`.
-    fn visit_versions(&self, mut visit: impl FnMut(FileEntry) -> bool) -> Result<()> {
+    fn visit_versions(
+        &self,
+        prefix: Option<&TreePath>,
+        mut visit: impl FnMut(FileEntry) -> bool,
+    ) -> Result<()> {
         let mut is_done = false;
-        for entry in self.repository.get_tree()?.iter_files(None)? {
+        for entry in self.repository.get_tree()?.iter_files(prefix)? {
             is_done = visit(entry?);
         }
         if !is_done {
-            self.repository
-                .for_each_log_entry(&LogOptions::default(), |operation| {
-                    if let (LogEvent::Changed(payload), false) =
-                        (&operation.event, operation.is_revoked)
-                    {
-                        let entries = (payload.changes.iter())
-                            .filter_map(|change| FileEntry::from_change(&operation, change));
-                        entries.for_each(|entry| _ = visit(entry));
-                    }
-                    Ok(())
-                })?;
+            let options = LogOptions {
+                path: prefix.cloned(),
+                ..LogOptions::default()
+            };
+            self.repository.for_each_log_entry(&options, |operation| {
+                if let (LogEvent::Changed(payload), false) =
+                    (&operation.event, operation.is_revoked)
+                {
+                    let entries = (payload.changes.iter())
+                        .filter_map(|change| FileEntry::from_change(&operation, change));
+                    entries.for_each(|entry| _ = visit(entry));
+                }
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -205,12 +213,46 @@ impl Locked<'_> {
         if candidates.is_empty() {
             return Ok((workdir.state).set_variable(Variable::IsInitialized, Some(Vec::new()))?);
         }
+        let mut update = self.match_candidates(&candidates, None)?;
+        (update.variables).push((Variable::IsInitialized, Some(Vec::new())));
+        self.record_adopted_files(update)
+    }
+
+    /// Adopts those of `blocked` that equal a version of their path, and that no commit examines because
+    /// an ignore rule matches them. Returns whether there were any.
+    pub(super) fn adopt_ignored_files(&self, blocked: &[BlockedFile]) -> Result<bool> {
+        let (workdir, mut update) = (self.workdir, StateUpdate::default());
+        let mut matcher = MissingPathMatcher::new(workdir);
+        let mut directories = DirectoryCache::new(&workdir.root);
+        let untracked_reason = CheckoutError::UntrackedFile.to_string();
+        for BlockedFile { path, reason } in blocked {
+            if *reason == untracked_reason
+                && matches!(matcher.is_ignored(path, false), Ok(true))
+                && let Ok(Some(Node::File(stat))) = directories.get_node(path)
+            {
+                let candidate = Candidate::new(path, stat, None, true);
+                (update.records).extend(self.match_candidates(&[candidate], Some(path))?.records);
+            }
+        }
+        match update.records.is_empty() {
+            true => Ok(false),
+            false => self.record_adopted_files(update).map(|()| true),
+        }
+    }
+
+    /// Returns a record for each of `candidates`, which are within `prefix`, that equals a version of its path.
+    fn match_candidates(
+        &self,
+        candidates: &[Candidate],
+        prefix: Option<&TreePath>,
+    ) -> Result<StateUpdate> {
+        let workdir = self.workdir;
         let clock_ns = self.read_clock_ns()?;
         // Only a file with the size of some version of its path is worth hashing.
         let mut sizes: HashMap<_, _> = (candidates.iter())
             .map(|candidate| (&candidate.path, candidate.stat.size))
             .collect();
-        workdir.visit_versions(|entry| {
+        workdir.visit_versions(prefix, |entry| {
             if sizes.get(&entry.path) == Some(&entry.size) {
                 sizes.remove(&entry.path);
             }
@@ -230,7 +272,7 @@ impl Locked<'_> {
         );
         let mut files: HashMap<_, _> = get_thread_pool().install(|| files.flatten().collect());
         let mut update = StateUpdate::default();
-        workdir.visit_versions(|entry| {
+        workdir.visit_versions(prefix, |entry| {
             if (files.get(&entry.path))
                 .is_some_and(|(digest, ..)| digest == entry.content.get_digest())
                 && let Some((_, stat, header)) = files.remove(&entry.path)
@@ -241,10 +283,14 @@ impl Locked<'_> {
             }
             files.is_empty()
         })?;
+        Ok(update)
+    }
+
+    fn record_adopted_files(&self, mut update: StateUpdate) -> Result<()> {
+        let workdir = self.workdir;
         update.variables.extend([
             (Variable::CheckoutCursor, None),
             (Variable::RecordCursor, None),
-            (Variable::IsInitialized, Some(Vec::new())),
         ]);
         // Without a record, an outdated file would be committed. So a failure repeats the whole adoption.
         workdir.require_durable_files(&Vec::from_iter(update.list_present_paths()))?;

@@ -155,12 +155,15 @@ impl Locked<'_> {
             ..StateUpdate::default()
         })?;
         let mut deletions = DeletionCounter::default();
+        let guard = workdir.running_checkout.start(&tasks);
         let tasks = tasks.into_iter().map(|task| {
             let task = workdir.load_task(&tree, task)?;
+            workdir.remember_permissions(&task);
             deletions.add_task(workdir, &tree, &task).map(|()| task)
         });
         let mut report =
             self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
+        drop(guard);
         report.waiting.extend(waiting);
         deletions.store_notice(workdir)?;
         self.check_out_directories()?;
@@ -175,7 +178,9 @@ impl Locked<'_> {
         if has_withheld_records {
             workdir.state.apply(&workdir.plan_checkout(&tree)?.update)?;
         }
-        if report.preserved_count > 0 && !report.waiting.is_empty() {
+        if self.adopt_ignored_files(&report.blocked)?
+            || report.preserved_count > 0 && !report.waiting.is_empty()
+        {
             // A waiting file may have the content that was just stored, under its new name.
             let earlier = std::mem::replace(
                 &mut report,
@@ -472,6 +477,9 @@ impl Stager<'_> {
         (workdir.root)
             .inherit_attributes(&entry.path, &file, entry.executable)
             .map_err(ContentError::Output)?;
+        if old.is_none() {
+            (workdir.restrict_permissions(entry, &file)).map_err(ContentError::Output)?;
+        }
         let mut output = StagedOutput::new(&file, self.progress);
         let database = old.clone().and_then(|(_, database)| database);
         match content {

@@ -30,7 +30,7 @@ use super::{
     scan::Candidate,
     scope::Scope,
     state::{StateUpdate, Variable},
-    versions::LiveVersions,
+    versions::{LiveVersions, LostBases},
     walk::{SkipReason, SkippedPath},
 };
 use crate::Result;
@@ -59,9 +59,10 @@ pub struct CommitOptions<'a> {
     pub confirmed_deletion: Option<&'a str>,
     /// A directory that is committed as it is now, although a drive was mounted or unmounted there.
     pub accepted_mount: Option<&'a TreePath>,
-    /// Whether a sync follows. Files whose versions a restored home has lost then wait for that
-    /// sync, which usually brings the versions back.
+    /// Whether a sync follows.
     pub is_before_sync: bool,
+    /// What becomes of the files in [`Workdir::find_lost_bases`].
+    pub lost_base_policy: LostBasePolicy,
     /// Whether a merge follows. An edit of a conflict copy then leaves the plain file's version as it is.
     pub is_before_merge: bool,
     /// If set, a scan that finds further files missing is repeated after this time, so that a recursive
@@ -72,6 +73,19 @@ pub struct CommitOptions<'a> {
     pub includes_late_timestamps: bool,
     /// Receives the bytes read.
     pub progress: Option<ProgressCallback<'a>>,
+}
+
+/// Which files with a lost version a commit records. An exchange of operations usually brings those
+/// versions back, and what other devices have made of them since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LostBasePolicy {
+    /// None, because another commit follows an attempt at an exchange.
+    Defer,
+    /// The edited ones, or all if the repository has no remote.
+    #[default]
+    CommitEdited,
+    /// All, because an exchange has completed.
+    CommitAll,
 }
 
 /// What a commit did. Call [`CommitReport::check`] to learn whether the user must act.
@@ -129,7 +143,7 @@ impl Workdir {
             // Unlinking changes a file's ctime, which the scan that follows then records.
             locked.remove_unneeded_links()?;
         }
-        let mut report = locked.commit(options, true)?;
+        let mut report = locked.commit_with_policy(options, true, BTreeSet::new())?;
         // After a failure the content is fetched instead.
         let _ = locked.store_adopted_content(&report.adopted_paths);
         if options.is_before_sync && options.scope.is_none_or(Scope::is_all) {
@@ -158,18 +172,45 @@ impl Locked<'_> {
         &self,
         options: &CommitOptions,
         includes_deletions: bool,
+        forced_paths: BTreeSet<TreePath>,
+    ) -> Result<CommitReport> {
+        let mut options = *options;
+        // The caller is about to replace files, so each needs a version.
+        if !options.is_before_sync {
+            options.lost_base_policy = LostBasePolicy::CommitAll;
+        }
+        self.commit_with_policy(&options, includes_deletions, forced_paths)
+    }
+
+    /// Returns whether the unedited files with a lost version get a new one.
+    fn should_commit_lost_bases(&self, options: &CommitOptions) -> Result<bool> {
+        let (state, repository) = (&self.workdir.state, &self.workdir.repository);
+        Ok(match options.lost_base_policy {
+            LostBasePolicy::Defer => false,
+            LostBasePolicy::CommitAll => true,
+            // A bundle may still bring the versions, and is followed by a checkout.
+            LostBasePolicy::CommitEdited => {
+                (repository.list_known_remotes(&*repository.get_state()?)?).is_empty()
+                    && (!options.is_before_sync
+                        || state.get_variable(Variable::HasLostBases)?.is_some())
+            }
+        })
+    }
+
+    fn commit_with_policy(
+        &self,
+        options: &CommitOptions,
+        includes_deletions: bool,
         mut forced_paths: BTreeSet<TreePath>,
     ) -> Result<CommitReport> {
         let workdir = self.workdir;
-        let lost_bases = workdir.find_lost_bases()?;
-        let is_waiting = !lost_bases.is_empty()
-            && options.is_before_sync
-            && workdir
-                .state
-                .get_variable(Variable::HasLostBases)?
-                .is_none();
-        if !is_waiting {
-            forced_paths.extend(lost_bases.iter().cloned());
+        let LostBases {
+            paths: lost_bases,
+            purged_paths,
+        } = workdir.classify_lost_bases()?;
+        let mut waiting_paths = &lost_bases - &purged_paths;
+        if !waiting_paths.is_empty() && self.should_commit_lost_bases(options)? {
+            forced_paths.append(&mut waiting_paths);
         }
         let forced_paths = &forced_paths;
         let run_scan = || {
@@ -196,6 +237,27 @@ impl Locked<'_> {
             workdir.write_mount_points(mount_points)?;
         }
         self.add_set_parts(&mut scan)?;
+        if options.lost_base_policy == LostBasePolicy::Defer && !lost_bases.is_empty() {
+            // A version that precedes its base in the history has no common ancestor with a concurrent one.
+            let sets: HashSet<_> = lost_bases.iter().filter_map(|p| FileSet::find(p)).collect();
+            let is_deferred = |path: &TreePath| {
+                lost_bases.contains(path)
+                    || FileSet::find(path).is_some_and(|set| sets.contains(&set))
+            };
+            (scan.candidates).retain(|candidate| !is_deferred(&candidate.path));
+            scan.missing.retain(|(path, _)| !is_deferred(path));
+        }
+        if !options.is_before_sync {
+            let changed = scan.candidates.iter().map(|candidate| &candidate.path);
+            for path in changed.chain(scan.missing.iter().map(|(path, _)| path)) {
+                waiting_paths.remove(path);
+            }
+            waiting_paths.retain(|path| options.scope.is_none_or(|scope| scope.contains(path)));
+            (scan.skipped).extend(waiting_paths.iter().map(|path| SkippedPath {
+                path: path.to_string(),
+                reason: SkipReason::LostVersion,
+            }));
+        }
         let report = CommitReport {
             skipped: std::mem::take(&mut scan.skipped),
             ..CommitReport::default()
@@ -340,9 +402,19 @@ impl Committer<'_> {
         // A live base must be superseded, which takes an operation.
         let adoptable = match record {
             Some(record) if self.versions.is_live(&record.base)? => Vec::new(),
-            _ => self
-                .versions
-                .list_unclaimed(&candidate.path, &self.examiner.workdir.state)?,
+            _ => {
+                let workdir = self.examiner.workdir;
+                let mut entries =
+                    (self.versions).list_unclaimed(&candidate.path, &workdir.state)?;
+                if let Some(record) = record {
+                    entries.extend(workdir.list_successors(
+                        &self.versions.tree,
+                        &candidate.path,
+                        &record.base,
+                    )?);
+                }
+                entries
+            }
         };
         Ok(Alternatives {
             adoptable,

@@ -39,7 +39,7 @@ pub(super) struct Destinations<'a> {
     current: Option<(String, Directory)>,
     /// On a file system that folds names, the exact names in each directory that was entered.
     listings: Option<HashMap<String, HashSet<String>>>,
-    /// Loaded when a listing first lacks a name that exists.
+    /// Loaded when a name first may have another spelling.
     spellings: Option<Spellings>,
     /// The directories that lost a file, or were created for one that may not arrive.
     prunable_directories: BTreeSet<String>,
@@ -205,6 +205,7 @@ impl<'a> Destinations<'a> {
         let mut directories = DirectoryCache::new(&workdir.root);
         for ancestor in list_ancestors(directory) {
             if self.retained_directories.contains(ancestor)
+                || workdir.running_checkout.is_awaited(ancestor)
                 || !matches!(
                     workdir.state.get_directory(ancestor)?,
                     None | Some(DirectoryState::PendingRemoval)
@@ -239,7 +240,9 @@ impl<'a> Destinations<'a> {
             self.remove_empty_directories(directory)?;
         }
         let (changed, root) = (&self.changed_directories, &self.workdir.root);
-        let synced = match should_sync_separately(changed.len()) {
+        // A sync of the root's file system would omit the drives below it.
+        let has_mounts = !self.workdir.read_mount_points()?.is_empty();
+        let synced = match has_mounts || should_sync_separately(changed.len()) {
             true => changed
                 .iter()
                 .try_for_each(|path| match root.open_descendant(path) {
@@ -251,11 +254,25 @@ impl<'a> Destinations<'a> {
         synced.map_err(self.workdir.describe_io("sync the directories of"))
     }
 
-    /// Returns whether scans will see the directory `path` in this spelling, although it is listed in another.
-    fn claim_spelling(&mut self, path: &str) -> io::Result<bool> {
+    fn load_spellings(&mut self) -> io::Result<()> {
         if self.spellings.is_none() {
             self.spellings = Spellings::load(self.workdir).map_err(io::Error::other)?;
         }
+        Ok(())
+    }
+
+    /// Returns whether scans will see the directory `path`, which is listed in this spelling, in it too.
+    fn claim_listed_spelling(&mut self, path: &str) -> io::Result<bool> {
+        if self.workdir.is_case_preserving() && path.is_ascii() {
+            return Ok(true);
+        }
+        self.load_spellings()?;
+        Ok((self.spellings.as_mut()).is_none_or(|spellings| spellings.claim(path)))
+    }
+
+    /// Returns whether scans will see the directory `path` in this spelling, although it is listed in another.
+    fn claim_spelling(&mut self, path: &str) -> io::Result<bool> {
+        self.load_spellings()?;
         let (parent, name) = split_path(path);
         let names = self
             .listings
@@ -295,7 +312,11 @@ impl<'a> Destinations<'a> {
                     *names = directory.list_names()?.into_iter().collect();
                 }
                 // A file placed under another spelling would be scanned as a deletion and a new file.
-                if !names.contains(name) && !self.claim_spelling(ancestor)? {
+                let is_claimed = match names.contains(name) {
+                    true => self.claim_listed_spelling(ancestor)?,
+                    false => self.claim_spelling(ancestor)?,
+                };
+                if !is_claimed {
                     return Err(CheckoutError::ParentNameCollision(ancestor.into()));
                 }
             }

@@ -205,6 +205,9 @@ impl Locked<'_> {
             destinations.prune_directory(&directory);
             update.directories.push((directory, None));
         }
+        // A removed directory may be a created one in another letter case.
+        (creations.iter()).for_each(|directory| destinations.retain_parents(directory));
+        std::mem::replace(&mut destinations, Destinations::new(workdir)).finish()?;
         for directory in creations.into_iter().filter(is_attached) {
             if destinations.create_marked_directory(&directory) {
                 update

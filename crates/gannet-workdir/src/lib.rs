@@ -38,6 +38,7 @@ mod mounts;
 mod notices;
 mod omitted;
 mod plan;
+mod received_renames;
 mod record;
 mod refill;
 mod release;
@@ -75,7 +76,7 @@ use gannet_store::filesystem::{LockedFile, create_directory, replace_file};
 
 pub use self::{
     checkout::{BlockedFile, CheckoutReport},
-    commit::{CommitOptions, CommitReport},
+    commit::{CommitOptions, CommitReport, LostBasePolicy},
     database::{
         SideFile, SideFileProblem, declare_foreign_sqlite, is_database_size, split_side_file_path,
     },
@@ -124,6 +125,7 @@ pub struct Workdir {
     /// Whether the file system records reads, once that was probed.
     has_access_times: std::sync::OnceLock<bool>,
     deferred_updates: file_use::DeferredUpdates,
+    running_checkout: received_renames::RunningCheckout,
     inspected_hashes: database::InspectedHashes,
 }
 
@@ -189,6 +191,7 @@ impl Workdir {
             home_path,
             has_access_times: Default::default(),
             deferred_updates: Default::default(),
+            running_checkout: Default::default(),
             inspected_hashes: Default::default(),
         })
     }

@@ -3,7 +3,7 @@
 //! Such a removal frees space here and deletes nothing elsewhere. The record stays, marked as omitted,
 //! so that no checkout brings the file back until the rule is gone or another device changes it.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, path::Path, time::UNIX_EPOCH};
 
 use gannet_model::{Edit, TreePath};
 
@@ -46,25 +46,47 @@ impl OmittedStatExt for FileStat {
 
 /// Returns those of the untracked, ignored `files` that are one of `omitted` in another directory.
 pub(super) fn find_moved_files<'a>(
+    root_path: &Path,
     omitted: &mut [OmittedFile],
     mut files: Vec<&'a FoundFile>,
 ) -> Vec<&'a FoundFile> {
-    let mut sources: HashMap<_, _> = (omitted.iter_mut())
-        .filter(|file| !file.stat.is_omitted())
-        .map(|file| {
-            (
-                (file.path.get_name().to_owned(), file.stat.to_portable()),
-                file,
-            )
-        })
-        .collect();
+    let (mut by_stat, mut by_inode) = (HashMap::new(), HashMap::new());
+    for (index, OmittedFile { path, stat, .. }) in omitted.iter().enumerate() {
+        if !stat.is_omitted() {
+            by_stat.insert((path.get_name().to_owned(), stat.to_portable()), index);
+            by_inode.insert((path.get_name().to_owned(), stat.inode), index);
+        }
+    }
     files.retain(|file| {
-        !sources.is_empty()
-            && (sources.remove(&(file.path.get_name().to_owned(), file.stat.to_portable())))
-                .map(|source| source.new_path = Some(file.path.clone()))
-                .is_some()
+        if by_stat.is_empty() {
+            return false;
+        }
+        let name = file.path.get_name().to_owned();
+        // An edited file has only its inode left, which a newer file may have reused.
+        let edited = by_inode
+            .get(&(name.clone(), file.stat.inode))
+            .filter(|index| {
+                !is_created_after(&root_path.join(&*file.path), &omitted[**index].stat)
+            });
+        (edited.or(by_stat.get(&(name, file.stat.to_portable()))))
+            .map(|index| &mut omitted[*index].new_path)
+            .filter(|new_path| new_path.is_none())
+            .map(|new_path| *new_path = Some(file.path.clone()))
+            .is_some()
     });
     files
+}
+
+/// Returns whether the file at `path` is known to be newer than the metadata `recorded`.
+fn is_created_after(path: &Path, recorded: &FileStat) -> bool {
+    let created = path
+        .symlink_metadata()
+        .and_then(|metadata| metadata.created());
+    let created = created
+        .ok()
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    *recorded != recorded.to_untrusted()
+        && created.is_some_and(|time| time.as_nanos() as i64 > recorded.ctime_ns)
 }
 
 impl Workdir {

@@ -12,7 +12,7 @@ use super::{
     directories::DirectoryChanges,
     filesystem::{FileStat, list_ancestors},
     ignore::{MissingPathMatcher, is_version_control_path},
-    mounts::PortableStatExt,
+    mounts::{MountPoints, PortableStatExt},
     omitted::{OmittedFile, OmittedStatExt, find_moved_files},
     record::Record,
     scope::Scope,
@@ -41,7 +41,7 @@ pub(super) struct Scan {
     pub directories: DirectoryChanges,
     pub skipped: Vec<SkippedPath>,
     /// The mount points to remember, if they differ from the remembered ones.
-    pub mount_points: Option<BTreeSet<TreePath>>,
+    pub mount_points: Option<MountPoints>,
 }
 
 impl Scan {
@@ -116,7 +116,11 @@ impl Workdir {
         missing.retain(|(path, _)| is_known(path) && !is_version_control_path(path));
         scan.directories = self.scan_directories(scope, &listing.directories, is_known)?;
         self.add_missing_files(missing, &mut scan)?;
-        changed.extend(find_moved_files(&mut scan.omitted, ignored));
+        changed.extend(find_moved_files(
+            &self.root_path,
+            &mut scan.omitted,
+            ignored,
+        ));
         changed.retain(|file| is_known(&file.path));
         changed.sort_by_key(|file| &file.path);
         scan.candidates = self.load_candidates(changed, &listing.mount_points)?;
@@ -136,20 +140,19 @@ impl Workdir {
         scan: &mut Scan,
     ) -> Result<()> {
         let previous = self.read_mount_points()?;
-        let found: BTreeSet<_> = found.iter().map(|mount| mount.path.clone()).collect();
+        let found: HashMap<_, _> = found.iter().map(|mount| (&mount.path, &mount.id)).collect();
+        let paths: BTreeSet<_> = previous.keys().chain(found.keys().copied()).collect();
         let mut current = previous.clone();
-        for path in previous.union(&found).filter(|path| scope.intersects(path)) {
+        for path in paths.into_iter().filter(|path| scope.intersects(path)) {
             let files = changed.iter().filter(|file| file.path.is_within(path));
             let stats = files.map(|file| file.stat.to_portable()).collect();
-            if Some(path) != accepted_mount
-                && self.is_detached(path, previous.contains(path), &stats)?
-            {
+            if Some(path) != accepted_mount && self.is_detached(path, previous.get(path), &stats)? {
                 scan.skipped.push(SkippedPath {
                     path: path.to_string(),
                     reason: SkipReason::Unmounted,
                 });
-            } else if found.contains(path) {
-                current.insert(path.clone());
+            } else if let Some(&id) = found.get(path) {
+                current.insert(path.clone(), id.clone());
             } else {
                 current.remove(path);
             }

@@ -67,6 +67,8 @@ pub(super) enum Variable {
     GrowingFiles = 7,
     /// Present once the files that preceded this database are adopted, or the records of 0.3.0 are invalidated.
     IsInitialized = 8,
+    /// The ids that the mounts of [`Self::MountPoints`] had then.
+    MountIds = 9,
     /// The directories that were mount points when their files were committed.
     MountPoints = 20,
     /// The recent notices.

@@ -109,40 +109,96 @@ pub(super) fn find_equal_entry<'a>(
     })
 }
 
+/// The files that may be the only copy of some content, because a version of their base is lost.
+#[derive(Default)]
+pub(super) struct LostBases {
+    /// No checkout replaces or removes these.
+    pub paths: BTreeSet<TreePath>,
+    /// Those that also have purged content, so that only an edit commits them.
+    pub purged_paths: BTreeSet<TreePath>,
+}
+
 impl Workdir {
-    /// Returns the files whose base the store does not have, because the device's home was restored
-    /// from a backup, or whose base this device wrote and its removal excludes.
+    /// Returns the files with a version that the store does not have, because the device's home was
+    /// restored from a backup, or that this device wrote and its removal excludes.
     /// A checkout keeps them, and a commit records them again. Each may be the only copy of its content.
-    pub(super) fn find_lost_bases(&self) -> Result<BTreeSet<TreePath>> {
+    pub fn find_lost_bases(&self) -> Result<BTreeSet<TreePath>> {
+        Ok(self.classify_lost_bases()?.paths)
+    }
+
+    /// Returns the superseded versions of `path` that descend from `base`. A file with the content of
+    /// one is no edit of `base`: it is from a backup of the directory that preceded that version's commit.
+    pub(super) fn list_successors(
+        &self,
+        tree: &Tree,
+        path: &TreePath,
+        base: &Base,
+    ) -> Result<Vec<FileEntry>> {
+        let mut entries = Vec::new();
+        if base.source_path == *path {
+            let graph = self.repository.load_version_graph(tree, base)?;
+            for version in graph.list_intermediate_versions(&base.versions, &graph.list_heads()) {
+                entries.extend(self.repository.find_version(tree, path, &version)?);
+            }
+        }
+        Ok(entries)
+    }
+
+    pub(super) fn classify_lost_bases(&self) -> Result<LostBases> {
+        let (repository, mut lost) = (&self.repository, LostBases::default());
         let cursor = self
             .state
             .decode_variable(Variable::RecordCursor, TreeCursor::decode)?;
         if let Some(cursor) = cursor
-            && self.repository.is_cursor_valid(&cursor)?
-            && !self
-                .repository
-                .has_own_exclusion_after(cursor.history.position)?
+            && repository.is_cursor_valid(&cursor)?
+            && !repository.has_own_exclusion_after(cursor.history.position)?
         {
-            return Ok(BTreeSet::new());
+            return Ok(lost);
         }
-        let mut bases = Vec::new();
-        self.state
-            .for_each_record(|path, record| bases.push((path, record.base.versions)))?;
-        if bases.is_empty() {
-            return Ok(BTreeSet::new());
+        let mut records = Vec::new();
+        self.state.for_each_record(|path, record| {
+            records.push((path, record.base, *record.content.get_digest()))
+        })?;
+        if records.is_empty() {
+            return Ok(lost);
         }
-        let missing = self.repository.find_missing_versions(
-            bases
-                .iter()
-                .flat_map(|(_, versions)| versions.iter().copied()),
-        )?;
-        let excluded = self.repository.list_own_excluded_versions()?;
-        let lost = bases.into_iter().filter(|(_, versions)| {
-            versions
-                .iter()
-                .all(|version| missing.contains(version) || excluded.contains(version))
-        });
-        Ok(lost.map(|(path, _)| path).collect())
+        let versions = records.iter().flat_map(|(_, base, _)| &base.versions);
+        let missing = repository.find_missing_versions(versions.copied())?;
+        let excluded = repository.list_own_excluded_versions()?;
+        let is_absent = |version: &_| missing.contains(version) || excluded.contains(version);
+        records.retain(|(_, base, _)| base.versions.iter().any(is_absent));
+        if records.is_empty() {
+            return Ok(lost);
+        }
+        let list_keys = |base: &Base| {
+            Vec::from_iter(
+                (base.versions.iter()).map(|version| (base.source_path.clone(), *version)),
+            )
+        };
+        let tree = repository.get_tree()?;
+        let keys = records.iter().flat_map(|(_, base, _)| list_keys(base));
+        let keys = keys.filter(|(_, version)| excluded.contains(version));
+        let superseded = repository.select_superseded_versions(&tree, &keys.collect())?;
+        let purged = repository.list_purged_versions()?;
+        for (path, base, digest) in records {
+            let keys = list_keys(&base);
+            let is_purged = keys.iter().any(|key| purged.contains(key));
+            // The history keeps an excluded version, so the file need not.
+            let mut is_lost = keys.iter().any(|key| {
+                missing.contains(&key.1)
+                    || excluded.contains(&key.1) && !is_purged && !superseded.contains(key)
+            });
+            // One remaining version suffices only if it has all of the content, which no member of a merge has.
+            for version in base.versions.iter().filter(|version| !is_absent(version)) {
+                is_lost &= (repository.find_version(&tree, &base.source_path, version)?)
+                    .is_none_or(|entry| *entry.content.get_digest() != digest);
+            }
+            if is_lost {
+                lost.purged_paths.extend(is_purged.then(|| path.clone()));
+                lost.paths.insert(path);
+            }
+        }
+        Ok(lost)
     }
 }
 

@@ -11,6 +11,7 @@ use super::{
     Workdir,
     filesystem::{Directory, FileStat, Node, is_absent},
     ignore::{IGNORE_FILE_NAME, IgnoreRules, is_version_control_path},
+    mounts::read_mount_id,
     scope::Scope,
     spellings::Spellings,
 };
@@ -65,6 +66,11 @@ pub enum SkipReason {
     /// A database whose log or journal keeps it from being read consistently.
     #[error(transparent)]
     SideFile(super::SideFileProblem),
+    /// It is unedited, and its version is missing from a restored home or excluded by a removal.
+    #[error(
+        "its version is not in this device's history; the next complete sync fetches it or commits the file again"
+    )]
+    LostVersion,
     /// Reading it failed.
     #[error("cannot read it: {0}")]
     Unreadable(String),
@@ -108,6 +114,8 @@ pub(super) struct FoundDirectory {
 /// A directory below the root at which a file system is mounted.
 pub(super) struct MountPoint {
     pub path: TreePath,
+    /// The id of the mount that was listed.
+    pub id: Vec<u8>,
     /// Whether that file system is known to store the executable flag.
     pub has_modes: bool,
 }
@@ -356,7 +364,11 @@ impl Visit<'_> {
                 }
                 .list_directory(&directory)?;
                 let path = path.clone();
-                listing.mount_points.push(MountPoint { path, has_modes });
+                listing.mount_points.push(MountPoint {
+                    path,
+                    id: read_mount_id(&directory),
+                    has_modes,
+                });
                 Ok(listing)
             }
             Err(error) if is_absent(&error) => Ok(visit.skip_directory(SkipReason::BeingWritten)),

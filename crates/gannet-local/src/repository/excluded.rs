@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use gannet_core::{BranchIndex, Locator, PeerKey, RepositoryState, SegmentEntry};
+use gannet_core::{
+    BranchIndex, Locator, PURGE, PeerKey, RepositoryState, RootReference, SegmentEntry,
+};
 use gannet_model::{
-    Change, TreePath, VersionRef,
+    Change, LogEvent, TreePath, VersionRef,
     history::{Effectiveness, OperationView, list_entries_at, read_segments_at},
 };
 
-use crate::{LocalRepository, Result, Tree};
+use crate::{LocalRepository, LogOptions, Result, Tree};
 
 /// The most body bytes of one author that a listing reads, since a removed device can push a large history.
 const MAX_EXAMINED_BYTES: u64 = 4 << 20;
@@ -117,6 +119,59 @@ impl LocalRepository {
                 );
             }
         }
+        Ok(versions)
+    }
+
+    /// Returns those of `versions`, each given with its path, that an effective change supersedes.
+    pub fn select_superseded_versions(
+        &self,
+        tree: &Tree,
+        versions: &HashSet<(TreePath, VersionRef)>,
+    ) -> Result<HashSet<(TreePath, VersionRef)>> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (effectiveness, mut positions) = (Effectiveness::new(&state), Vec::new());
+        for (path, _) in versions {
+            positions.extend(tree.list_change_positions(path)?);
+        }
+        let (entries, mut superseded) =
+            (list_entries_at(history, &state, positions)?, HashSet::new());
+        self.for_each_change(&state, &entries, |operation, change| {
+            if effectiveness.contains(operation.get_point()) {
+                let keys =
+                    (change.supersedes.iter()).map(|version| (change.path.clone(), *version));
+                superseded.extend(keys.filter(|key| versions.contains(key)));
+            }
+        })?;
+        Ok(superseded)
+    }
+
+    /// Returns the file versions that a purge names, approved or not. With a purge, it reads the whole log.
+    pub fn list_purged_versions(&self) -> Result<HashSet<(TreePath, VersionRef)>> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (mut references, mut versions) = (HashSet::new(), HashSet::new());
+        for release in state.list_releases(history)? {
+            if release.kind == PURGE {
+                references.extend(release.read_references(history, &state)?);
+            }
+        }
+        if references.is_empty() {
+            return Ok(versions);
+        }
+        self.for_each_log_entry(&LogOptions::default(), |entry| {
+            if let LogEvent::Changed(payload) = entry.event {
+                let id = &entry.locator.id;
+                for change in payload.changes {
+                    if (change
+                        .file
+                        .and_then(|file| file.content.to_ref().get_root()))
+                    .is_some_and(|root| references.contains(&RootReference::new(id, &root)))
+                    {
+                        versions.insert((change.path, VersionRef::new(entry.depth, id)));
+                    }
+                }
+            }
+            Ok(())
+        })?;
         Ok(versions)
     }
 

@@ -61,6 +61,38 @@ pub fn sync_read_only_file(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Returns the read and write bits of the group and of others that a file lacks, or that a directory
+/// makes useless to the files in it.
+pub fn get_denied_permissions(metadata: &std::fs::Metadata) -> u32 {
+    let mode = std::os::unix::fs::MetadataExt::mode(metadata);
+    match metadata.is_dir() {
+        true => (!mode & 0o011) * 0o6,
+        false => !mode & 0o066,
+    }
+}
+
+/// Clears the permission bits `bits` of `file`, unless its file system stores none.
+pub fn remove_permissions(file: &File, bits: u32) -> io::Result<()> {
+    use std::os::unix::fs::PermissionsExt;
+    if bits == 0 {
+        return Ok(());
+    }
+    let mode = file.metadata()?.permissions().mode();
+    // Whoever may not read a file may not execute it either.
+    let bits = bits | (bits & 0o044) >> 2;
+    match file.set_permissions(PermissionsExt::from_mode(mode & !bits)) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported
+            ) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
+}
+
 /// Sets the timestamps of `file`, which may be open only for reading.
 pub fn set_file_times(file: &File, times: FileTimes) -> io::Result<()> {
     file.set_times(times)

@@ -21,6 +21,23 @@ impl Directory {
         Ok(fstat(&self.0)?.st_dev != statat(&self.0, "..", AtFlags::empty())?.st_dev)
     }
 
+    /// Returns an id that this directory's mount shares with no other one, not even an earlier mount of
+    /// the same file system. Only Linux 6.8 and later has one.
+    pub fn read_mount_id(&self) -> Option<String> {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{StatxFlags, statx};
+            const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+            if let Ok(stat) = statx(&self.0, "", AtFlags::EMPTY_PATH, MNT_ID_UNIQUE)
+                && stat.stx_mask & MNT_ID_UNIQUE.bits() != 0
+                && let Ok(boot_id) = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")
+            {
+                return Some(format!("{}/{}", boot_id.trim(), stat.stx_mnt_id));
+            }
+        }
+        None
+    }
+
     /// Returns whether this directory's type of file system always stores modes.
     pub fn has_native_modes(&self) -> bool {
         /// The magic numbers of ext4, XFS, Btrfs, ZFS, F2FS and tmpfs.

@@ -142,6 +142,15 @@ pub fn read_clock_ns(file: &File) -> io::Result<i64> {
     Ok(FileStat::read(file)?.mtime_ns)
 }
 
+/// Windows has no permission bits.
+pub fn get_denied_permissions(_: &fs::Metadata) -> u32 {
+    0
+}
+
+pub fn remove_permissions(_: &File, _: u32) -> io::Result<()> {
+    Ok(())
+}
+
 pub fn set_file_times(file: &File, times: FileTimes) -> io::Result<()> {
     (file.set_times(times))
         .or_else(|_| reopen_file(file, FILE_WRITE_ATTRIBUTES, SHARE_ALL)?.set_times(times))

@@ -19,6 +19,10 @@ impl Directory {
         Ok(self.get_path().parent().is_none())
     }
 
+    pub fn read_mount_id(&self) -> Option<String> {
+        None
+    }
+
     pub fn has_native_modes(&self) -> bool {
         false
     }

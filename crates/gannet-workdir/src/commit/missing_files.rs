@@ -1,14 +1,23 @@
 //! Decides which missing files a commit records as deleted.
 
+use std::collections::HashMap;
+
 use gannet_model::{Edit, TreePath};
 
 use super::Committer;
 use crate::{
-    Result,
-    filesystem::{DirectoryCache, Node, is_absent},
+    Result, SkipReason, SkippedPath,
+    filesystem::{DirectoryCache, Node, is_absent, split_path},
     record::Record,
     state::Variable,
 };
+
+/// What a file keeps in a rename, or in a move to another directory or drive.
+#[derive(PartialEq, Eq, Hash)]
+enum RenameKey {
+    Inode(u64),
+    Name(String),
+}
 
 impl Committer<'_> {
     pub(super) fn add_deletions(&mut self, missing: Vec<(TreePath, Record)>) -> Result<()> {
@@ -18,7 +27,9 @@ impl Committer<'_> {
         let workdir = self.examiner.workdir;
         // Removing the whole directory removes its files and its marker in no particular order.
         workdir.check_marker()?;
-        let is_name_folding = workdir.is_name_folding();
+        // Only a listing that preserves letter case can show a rename that changes nothing else.
+        let is_name_folding = workdir.is_name_folding() && workdir.is_case_preserving();
+        let rename_targets = self.list_skipped_rename_targets()?;
         let mut directories = DirectoryCache::new(&workdir.root);
         let mut deletions = Vec::new();
         for (path, record) in missing {
@@ -30,6 +41,16 @@ impl Committer<'_> {
                 Ok(Some(Node::File(_))) if !is_name_folding => continue,
                 Err(error) if !is_absent(&error) => continue,
                 _ => {}
+            }
+            let keys = [
+                RenameKey::Inode(record.stat.inode),
+                RenameKey::Name(path.get_name().to_owned()),
+            ];
+            if let Some(reason) = keys.iter().find_map(|key| rename_targets.get(key)) {
+                // Other devices would have the file under neither name.
+                let (path, reason) = (path.to_string(), reason.clone());
+                self.report.skipped.push(SkippedPath { path, reason });
+                continue;
             }
             if self.lost_bases.contains(&path) || self.versions.is_live(&record.base)? {
                 deletions.push((path, record));
@@ -54,6 +75,32 @@ impl Committer<'_> {
             });
         }
         Ok(())
+    }
+
+    /// Returns the untracked files that this commit left for a later one, with the reason.
+    fn list_skipped_rename_targets(&self) -> Result<HashMap<RenameKey, SkipReason>> {
+        use SkipReason::*;
+        let workdir = self.examiner.workdir;
+        let (mut directories, mut targets) = (DirectoryCache::new(&workdir.root), HashMap::new());
+        for SkippedPath { path, reason } in &self.report.skipped {
+            if matches!(
+                reason,
+                BeingWritten | OutOfSpace(_) | Unreadable(_) | SideFile(_)
+            ) && let Ok(Some(Node::File(stat))) = directories.get_node(path)
+            {
+                let record = workdir.state.get_record(path)?;
+                if record.is_none() {
+                    targets.insert(
+                        RenameKey::Name(split_path(path).1.to_owned()),
+                        reason.clone(),
+                    );
+                }
+                if record.is_none_or(|record| record.stat.inode != stat.inode) {
+                    targets.insert(RenameKey::Inode(stat.inode), reason.clone());
+                }
+            }
+        }
+        Ok(targets)
     }
 
     /// Removes from `deletions` those that await confirmation. Renames are committed all the same.

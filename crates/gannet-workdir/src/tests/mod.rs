@@ -10,7 +10,9 @@ mod file_sets;
 mod files;
 mod intermediate;
 pub(super) mod io_errors;
+mod lost_bases;
 mod random_operations;
+mod renames;
 mod saves;
 mod selection;
 #[cfg(target_os = "linux")]

@@ -16,8 +16,8 @@ use gannet_local::MAX_IDLE_TREES;
 use gannet_node::{
     blocks::{BlockService, Progress},
     driver::{
-        ConnectionState, Node, Remote, RemoteSet, Subscription, SyncDelegate, SyncSettings,
-        run_blocking,
+        ConnectionState, ConnectionStatus, Node, PartyKind, Remote, RemoteOutcome, RemoteSet,
+        Subscription, SyncDelegate, SyncSettings, run_blocking,
     },
 };
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ use tokio::sync::{
 
 use super::{
     CancellationToken,
-    workers::{CommitRequest, PassReport, Request, Workers},
+    workers::{CommitRequest, FinalCommit, PassReport, Request, Workers},
 };
 use crate::{ChangeOrigin, Device, Repository, Result};
 
@@ -167,6 +167,55 @@ impl Engine {
         self.open_repositories();
     }
 
+    /// Ends the wait of the files with a lost version, after a single sync with `outcomes`.
+    pub async fn commit_lost_files(&self, outcomes: &[RemoteOutcome], commit: &CommitRequest) {
+        self.take_arrivals();
+        self.update_all();
+        self.finish_local_work().await;
+        for id in self.workers.list_repositories_with_lost_bases() {
+            let statuses = outcomes.iter().map(|outcome| &outcome.status);
+            let request = Request {
+                final_commit: Some(FinalCommit {
+                    has_exchanged: self.has_exchanged(&id, statuses),
+                    allow_mass_deletion: commit.allow_mass_deletion,
+                }),
+                needs_checkout: true,
+                ends_catch_up: true,
+                ..Request::default()
+            };
+            self.workers.submit(id, request);
+        }
+    }
+
+    /// Like [`Self::has_exchanged`] for the current connections, of which none may still bring operations.
+    pub fn has_exchanged_live(&self, repository: &RepositoryId) -> bool {
+        let statuses = self
+            .remotes
+            .map_remotes(|remote| remote.get_status().clone());
+        !self.is_exchanging(repository) && self.has_exchanged(repository, &statuses)
+    }
+
+    /// Returns whether `statuses` have a complete exchange of `repository` with a relay, or with a device
+    /// if it has no relay. A device may itself be behind.
+    fn has_exchanged<'a>(
+        &self,
+        repository: &RepositoryId,
+        statuses: impl IntoIterator<Item = &'a ConnectionStatus>,
+    ) -> bool {
+        let has_no_relay = || {
+            let local = Repository::new(self.device.clone(), *repository).local;
+            let remotes = local
+                .get_state()
+                .and_then(|state| local.list_known_remotes(&state));
+            remotes.is_ok_and(|remotes| remotes.iter().all(|remote| !remote.is_relay))
+        };
+        statuses.into_iter().any(|status| {
+            matches!(status.results.get(repository), Some(Ok(())))
+                && !status.pending.contains(repository)
+                && (status.kind == Some(PartyKind::Relay) || has_no_relay())
+        })
+    }
+
     /// Finishes all local work, and writes the indexes whose writes were deferred.
     pub async fn close(&self) {
         self.take_arrivals();
@@ -284,6 +333,15 @@ impl SyncDelegate for Engine {
             return;
         }
         self.results_changed.notify_one();
+        for id in self.workers.list_repositories_with_lost_bases() {
+            if self.has_exchanged_live(&id) {
+                let request = Request {
+                    needs_checkout: true,
+                    ..Request::default()
+                };
+                self.workers.submit(id, request);
+            }
+        }
         let mut counts = [0; 2];
         self.remotes.map_remotes(|remote| {
             let status = remote.get_status();

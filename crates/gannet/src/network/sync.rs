@@ -259,6 +259,7 @@ async fn run_engine(
             // The first round trip opens what its answer will need.
             Err(error) = open_stores => return Err(error),
         };
+        engine.commit_lost_files(&outcomes, &commit).await;
         engine.close().await;
         Ok(outcomes)
     };

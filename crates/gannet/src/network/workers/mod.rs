@@ -17,6 +17,7 @@ use tokio::{runtime::Handle, sync::Notify, time::sleep_until};
 pub use self::pass::{CommitRequest, PassReport};
 use gannet_local::MAX_IDLE_TREES;
 
+pub(super) use self::pass::FinalCommit;
 use self::pass::{OpenRepository, Worker};
 use super::{SyncProgress, engine::Engine};
 
@@ -31,6 +32,8 @@ const CLOSE_DELAY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Request {
     pub commit: Option<CommitRequest>,
+    /// It follows the checkout, which `needs_checkout` must request.
+    pub final_commit: Option<FinalCommit>,
     /// Whether operations, and content, have arrived.
     pub has_operations: bool,
     pub has_content: bool,
@@ -97,6 +100,7 @@ impl Request {
 
     fn merge(&mut self, other: Self) {
         self.commit = other.commit.or(self.commit.take());
+        self.final_commit = other.final_commit.or(self.final_commit);
         self.has_operations |= other.has_operations;
         self.has_content |= other.has_content;
         self.needs_wants |= other.needs_wants;
@@ -173,6 +177,11 @@ impl Workers {
             };
             self.submit(id, request);
         }
+    }
+
+    /// Returns the repositories in which files with a lost version await an exchange.
+    pub fn list_repositories_with_lost_bases(&self) -> Vec<RepositoryId> {
+        self.list_slots(|slot| slot.worker.has_lost_bases)
     }
 
     /// Finishes the catch-ups whose exchanges `has_ended`.

@@ -6,13 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gannet_core::{RepositoryId, transfer::BlockStorage};
+use gannet_core::{MemberState, RepositoryId, Role, transfer::BlockStorage};
 
 use super::Request;
 use crate::{
     Device, Error, Repository, Result,
     network::{LiveEvent, NetworkError, SyncPhase, SyncProgress, engine::Engine},
-    workdir::{CheckoutReport, CommitOptions, CommitReport, FileProgress, Scope, Workdir},
+    workdir::{
+        CheckoutReport, CommitOptions, CommitReport, FileProgress, LostBasePolicy, Scope, Workdir,
+    },
 };
 
 /// While an exchange has brought this many operations and is still running, they are only read.
@@ -35,6 +37,27 @@ pub struct CommitRequest {
     pub refreshes_content: bool,
 }
 
+/// The commit after the exchanges of a single sync, which runs only if some file had a lost version.
+#[derive(Clone, Copy)]
+pub(in crate::network) struct FinalCommit {
+    /// Whether an exchange has completed, so that a version that is still absent will not return.
+    pub has_exchanged: bool,
+    pub allow_mass_deletion: bool,
+}
+
+impl FinalCommit {
+    fn to_options(self) -> CommitOptions<'static> {
+        CommitOptions {
+            allow_mass_deletion: self.allow_mass_deletion,
+            lost_base_policy: match self.has_exchanged {
+                true => LostBasePolicy::CommitAll,
+                false => LostBasePolicy::CommitEdited,
+            },
+            ..CommitOptions::default()
+        }
+    }
+}
+
 /// The results of the steps that a pass ran.
 #[derive(Debug, Default)]
 pub struct PassReport {
@@ -50,7 +73,7 @@ pub struct PassReport {
     pub checkout: Option<Result<CheckoutReport>>,
     /// Whether the wants are up to date and there are none.
     pub has_all_content: bool,
-    /// Whether a single sync wrote releases or replacements after its exchange had begun.
+    /// Whether a single sync wrote releases, replacements or lost files after its exchange had begun.
     pub has_unsent_releases: bool,
 }
 
@@ -65,6 +88,8 @@ pub(super) struct Worker {
     pub has_wants: bool,
     /// Whether a checkout drops the blocks that were rebuilt from working files, once a relay holds them.
     pub is_compact: bool,
+    /// Whether files with a lost version await the commit that follows an exchange.
+    pub has_lost_bases: bool,
     /// Whether the last checkout left something to do, which a commit may unblock.
     is_checkout_incomplete: bool,
     /// Whether the tree index may lag further than other readers tolerate.
@@ -223,6 +248,9 @@ impl Pass<'_> {
         let is_due = has_changed || may_unblock || request.has_content || request.needs_checkout;
         if is_due && !self.worker.is_catching_up {
             self.check_out();
+            if self.commit_lost_files(request) {
+                self.check_out();
+            }
             if self.apply_releases() {
                 // A working file keeps the root that was replaced until its record is updated.
                 self.check_out();
@@ -275,7 +303,12 @@ impl Pass<'_> {
         // Nothing can be committed until the first operations of a clone have arrived. A watcher retries.
         if engine.is_live() || self.has_history() {
             self.report.commit = self.open.use_workdir(|workdir| {
+                let mut lost_base_policy = LostBasePolicy::CommitEdited;
+                if !engine.is_live() && !workdir.find_lost_bases()?.is_empty() {
+                    (self.worker.has_lost_bases, lost_base_policy) = (true, LostBasePolicy::Defer);
+                }
                 Ok(workdir.commit(&CommitOptions {
+                    lost_base_policy,
                     scope: request.scope.as_ref(),
                     allow_mass_deletion: request.allow_mass_deletion,
                     is_before_sync: true,
@@ -303,6 +336,52 @@ impl Pass<'_> {
             drop(engine.announce_commit(&self.open.repository));
             engine.observer.handle_event(LiveEvent::Committed(id));
         }
+    }
+
+    /// Commits the files with a lost version if their wait is over, and returns whether it tried.
+    fn commit_lost_files(&mut self, request: &Request) -> bool {
+        let (engine, id) = (self.engine, self.id);
+        let paths = (self.open).use_workdir(|workdir| Ok(workdir.find_lost_bases()?));
+        // The checkout has reported an error.
+        let paths = paths.and_then(Result::ok).unwrap_or_default();
+        let options = match engine.is_live() {
+            true => {
+                let state = self.open.repository.get_member_state();
+                self.worker.has_lost_bases = !paths.is_empty()
+                    && matches!(state, Ok(MemberState::Member { role, .. }) if role >= Role::Writer);
+                (self.worker.has_lost_bases && engine.has_exchanged_live(&id))
+                    .then(CommitOptions::default)
+            }
+            false => {
+                self.worker.has_lost_bases |= !paths.is_empty();
+                request
+                    .final_commit
+                    .filter(|_| self.worker.has_lost_bases)
+                    .map(FinalCommit::to_options)
+            }
+        };
+        let Some(mut options) = options else {
+            return false;
+        };
+        let scope = Scope::from_paths(paths.iter().map(|path| path.as_str()));
+        if engine.is_live() {
+            // The watcher decides when any other file is committed.
+            (options.scope, options.lost_base_policy) = (Some(&scope), LostBasePolicy::CommitAll);
+        }
+        (options.is_before_sync, self.worker.has_lost_bases) = (true, false);
+        let result = (self.open).use_workdir(|workdir| Ok(workdir.commit(&options)?));
+        let has_written = matches!(&result, Some(Ok(commit)) if !commit.operation_ids.is_empty());
+        if !engine.is_live() {
+            self.report.has_unsent_releases |= has_written;
+            self.report.commit = result;
+        } else if has_written {
+            // A history that cannot be read fails the next update.
+            drop(engine.announce_commit(&self.open.repository));
+            engine.observer.handle_event(LiveEvent::Committed(id));
+        } else if matches!(result, Some(Err(_))) {
+            self.report.commit = result;
+        }
+        true
     }
 
     /// Returns whether it wrote operations.

@@ -1,0 +1,95 @@
+//! Keeps a received rename from widening local permissions. A checkout runs it as a removal in one
+//! batch, and a creation in a later one.
+
+use std::{
+    collections::{HashMap, HashSet},
+    fs::File,
+    io,
+};
+
+use gannet_content::Digest;
+use gannet_local::FileEntry;
+use gannet_platform::{get_denied_permissions, remove_permissions};
+use parking_lot::Mutex;
+
+use super::{
+    Workdir,
+    filesystem::list_ancestors,
+    plan::{PlannedTask, Task},
+};
+
+/// The most directories that are told apart for one content, which bounds the cost of equal files.
+const MAX_SOURCE_DIRECTORIES: usize = 16;
+
+/// What the later batches of the running checkout need from the earlier ones.
+#[derive(Default)]
+pub(super) struct RunningCheckout {
+    /// The directories that are about to get a file, and that no removal may therefore prune.
+    awaited_directories: Mutex<HashSet<String>>,
+    /// By content and directory, the permission bits that the removed files were denied.
+    denied_permissions: Mutex<HashMap<Digest, HashMap<String, u32>>>,
+}
+
+/// Ends a [`RunningCheckout`] when it is dropped.
+pub(super) struct CheckoutGuard<'a>(&'a RunningCheckout);
+
+impl RunningCheckout {
+    /// Starts a checkout of `tasks`.
+    pub fn start(&self, tasks: &[PlannedTask]) -> CheckoutGuard<'_> {
+        if tasks.iter().any(|task| task.size.is_none()) {
+            let written = tasks.iter().filter(|task| task.size.is_some());
+            let directories = written.flat_map(|task| list_ancestors(&task.path).skip(1));
+            *self.awaited_directories.lock() = directories.map(String::from).collect();
+        }
+        CheckoutGuard(self)
+    }
+
+    pub fn is_awaited(&self, directory: &str) -> bool {
+        self.awaited_directories.lock().contains(directory)
+    }
+}
+
+impl Drop for CheckoutGuard<'_> {
+    fn drop(&mut self) {
+        *self.0.awaited_directories.lock() = HashSet::new();
+        *self.0.denied_permissions.lock() = HashMap::new();
+    }
+}
+
+impl Workdir {
+    /// If `task` removes a file, remembers what that file and its directories deny to other users.
+    pub(super) fn remember_permissions(&self, task: &Task) {
+        let (None, Some(record)) = (&task.entry, &task.record) else {
+            return;
+        };
+        let read_denied = |path: &str| {
+            let metadata = self.root_path.join(path).symlink_metadata().ok()?;
+            Some((path.to_owned(), get_denied_permissions(&metadata)))
+        };
+        let denied = list_ancestors(&task.path).filter_map(read_denied);
+        let mut known = self.running_checkout.denied_permissions.lock();
+        let sources = known.entry(*record.content.get_digest()).or_default();
+        for (path, bits) in denied.filter(|(_, bits)| *bits != 0) {
+            // The empty path is no directory of any file, so its bits always apply.
+            let is_unconditional = path == *task.path || sources.len() >= MAX_SOURCE_DIRECTORIES;
+            let key = if is_unconditional {
+                String::new()
+            } else {
+                path
+            };
+            *sources.entry(key).or_default() |= bits;
+        }
+    }
+
+    /// Denies to the staged `file` what was denied to a removed file with the content of `entry`.
+    pub(super) fn restrict_permissions(&self, entry: &FileEntry, file: &File) -> io::Result<()> {
+        let known = self.running_checkout.denied_permissions.lock();
+        let sources = known.get(entry.content.get_digest()).into_iter().flatten();
+        // A directory that still contains the file still protects it.
+        let bits = (sources
+            .filter(|(path, _)| !list_ancestors(&entry.path).any(|other| other == *path)))
+        .fold(0, |all, (_, bits)| all | bits);
+        drop(known);
+        remove_permissions(file, bits)
+    }
+}

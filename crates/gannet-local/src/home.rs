@@ -90,10 +90,12 @@ impl Home {
             )
             .into()
         })?;
-        Ok(match open_key_file(&path)? {
-            KeyFile::Secret(secret) => secret.get_peer_key() == key,
-            KeyFile::External(stored_key) => stored_key == key,
-        })
+        Ok(open_key_file(&path)?.get_peer_key() == key)
+    }
+
+    /// Returns the public key in the key file, which must exist.
+    pub fn read_peer_key(&self) -> Result<PeerKey> {
+        Ok(open_key_file(&self.0.join(KEY_FILE_NAME))?.get_peer_key())
     }
 
     /// Returns the path of the key file, after writing the line from `create_line` to it if it is absent.
@@ -120,6 +122,15 @@ pub enum KeyFile {
     Secret(Box<DeviceSecret>),
     /// The public key of a secret that an application keeps.
     External(PeerKey),
+}
+
+impl KeyFile {
+    fn get_peer_key(&self) -> PeerKey {
+        match self {
+            Self::Secret(secret) => secret.get_peer_key(),
+            Self::External(key) => *key,
+        }
+    }
 }
 
 /// Reads a secret that [`write_secret_file`] wrote.

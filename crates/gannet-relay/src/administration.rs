@@ -1,7 +1,7 @@
 //! What an operator can ask of a running relay: usage, blocking a key and dropping a repository.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::{RelayError, quota::Accounting};
 
 const RULES_FILE_NAME: &str = "access.json";
-const ROOT_PAGE_LENGTH: usize = 4096;
 
 /// A request by the operator. Keys and ids are hexadecimal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +94,12 @@ impl Administration {
                     },
                 )?,
             };
+        // A restored backup, or a kill during the deletion, leaves blocks of a dropped repository.
+        for id in rules.dropped_repositories.iter().flat_map(|id| id.parse()) {
+            if let Err(error) = accounting.blocks.erase_repository(&id) {
+                tracing::error!(%error, repository = %id, "cannot delete a dropped repository's blocks");
+            }
+        }
         Ok(Self {
             accounting,
             rules: RwLock::new(rules),
@@ -141,6 +146,8 @@ impl Administration {
                 )?;
                 if is_dropped {
                     self.delete_content(&id)?;
+                } else {
+                    self.accounting.blocks.accept_repository(&id)?;
                 }
             }
         }
@@ -177,17 +184,12 @@ impl Administration {
 
     fn delete_content(&self, repository: &RepositoryId) -> Result<(), StoreError> {
         let blocks = &self.accounting.blocks;
-        let mut roots = blocks.list_damaged_roots(repository)?;
-        blocks.for_each_root(repository, |root| {
-            roots.push(root.id);
-            Ok(())
-        })?;
-        roots
-            .chunks(ROOT_PAGE_LENGTH)
-            .try_for_each(|page| blocks.forget_roots(repository, page))?;
-        self.accounting
-            .delete_blocks_except(repository, &HashSet::new())
-            .map(drop)
+        blocks.erase_repository(repository)?;
+        // The collector frees the packs that are in use or offline.
+        if let Err(error) = blocks.compact_packs(&|| true) {
+            tracing::warn!(%error, "cannot free the space of all deleted blocks yet");
+        }
+        Ok(())
     }
 
     fn measure_repository(&self, id: RepositoryId) -> Result<RepositoryUsage, RelayError> {

@@ -87,11 +87,24 @@ impl Worker {
             Duration::from_millis(self.grace_period_ms / 8).min(MAX_CLOCK_INTERVAL);
         let (mut unscanned, mut failed) = (None, BTreeSet::new());
         let (mut clock_time, mut needs_compaction) = (Instant::now(), true);
+        let mut missing_volumes = Vec::new();
         while self.sleep_for(POLL_INTERVAL) {
             let mut due = std::mem::take(&mut *changed.lock());
+            let unregistered = log_failure(self.blocks.list_due_registrations());
+            for repository in unregistered.into_iter().flatten() {
+                // A volume that has returned may have copies of erased blocks.
+                needs_compaction |= !failed.contains(&repository) && due.insert(repository);
+            }
             unscanned = unscanned.or_else(|| log_failure(self.history.list_repositories()));
             if let Some(ids) = &mut unscanned {
                 due.extend(ids.drain(ids.len().saturating_sub(SCANNED_REPOSITORIES_PER_POLL)..));
+            }
+            if !failed.is_empty() {
+                // An erasure that waits for a volume continues as soon as that returns.
+                let paths = log_failure(self.blocks.list_missing_volumes()).unwrap_or_default();
+                if std::mem::replace(&mut missing_volumes, paths) != missing_volumes {
+                    due.append(&mut failed);
+                }
             }
             if clock_time.elapsed() >= clock_interval {
                 // A release that arrived during a long step must not age by all of that step.
@@ -113,6 +126,7 @@ impl Worker {
                 needs_compaction = true;
             }
             for repository in due {
+                failed.remove(&repository);
                 match log_failure(self.apply_releases(&repository)) {
                     Some(freed_bytes) => needs_compaction |= freed_bytes > 0,
                     None => _ = failed.insert(repository),
@@ -127,6 +141,9 @@ impl Worker {
 
     /// Returns the bytes of the erased blocks.
     fn apply_releases(&self, repository: &RepositoryId) -> Result<u64, StoreError> {
+        if (self.blocks).register_roots(&self.history, repository, None)? {
+            self.service.refresh(*repository);
+        }
         let (history, state) = (
             &self.history,
             &*self.history.get_state_or_empty(repository)?,
@@ -149,12 +166,19 @@ impl Worker {
             return Ok(0);
         }
         let roots = self.blocks.find_released_roots(history, state, &releases)?;
+        // After the index was rebuilt, a version that lacks one block is not known as damaged.
+        let named_roots = history.list_roots(repository, 0, usize::MAX)?.into_iter();
+        let mut protected_roots = Vec::from_iter(named_roots.map(|(_, root)| root));
+        protected_roots.retain(|root| !roots.get(root).is_some_and(|root| root.is_approved));
+        let mut are_complete =
+            (self.blocks.are_complete(repository, &protected_roots)?).into_iter();
+        protected_roots.retain(|_| are_complete.next() == Some(false));
         let plan = ReleasePlan {
             history,
             state,
             releases: Some(&releases),
             roots,
-            protected_roots: Vec::new(),
+            protected_roots,
         };
         let freed_bytes = self.blocks.apply_releases(&plan, &|| self.finish_step())?;
         self.service.check_damage();

@@ -149,8 +149,8 @@ impl MetricSources {
             registry.register(name, help, ConstCounter::new(value));
         }
         let usage = self.block_store.get_usage().ok();
-        let volumes = self.block_store.check_volumes().ok();
-        let offline_count = volumes.map(|volumes| volumes.iter().filter(|volume| !volume.is_online).count() as u64);
+        let volumes = self.block_store.list_missing_volumes().ok();
+        let offline_count = volumes.map(|volumes| volumes.len() as u64);
         for (name, help, value) in [
             ("connections", "Accepted connections that are open", Some(self.server.get_connection_count() as u64)),
             ("step_queue_length", "Session steps that are queued or running", Some(self.node.get_step_count() as u64)),

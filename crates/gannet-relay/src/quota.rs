@@ -86,7 +86,7 @@ impl Accounting {
     }
 
     /// Deletes the blocks of `repository` that are not in `kept`, and returns their bytes.
-    pub fn delete_blocks_except(
+    fn delete_blocks_except(
         &self,
         repository: &RepositoryId,
         kept: &HashSet<BlockId>,
@@ -114,29 +114,38 @@ impl Accounting {
     /// Deletes the unfinished uploads in each repository that has no room to finish them. No upload may be running.
     pub fn collect_garbage(&self) -> Result<(), StoreError> {
         for repository in self.blocks.list_repositories()? {
-            let usage = self.blocks.get_repository_usage(&repository)?;
-            let state = self.store.get_state_or_empty(&repository)?;
-            if self.measure_free_bytes(&state)? > MAX_BLOCK_BYTES as u64 {
-                continue;
+            if let Err(error) = self.delete_unfinished_uploads(&repository) {
+                tracing::error!(%error, %repository, "cannot delete unfinished uploads");
             }
-            // The intact blocks below a damaged manifest are unreachable until it is refilled.
-            if !self.blocks.list_damaged_roots(&repository)?.is_empty() {
-                continue;
+        }
+        Ok(())
+    }
+
+    fn delete_unfinished_uploads(&self, repository: &RepositoryId) -> Result<(), StoreError> {
+        let usage = self.blocks.get_repository_usage(repository)?;
+        let state = self.store.get_state_or_empty(repository)?;
+        if self.measure_free_bytes(&state)? > MAX_BLOCK_BYTES as u64 {
+            return Ok(());
+        }
+        self.blocks.require_complete_index(repository)?;
+        // The intact blocks below a damaged manifest are unreachable until it is refilled.
+        if !self.blocks.list_damaged_roots(repository)?.is_empty() {
+            return Ok(());
+        }
+        let (mut kept, mut is_whole) = (HashSet::new(), true);
+        self.blocks.for_each_root(repository, |root| {
+            match root.block_count {
+                1 => _ = kept.insert(root.id),
+                _ => is_whole &= (self.blocks).collect_reachable(repository, root.id, &mut kept)?,
             }
-            let mut kept = HashSet::new();
-            self.blocks
-                .for_each_root(&repository, |root| match root.block_count {
-                    1 => Ok(_ = kept.insert(root.id)),
-                    _ => self
-                        .blocks
-                        .collect_reachable(&repository, root.id, &mut kept),
-                })?;
-            if usage.block_count > kept.len() as u64
-                && self.blocks.list_damaged_roots(&repository)?.is_empty()
-            {
-                let freed_bytes = self.delete_blocks_except(&repository, &kept)?;
-                tracing::info!(%repository, freed_bytes, "deleted unfinished uploads at the quota");
-            }
+            Ok(())
+        })?;
+        if is_whole
+            && usage.block_count > kept.len() as u64
+            && self.blocks.list_damaged_roots(repository)?.is_empty()
+        {
+            let freed_bytes = self.delete_blocks_except(repository, &kept)?;
+            tracing::info!(%repository, freed_bytes, "deleted unfinished uploads at the quota");
         }
         Ok(())
     }

@@ -87,6 +87,7 @@ impl Relay {
             quota_bytes: config.block_quota_bytes,
             repository_quota_bytes: config.repository_quota_bytes,
             is_exclusive: true,
+            allows_live_backup: true,
             ..BlockStoreOptions::default()
         };
         if config.should_repair {
@@ -103,6 +104,12 @@ impl Relay {
         }
         let store = Store::open_exclusive(directory)?;
         let block_store = BlockStore::open(directory, block_options)?;
+        // A mirror's first comparison must find every root. The collector retries after a failure.
+        for repository in block_store.list_due_registrations()? {
+            if let Err(error) = block_store.register_roots(&store, &repository, None) {
+                tracing::error!(%error, %repository, "cannot register the complete roots");
+            }
+        }
         let accounting = Arc::new(Accounting::new(store.clone(), block_store.clone()));
         if accounting.get_quota_bytes().is_some()
             && let Err(error) = accounting.collect_garbage()

@@ -66,6 +66,17 @@ pub enum StoreError {
     /// Every volume that takes new blocks is offline.
     #[error("no block volume of {} is online", path.display())]
     NoVolume { path: PathBuf },
+    /// Blocks cannot be deleted, because an offline volume may have manifests that reach them.
+    #[error("no content is erased until the block volume {} is mounted again or removed from the configuration", path.display())]
+    VolumeMissing { path: PathBuf },
+    /// Blocks cannot be deleted, because blocks were indexed after the last registration of roots.
+    #[error(
+        "no content of repository {repository} is erased until its versions are indexed; try again"
+    )]
+    RegistrationDue { repository: RepositoryId },
+    /// A transfer was still running when the operator dropped its repository.
+    #[error("repository {repository} is dropped, so its content is not stored")]
+    RepositoryDropped { repository: RepositoryId },
     /// Too many writes wait for the disk.
     #[error("more than {limit_bytes} bytes of writes are queued; try again later")]
     Overloaded { limit_bytes: usize },

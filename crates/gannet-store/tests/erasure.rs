@@ -24,6 +24,8 @@ use gannet_store::{BlockStore, BlockStoreOptions, ReleasePlan, StepCallback};
 use tempfile::tempdir;
 
 const DIRECTORY_VARIABLE: &str = "GANNET_TEST_ERASED_STORE";
+/// Set in a child process whose store allows live backups.
+const LIVE_BACKUP_VARIABLE: &str = "GANNET_TEST_LIVE_BACKUP";
 const REPOSITORY: RepositoryId = RepositoryId([1; 32]);
 const BLOCK_BYTES: usize = 8000;
 
@@ -50,6 +52,14 @@ fn create_root(block: &VerifiedBlock) -> Root {
 
 fn open_store(directory: &Path) -> BlockStore {
     BlockStore::open(directory, BlockStoreOptions::default()).unwrap()
+}
+
+fn open_store_with(directory: &Path, allows_live_backup: bool) -> BlockStore {
+    let options = BlockStoreOptions {
+        allows_live_backup,
+        ..BlockStoreOptions::default()
+    };
+    BlockStore::open(directory, options).unwrap()
 }
 
 /// Stores the blocks, and returns the allocated bytes of the packs and the index.
@@ -169,14 +179,48 @@ fn create_erasure_command(disk: &Disk) -> Command {
 #[test]
 fn erasure_resumes_after_errors_kills_and_power_loss() {
     if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
-        return erase_blocks(&open_store(directory.as_ref()), is_odd, &|| true);
+        let allows_live_backup = env::var_os(LIVE_BACKUP_VARIABLE).is_some();
+        let store = open_store_with(directory.as_ref(), allows_live_backup);
+        return erase_blocks(&store, is_odd, &|| true);
     }
+    run_fault_rounds(false);
+}
+
+#[test]
+fn pack_replacement_resumes_after_errors_kills_and_power_loss() {
+    run_fault_rounds(true);
+}
+
+#[test]
+fn kept_blocks_stay_in_the_same_file_at_every_step_of_a_live_compaction() {
+    let directory = tempdir().unwrap();
+    let initial_bytes = fill_store(directory.path());
+    let store = open_store_with(directory.path(), true);
+    let pack_path = list_files(directory.path(), ".pack").remove(0);
+    let check_backup = || {
+        let backup = tempdir().unwrap();
+        fs::create_dir(backup.path().join("packs")).unwrap();
+        fs::copy(&pack_path, backup.path().join("packs/copy.pack")).unwrap();
+        let ids = (0..get_block_count())
+            .step_by(2)
+            .map(|index| create_block(index).get_id());
+        let are_held = open_store(backup.path()).has_blocks(&REPOSITORY, &Vec::from_iter(ids));
+        !are_held.unwrap().contains(&false)
+    };
+    erase_blocks(&store, is_odd, &check_backup);
+    assert!(check_backup());
+    drop(store);
+    assert_erased(directory.path(), initial_bytes, is_odd);
+}
+
+fn run_fault_rounds(allows_live_backup: bool) {
     let run_round = |fault: Option<(u64, u64)>| {
         let directory = tempdir().unwrap();
         let disk = Disk::create(directory.path()).unwrap();
         let initial_bytes = fill_store(&disk.get_path());
         disk.sync_all().unwrap();
         let mut command = create_erasure_command(&disk);
+        command.envs(allows_live_backup.then_some((LIVE_BACKUP_VARIABLE, "1")));
         if let Some((seed, call_index)) = fault {
             let kind = [Fault::Kill, Fault::Kill, Fault::Error, Fault::Full][seed as usize % 4];
             disk.set_fault(kind, call_index).unwrap();

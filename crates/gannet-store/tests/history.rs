@@ -411,3 +411,30 @@ fn unknown_format_version_is_refused_and_left_unchanged() {
     ));
     assert_eq!(fs::read(directory.path().join("history.log")).unwrap(), log);
 }
+
+#[test]
+fn dropped_tip_is_reported_across_repairs_until_it_returns() {
+    let (directory, generator, segments) = create_store(30);
+    let (repository, last) = (generator.repository, segments.last().unwrap());
+    let find_lost = |ignored_ids| {
+        let store = Store::open(directory.path()).unwrap();
+        store
+            .find_lost_operations(&repository, &ignored_ids)
+            .unwrap()
+    };
+    damage_segment(&directory, last);
+    assert_eq!(Store::repair(directory.path()).unwrap().orphan_count, 0);
+    let lost = find_lost(Default::default());
+    assert_eq!(Vec::from_iter(&lost.ids), [last.get_ids().last().unwrap()]);
+    assert_eq!(find_lost(lost.ids.clone()).operation_count, 0);
+
+    damage_segment(&directory, &segments[5]);
+    assert!(Store::repair(directory.path()).unwrap().orphan_count > 0);
+    assert!(find_lost(Default::default()).ids.is_superset(&lost.ids));
+
+    let store = Store::open(directory.path()).unwrap();
+    for segment in [&segments[5], last] {
+        store.append(repository, vec![segment.clone()]).unwrap();
+    }
+    assert_eq!(find_lost(Default::default()), Default::default());
+}

@@ -101,6 +101,7 @@ impl FileManager<'_> {
                 false => _ = superseded.insert(*root),
             }
         }
+        store.confirm_lost_roots(&id, &superseded)?;
         // Remotes are asked again only about current versions.
         if !superseded.is_empty() {
             for entry in self.repository.get_tree()?.iter_block_files()? {

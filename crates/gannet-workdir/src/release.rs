@@ -31,6 +31,7 @@ impl Release {
         trust: Trust,
     ) -> Result<()> {
         let store = repository.get_device().get_block_store()?;
+        repository.register_history_roots()?;
         let is_complete = store.are_complete(&repository.get_id(), roots)?;
         let is_present = store.has_blocks(&repository.get_id(), roots)?;
         for (index, custody) in repository
@@ -85,7 +86,10 @@ impl Release {
             current_roots.extend(entry?.content.get_root());
         }
         if !unused.is_empty() {
+            repository.register_history_roots()?;
             let mut roots = current_roots.clone();
+            roots.extend(store.list_damaged_roots(&id)?);
+            roots.extend(store.list_unconfirmed_roots(&id)?);
             store.for_each_root(&id, |root| Ok(_ = roots.insert(root.id)))?;
             if let Some(workdir) = workdir {
                 roots.extend(

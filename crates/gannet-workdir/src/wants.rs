@@ -35,6 +35,7 @@ impl FileManager<'_> {
     pub fn update_wants(&self) -> Result<()> {
         let (id, device) = (self.repository.get_id(), self.repository.get_device());
         let store = device.get_block_store()?;
+        self.repository.register_history_roots()?;
         // Every wanted root is named by an operation, so without one the tree can stay closed.
         if device.get_store()?.list_roots(&id, 0, 1)?.is_empty()
             || self.repository.get_config()?.defers_content

@@ -4,12 +4,16 @@ use std::collections::HashSet;
 
 use gannet_core::{BlockId, OperationId, RepositoryId};
 use gannet_local::tree::reset_index;
-use gannet_store::{BlockStore, BlockStoreOptions, Store};
+use gannet_store::{BlockStore, BlockStoreOptions, Store, history::LostOperations};
+use serde::{Deserialize, Serialize};
 
 use crate::{Device, LocalError, Repository, Result, Tree, TreePath};
 
-/// The roots that a repair checks per transaction.
-const ROOT_PAGE_COUNT: usize = 4096;
+const ACCEPTED_LOSS_EXTENSION: &str = "accepted-loss";
+
+/// The ids of the lost operations that are no longer reported.
+#[derive(Default, Serialize, Deserialize)]
+struct AcceptedLoss(Vec<[u8; 32]>);
 
 /// The result of [`Device::verify`] or [`Device::repair`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,7 +28,7 @@ pub struct VerifyReport {
     pub repaired: Vec<String>,
     /// Whether operations or blocks were dropped, which a sync with any holder brings back.
     pub needs_sync: bool,
-    /// Whether the only errors are lost content, so that [`Device::accept_lost_content`] clears them.
+    /// Whether the only errors are lost content or operations, so that [`Device::accept_lost_content`] clears them.
     pub has_only_lost_content: bool,
     /// The file versions that those errors count.
     pub lost_versions: Vec<LostVersion>,
@@ -42,11 +46,28 @@ pub struct LostVersion {
 }
 
 impl Repository {
-    /// Returns one version for each lost content, in path order. It reads the history only if there is any.
-    pub(crate) fn list_lost_versions(&self) -> Result<Vec<LostVersion>> {
+    /// Returns the operations that a repair dropped, unless they are back or their loss is accepted.
+    pub(crate) fn find_lost_operations(&self) -> Result<LostOperations> {
+        let AcceptedLoss(ids) = self.local.read_json(ACCEPTED_LOSS_EXTENSION)?;
+        let accepted_ids = ids.into_iter().map(OperationId).collect();
+        Ok((self.get_device().get_store()?).find_lost_operations(&self.get_id(), &accepted_ids)?)
+    }
+
+    /// Returns the damaged roots, and those that this device wrote and neither it nor a remote is known to hold.
+    fn list_lost_roots(&self) -> Result<Vec<BlockId>> {
+        let (id, store) = (self.get_id(), self.get_device().get_block_store()?);
+        self.local.register_history_roots()?;
+        Ok([
+            store.list_damaged_roots(&id)?,
+            store.list_unconfirmed_roots(&id)?,
+        ]
+        .concat())
+    }
+
+    /// Returns one version for each of `roots`, in path order. It reads the history only if there is any.
+    pub(crate) fn list_lost_versions(&self, roots: &[BlockId]) -> Result<Vec<LostVersion>> {
         let repository = self.get_id();
-        let store = self.get_device().get_block_store()?;
-        let mut roots = HashSet::<_>::from_iter(store.list_damaged_roots(&repository)?);
+        let mut roots = HashSet::<_>::from_iter(roots.iter().copied());
         let mut versions = Vec::new();
         if roots.is_empty() {
             return Ok(versions);
@@ -100,30 +121,51 @@ impl Device {
         }
         if report.errors.is_empty() {
             for repository in self.list_repositories()? {
-                let id = repository.get_id();
-                if let count @ 1.. = self.get_block_store()?.list_damaged_roots(&id)?.len() {
-                    (report.needs_sync, report.has_only_lost_content) = (true, true);
+                let (id, roots) = (repository.get_id(), repository.list_lost_roots()?);
+                if let count @ 1.. = roots.len() {
                     report.errors.push(format!(
                         "repository {id} lost the content of file versions (count: {count})"
                     ));
-                    report
-                        .lost_versions
-                        .extend(repository.list_lost_versions()?);
+                    (report.lost_versions).extend(repository.list_lost_versions(&roots)?);
+                }
+                let lost = repository.find_lost_operations()?;
+                if let count @ 1.. = lost.operation_count {
+                    report.errors.push(format!(
+                        "repository {id} lost operations (count: at least {count}); {}",
+                        describe_lost_operations(&lost)
+                    ));
                 }
             }
+            report.has_only_lost_content = !report.errors.is_empty();
+            report.needs_sync |= report.has_only_lost_content;
         }
         Ok(report)
     }
 
+    /// Returns a lower bound of the lost operations that [`Self::verify`] reports.
+    pub fn count_lost_operations(&self) -> Result<u64> {
+        (self.list_repositories()?.iter())
+            .map(|repository| Ok(repository.find_lost_operations()?.operation_count))
+            .sum()
+    }
+
     /// Stops reporting and refetching the content that is known to be lost, and returns its versions.
-    /// It deletes nothing, and a version that is current or requested later is still fetched.
+    /// It also stops reporting lost operations. It deletes nothing, and a version that is current or
+    /// requested later is still fetched.
     pub fn accept_lost_content(&self) -> Result<Vec<LostVersion>> {
         let (store, mut versions) = (self.get_block_store()?, Vec::new());
         for repository in self.list_repositories()? {
-            let roots = store.list_damaged_roots(&repository.get_id())?;
+            let roots = repository.list_lost_roots()?;
             if !roots.is_empty() {
-                versions.extend(repository.list_lost_versions()?);
+                versions.extend(repository.list_lost_versions(&roots)?);
                 store.forget_roots(&repository.get_id(), &roots)?;
+            }
+            let lost = repository.find_lost_operations()?;
+            if !lost.ids.is_empty() {
+                (repository.local).update_json(ACCEPTED_LOSS_EXTENSION, |AcceptedLoss(ids)| {
+                    ids.extend(lost.ids.iter().map(|id| id.0));
+                    Ok(())
+                })?;
             }
         }
         Ok(versions)
@@ -154,9 +196,7 @@ impl Device {
         }
         let needs_sync = !repaired.is_empty();
         for repository in self.list_repositories()? {
-            if blocks.is_index_rebuilt || blocks.recovered_block_count > 0 {
-                register_all_roots(&repository)?;
-            }
+            repository.local.register_history_roots()?;
             if let Err(error) = verify_tree(&repository) {
                 self.local.close_idle_indexes(&repository.get_id());
                 reset_index(&repository.local.get_index_path())?;
@@ -185,18 +225,14 @@ impl VerifyReport {
     }
 }
 
-/// Records each root that the history names, and whose blocks are all held, as complete.
-fn register_all_roots(repository: &Repository) -> Result<()> {
-    let store = repository.get_device().get_store()?;
-    let mut position = 0;
-    loop {
-        let page = store.list_roots(&repository.get_id(), position, ROOT_PAGE_COUNT)?;
-        let Some(&(last_position, _)) = page.last() else {
-            return Ok(());
-        };
-        position = last_position;
-        let roots: Vec<_> = page.into_iter().map(|(_, root)| root).collect();
-        repository.local.register_complete_roots(&roots)?;
+/// Says what the user must do again because of `lost`.
+pub(crate) fn describe_lost_operations(lost: &LostOperations) -> String {
+    match lost.membership_change_count {
+        0 => "check `gannet member list`, since a damaged operation may have changed the members"
+            .into(),
+        count => format!(
+            "additions or removals of members among them (count: {count}) are not in effect; check `gannet member list` and repeat them"
+        ),
     }
 }
 

@@ -94,7 +94,12 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
         .then(|| sync::refetch_repositories(context, arguments.accept_loss));
     // A remote that did not answer may still hold the content.
     if arguments.accept_loss && report.has_only_lost_content && matches!(refetch, Some(Ok(()))) {
+        let operation_count = context.device.count_lost_operations()?;
         let versions = context.device.accept_lost_content()?;
+        if operation_count > 0 {
+            let operations = format_count(operation_count, "operation");
+            (report.repaired).push(format!("accepted the loss of at least {operations}"));
+        }
         report.repaired.extend(
             versions
                 .iter()

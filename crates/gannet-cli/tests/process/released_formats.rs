@@ -307,7 +307,6 @@ fn released_views_lineages_and_purges_open_whole_and_sync() {
 }
 
 #[test]
-#[ignore = "operator-1"]
 fn released_restored_relay_keeps_current_files_when_it_applies_a_release() {
     let environment = Environment::new();
     let (mut relay, [.., judy]) = open_season(&environment, &[]);

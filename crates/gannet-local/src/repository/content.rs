@@ -65,6 +65,25 @@ impl LocalRepository {
             .collect())
     }
 
+    /// Brings the block index into agreement with the roots that the history names, after either was
+    /// lost, rebuilt or restored. See [`BlockStore::register_roots`].
+    pub fn register_history_roots(&self) -> Result<()> {
+        let device = self.get_device();
+        let own_key = match device.get_secret() {
+            Ok(secret) => secret.get_peer_key(),
+            // An application may keep the secret.
+            Err(_) => device.get_layout().read_peer_key()?,
+        };
+        if (device.get_block_store()?).register_roots(
+            device.get_store()?,
+            &self.get_id(),
+            Some(&own_key),
+        )? {
+            device.notify_listeners();
+        }
+        Ok(())
+    }
+
     /// Records those of `roots` whose blocks are all held as complete.
     pub fn register_complete_roots(&self, roots: &[BlockId]) -> Result<()> {
         let (id, blocks) = (self.get_id(), self.get_device().get_block_store()?);

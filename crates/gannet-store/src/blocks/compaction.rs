@@ -1,6 +1,10 @@
 //! Removes erased blocks from packs: by punching holes, or by moving the other blocks to another pack.
 
-use std::{collections::HashMap, io, ops::Range};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    ops::Range,
+};
 
 use gannet_core::{BlockId, RepositoryId};
 use gannet_platform::FileExt;
@@ -10,6 +14,7 @@ use super::{
     BlockStore,
     index::{self, BlockRecord},
     pack::{self, BLOCK_HEADER_BYTES, Pack, PackLease},
+    replacement::get_final_name,
 };
 use crate::{
     StoreError,
@@ -29,28 +34,28 @@ const MAX_GAP_WASTE_PERCENT: u64 = 5;
 /// and that is more than this percentage of the bytes to move.
 const MIN_REWRITE_GAIN_PERCENT: u64 = 1;
 
-type Records = Vec<(RepositoryId, BlockRecord)>;
+pub(super) type Records = Vec<(RepositoryId, BlockRecord)>;
 
 impl BlockStore {
     /// Removes the bytes of erased blocks from the packs on online volumes, and frees their space.
     ///
     /// Returns false if it was stopped or a writer has such a pack. The next call of any process continues.
+    /// A pack that fails is skipped, and its error is returned after the others are done.
     pub fn compact_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
+        let mut failures = BTreeMap::new();
         loop {
-            let (packs, mut leases) = (self.list_sparse_packs()?, Vec::new());
+            let (mut packs, mut leases) = (self.list_sparse_packs()?, Vec::new());
+            packs.retain(|(pack, _)| !failures.contains_key(&pack.number));
             for (pack, change_count) in &packs {
                 if leases.len() < MAX_LEASED_PACKS {
-                    leases.extend(
-                        self.try_lease_pack(pack)?
-                            .map(|lease| (lease, *change_count)),
-                    );
+                    match self.lease_sparse_pack(pack) {
+                        Ok(lease) => leases.extend(lease.map(|lease| (lease, *change_count))),
+                        Err(error) => _ = failures.insert(pack.number, error),
+                    }
                 }
             }
             if leases.is_empty() {
-                return Ok(packs.is_empty());
-            }
-            for (lease, _) in &mut leases {
-                self.adopt_tail(lease)?;
+                return (failures.into_values().next()).map_or(Ok(packs.is_empty()), Err);
             }
             let mut records = HashMap::from_iter(
                 leases
@@ -63,10 +68,14 @@ impl BlockStore {
             for (lease, change_count) in leases {
                 let records = records.remove(&lease.pack.number).unwrap_or_default();
                 let pack = lease.pack.clone();
-                if !self.compact_pack(lease, records, should_continue)? {
-                    return Ok(false);
+                match self.compact_pack(lease, records, should_continue) {
+                    Ok(true) => self.delete_pack_if_empty(&pack)?,
+                    Ok(false) => return Ok(false),
+                    Err(error) => {
+                        failures.insert(pack.number, error);
+                        continue;
+                    }
                 }
-                self.delete_pack_if_empty(&pack)?;
                 self.get_index().write(|connection| {
                     let delete = "DELETE FROM sparse_packs WHERE pack = ?1 AND change_count = ?2";
                     Ok::<_, StoreError>(connection.execute(delete, [pack.number, change_count])?)
@@ -75,7 +84,17 @@ impl BlockStore {
         }
     }
 
-    fn list_sparse_packs(&self) -> Result<Vec<(Pack, i64)>, StoreError> {
+    fn lease_sparse_pack(&self, pack: &Pack) -> Result<Option<PackLease>, StoreError> {
+        if get_final_name(&pack.name).is_some() {
+            let volume = self.get_volume(pack.volume)?;
+            return self.finish_replacements(&volume).map(|()| None);
+        }
+        let mut lease = self.try_lease_pack(pack)?;
+        (lease.as_mut().map(|lease| self.adopt_tail(lease))).transpose()?;
+        Ok(lease)
+    }
+
+    pub(super) fn list_sparse_packs(&self) -> Result<Vec<(Pack, i64)>, StoreError> {
         self.get_index().read(|connection| {
             let mut select = connection.prepare_cached(
                 "SELECT p.number, p.volume, v.path, p.name, s.change_count FROM sparse_packs s
@@ -134,15 +153,23 @@ impl BlockStore {
     ) -> Result<bool, StoreError> {
         let (file, path) = (&lease.file.0, &lease.path);
         records.sort_unstable_by_key(|(_, record)| record.offset);
-        let gaps = list_gaps(&lease, &records)?;
+        let gaps = list_gaps(self, &lease, &records)?;
         let gap_bytes: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let waste_bytes: u64 = gaps.iter().map(count_partial_page_bytes).sum();
         let should_rewrite = records.is_empty()
             || (waste_bytes * 100 > gap_bytes * MAX_GAP_WASTE_PERCENT
                 && waste_bytes * 100
                     > (lease.indexed_length - gap_bytes) * MIN_REWRITE_GAIN_PERCENT);
+        let is_replaced = self.get_options().allows_live_backup && !records.is_empty();
+        let volume = self.get_volume(lease.pack.volume)?;
+        let check_space = || match is_replaced {
+            true => {
+                (self.measure_usable_bytes(&volume, lease.indexed_length - gap_bytes)).map(drop)
+            }
+            false => self.select_volume(MAX_MOVED_BYTES, &[]).map(drop),
+        };
         // On a full disk, the holes make the room for a rewrite.
-        if !should_rewrite || self.select_volume(MAX_MOVED_BYTES).is_err() {
+        if !should_rewrite || check_space().is_err() {
             let mut has_holes = true;
             for page in gaps.chunks(MAX_CHANGED_ROWS) {
                 for gap in page {
@@ -152,9 +179,13 @@ impl BlockStore {
                     return Ok(false);
                 }
             }
-            if has_holes && !should_rewrite {
+            if has_holes && (!should_rewrite || (is_replaced && check_space().is_err())) {
                 return file.sync_all().with_path("sync", path).map(|()| true);
             }
+        }
+        if is_replaced {
+            check_space()?;
+            return self.replace_pack(&volume, lease, &records, should_continue);
         }
         let mut remaining = &records[..];
         while !remaining.is_empty() {
@@ -181,27 +212,13 @@ impl BlockStore {
         source: &PackLease,
         records: &[(RepositoryId, BlockRecord)],
     ) -> Result<usize, StoreError> {
-        let target = self.lease_pack(&self.select_volume(MAX_MOVED_BYTES)?.0)?;
+        let target = self.lease_writable_pack(MAX_MOVED_BYTES)?.0;
         // A crash before the commit leaves copies in `target` that the index does not name.
         if !(self.list_sparse_packs()?.iter()).any(|(pack, _)| pack.number == target.pack.number) {
             (self.get_index()).write(|connection| mark_sparse(connection, &target.pack))?;
         }
-        let (mut buffer, mut moves) = (Vec::new(), Vec::new());
-        for (repository, record) in records.iter().take(MAX_CHANGED_ROWS) {
-            require_header(source, repository, record)?;
-            if buffer.len() as u64 + BLOCK_HEADER_BYTES + record.length > MAX_MOVED_BYTES {
-                break;
-            }
-            let offset = target.indexed_length + buffer.len() as u64;
-            let moved = BlockRecord { offset, ..*record };
-            pack::write_header(&mut buffer, repository, &moved);
-            let start = buffer.len();
-            buffer.resize(start + record.length as usize, 0);
-            (source.file.0)
-                .read_exact_at(&mut buffer[start..], record.offset + BLOCK_HEADER_BYTES)
-                .with_path("read", &source.path)?;
-            moves.push((repository, record, moved));
-        }
+        let mut moves = Vec::new();
+        let buffer = copy_records(self, source, records, target.indexed_length, &mut moves)?;
         let (file, start) = (&target.file.0, target.indexed_length);
         if let Err(error) = file
             .write_all_at(&buffer, start)
@@ -212,19 +229,62 @@ impl BlockStore {
             return Err(error).with_path("write", &target.path);
         }
         self.get_index().write(|connection| {
-            for (repository, record, moved) in &moves {
-                let location = index::find_block(connection, repository, &record.id)?;
-                if location.is_some_and(|location| location.pack.number == source.pack.number) {
-                    index::remove_block(connection, repository, &record.id)?;
-                    index::insert_blocks(connection, repository, &target.pack, [moved])?;
-                } else {
-                    mark_sparse(connection, &target.pack)?;
-                }
-            }
-            pack::extend_pack(connection, &target.pack, start + buffer.len() as u64)
+            let length = start + buffer.len() as u64;
+            commit_moves(connection, &source.pack, &target.pack, &moves, length)
         })?;
         Ok(moves.len())
     }
+}
+
+/// Returns the bytes of leading `records` of `source` as they belong at offset `start` of another pack,
+/// and adds their records at that location to `moves`.
+pub(super) fn copy_records(
+    store: &BlockStore,
+    source: &PackLease,
+    records: &[(RepositoryId, BlockRecord)],
+    start: u64,
+    moves: &mut Records,
+) -> Result<Vec<u8>, StoreError> {
+    let mut buffer = Vec::new();
+    for (repository, record) in records.iter().take(MAX_CHANGED_ROWS) {
+        store.require_header(source, repository, record)?;
+        if buffer.len() as u64 + BLOCK_HEADER_BYTES + record.length > MAX_MOVED_BYTES {
+            break;
+        }
+        let offset = start + buffer.len() as u64;
+        let moved = BlockRecord { offset, ..*record };
+        pack::write_header(&mut buffer, repository, &moved);
+        let data_start = buffer.len();
+        buffer.resize(data_start + record.length as usize, 0);
+        (source.file.0)
+            .read_exact_at(
+                &mut buffer[data_start..],
+                record.offset + BLOCK_HEADER_BYTES,
+            )
+            .with_path("read", &source.path)?;
+        moves.push((*repository, moved));
+    }
+    Ok(buffer)
+}
+
+/// Points the index at the durable `moves` in `target`, for each block that is still in `source`.
+pub(super) fn commit_moves(
+    connection: &Connection,
+    source: &Pack,
+    target: &Pack,
+    moves: &Records,
+    target_length: u64,
+) -> Result<(), StoreError> {
+    for (repository, moved) in moves {
+        let location = index::find_block(connection, repository, &moved.id)?;
+        if location.is_some_and(|location| location.pack.number == source.number) {
+            index::remove_block(connection, repository, &moved.id)?;
+            index::insert_blocks(connection, repository, target, [moved])?;
+        } else {
+            mark_sparse(connection, target)?;
+        }
+    }
+    pack::extend_pack(connection, target, target_length)
 }
 
 /// Records that `pack` has bytes that the index does not name, and that must not stay on the disk.
@@ -236,7 +296,11 @@ pub(crate) fn mark_sparse(connection: &Connection, pack: &Pack) -> Result<(), St
 }
 
 /// Returns the ranges of the leased pack outside `records`, which ascend by offset.
-fn list_gaps(lease: &PackLease, records: &Records) -> Result<Vec<Range<u64>>, StoreError> {
+fn list_gaps(
+    store: &BlockStore,
+    lease: &PackLease,
+    records: &Records,
+) -> Result<Vec<Range<u64>>, StoreError> {
     let (mut gaps, mut start) = (Vec::new(), 0);
     for index in 0..=records.len() {
         let next = records.get(index).map(|(_, record)| record);
@@ -246,7 +310,7 @@ fn list_gaps(lease: &PackLease, records: &Records) -> Result<Vec<Range<u64>>, St
             for (repository, record) in
                 &records[index.saturating_sub(1)..records.len().min(index + 1)]
             {
-                require_header(lease, repository, record)?;
+                store.require_header(lease, repository, record)?;
             }
             gaps.extend((start < end).then_some(start..end));
         }
@@ -255,22 +319,6 @@ fn list_gaps(lease: &PackLease, records: &Records) -> Result<Vec<Range<u64>>, St
         });
     }
     Ok(gaps)
-}
-
-fn require_header(
-    lease: &PackLease,
-    repository: &RepositoryId,
-    record: &BlockRecord,
-) -> Result<(), StoreError> {
-    match pack::has_header(&lease.file.0, repository, record) {
-        true => Ok(()),
-        false => Err(StoreError::from_damage(format!(
-            "{} lacks the header of block {} at offset {}",
-            lease.path.display(),
-            record.id,
-            record.offset
-        ))),
-    }
 }
 
 /// Returns the bytes of `gap` that share a page with a record.

@@ -160,7 +160,9 @@ pub(super) fn insert_blocks<'a>(
                 continue;
             }
             // The earlier copy is on a lost volume.
-            remove_block(connection, repository, &record.id)?;
+            if let Some(earlier) = remove_block(connection, repository, &record.id)? {
+                super::compaction::mark_sparse(connection, &earlier.pack)?;
+            }
             insert.execute(row)?;
         }
         block_count += 1;

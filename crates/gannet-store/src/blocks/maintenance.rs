@@ -1,6 +1,11 @@
 //! Deletion, scrubbing and repair of blocks.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs, io,
+    path::Path,
+    sync::atomic::Ordering::SeqCst,
+};
 
 use gannet_core::{BlockId, RepositoryId};
 use gannet_sqlite::Database;
@@ -8,10 +13,11 @@ use rusqlite::OptionalExtension;
 
 use super::{
     BlockStore, BlockStoreOptions, BlockUsage, INDEX_FILE_NAME,
+    discovery::{is_pack_name, list_file_names},
     index::{self, BlockRecord},
-    pack::{PACK_EXTENSION, Pack},
+    pack::{Pack, has_header},
 };
-use crate::{StoreError, error::IoContext};
+use crate::{StoreError, error::IoContext, transfer::registration::require_registration};
 
 /// How many block ids a scrub lists at a time.
 const SCRUB_PAGE_BLOCKS: usize = 256;
@@ -120,39 +126,35 @@ impl BlockStore {
 
     fn reconcile_index(&self, report: &mut BlockRepairReport) -> Result<(), StoreError> {
         self.register_default_volume()?;
+        self.0.volume_generation.fetch_add(1, SeqCst);
         report.dropped_blocks.extend(self.verify()?.damaged_blocks);
-        self.get_index().write(index::recount_usage)?;
-        for volume in self
-            .list_volumes()?
-            .iter()
-            .filter(|volume| volume.status.is_online)
-        {
-            let path = &volume.status.path;
-            for entry in fs::read_dir(path).with_path("list", path)? {
-                let name = entry
-                    .with_path("list", path)?
-                    .file_name()
-                    .to_string_lossy()
-                    .into_owned();
-                if Path::new(&name)
-                    .extension()
-                    .is_none_or(|extension| extension != PACK_EXTENSION)
-                {
-                    continue;
-                }
-                let pack = self.register_pack(volume, &name)?;
-                if let Some(lease) = self.try_lease_pack(&pack)? {
-                    let length = lease
-                        .file
-                        .0
-                        .metadata()
-                        .with_path("measure", &lease.path)?
-                        .len();
-                    report.recovered_block_count += self.adopt_blocks(&lease, 0..length)?;
-                    drop(lease);
-                    // A pack that was in use was not scanned, so the index may lack its blocks.
-                    self.delete_pack_if_empty(&pack)?;
-                }
+        self.get_index().write(|connection| {
+            for repository in index::list_repositories(connection)? {
+                let number = index::get_repository_number(connection, &repository)?;
+                require_registration(connection, number)?;
+            }
+            index::recount_usage(connection)
+        })?;
+        self.index_packs().or_else(skip_read_only)?;
+        // The gaps of a sparse pack hold erased blocks, but may also hold those of damaged index rows.
+        let sparse_packs = self.list_sparse_packs()?;
+        let mut damaged = HashSet::<_>::from_iter(report.dropped_blocks.iter().map(|(id, _)| *id));
+        for repository in self.list_repositories()? {
+            if !self.list_damaged_roots(&repository)?.is_empty() {
+                damaged.insert(repository);
+            }
+        }
+        for volume in self.list_volumes()? {
+            if !volume.status.is_online {
+                continue;
+            }
+            let names = list_file_names(&volume.status.path)?;
+            for name in names.iter().filter(|name| is_pack_name(name)) {
+                let pack = self.register_pack(&volume, name)?;
+                let is_sparse = sparse_packs.iter().any(|(other, _)| *other == pack);
+                let is_adopted = |id: &RepositoryId| !is_sparse || damaged.contains(id);
+                self.rescan_pack(&pack, &is_adopted)
+                    .or_else(skip_read_only)?;
             }
         }
         let mut lost_blocks = Vec::new();
@@ -162,6 +164,38 @@ impl BlockStore {
             }
         }
         report.dropped_blocks = lost_blocks;
+        report.recovered_block_count += self.0.adopted_count.load(SeqCst);
+        Ok(())
+    }
+
+    /// Applies [`Self::adopt_blocks`] to all of `pack`, unless a writer has it.
+    fn rescan_pack(
+        &self,
+        pack: &Pack,
+        is_adopted: &dyn Fn(&RepositoryId) -> bool,
+    ) -> Result<(), StoreError> {
+        let Some(lease) = self.try_lease_pack(pack)? else {
+            return Ok(());
+        };
+        let metadata = lease.file.0.metadata().with_path("measure", &lease.path)?;
+        self.adopt_blocks(&lease, 0..metadata.len(), is_adopted)?;
+        drop(lease);
+        self.delete_pack_if_empty(pack)
+    }
+
+    /// Rewrites the header of the intact `block` if that is damaged, unless a writer has its pack.
+    fn check_header(&self, repository: &RepositoryId, block: &BlockId) -> Result<(), StoreError> {
+        let find_location = || {
+            (self.get_index()).read(|connection| index::find_block(connection, repository, block))
+        };
+        if let Some(location) = find_location()?
+            && fs::File::open(self.get_pack_path(&location.pack))
+                .is_ok_and(|file| !has_header(&file, repository, &location.record))
+            && let Some(lease) = self.try_lease_pack(&location.pack)?
+            && find_location()?.as_ref() == Some(&location)
+        {
+            self.require_header(&lease, repository, &location.record)?;
+        }
         Ok(())
     }
 
@@ -190,7 +224,10 @@ impl BlockStore {
                         Err(StoreError::DamagedBlock { .. }) => {
                             report.damaged_blocks.push((repository, block))
                         }
-                        result => drop(result?),
+                        Err(error) => return Err(error),
+                        Ok(_) => {
+                            (self.check_header(&repository, &block)).or_else(skip_read_only)?
+                        }
                     }
                     report.checked.block_count += 1;
                     report.checked.byte_count += length;
@@ -201,5 +238,16 @@ impl BlockStore {
         *position = None;
         report.is_pass_complete = true;
         Ok(report)
+    }
+}
+
+/// Logs `error` if its cause is a read-only volume, which still serves its indexed blocks, and returns any other.
+fn skip_read_only(error: StoreError) -> Result<(), StoreError> {
+    match &error {
+        StoreError::Io { cause, .. } if cause.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+            tracing::warn!(%error, "skipped a pack on a read-only volume");
+            Ok(())
+        }
+        _ => Err(error),
     }
 }

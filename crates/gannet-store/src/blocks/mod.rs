@@ -1,18 +1,22 @@
 //! The block store: pack files on one or more volumes, and a SQLite index that names only durable bytes.
 
 pub(crate) mod compaction;
+mod discovery;
 pub(crate) mod index;
 mod maintenance;
 pub(crate) mod pack;
+mod replacement;
 mod truncation;
 mod volume;
 mod writer;
 
 use std::{
+    collections::{HashMap, HashSet},
     fs::File,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock, atomic::AtomicU64},
+    time::Instant,
 };
 
 use gannet_core::{
@@ -21,7 +25,7 @@ use gannet_core::{
 };
 use gannet_platform::FileExt;
 pub use maintenance::{BlockRepairReport, ScrubReport};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 pub use volume::VolumeStatus;
 pub use writer::BlockWriter;
 
@@ -44,6 +48,7 @@ const SCHEMA: Schema = Schema {
     migrations: &[
         Migration::Sql(transfer::VERSION_2_UPGRADE),
         Migration::Sql(transfer::withdrawn::VERSION_3_UPGRADE),
+        Migration::Sql(transfer::registration::VERSION_4_UPGRADE),
     ],
     is_durable: true,
 };
@@ -63,6 +68,9 @@ pub struct BlockStoreOptions {
     pub reserve_bytes: Option<u64>,
     /// Whether it opens on a full disk even if that locks out other processes, as a relay must.
     pub is_exclusive: bool,
+    /// Whether the packs may be copied while the store is open. Compaction then never moves a block to a
+    /// file of another name, and needs free space for a whole pack to rewrite one.
+    pub allows_live_backup: bool,
 }
 
 /// An amount of stored blocks.
@@ -88,10 +96,22 @@ struct Shared {
     pack_check_cursor: Mutex<Option<i64>>,
     /// Held while the index is searched for truncated blocks, so that concurrent reads share one search.
     truncation_lock: Mutex<()>,
+    /// The stored paths of the volumes that are configured, or that were online when the store was opened.
+    expected_paths: OnceLock<Vec<String>>,
+    /// By volume number, the time of its last failed write.
+    write_failures: Mutex<HashMap<i64, Instant>>,
+    /// The blocks that this handle has found in packs and not in the index.
+    adopted_count: AtomicU64,
+    /// The repositories that [`BlockStore::erase_repository`] has erased.
+    refused_repositories: RwLock<HashSet<RepositoryId>>,
+    /// Counts the volumes that have come online.
+    volume_generation: AtomicU64,
+    /// The `volume_generation` at which [`BlockStore::index_packs`] last succeeded.
+    indexed_generation: Mutex<Option<u64>>,
 }
 
 impl BlockStore {
-    /// Opens the store in `directory`, and creates it if it is absent. It reads no block.
+    /// Opens the store in `directory`, and creates it if it is absent. It reads only the blocks that the index lacks.
     pub fn open(directory: &Path, options: BlockStoreOptions) -> Result<Self, StoreError> {
         let open_index = if options.is_exclusive {
             Database::open_exclusive
@@ -105,10 +125,18 @@ impl BlockStore {
             incarnation: rand::random(),
             pack_check_cursor: Mutex::default(),
             truncation_lock: Mutex::default(),
+            expected_paths: OnceLock::new(),
+            write_failures: Mutex::default(),
+            adopted_count: AtomicU64::new(0),
+            refused_repositories: RwLock::default(),
+            volume_generation: AtomicU64::new(0),
+            indexed_generation: Mutex::default(),
         }));
         store.register_volumes()?;
-        store.check_volumes()?;
         // One unreadable pack, or a full disk, must not keep the others from being served.
+        if let Err(error) = store.index_packs() {
+            tracing::warn!(%error, "cannot index all packs; no content is erased until that succeeds");
+        }
         if let Err(error) = store.check_packs() {
             tracing::warn!(%error, "cannot check the lengths of the packs");
         }
@@ -223,6 +251,10 @@ impl BlockStore {
     /// Frees the cached pages of the index, which an idle process does not need.
     pub fn shrink_caches(&self) {
         self.get_index().shrink_caches();
+    }
+
+    pub(crate) fn get_refused_repositories(&self) -> &RwLock<HashSet<RepositoryId>> {
+        &self.0.refused_repositories
     }
 
     pub(crate) fn get_index(&self) -> &Database {

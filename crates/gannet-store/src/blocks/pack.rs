@@ -8,6 +8,7 @@ use std::{
     io,
     ops::Range,
     path::PathBuf,
+    sync::atomic::Ordering::SeqCst,
 };
 
 use gannet_core::{
@@ -20,7 +21,8 @@ use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::{
     BlockStore,
-    index::{self, BlockRecord},
+    compaction::mark_sparse,
+    index::{self, BlockLocation, BlockRecord},
     volume::Volume,
     writer::MAX_UNCOMMITTED_BYTES,
 };
@@ -29,6 +31,7 @@ use crate::{
     error::IoContext,
     filesystem::{self, LockedFile, PAGE_BYTES},
     frame::{self, FrameScanner},
+    transfer::registration::require_registration,
 };
 
 /// The bytes of a record before the block.
@@ -73,10 +76,6 @@ pub(super) struct PackLease {
 }
 
 impl BlockStore {
-    pub(super) fn get_pack_path(&self, pack: &Pack) -> PathBuf {
-        self.0.directory.join(&pack.volume_path).join(&pack.name)
-    }
-
     /// Returns the length up to which the index has examined `pack`, or `None` if it is deleted.
     pub(super) fn get_indexed_length(&self, pack: &Pack) -> Result<Option<u64>, StoreError> {
         self.get_index().read(|connection| {
@@ -127,7 +126,7 @@ impl BlockStore {
             self.drop_truncated_blocks(std::slice::from_ref(&lease.pack))?;
         } else if file_length > indexed_length {
             // A writer died here. Its intact blocks are kept, since the index may be what lost them.
-            self.adopt_blocks(lease, indexed_length..file_length)?;
+            self.adopt_blocks(lease, indexed_length..file_length, &|_| true)?;
         }
         lease.indexed_length = file_length;
         Ok(file_length >= indexed_length)
@@ -166,20 +165,17 @@ impl BlockStore {
 
     /// Returns the pack of `volume` with the file name `name`, and adds its row if there is none.
     pub(super) fn register_pack(&self, volume: &Volume, name: &str) -> Result<Pack, StoreError> {
-        self.get_index().write(|connection| {
-            let mut statement = connection.prepare_cached(
-                "INSERT INTO packs (volume, name) VALUES (?1, ?3) ON CONFLICT DO UPDATE SET name = name RETURNING number, volume, ?2, name",
-            )?;
-            Ok(statement.query_row((volume.number, &volume.stored_path, name), Pack::from_row)?)
-        })
+        (self.get_index()).write(|connection| insert_pack(connection, volume, name))
     }
 
-    /// Indexes the intact blocks in `range` of the leased pack that the store lacks, and returns their number.
+    /// Indexes the intact blocks in `range` of the leased pack that the store lacks, in the repositories
+    /// that satisfy `is_adopted`.
     pub(super) fn adopt_blocks(
         &self,
         lease: &PackLease,
         range: Range<u64>,
-    ) -> Result<u64, StoreError> {
+        is_adopted: &dyn Fn(&RepositoryId) -> bool,
+    ) -> Result<(), StoreError> {
         let (file, path) = (&lease.file.0, &lease.path);
         // Only the last commit can be one whose fsync failed and whose truncation failed too.
         let suspect_start = lease
@@ -191,7 +187,7 @@ impl BlockStore {
         let mut adopted_count = 0;
         loop {
             let mut records: BTreeMap<RepositoryId, Vec<BlockRecord>> = BTreeMap::new();
-            let mut record_count = 0;
+            let (mut record_count, mut has_duplicates) = (0, false);
             while record_count < MAX_ADOPTED_RECORDS
                 && let Some((offset, body)) = scanner.read_frame().with_path("read", path)?
             {
@@ -199,11 +195,17 @@ impl BlockStore {
                     && let Some(bytes) = scanner
                         .read_raw(record.length as usize)
                         .with_path("read", path)?
-                    && !self.has_block(&repository, &record.id)?
-                    && compute_block_id(&bytes) == record.id
                 {
-                    records.entry(repository).or_default().push(record);
-                    record_count += 1;
+                    let location = (self.get_index()).read(|connection| {
+                        index::find_block(connection, &repository, &record.id)
+                    })?;
+                    if let Some(location) = location {
+                        has_duplicates |=
+                            location.pack.number != lease.pack.number || location.record != record;
+                    } else if is_adopted(&repository) && compute_block_id(&bytes) == record.id {
+                        records.entry(repository).or_default().push(record);
+                        record_count += 1;
+                    }
                 }
             }
             let is_last = record_count < MAX_ADOPTED_RECORDS;
@@ -212,6 +214,12 @@ impl BlockStore {
                     let duplicates =
                         index::insert_blocks(connection, repository, &lease.pack, records)?;
                     adopted_count += (records.len() - duplicates.len()) as u64;
+                    let number = index::get_repository_number(connection, repository)?;
+                    require_registration(connection, number)?;
+                }
+                if has_duplicates {
+                    // A copy that the index does not name would outlast a purge.
+                    mark_sparse(connection, &lease.pack)?;
                 }
                 if is_last {
                     extend_pack(connection, &lease.pack, range.end)?;
@@ -219,9 +227,45 @@ impl BlockStore {
                 Ok::<_, StoreError>(())
             })?;
             if is_last {
-                return Ok(adopted_count);
+                self.0.adopted_count.fetch_add(adopted_count, SeqCst);
+                return Ok(());
             }
         }
+    }
+
+    /// Writes the header of `record` again if it is damaged, since only headers can rebuild the index.
+    /// Fails if the leased pack lacks the block's bytes too.
+    pub(super) fn require_header(
+        &self,
+        lease: &PackLease,
+        repository: &RepositoryId,
+        record: &BlockRecord,
+    ) -> Result<(), StoreError> {
+        let (file, path) = (&lease.file.0, &lease.path);
+        if has_header(file, repository, record) {
+            return Ok(());
+        }
+        let location = BlockLocation {
+            pack: lease.pack.clone(),
+            record: *record,
+        };
+        let mut buffer = Vec::new();
+        if !self.read_location(&location, &mut buffer)? || compute_block_id(&buffer) != record.id {
+            // This drops the row, so that the next attempt succeeds.
+            self.read_block(repository, &record.id)?;
+            return Err(StoreError::from_damage(format!(
+                "{} lacks block {} at offset {}",
+                path.display(),
+                record.id,
+                record.offset
+            )));
+        }
+        tracing::warn!(path = %path.display(), offset = record.offset, "rewriting a damaged record header");
+        buffer.clear();
+        write_header(&mut buffer, repository, record);
+        (file.write_all_at(&buffer, record.offset))
+            .and_then(|()| file.sync_data())
+            .with_path("write", path)
     }
 
     /// Frees the disk space of `records`, which the index no longer names.
@@ -287,6 +331,17 @@ impl BlockStore {
         }
         Ok(())
     }
+}
+
+pub(super) fn insert_pack(
+    connection: &Connection,
+    volume: &Volume,
+    name: &str,
+) -> Result<Pack, StoreError> {
+    let mut statement = connection.prepare_cached(
+        "INSERT INTO packs (volume, name) VALUES (?1, ?3) ON CONFLICT DO UPDATE SET name = name RETURNING number, volume, ?2, name",
+    )?;
+    Ok(statement.query_row((volume.number, &volume.stored_path, name), Pack::from_row)?)
 }
 
 /// Records that the index has examined `pack` up to `length`.

@@ -113,7 +113,8 @@ impl BlockWriter {
             Some(batch) => batch,
             None => slot.insert(Batch::begin(&self.store, length)?),
         };
-        let result = batch.append(repository, block);
+        let (volume, result) = (batch.lease.pack.volume, batch.append(repository, block));
+        let result = result.inspect_err(|error| self.store.record_write_failure(volume, error));
         result.inspect_err(|error| *state = Err(error.clone()))
     }
 
@@ -156,11 +157,13 @@ impl BlockWriter {
         mut batch: Batch,
         update: impl FnOnce(&Connection) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        batch.write_buffer()?;
+        let volume = batch.lease.pack.volume;
+        let record_failure = |error: &_| self.store.record_write_failure(volume, error);
+        batch.write_buffer().inspect_err(record_failure)?;
         let PackLease {
             pack, path, file, ..
         } = &batch.lease;
-        file.0.sync_data().with_path("sync", path)?;
+        (file.0.sync_data().with_path("sync", path)).inspect_err(record_failure)?;
         if batch.block_bytes >= batch.block_count as u64 * STREAMED_BLOCK_BYTES {
             filesystem::release_cache_behind(
                 &file.0,
@@ -219,8 +222,8 @@ impl BlockWriter {
 
 impl Batch {
     fn begin(store: &BlockStore, first_block_bytes: u64) -> Result<Self, StoreError> {
-        let (volume, usable_bytes) = store.select_volume(BLOCK_HEADER_BYTES + first_block_bytes)?;
-        let lease = store.lease_pack(&volume)?;
+        let (lease, usable_bytes) =
+            store.lease_writable_pack(BLOCK_HEADER_BYTES + first_block_bytes)?;
         Ok(Self {
             repositories: BTreeMap::new(),
             block_count: 0,

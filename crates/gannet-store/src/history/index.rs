@@ -353,6 +353,7 @@ pub fn list_checkpoints(
 }
 
 /// Records that the segment at `range` waits for the operation `missing`, which damage took.
+/// An empty `range` records only that `missing` was the tip of a branch.
 pub fn insert_orphan(
     connection: &Connection,
     repository: &RepositoryId,
@@ -377,6 +378,21 @@ pub fn take_orphans(
     let rows = statement.query_map([&repository.0, &missing.0], |row| {
         Ok(row.get(0)?..row.get(1)?)
     })?;
+    let mut ranges: Vec<Range<u64>> = rows.collect::<Result<_, _>>()?;
+    ranges.retain(|range| !range.is_empty());
+    Ok(ranges)
+}
+
+/// Returns each missing operation of `repository` with the range of a segment that waits for it.
+pub fn list_orphans(
+    connection: &Connection,
+    repository: &RepositoryId,
+) -> Result<Vec<(OperationId, Range<u64>)>, StoreError> {
+    let mut statement = connection
+        .prepare_cached("SELECT missing, start, end FROM orphans WHERE repository = ?1")?;
+    let rows = statement.query_map([&repository.0], |row| {
+        Ok((OperationId(row.get(0)?), row.get(1)?..row.get(2)?))
+    })?;
     Ok(rows.collect::<Result<_, _>>()?)
 }
 
@@ -387,7 +403,11 @@ pub fn has_orphans(connection: &Connection, repository: &RepositoryId) -> Result
 }
 
 pub fn count_orphans(connection: &Connection) -> Result<u64, StoreError> {
-    Ok(connection.query_row("SELECT count(*) FROM orphans", [], |row| row.get(0))?)
+    Ok(connection.query_row(
+        "SELECT count(*) FROM orphans WHERE start < end",
+        [],
+        |row| row.get(0),
+    )?)
 }
 
 pub fn report_damage(repository: &RepositoryId) -> StoreError {

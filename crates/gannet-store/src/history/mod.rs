@@ -33,7 +33,7 @@ use gannet_core::{
 };
 use gannet_sqlite::{Database, Migration, Schema};
 use parking_lot::{Mutex, RwLock};
-pub use repair::{RepairReport, VerifyReport};
+pub use repair::{LostOperations, RepairReport, VerifyReport};
 use rusqlite::Connection;
 
 use self::{

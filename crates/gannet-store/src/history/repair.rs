@@ -1,16 +1,21 @@
 //! Verification of the stored history, and repair by rebuilding the index from the log.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+};
 
 use gannet_core::{
-    Admission, Checkpoint, History, PeerKey, RepositoryId, RepositoryState, SegmentEntry,
-    SegmentSink, SegmentSource, StorageError, StreamVerifier, Totals, Write, forward_reads,
-    hash_stored, list_entry_page,
+    Admission, Body, Checkpoint, History, Locator, OperationId, PeerKey, RepositoryId,
+    RepositoryState, SegmentEntry, SegmentSink, SegmentSource, StorageError, StreamVerifier,
+    Totals, Write, forward_reads, hash_stored, list_entry_page,
 };
 use gannet_sqlite::Database;
 
 use super::{
-    INDEX_FILE_NAME, LOG_FILE_NAME, Store, index, log::LogWriter, replay::ReplayMode,
+    INDEX_FILE_NAME, LOG_FILE_NAME, Store, index,
+    log::{self, LogWriter},
+    replay::ReplayMode,
     transaction::iter_roots,
 };
 use crate::{StoreError, error::IoContext, filesystem::LockedFile};
@@ -42,10 +47,24 @@ pub struct RepairReport {
     pub orphan_count: u64,
 }
 
+/// The operations of one repository that a repair dropped, and that no sync has brought back.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LostOperations {
+    /// The ids of those that the index knows to be missing.
+    pub ids: BTreeSet<OperationId>,
+    /// Their number, or a lower bound of it, since the content of a damaged segment is unknown.
+    pub operation_count: u64,
+    /// The grants and revocations among those that are still readable.
+    pub membership_change_count: u64,
+}
+
 /// What a repair carries over from the damaged index, as far as it is readable.
 #[derive(Default)]
 struct SalvagedRows {
     totals: HashMap<RepositoryId, Totals>,
+    tips: Vec<(RepositoryId, Locator)>,
+    /// The tips that an earlier repair dropped.
+    lost_tips: Vec<(RepositoryId, OperationId)>,
     checkpoints: Vec<(PeerKey, RepositoryId, Checkpoint)>,
 }
 
@@ -82,6 +101,42 @@ impl Store {
             }
         }
         Ok(report)
+    }
+
+    /// Returns the lost operations of `repository`, apart from `ignored_ids` and the orphans that wait for those.
+    pub fn find_lost_operations(
+        &self,
+        repository: &RepositoryId,
+        ignored_ids: &BTreeSet<OperationId>,
+    ) -> Result<LostOperations, StoreError> {
+        let (mut lost, mut readable_ids) = (LostOperations::default(), BTreeSet::new());
+        for (missing, range) in
+            self.read(|connection| index::list_orphans(connection, repository))?
+        {
+            if ignored_ids.contains(&missing) {
+                continue;
+            }
+            lost.ids.insert(missing);
+            if range.is_empty() {
+                continue;
+            }
+            let (file, path) = (&self.shared.log, &self.shared.log_path);
+            let records = match log::read_records(file, path, repository, &[range]) {
+                Err(error) if error.is_damage() => continue,
+                records => records?,
+            };
+            for segment in (records.into_iter()).flat_map(|record| record.segment.hash(*repository))
+            {
+                for (id, body) in segment.get_ids().iter().zip(&segment.get_segment().bodies) {
+                    if readable_ids.insert(*id) && matches!(body, Body::Grant(_) | Body::Revoke(_))
+                    {
+                        lost.membership_change_count += 1;
+                    }
+                }
+            }
+        }
+        lost.operation_count = lost.ids.union(&readable_ids).count() as u64;
+        Ok(lost)
     }
 
     /// Admits one repository's history again from its first segment, and returns its number of operations.
@@ -180,6 +235,18 @@ impl Store {
                         report.shortened_repositories.push(*repository);
                     }
                 }
+                for (repository, tip) in &salvaged_rows.tips {
+                    let state = transaction.get_state(repository)?;
+                    let is_held = state.iter_log_branches(&tip.log).any(|(_, branch)| {
+                        branch.tip == *tip || branch.tip.sequence > tip.sequence
+                    });
+                    if !is_held {
+                        transaction.insert_orphan(repository, &tip.id, &(0..0))?;
+                    }
+                }
+                for (repository, id) in &salvaged_rows.lost_tips {
+                    transaction.insert_orphan(repository, id, &(0..0))?;
+                }
                 for (remote, repository, mut checkpoint) in salvaged_rows.checkpoints {
                     if salvaged_rows.totals.get(&repository)
                         != Some(transaction.get_state(&repository)?.get_totals())
@@ -209,6 +276,14 @@ impl Store {
                 self.read(|connection| index::get_summary(connection, &repository))
             {
                 salvaged_rows.totals.insert(repository, summary.totals);
+            }
+            if let Ok(Some(state)) = self.get_state(&repository) {
+                let branches = state.get_branches().iter();
+                (salvaged_rows.tips).extend(branches.map(|branch| (repository, branch.tip)));
+            }
+            let orphans = self.read(|connection| index::list_orphans(connection, &repository));
+            for (id, range) in orphans.unwrap_or_default() {
+                (salvaged_rows.lost_tips).extend(range.is_empty().then_some((repository, id)));
             }
         }
         for (remote, repository) in self.read(index::list_checkpoints).unwrap_or_default() {

@@ -215,10 +215,20 @@ impl<'a> Transaction<'a> {
             Some(AdmissionError::MissingGrant(grant)) => OperationId(grant.0),
             _ => return Ok(()),
         };
-        if let Some(open) = self.repositories.get_mut(&repository) {
+        self.insert_orphan(&repository, &missing, range)
+    }
+
+    /// Records that `missing` is lost, and that the segment at `range`, if that is not empty, waits for it.
+    pub fn insert_orphan(
+        &mut self,
+        repository: &RepositoryId,
+        missing: &OperationId,
+        range: &Range<u64>,
+    ) -> Result<(), StoreError> {
+        if let Some(open) = self.repositories.get_mut(repository) {
             open.rows.has_orphans = true;
         }
-        index::insert_orphan(self.connection, &repository, &missing, range)
+        index::insert_orphan(self.connection, repository, missing, range)
     }
 
     /// Returns the repository's state within this transaction.

@@ -3,13 +3,14 @@
 use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
-    BlockId, DeltaChain, RepositoryId,
+    BlockId, DeltaChain, ReleasedRoot, RepositoryId,
     block::{BlockLink, VerifiedBlock},
     transfer::measure_tree,
 };
 use rusqlite::Connection;
 
 use super::{
+    registration::get_due_token,
     roots::{list_roots_after, mark_damaged},
     withdrawn::{
         MAX_CHANGED_ROWS, ReleasePlan, StepCallback, get_applied, get_withdrawal,
@@ -31,15 +32,36 @@ impl BlockStore {
         should_continue: StepCallback,
     ) -> Result<(u64, bool), StoreError> {
         let repository = plan.state.get_repository();
-        let Some(candidates) = self.list_erased_blocks(plan, should_continue)? else {
+        let Some(mut candidates) = self.list_erased_blocks(plan, |_| true, should_continue)? else {
             return Ok((0, false));
         };
         let (mut kept, mut sequence, mut freed_bytes) = (HashSet::new(), 0, 0);
+        if plan.roots.values().any(|root| root.is_approved) {
+            self.require_complete_index(&repository)?;
+        }
+        self.reconcile_repository(&repository)?;
+        let loss_sequence = self.read_repository(&repository, get_loss_sequence)?;
+        let mut unreadable_root = None;
         if !candidates.is_empty() {
-            for root in (self.list_damaged_roots(&repository)?.iter()).chain(&plan.protected_roots)
+            // These come first, since a walk skips the blocks that `kept` already has.
+            for root in self.list_damaged_roots(&repository)? {
+                if !self.collect_reachable(&repository, root, &mut kept)? {
+                    unreadable_root = Some(root);
+                }
+            }
+            for root in
+                (self.list_unconfirmed_roots(&repository)?.iter()).chain(&plan.protected_roots)
             {
                 self.collect_reachable(&repository, *root, &mut kept)?;
             }
+        }
+        if unreadable_root.is_some() {
+            // Any block may be below the lost manifest, which may never return. Only a purge cannot wait for it.
+            let is_purged = |root: &ReleasedRoot| root.is_purged;
+            let Some(purged) = self.list_erased_blocks(plan, is_purged, should_continue)? else {
+                return Ok((0, false));
+            };
+            candidates = purged;
         }
         let mut pages = candidates.chunks(MAX_CHANGED_ROWS).peekable();
         while let Some(&page) = pages.peek() {
@@ -47,6 +69,10 @@ impl BlockStore {
             self.reinstate_referenced_roots(plan.history, &state)?;
             // A page is deleted only in a transaction in which `kept` covers every complete root.
             let new_roots = self.write_repository(&repository, |connection, number| {
+                // A root that a concurrent recheck has found damaged is in neither list of kept roots.
+                if get_loss_sequence(connection, number)? != loss_sequence {
+                    invalidate_applied(connection, number)?;
+                }
                 if get_applied(connection, number)?.1 != token {
                     return Ok(None);
                 }
@@ -66,9 +92,15 @@ impl BlockStore {
             }
             for (root_sequence, root) in new_roots {
                 sequence = root_sequence;
-                match root.block_count {
-                    1 => _ = kept.insert(root.id),
-                    _ => self.collect_reachable(&repository, root.id, &mut kept)?,
+                if root.block_count == 1 {
+                    kept.insert(root.id);
+                } else if !self.collect_reachable(&repository, root.id, &mut kept)? {
+                    // The next attempt finds the root damaged, or its volume missing.
+                    self.write_repository(&repository, |connection, number| {
+                        mark_damaged(connection, number)?;
+                        invalidate_applied(connection, number)
+                    })?;
+                    return Ok((freed_bytes, false));
                 }
             }
         }
@@ -80,7 +112,26 @@ impl BlockStore {
             // The log has the prefixes of interrupted transfers, also of blocks that were completed later.
             self.get_index().truncate_wal()?;
         }
-        Ok((freed_bytes, true))
+        if let Some(root) = unreadable_root {
+            tracing::warn!(%repository, %root, "retention frees no blocks until this damaged version is complete or released");
+            self.write_repository(&repository, invalidate_applied)?;
+        }
+        Ok((freed_bytes, unreadable_root.is_none()))
+    }
+
+    /// Fails unless the index has every block and complete root of `repository`, and all those blocks are
+    /// readable or on a volume that is no longer configured. Only then does a missing row mean that nothing needs a block.
+    pub fn require_complete_index(&self, repository: &RepositoryId) -> Result<(), StoreError> {
+        if let Some(path) = self.find_missing_volume(repository)? {
+            return Err(StoreError::VolumeMissing { path });
+        }
+        self.index_packs()?;
+        match self.read_repository(repository, get_due_token)? {
+            Some(_) => Err(StoreError::RegistrationDue {
+                repository: *repository,
+            }),
+            None => Ok(()),
+        }
     }
 
     /// Fails if a block of `root` was erased after its transfer had found it to be held.
@@ -115,15 +166,19 @@ impl BlockStore {
         }
     }
 
-    /// Returns the blocks below the erased roots of `plan`, or `None` if it was stopped. Children
-    /// come first, so that the rest stays reachable after an interruption.
+    /// Returns the blocks below the erased roots of `plan` that satisfy `is_selected`, or `None` if it was stopped.
+    /// Children come first, so that the rest stays reachable after an interruption.
     fn list_erased_blocks(
         &self,
         plan: &ReleasePlan,
+        is_selected: fn(&ReleasedRoot) -> bool,
         should_continue: StepCallback,
     ) -> Result<Option<Vec<BlockId>>, StoreError> {
         let (repository, mut levels) = (plan.state.get_repository(), HashMap::new());
-        let erased_roots = plan.roots.iter().filter(|(_, root)| root.is_approved);
+        let erased_roots = plan
+            .roots
+            .iter()
+            .filter(|(_, root)| root.is_approved && is_selected(root));
         for (index, (root, _)) in erased_roots.enumerate() {
             if (index + 1) % MAX_CHANGED_ROWS == 0 && !should_continue() {
                 return Ok(None);
@@ -159,8 +214,14 @@ impl BlockStore {
     }
 }
 
+/// Returns the sequence number of the latest loss of a root in `repository`.
+fn get_loss_sequence(connection: &Connection, repository: i64) -> Result<u64, StoreError> {
+    let select = "SELECT ifnull(max(sequence), 0) FROM losses WHERE repository = ?1";
+    Ok(connection.query_row(select, [repository], |row| row.get(0))?)
+}
+
 /// Removes `block` and any prefix of it from the index, and returns its length.
-fn erase_block(
+pub(super) fn erase_block(
     connection: &Connection,
     (repository, number): (&RepositoryId, i64),
     block: &BlockId,

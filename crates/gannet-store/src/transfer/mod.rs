@@ -3,6 +3,8 @@
 
 mod erasure;
 mod partials;
+mod refusal;
+pub(crate) mod registration;
 mod released;
 mod remotes;
 mod roots;
@@ -107,6 +109,7 @@ impl BlockStore {
         connection: &Connection,
         batch: &TransferBatch,
     ) -> Result<Vec<PeerKey>, StoreError> {
+        self.check_not_refused(batch)?;
         let (mut changed, mut expired_remotes) = (BTreeMap::new(), Vec::new());
         let mut get_number = |repository: &RepositoryId| match changed.get(repository) {
             Some(number) => Ok(*number),
@@ -217,6 +220,9 @@ impl BlockStorage for BlockStore {
         repository: &RepositoryId,
         ids: &[BlockId],
     ) -> Result<Vec<RootState>, BlockStorageError> {
+        if self.get_refused_repositories().read().contains(repository) {
+            return Ok(vec![RootState::Withdrawn { is_purged: false }; ids.len()]);
+        }
         Ok(self.read_repository(repository, |connection, number| {
             roots::get_states(connection, number, ids)
         })?)
@@ -321,6 +327,7 @@ impl BlockStorage for BlockStore {
     }
 
     fn write_batch(&self, batch: &TransferBatch) -> Result<Vec<PeerKey>, BlockStorageError> {
+        self.check_not_refused(batch)?;
         let writer = self.create_writer(&RepositoryId::ZERO);
         for (repository, block) in &batch.blocks {
             writer.put_into(repository, block)?;

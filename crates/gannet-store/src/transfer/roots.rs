@@ -9,7 +9,10 @@ use gannet_core::{
 };
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use super::withdrawn::{get_withdrawal, invalidate_applied};
+use super::{
+    registration::require_registration,
+    withdrawn::{get_withdrawal, invalidate_applied},
+};
 use crate::{BlockStore, BlockWriter, StoreError, blocks::index::get_repository_number};
 
 /// The roots that are read at a time when all are visited.
@@ -159,14 +162,7 @@ impl BlockStore {
                 delete_want(connection, number, root)?;
                 lose_root(connection, number, root)?;
             }
-            let mut cursor = get_cursor(connection)?;
-            let mut insert = connection
-                .prepare_cached("INSERT OR IGNORE INTO roots VALUES (?1, ?2, ?3, ?4, 0)")?;
-            for root in &roots {
-                cursor.advance(root);
-                insert.execute((number, &root.0, cursor.sequence, RELEASED_TREE_BYTES))?;
-            }
-            store_cursor(connection, &cursor)
+            insert_released_roots(connection, number, &roots, 0)
         })
     }
 
@@ -203,23 +199,24 @@ impl BlockStore {
     }
 
     /// Adds the ids of `root` and of every block below a held manifest of it to `reachable`.
+    /// Returns false if it met a manifest, or a root, that is not held, so that the blocks below it are unknown.
     pub fn collect_reachable(
         &self,
         repository: &RepositoryId,
         root: BlockId,
         reachable: &mut HashSet<BlockId>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<bool, StoreError> {
         let mut stack = vec![gannet_core::block::BlockLink::for_root(root, 0)];
+        let mut is_whole = true;
         while let Some(link) = stack.pop() {
             if reachable.insert(link.id) && !link.is_leaf() {
-                stack.extend(
-                    self.read_intact_block(repository, &link.id)?
-                        .iter()
-                        .flat_map(|block| block.list_links(link.level)),
-                );
+                match self.read_intact_block(repository, &link.id)? {
+                    Some(block) => stack.extend(block.list_links(link.level)),
+                    None => is_whole = false,
+                }
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     /// Walks every complete root, and makes each one that lacks a block lost and wanted.
@@ -238,6 +235,10 @@ impl BlockStore {
         })?;
         self.write_repository(repository, |connection, number| {
             let lost_count = request_repairs(connection, number, &lost)?;
+            if lost_count > 0 && get_damage_report_count(connection, number)? < report_count {
+                // A later walk has ended first, so a volume may have returned during this one.
+                require_registration(connection, number)?;
+            }
             // Damage that was reported during the walk needs another one.
             connection
                 .prepare_cached(
@@ -259,7 +260,7 @@ impl BlockStore {
         }
     }
 
-    fn reconcile_repository(&self, repository: &RepositoryId) -> Result<(), StoreError> {
+    pub(super) fn reconcile_repository(&self, repository: &RepositoryId) -> Result<(), StoreError> {
         while self.read_repository(repository, get_damage_report_count)? > 0 {
             self.recheck_roots(repository)?;
         }
@@ -273,6 +274,29 @@ pub(crate) fn mark_damaged(connection: &Connection, repository: i64) -> Result<(
         .prepare_cached("INSERT INTO damaged_repositories VALUES (?1, 1) ON CONFLICT DO UPDATE SET report_count = report_count + 1")?
         .execute([repository])?;
     Ok(())
+}
+
+/// Adds a released row for each of `roots` that has none. Each counts as `block_count` blocks that are not held.
+pub(super) fn insert_released_roots(
+    connection: &Connection,
+    repository: i64,
+    roots: &[BlockId],
+    block_count: u64,
+) -> Result<(), StoreError> {
+    let mut cursor = get_cursor(connection)?;
+    let mut insert =
+        connection.prepare_cached("INSERT OR IGNORE INTO roots VALUES (?1, ?2, ?3, ?4, ?5)")?;
+    for root in roots {
+        cursor.advance(root);
+        insert.execute((
+            repository,
+            &root.0,
+            cursor.sequence,
+            RELEASED_TREE_BYTES,
+            block_count,
+        ))?;
+    }
+    store_cursor(connection, &cursor)
 }
 
 pub(super) fn insert_roots(
@@ -503,7 +527,7 @@ fn get_damage_report_count(connection: &Connection, repository: i64) -> Result<i
         .unwrap_or(0))
 }
 
-fn contains_root(
+pub(super) fn contains_root(
     connection: &Connection,
     repository: i64,
     id: &BlockId,
@@ -533,6 +557,20 @@ fn insert_want(
     connection
         .prepare_cached("INSERT OR IGNORE INTO wants VALUES (?1, ?2, ?3, ?4)")?
         .execute((repository, &id.0, bytes.min(MAX_TREE_BYTES), is_repair))?;
+    Ok(())
+}
+
+/// Wants the root `id` as damaged content. An existing want keeps its size.
+pub(super) fn request_repair(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+    bytes: u64,
+) -> Result<(), StoreError> {
+    insert_want(connection, repository, id, bytes, true)?;
+    connection
+        .prepare_cached("UPDATE wants SET is_repair = 1 WHERE repository = ?1 AND id = ?2")?
+        .execute((repository, &id.0))?;
     Ok(())
 }
 
@@ -575,14 +613,14 @@ fn request_repairs(
     for root in roots {
         if contains_root(connection, repository, &root.id)? {
             lose_root(connection, repository, &root.id)?;
-            insert_want(connection, repository, &root.id, root.tree_bytes, true)?;
+            request_repair(connection, repository, &root.id, root.tree_bytes)?;
             lost_count += 1;
         }
     }
     Ok(lost_count)
 }
 
-fn record_lost_root(
+pub(super) fn record_lost_root(
     connection: &Connection,
     repository: i64,
     id: &BlockId,

@@ -108,6 +108,16 @@ impl Generator {
         payload_lengths: &[usize],
         root_count: usize,
     ) -> (HashedSegment, PeerKey) {
+        self.create_signed_with_roots(payload_lengths, root_count, &[])
+    }
+
+    /// Like [`Self::create_signed`], but the first operation also names `extra_roots`.
+    pub fn create_signed_with_roots(
+        &mut self,
+        payload_lengths: &[usize],
+        root_count: usize,
+        extra_roots: &[BlockId],
+    ) -> (HashedSegment, PeerKey) {
         let index = self.rng.random_range(0..self.writers.len());
         let (key, origin) = &mut self.writers[index];
         let dependency = if self.recent.len() == DEPENDENCY_DISTANCE {
@@ -120,6 +130,7 @@ impl Generator {
         let mut roots: Vec<_> = (0..root_count)
             .map(|_| BlockId(self.rng.random()))
             .collect();
+        roots.extend(extra_roots);
         for &length in payload_lengths {
             let mut ciphertext = vec![0; length];
             self.rng.fill_bytes(&mut ciphertext);

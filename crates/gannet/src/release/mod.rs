@@ -170,6 +170,7 @@ impl ReleaseManager<'_> {
         }
         let (store, mut freed_bytes) = (self.repository.get_device().get_block_store()?, 0);
         let releases = self.list_releases(&state)?;
+        self.repository.local.register_history_roots()?;
         if !store.has_applied_releases(history, &state, &releases)?
             || self.is_purge_review_due(&state, &releases)?
         {

@@ -28,6 +28,7 @@ use gannet_model::history::Effectiveness;
 
 use crate::{
     Conflict, LostVersion, NewMember, Repository, RepositoryConfig, Result, Tree, TreePath,
+    verify::describe_lost_operations,
     workdir::{
         BlockedFile, Notice, Scope, SkipReason, SkippedPath, UncommittedChange, Workdir,
         WorkdirError,
@@ -156,6 +157,7 @@ impl Repository {
         if let Some(workdir) = &workdir {
             status.notices = workdir.list_current_notices(&tree)?;
         }
+        self.local.register_history_roots()?;
         self.examine_holding(&tree, workdir.as_ref(), &mut status)?;
         self.examine_history(&tree, &mut status)?;
         self.examine_files(&tree, workdir.as_ref(), &mut status)?;
@@ -267,13 +269,22 @@ impl Repository {
         workdir: Option<&Workdir>,
         status: &mut Status,
     ) -> Result<()> {
-        let lost_versions = self.list_lost_versions()?;
+        let damaged_roots =
+            (self.get_device().get_block_store()?).list_damaged_roots(&self.get_id())?;
+        let lost_versions = self.list_lost_versions(&damaged_roots)?;
         let lost_files = lost_versions.iter().map(|version| {
             ProblemFile::new(&version.path, 0)
                 .with_detail(format_args!("at {:.12}", version.operation))
         });
         status.add_files(ProblemKind::Lost, lost_files);
         status.lost_versions = lost_versions;
+        let lost = self.find_lost_operations()?;
+        if lost.operation_count > 0 {
+            status.add_problem(Problem {
+                operation_count: lost.operation_count,
+                ..Problem::new(ProblemKind::Lost).with_detail(describe_lost_operations(&lost))
+            });
+        }
 
         let conflicts = tree.list_conflicts()?;
         let mut authors = self.local.create_author_index()?;

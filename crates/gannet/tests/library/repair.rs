@@ -147,11 +147,19 @@ fn repair_drops_a_damaged_operation_and_a_peer_restores_it() {
     assert_ne!(device.verify().unwrap().errors, [""; 0]);
     let report = device.repair().unwrap();
     assert!(
-        report.errors.is_empty() && !report.repaired.is_empty() && report.needs_sync,
+        report.has_only_lost_content && !report.repaired.is_empty() && report.needs_sync,
         "{report:?}"
+    );
+    assert_eq!(
+        (report.errors.len(), device.count_lost_operations().unwrap()),
+        (1, 1)
     );
     assert!(home.list_paths().len() < 1001);
     home.pull_from(&peer);
+    assert_eq!(
+        home.repository.get_device().verify().unwrap().errors,
+        [""; 0]
+    );
     assert_eq!(
         (home.export_history(), home.list_paths().len()),
         (history, 1001)

@@ -34,6 +34,7 @@ The commit that follows an update still copies an open database to compare it, a
 
 The inspection and the update each hashed the whole file. The update now reuses the inspection's hashes of the segments that the log does not touch, if the file's
 metadata is unchanged and was not racy. That also shortens the write lock. Skipping the inspection instead would take that lock for every retry on an edited database.
+The reuse was later removed, because it could overwrite a write through a mapping ([known-B15](bugs/known-B15.md)).
 Measured with the other changes of [local work](local-work.md), while three other workloads shared the disk:
 
 | Run | f79097c | After |

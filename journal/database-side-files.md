@@ -33,7 +33,8 @@ a crashed pair in which the database is copied last.
 
 - A file of the same page count copied over a database whose application then writes on, all before Gannet first sees that log.
   The application has then mixed them itself.
-- A file of the same page count copied over a database with a hot journal that lacks the first page.
+- A file copied over a database with a hot journal, if it differs from the last version only in pages that the journal has
+  ([known-B13](bugs/known-B13.md)).
 
 ## A deleted database
 

@@ -37,6 +37,17 @@ pub enum FileUse {
     Unknown,
 }
 
+/// How a descriptor that can write a database was opened, from the least to the most intrusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WriterKind {
+    /// With the flags of SQLite's own VFS.
+    Sqlite,
+    /// For reading and writing with other flags, as by another VFS or a program that edits the bytes.
+    ReadWrite,
+    /// For writing only, as by a copy in progress. No SQLite connection can work that way.
+    WriteOnly,
+}
+
 impl FileStat {
     /// Returns a value that matches no file, so that the next scan compares the content.
     pub fn to_untrusted(self) -> Self {

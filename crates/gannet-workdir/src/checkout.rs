@@ -304,11 +304,14 @@ impl Locked<'_> {
             error.map(|error| failures.push((task, error))).is_none()
         });
         fail_whole_sets(&mut jobs, &mut failures);
+        if !jobs.is_empty() {
+            self.installer.prepare_slots()?;
+        }
         let mut steps = Vec::new();
         for (slot, (&(task, ref old), staged)) in
             jobs.iter().zip(stager.stage_all(&jobs)?).enumerate()
         {
-            match staged.map(|new| {
+            match staged.and_then(|new| {
                 self.installer
                     .create_step(&task.path, slot, old.clone(), new)
             }) {
@@ -499,7 +502,8 @@ impl Stager<'_> {
         // A time that the file system cannot represent is no reason to withhold the file.
         let _ = set_mtime(&file, entry.mtime_ns).and_then(|()| mark_unread(&file));
         let stat = FileStat::read(&file).map_err(ContentError::Output)?;
-        if self.is_syncing && !self.locked.installer.is_copied_in_place(name, old.clone()) {
+        let is_in_place = self.locked.installer.is_copied_in_place(name, old.clone());
+        if self.is_syncing && !is_in_place.map_err(ContentError::Output)? {
             start_writeback(&file, 0..stat.size);
             match &self.unsynced_files {
                 Some(files) => files.lock().push((slot, file)),

@@ -29,7 +29,7 @@ use super::{
 use crate::{ManageFiles, Result, WorkdirError};
 
 /// A file that a process has open for writing is deferred until it has not changed for this long.
-const SETTLING_TIME_NS: i64 = 2_000_000_000;
+pub(super) const SETTLING_TIME_NS: i64 = 2_000_000_000;
 /// How long after a save a program may still set its modification time.
 const LATE_TIMESTAMP_WINDOW_NS: u64 = 10_000_000_000;
 /// A modification time further from the change time than this was set explicitly.

@@ -3,11 +3,13 @@
 use std::{collections::HashMap, time::Duration};
 
 use gannet_content::Digest;
-use gannet_platform::{FileUse, get_file_use, is_database_open, read_path_metadata};
+use gannet_model::TreePath;
+use gannet_platform::{FileUse, PathMetadata, get_file_use, is_database_open, read_path_metadata};
 use parking_lot::Mutex;
 
 use super::{
     Workdir,
+    database::convert_absence,
     destination::OldFile,
     error::CheckoutError,
     filesystem::{Directory, DirectoryCache, has_writer, split_path},
@@ -44,13 +46,17 @@ impl Workdir {
         (_, database): &OldFile,
         clock_ns: i64,
     ) -> Result<Option<CheckoutError>> {
-        let Ok((directory, _)) = directories.open_parent(&task.path) else {
-            return Ok(None);
+        let directory = match directories.open_parent(&task.path) {
+            Ok((directory, _)) => directory,
+            Err(error) => return Ok(Some(error.into())),
         };
         if database.is_some() {
+            let file = match self.open_guarded(directory, &task.path) {
+                Ok(file) => file,
+                Err(error) => return Ok(Some(error.into())),
+            };
             // An application may hold the keys of rows, which such an update can give to other rows.
             if let (Some(record), Some(entry)) = (&task.record, &task.entry)
-                && let Ok(file) = self.open_guarded(directory, &task.path)
                 && get_file_use(&file) != FileUse::Closed
             {
                 let digests = [record.content.clone(), entry.content.clone()]
@@ -71,7 +77,8 @@ impl Workdir {
         self.find_lock(directory, &task.path, clock_ns)
     }
 
-    /// Returns [`CheckoutError::Locked`] if a lock file marks `path`, which is in `directory`, as open.
+    /// Returns [`CheckoutError::Locked`] if a lock file marks `path`, which is in `directory`, as open,
+    /// or the error that leaves this unknown.
     pub(super) fn find_lock(
         &self,
         directory: &Directory,
@@ -81,8 +88,11 @@ impl Workdir {
         let (parent, name) = split_path(path);
         let parent_path = self.root_path.join(parent);
         for lock_name in list_lock_names(name) {
-            let Ok(metadata) = read_path_metadata(&parent_path.join(&lock_name)) else {
-                continue;
+            let metadata = match convert_absence(read_path_metadata(&parent_path.join(&lock_name)))
+            {
+                Ok(Some(metadata)) => metadata,
+                Ok(None) => continue,
+                Err(error) => return Ok(Some(error.into())),
             };
             let file_use = (self.open_guarded(directory, path))
                 .map_or(FileUse::Unknown, |file| get_file_use(&file));
@@ -96,14 +106,28 @@ impl Workdir {
             };
             let age_ns = clock_ns.abs_diff(metadata.mtime_ns);
             let lock_path = [&path[..path.len() - name.len()], &lock_name].concat();
-            // A synced file, such as `Cargo.lock`, is no application's lock.
-            if Duration::from_nanos(age_ns) < timeout
-                && self.state.get_record(&lock_path)?.is_none()
-            {
+            if Duration::from_nanos(age_ns) < timeout && !self.is_received(&lock_path, &metadata)? {
                 return Ok(Some(CheckoutError::Locked(lock_name)));
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether the file `path` with `metadata` is another device's version. Such a file, like a
+    /// colleague's `Gemfile.lock`, is no lock of an application on this device.
+    fn is_received(&self, path: &str, metadata: &PathMetadata) -> Result<bool> {
+        let Some(record) = self.state.get_record(path)? else {
+            return Ok(false);
+        };
+        if (record.stat.size, record.stat.mtime_ns) != (metadata.size, metadata.mtime_ns) {
+            return Ok(false);
+        }
+        let tree = self.repository.get_tree()?;
+        let Some(entry) = tree.get_file(&TreePath::new_unchecked(path))? else {
+            return Ok(true);
+        };
+        let mut authors = self.repository.create_author_index()?;
+        Ok(authors.get_author(&entry)? != authors.get_own_key())
     }
 }
 

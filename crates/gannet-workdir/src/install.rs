@@ -9,7 +9,8 @@
 //! A replaced or removed file moves into the staging directory, and is checked again there. Where
 //! the file system has neither an atomic exchange nor hard links, a copy does, unless the file is large and unmodified.
 //! After a crash or an I/O error, what each staging slot holds tells how far its step got.
-//! A database is updated in place instead, and its slot is emptied once that has committed.
+//! A database is updated in place instead, and its slot is renamed once that has committed.
+//! Slots are filled or emptied only while the absence of an earlier journal is durable.
 
 mod groups;
 pub(super) mod recovery;
@@ -57,6 +58,26 @@ pub(super) struct Step {
     database: Option<ReplacedDatabase>,
     /// Whether the staged file is copied into that database instead of being renamed.
     is_in_place: bool,
+}
+
+impl Step {
+    /// Returns the step that renames the file in `slot`, whatever `old` contains.
+    fn new_rename(
+        path: &TreePath,
+        slot: usize,
+        old: Option<CleanFile>,
+        new: Option<Record>,
+    ) -> Self {
+        Self {
+            path: path.clone(),
+            slot,
+            old,
+            new,
+            unread_base: None,
+            database: None,
+            is_in_place: false,
+        }
+    }
 }
 
 /// What a destination or a staging slot holds.
@@ -109,8 +130,18 @@ impl<'a> Installer<'a> {
             staging: staging.map_err(workdir.describe_io("open the staging directory of"))?,
         };
         installer.recover()?;
-        installer.clear_staging()?;
+        let is_empty = installer.staging.list_names().map(|names| names.is_empty());
+        if !is_empty.map_err(workdir.describe_io("list the staging directory of"))? {
+            installer.prepare_slots()?;
+            installer.clear_staging()?;
+        }
         Ok(installer)
+    }
+
+    /// Must precede any change of a slot. An earlier process may have cleared its journal without making
+    /// that durable, and recovery would read the slots as those of that journal's steps.
+    pub fn prepare_slots(&self) -> Result<()> {
+        Ok(self.workdir.state.sync()?)
     }
 
     /// Returns the header fields of the staged file `slot` of `size` bytes, if it is a database.
@@ -128,26 +159,23 @@ impl<'a> Installer<'a> {
         slot: usize,
         old: Option<OldFile>,
         new: Option<Record>,
-    ) -> Step {
-        Step {
-            path: path.clone(),
-            slot,
-            old: old.as_ref().map(|(file, _)| *file),
-            new,
-            unread_base: None,
+    ) -> Result<Step, CheckoutError> {
+        let is_in_place =
+            new.is_some() && self.is_copied_in_place(&slot.to_string(), old.clone())?;
+        Ok(Step {
             database: old.clone().and_then(|(_, database)| database),
-            is_in_place: self.is_copied_in_place(&slot.to_string(), old),
-        }
+            is_in_place,
+            ..Step::new_rename(path, slot, old.map(|(file, _)| file), new)
+        })
     }
 
     /// Returns whether the staged file `slot` will be copied into `old`, so that it need not be durable itself.
-    pub fn is_copied_in_place(&self, slot: &str, old: Option<OldFile>) -> bool {
-        old.and_then(|(_, database)| database)
-            .is_some_and(|database| {
-                self.workdir.is_patch(slot)
-                    || (self.staging.open_file(slot))
-                        .is_ok_and(|(file, _)| database.accepts_backup(&file))
-            })
+    pub fn is_copied_in_place(&self, slot: &str, old: Option<OldFile>) -> io::Result<bool> {
+        let Some((_, Some(database))) = old else {
+            return Ok(false);
+        };
+        Ok(self.workdir.is_patch(slot)?
+            || database.accepts_backup(&self.staging.open_file(slot)?.0)?)
     }
 
     /// Runs `steps`, whose new files are staged, and applies `update` along with their records.
@@ -164,6 +192,7 @@ impl<'a> Installer<'a> {
         let state = &self.workdir.state;
         if steps.is_empty() {
             state.apply(&update)?;
+            self.clear_staging()?;
             return Ok(Vec::new());
         }
         match is_synced {
@@ -229,7 +258,7 @@ impl<'a> Installer<'a> {
         {
             return Ok(Err(error));
         }
-        let old = match self.prepare_rename(step, directory, name) {
+        let old = match self.prepare_rename(step, &slot, directory, name) {
             Ok(old) => old,
             Err(error) => return Ok(Err(error)),
         };
@@ -294,18 +323,32 @@ impl<'a> Installer<'a> {
             unreachable!("an update in place has a database and a staged file");
         };
         reach_fault_point()?;
-        let updated = (self.open_database(step, directory, old)).and_then(|database| {
-            database
-                .update_in_place(slot, (old, replaced), new)
-                .map(|()| database)
-        });
+        let database = match self.open_database(step, directory, old) {
+            Ok(database) => database,
+            Err(error) => return Ok(Err(error)),
+        };
+        let result = database.update_in_place(slot, (old, replaced), new);
         reach_fault_point()?;
-        Ok(updated.map(|database| {
-            // While the slot exists, recovery needs the schema cookie, which `finish_update` overwrites.
-            let _ = self.staging.remove_file(slot);
+        match result {
+            Ok(()) => {}
+            // The error may have followed the commit point.
+            Err(CheckoutError::Io(_)) if self.is_database_updated(&step.path, slot, new)? => {}
+            Err(error) => return Ok(Err(error)),
+        }
+        // Until the slot is renamed, recovery needs the schema cookie, which `finish_update` overwrites.
+        // The first sync keeps a deleted rollback journal from returning after power loss.
+        let marked = (directory.sync())
+            .and_then(|()| {
+                (self.staging).rename_to_private(slot, &self.staging, &format_committed_name(slot))
+            })
+            .and_then(|()| self.staging.sync());
+        if marked.is_ok() {
             database.finish_update(new);
-            Some(invalidate_stat(new.clone()))
-        }))
+        }
+        // `new` has the staged file's inode, but the database keeps its own.
+        let mut record = invalidate_stat(new.clone());
+        record.stat.inode = old.stat.inode;
+        Ok(Ok(Some(record)))
     }
 
     fn open_database<'b>(
@@ -322,9 +365,16 @@ impl<'a> Installer<'a> {
     fn prepare_rename(
         &self,
         step: &Step,
+        slot: &str,
         directory: &Directory,
         name: &str,
     ) -> Result<Option<CleanFile>, CheckoutError> {
+        // The slot of a database may have only its changed pages.
+        if let (Some(new), Some(_)) = (&step.new, &step.database)
+            && self.staging.open_file(slot)?.1.size != new.stat.size
+        {
+            return Err(CheckoutError::MissingContent);
+        }
         let old = match (&step.old, &step.database) {
             (Some(old), Some(replaced)) => {
                 Some((self.open_database(step, directory, old)?).prepare_rename((old, replaced))?)
@@ -561,6 +611,11 @@ fn is_caused_by_edit(error: &io::Error) -> bool {
             error.kind(),
             io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidFilename
         )
+}
+
+/// Returns the name that `slot` gets once its database update has committed.
+fn format_committed_name(slot: &str) -> String {
+    format!("{slot}.committed")
 }
 
 fn invalidate_stat(record: Record) -> Record {

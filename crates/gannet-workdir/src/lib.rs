@@ -78,7 +78,8 @@ pub use self::{
     checkout::{BlockedFile, CheckoutReport},
     commit::{CommitOptions, CommitReport, LostBasePolicy},
     database::{
-        SideFile, SideFileProblem, declare_foreign_sqlite, is_database_size, split_side_file_path,
+        SideFile, SideFileProblem, SourceFile, declare_foreign_sqlite, is_database_size,
+        split_side_file_path,
     },
     deletion_burst::HeldDeletion,
     error::{Result, WorkdirError},
@@ -126,7 +127,6 @@ pub struct Workdir {
     has_access_times: std::sync::OnceLock<bool>,
     deferred_updates: file_use::DeferredUpdates,
     running_checkout: received_renames::RunningCheckout,
-    inspected_hashes: database::InspectedHashes,
 }
 
 /// How much file content a commit has read or a checkout has written.
@@ -192,7 +192,6 @@ impl Workdir {
             has_access_times: Default::default(),
             deferred_updates: Default::default(),
             running_checkout: Default::default(),
-            inspected_hashes: Default::default(),
         })
     }
 

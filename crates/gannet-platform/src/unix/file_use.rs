@@ -5,7 +5,7 @@ use std::{fs::File, io, ops::Deref, os::unix::fs::MetadataExt, path::Path};
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 
-use crate::FileUse;
+use crate::{FileUse, WriterKind};
 
 /// The descriptors that [`GuardedFile`] could not close yet.
 static UNCLOSED_FILES: Mutex<Vec<File>> = Mutex::new(Vec::new());
@@ -77,6 +77,61 @@ fn run_with_lease<T>(file: &File, lease: libc::c_int, action: impl FnOnce() -> T
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
 fn run_with_lease<T>(_: &File, _: libc::c_int, _: impl FnOnce() -> T) -> io::Result<T> {
     Err(io::ErrorKind::Unsupported.into())
+}
+
+/// Returns whether any process, this one included, has a POSIX lock on the byte of `file` at `offset`.
+/// Returns `None` if the platform or the file system does not tell.
+#[cfg(target_os = "linux")]
+pub fn is_byte_locked(file: &File, offset: u64) -> Option<bool> {
+    use std::os::fd::AsRawFd;
+    // SAFETY: `flock` consists of integers, for which zero is valid.
+    let mut lock: libc::flock = unsafe { std::mem::zeroed() };
+    (lock.l_type, lock.l_whence) = (libc::F_WRLCK as _, libc::SEEK_SET as _);
+    (lock.l_start, lock.l_len) = (offset as _, 1);
+    // SAFETY: the command takes a pointer to one `flock`, and `file` keeps the descriptor open.
+    let status = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut lock) };
+    super::check_status(status).ok()?;
+    Some(lock.l_type != libc::F_UNLCK as libc::c_short)
+}
+
+/// Returns `None`, since the platform does not report the locks of this process.
+#[cfg(not(target_os = "linux"))]
+pub fn is_byte_locked(_: &File, _offset: u64) -> Option<bool> {
+    None
+}
+
+/// Returns the greatest kind among the writable descriptors of `file` that `/proc` shows.
+/// It reads every descriptor of the user's processes, so ask [`has_writer`] first.
+pub fn find_writer_kind(file: &File) -> Option<WriterKind> {
+    use std::{fs, os::fd::AsRawFd};
+    let own_target = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+    let identity = get_identity(file.metadata())?;
+    let read_kind = |process_path: &Path, descriptor: fs::DirEntry| {
+        // The name is compared first, since reading the metadata of a file on a lost server blocks.
+        if fs::read_link(descriptor.path()).ok()?.file_name() != own_target.file_name()
+            || get_identity(descriptor.path().metadata())? != identity
+        {
+            return None;
+        }
+        let info =
+            fs::read_to_string(process_path.join("fdinfo").join(descriptor.file_name())).ok()?;
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:"))?;
+        let flags = libc::c_int::from_str_radix(flags.trim(), 8).ok()?;
+        match flags & (libc::O_WRONLY | libc::O_RDWR) {
+            libc::O_WRONLY => Some(WriterKind::WriteOnly),
+            libc::O_RDWR if flags & libc::O_NOFOLLOW != 0 => Some(WriterKind::Sqlite),
+            libc::O_RDWR => Some(WriterKind::ReadWrite),
+            _ => None,
+        }
+    };
+    let process_paths = (fs::read_dir("/proc").ok()?.flatten())
+        .filter(|entry| entry.file_name().as_encoded_bytes()[0].is_ascii_digit())
+        .map(|entry| entry.path());
+    let kinds = process_paths.filter_map(|process_path| {
+        let descriptors = fs::read_dir(process_path.join("fd")).ok()?.flatten();
+        (descriptors.filter_map(|descriptor| read_kind(&process_path, descriptor))).max()
+    });
+    kinds.max()
 }
 
 /// Opens the file at `path` for reading and writing, and fails unless its inode number is `inode`.

@@ -11,7 +11,7 @@ use super::{
     oplock::OplockedFile,
     reopen_file,
 };
-use crate::{FileStat, FileUse, LockMode};
+use crate::{FileStat, FileUse, LockMode, WriterKind};
 
 const DENY_WRITERS: u32 = FILE_SHARE_READ | FILE_SHARE_DELETE;
 /// SQLite locks this byte before a connection first reads the database.
@@ -44,6 +44,16 @@ pub fn is_database_open(file: &File) -> bool {
         }
         file_use => file_use == FileUse::Open,
     }
+}
+
+/// Returns `None`: only taking a lock would tell, and that could fail a connection.
+pub fn is_byte_locked(_: &File, _offset: u64) -> Option<bool> {
+    None
+}
+
+/// Returns `None`, since Windows does not show how another handle was opened.
+pub fn find_writer_kind(_: &File) -> Option<WriterKind> {
+    None
 }
 
 fn probe_file(file: &File, access: u32) -> FileUse {

@@ -9,7 +9,10 @@ use std::{
 use gannet_content::Digest;
 use gannet_core::codec::{DecodeError, Reader, Writer};
 
-use super::wal::{is_page_size, read_word};
+use super::{
+    overlay::hash_with_fields,
+    wal::{is_page_size, read_word},
+};
 
 pub const HEADER_BYTES: usize = 100;
 pub const MAGIC: &[u8; 16] = b"SQLite format 3\0";
@@ -127,11 +130,6 @@ pub fn read_head(mut file: &File) -> io::Result<Vec<u8>> {
 
 /// Returns the digest that `file` would have with `fields` in its header, or with `None` its own digest.
 pub fn compute_digest(mut file: &File, fields: Option<&VolatileFields>) -> io::Result<Digest> {
-    let mut hasher = blake3::Hasher::new();
-    if let Some((mut header, fields)) = Header::read(file)?.zip(fields) {
-        header.set_volatile_fields(fields);
-        hasher.update(&header.0);
-        file.seek_relative(HEADER_BYTES as i64)?;
-    }
-    Ok(hasher.update_reader(file)?.finalize().into())
+    file.rewind()?;
+    hash_with_fields(file, fields)
 }

@@ -5,10 +5,10 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, Read, Seek, Write},
 };
 
-use gannet_model::ContentRef;
+use gannet_model::{ContentRef, TreePath};
 use gannet_platform::{
     FileExt, FileUse, get_file_use, is_database_open, reopen_for_writing, run_exclusively,
 };
@@ -17,14 +17,18 @@ use rusqlite::{MAIN_DB, OpenFlags, backup::Backup};
 
 use super::{
     Database, Header, SideFile, VolatileFields, begin_reading, compute_digest, convert_error,
-    copy_pages, header::JOURNAL_MODE_RANGE, open_connection, state::State,
+    copy_pages, header::JOURNAL_MODE_RANGE, open_connection, overlay::hash_with_fields,
+    pairing::SideFiles,
 };
 use crate::{
+    Workdir,
     access_times::mark_unread,
     destination::CleanFile,
+    durability::clean_mapped_pages,
     error::CheckoutError,
-    filesystem::{FileStat, set_executable, set_mtime},
+    filesystem::{Directory, FileStat, set_executable, set_mtime},
     record::{Fingerprint, Record},
+    state::StateUpdate,
 };
 
 /// A database that a checkout replaces or removes.
@@ -41,12 +45,11 @@ pub struct ReplacedDatabase {
 
 impl ReplacedDatabase {
     /// Returns whether a backup can give the database the content of the `staged` file.
-    pub fn accepts_backup(&self, staged: &File) -> bool {
-        let (Ok(Some(header)), Ok(metadata)) = (Header::read(staged), staged.metadata()) else {
-            return false;
-        };
-        header.is_valid_for(metadata.len())
-            && self.writable_page_bytes == Some(header.get_page_bytes())
+    pub fn accepts_backup(&self, staged: &File) -> io::Result<bool> {
+        let size = staged.metadata()?.len();
+        Ok(Header::read(staged)?.is_some_and(|header| {
+            header.is_valid_for(size) && self.writable_page_bytes == Some(header.get_page_bytes())
+        }))
     }
 }
 
@@ -57,27 +60,38 @@ impl Database<'_> {
         record: &Record,
         clock_ns: i64,
     ) -> Result<(CleanFile, ReplacedDatabase), CheckoutError> {
+        self.check_writers_lock()?;
         let is_writable = match self.probe_write_lock() {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                return Err(CheckoutError::DatabaseBusy);
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied
+                ) =>
+            {
+                false
             }
-            result => result.unwrap_or(false),
+            result => result.map_err(convert_busy)?,
         };
-        let hashes = &self.workdir.inspected_hashes;
-        let keep_hashes = |state: State| hashes.store(self.stat.to_cached(clock_ns), state);
         let stat = match self.has_stat(&record.stat)? {
             true => record.stat,
-            false => (self
-                .compare_state(record, keep_hashes)
-                .map_err(convert_busy)?)
-            .ok_or(CheckoutError::UncommittedEdit)?
-            .to_cached(clock_ns),
+            false => match (clean_mapped_pages(&self.file)
+                .and_then(|()| self.find_unchanged_stat(record)))
+            .map_err(convert_busy)?
+            {
+                Some(stat) => stat.to_cached(clock_ns),
+                None => {
+                    if !self.has_content_in(SideFile::Wal)? {
+                        self.invalidate_record(record)?;
+                    }
+                    return Err(CheckoutError::UncommittedEdit);
+                }
+            },
         };
         let header = Header::read(&self.file)?.filter(|_| is_writable);
         let replaced = ReplacedDatabase {
             fields: self.workdir.find_volatile_fields(record),
             writable_page_bytes: header.map(|header| header.get_page_bytes()),
-            patchable_version: (is_writable && self.can_patch())
+            patchable_version: (is_writable && self.can_patch()?)
                 .then_some((record.content.clone(), stat.size)),
             has_auto_vacuum: header.is_some_and(|header| header.has_auto_vacuum()),
         };
@@ -86,13 +100,14 @@ impl Database<'_> {
     }
 
     /// Durably replaces the pages with those of the staged file `slot`, which is the version of `new`,
-    /// unless an application has committed since `old` was inspected. After an error nothing has changed.
+    /// unless an application has committed since `old` was inspected. After an I/O error it may have committed.
     pub fn update_in_place(
         &self,
         slot: &str,
         (old, replaced): (&CleanFile, &ReplacedDatabase),
         new: &Record,
     ) -> Result<(), CheckoutError> {
+        self.check_writers_lock()?;
         if get_file_use(&self.file) != FileUse::Closed
             && self.may_reuse_keys(slot, replaced).map_err(convert_busy)?
             && is_database_open(&self.file)
@@ -101,17 +116,110 @@ impl Database<'_> {
             self.workdir.deferred_updates.insert(self.path, digests);
             return Err(CheckoutError::DatabaseOpen);
         }
-        let mut target = open_connection(&self.absolute_path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        let mut target = (self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)).map_err(convert_busy)?;
         // A connection in TRUNCATE or PERSIST mode keeps its journal open.
-        if !gannet_platform::CAN_REMOVE_OPEN_FILES && self.get_stat(SideFile::Journal).is_some() {
+        if !gannet_platform::CAN_REMOVE_OPEN_FILES && self.get_stat(SideFile::Journal)?.is_some() {
             keep_journal_file(&target)
                 .map_err(convert_error)
                 .map_err(convert_busy)?;
         }
-        match self.workdir.is_patch(slot) {
-            true => self.apply_patch(&target, slot, (old, replaced), new),
-            false => self.copy_all_pages(&mut target, slot, (old, replaced), new),
+        if self.workdir.is_patch(slot)? {
+            return self.apply_patch(&target, slot, (old, replaced), new);
         }
+        let staged = File::open(self.workdir.get_staging_path().join(slot))?;
+        match Header::read(&staged)? {
+            // Unlike a backup, this lets recovery detect the commit.
+            Some(header)
+                if replaced.patchable_version.is_some()
+                    && replaced.accepts_patch(&header, new.stat.size) =>
+            {
+                let source = (slot, &staged, header.get_page_bytes());
+                self.write_all_pages(&target, source, (old, replaced), new)
+            }
+            _ => self.copy_all_pages(&mut target, slot, (old, replaced), new),
+        }
+    }
+
+    /// Returns whether an interrupted update from the staged file `slot` to the version of `new` has
+    /// committed, and then completes it.
+    fn resume_update(&self, slot: &str, new: &Record) -> io::Result<bool> {
+        let is_committed = self.has_committed_patch(slot)?
+            || self.find_unchanged_stat(new)?.is_some()
+            || self.has_trailing_pages(new)? && {
+                (&*self.file).rewind()?;
+                let fields = self.workdir.find_volatile_fields(new);
+                hash_with_fields((&*self.file).take(new.stat.size), fields.as_ref())?
+                    == *new.content.get_digest()
+            };
+        // In rollback mode, SQLite truncates the file after the commit point.
+        if is_committed && self.has_trailing_pages(new)? {
+            match self.remove_trailing_pages(new) {
+                // The transaction that holds the lock removes them when it commits.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => result?,
+            }
+        }
+        Ok(is_committed)
+    }
+
+    /// Returns whether the header has the page count of `record`, and the file is longer.
+    fn has_trailing_pages(&self, record: &Record) -> io::Result<bool> {
+        let header = Header::read(&self.file)?;
+        Ok(header.is_some_and(|header| {
+            header.get_page_count().is_some() && header.is_valid_for(record.stat.size)
+        }) && self.file.metadata()?.len() > record.stat.size
+            && !self.has_content_in(SideFile::Wal)?)
+    }
+
+    fn remove_trailing_pages(&self, record: &Record) -> io::Result<()> {
+        let file = reopen_for_writing(&self.absolute_path, self.stat.inode)?;
+        let connection = self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        (connection.execute_batch("BEGIN EXCLUSIVE")).map_err(convert_error)?;
+        if self.has_trailing_pages(record)? {
+            file.set_len(record.stat.size)?;
+            file.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a process can write the database without the locks that an update relies on.
+    fn check_writers_lock(&self) -> Result<(), CheckoutError> {
+        if self.has_unlocked_wal()? {
+            return Err(CheckoutError::DatabaseOpen);
+        }
+        self.find_foreign_writer()
+            .map_or(Ok(()), |_| Err(CheckoutError::OpenForWriting))
+    }
+
+    /// The last check of an update, which has held the write lock since the main file had `stat`.
+    pub(super) fn check_sole_writer(&self, stat: &FileStat) -> Result<(), CheckoutError> {
+        // In WAL mode, a checkpoint may write the main file meanwhile.
+        if self.get_stat(SideFile::Wal)?.is_none()
+            && (self.has_live_journal()? || FileStat::read(&self.file)? != *stat)
+        {
+            return Err(CheckoutError::DatabaseBusy);
+        }
+        match self.directory.get_node(self.name)? {
+            Some(super::Node::File(stat)) if stat.inode == self.stat.inode => Ok(()),
+            _ => Err(CheckoutError::UncommittedEdit),
+        }
+    }
+
+    /// Makes the next commit read the file, which differs from `record` although it may have its metadata.
+    fn invalidate_record(&self, record: &Record) -> io::Result<()> {
+        if self.stat != record.stat {
+            return Ok(());
+        }
+        let mut update = StateUpdate::default();
+        let stat = record.stat.to_untrusted();
+        let record = Record {
+            stat,
+            ..record.clone()
+        };
+        update
+            .records
+            .push((TreePath::new_unchecked(self.path), Some(record)));
+        self.workdir.state.apply(&update).map_err(io::Error::other)
     }
 
     /// Gives the updated file the metadata and header of `new`. Errors are ignored, since the rows are installed.
@@ -125,8 +233,9 @@ impl Database<'_> {
     /// Returns whether the staged file `slot` may give the key of a row to another row. A commit after
     /// this check fails the update, which compares the digest under the write lock.
     fn may_reuse_keys(&self, slot: &str, replaced: &ReplacedDatabase) -> io::Result<bool> {
+        let is_patch = self.workdir.is_patch(slot)?;
         let patch = (replaced.writable_page_bytes)
-            .filter(|_| self.workdir.is_patch(slot))
+            .filter(|_| is_patch)
             .map(|page_bytes| self.workdir.read_patch(slot, page_bytes))
             .transpose()?;
         let staged = File::open(self.workdir.get_staging_path().join(slot))?;
@@ -176,19 +285,16 @@ impl Database<'_> {
         let backup = Backup::new(&source, target).map_err(convert_error)?;
         copy_pages(&backup, 0).map_err(convert_busy)?;
         // The backup now holds the write lock, so no commit can come between this check and the copy.
-        if !self.has_stat(&old.stat)? {
-            let copy = (self.has_content_in(SideFile::Wal))
-                .then(|| self.copy_with(OpenFlags::SQLITE_OPEN_READ_ONLY))
-                .transpose()
-                .map_err(convert_busy)?;
-            let file = copy.as_ref().unwrap_or(&self.file);
-            if compute_digest(file, replaced.fields.as_ref())? != old.fingerprint.digest {
-                return Err(CheckoutError::UncommittedEdit);
-            }
-        }
-        if !self.has_name() {
+        let stat = FileStat::read(&self.file)?;
+        let copy = (self.has_content_in(SideFile::Wal)?)
+            .then(|| self.copy_with(OpenFlags::SQLITE_OPEN_READ_ONLY))
+            .transpose()
+            .map_err(convert_busy)?;
+        let file = copy.as_ref().unwrap_or(&self.file);
+        if compute_digest(file, replaced.fields.as_ref())? != old.fingerprint.digest {
             return Err(CheckoutError::UncommittedEdit);
         }
+        self.check_sole_writer(&stat)?;
         copy_pages(&backup, -1).map_err(convert_busy)
     }
 
@@ -201,12 +307,12 @@ impl Database<'_> {
         if is_database_open(&self.file) {
             return Err(CheckoutError::DatabaseOpen);
         }
-        if self.has_side_content() || self.get_stat(SideFile::Wal).is_some() {
+        if self.has_side_content()? || self.get_stat(SideFile::Wal)?.is_some() {
             // The last connection to close moves the log into the main file and deletes it.
-            open_connection(&self.absolute_path, OpenFlags::SQLITE_OPEN_READ_WRITE)
+            self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)
                 .and_then(|connection| begin_reading(&connection))
                 .map_err(convert_busy)?;
-            if self.get_stat(SideFile::Wal).is_some() && !self.is_at_rest() {
+            if self.get_stat(SideFile::Wal)?.is_some() && !self.is_at_rest()? {
                 return Err(CheckoutError::DatabaseOpen);
             }
         }
@@ -229,20 +335,24 @@ impl Database<'_> {
 
     /// Returns whether the metadata proves that nothing was committed since the main file had `stat`.
     fn has_stat(&self, stat: &FileStat) -> io::Result<bool> {
+        // FAT and exFAT have no ctime, so an edit that restores the mtime leaves the metadata as it was.
+        let has_ctime = self.workdir.has_modes() || stat.ctime_ns > stat.mtime_ns;
         // In this order, a checkpoint between the two reads shows in the second.
-        Ok(!self.has_content_in(SideFile::Wal) && FileStat::read(&self.file)? == *stat)
-    }
-
-    /// Returns whether the open file is still the one that SQLite finds under the name.
-    pub(super) fn has_name(&self) -> bool {
-        let node = self.directory.get_node(self.name);
-        matches!(node, Ok(Some(super::Node::File(stat))) if stat.inode == self.stat.inode)
+        Ok(has_ctime
+            && !self.has_content_in(SideFile::Wal)?
+            && FileStat::read(&self.file)? == *stat)
     }
 
     /// Returns whether SQLite can write to the database. Fails with `WouldBlock` during a transaction.
     fn probe_write_lock(&self) -> io::Result<bool> {
-        let is_at_rest = self.is_at_rest();
-        let connection = open_connection(&self.absolute_path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        let journal = self
+            .directory
+            .get_node(&SideFile::Journal.format_name(self.name));
+        if journal.is_err_and(|error| error.kind() == io::ErrorKind::InvalidFilename) {
+            return Ok(false);
+        }
+        let is_at_rest = self.is_at_rest()?;
+        let connection = self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)?;
         if connection.is_readonly(MAIN_DB).map_err(convert_error)? {
             return Ok(false);
         }
@@ -283,7 +393,7 @@ impl Database<'_> {
             }
             _ => {}
         }
-        let Some(fields) = record.database.filter(|_| !self.has_side_content()) else {
+        let (Some(fields), false) = (record.database, self.has_side_content()?) else {
             return Ok(());
         };
         let database = Self {
@@ -294,7 +404,7 @@ impl Database<'_> {
         self.file.close();
         run_exclusively(&database.file, || {
             // The fields include the page count, which a commit may have changed meanwhile.
-            if database.has_side_content() || database.file.metadata()?.len() != record.stat.size {
+            if database.has_side_content()? || database.file.metadata()?.len() != record.stat.size {
                 return Ok(());
             }
             edit_header(&database.file, |header| header.set_volatile_fields(&fields))?;
@@ -305,6 +415,27 @@ impl Database<'_> {
                 Ok(())
             }
         })?
+    }
+}
+
+impl Workdir {
+    /// Returns whether the interrupted update of the database `path`, which is in `directory`, from the
+    /// staged file `slot` to the version of `new` has committed, and then completes it.
+    pub(crate) fn resume_database_update(
+        &self,
+        directory: &Directory,
+        path: &str,
+        slot: &str,
+        new: &Record,
+    ) -> io::Result<bool> {
+        let side_files = SideFiles {
+            workdir: self,
+            directory,
+            path,
+        };
+        side_files.pair_wal_by_content(new)?;
+        let database = Database::open(self, directory, path, new.stat.size)?;
+        database.map_or(Ok(false), |database| database.resume_update(slot, new))
     }
 }
 

@@ -7,23 +7,26 @@
 //! A received database is untrusted input. No statement here runs a part of its schema or reads a row of
 //! its tables: SQLite only locks, parses the schema and copies pages.
 
+mod connections;
 mod header;
 mod install;
+mod overlay;
 mod pairing;
 mod patch;
 mod side_files;
+mod source;
 mod state;
 mod wal;
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, Seek, Write},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
-use gannet_platform::{FileUse, GuardedFile, get_file_use};
+use gannet_platform::{FileUse, GuardedFile, WriterKind, get_file_use};
 use rusqlite::{
     Connection, ErrorCode, OpenFlags,
     backup::{Backup, StepResult},
@@ -33,22 +36,25 @@ use tempfile::NamedTempFile;
 use self::{
     header::{HEADER_BYTES, MAGIC, MIN_PAGE_BYTES, SCHEMA_COOKIE_RANGE},
     pairing::SideFiles,
+    wal::Wal,
 };
 pub(super) use self::{
     header::{Header, VolatileFields, compute_digest},
     install::ReplacedDatabase,
-    side_files::DatabaseFiles,
-    state::{InspectedHashes, hash_file},
+    side_files::{DatabaseFiles, convert_absence},
+    state::hash_file,
 };
 pub use self::{
     pairing::SideFileProblem,
     side_files::{SideFile, split_side_file_path},
+    source::SourceFile,
 };
 use gannet_content::read_blocks;
 use gannet_model::{Content, ContentRef};
 
 use super::{
     Workdir,
+    examine::SETTLING_TIME_NS,
     filesystem::{Directory, FileStat, Node, has_writer, split_path},
     record::Record,
 };
@@ -120,12 +126,13 @@ impl<'a> Database<'a> {
         };
         // The first transaction of a new database writes the header last.
         let is_being_created =
-            head == [0; HEADER_BYTES] && database.has_content_in(SideFile::Journal);
+            head == [0; HEADER_BYTES] && database.has_content_in(SideFile::Journal)?;
         if Header::parse(&head).is_none() && !is_being_created {
             (database.get_side_files()).check_empty(SideFileProblem::Unreadable)?;
             return Ok(None);
         }
         database.get_side_files().check_pairing(&database.file)?;
+        database.check_hot_journal()?;
         Ok(Some(database))
     }
 
@@ -149,15 +156,34 @@ impl<'a> Database<'a> {
             let value = read(Snapshot { file, stat });
             Ok((FileStat::read(file)? == stat).then_some(value))
         };
-        if self.is_at_rest()
+        // No lock keeps such a writer out.
+        match self.find_foreign_writer() {
+            Some(WriterKind::ReadWrite)
+                if clock_ns.saturating_sub(self.stat.ctime_ns) >= SETTLING_TIME_NS
+                    && FileStat::read(&self.file)? == self.stat => {}
+            Some(_) => return Err(io::ErrorKind::WouldBlock.into()),
+            None => {}
+        }
+        if self.is_at_rest()?
             && !self.stat.is_racy(clock_ns)
             && let Some(value) = read_in_place()?
         {
             return Ok(value);
         }
-        let copy = match self.read_with_flags(|flags| self.copy_with(flags)) {
+        let copy = match self.has_unlocked_wal()? {
+            true => self.copy_without_connection(),
+            false => match self.read_with_flags(|flags| self.copy_with(flags)) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::WouldBlock && self.has_idle_journal()? =>
+                {
+                    self.copy_without_connection()
+                }
+                result => result,
+            },
+        };
+        let copy = match copy {
             // No application can open it either, so it is synced like any other file.
-            Err(error) if error.kind() == io::ErrorKind::InvalidData || self.is_at_rest() => {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData || self.is_at_rest()? => {
                 self.get_side_files()
                     .check_empty(SideFileProblem::Unreadable)?;
                 let value = (!has_writer(&self.file)).then(read_in_place).transpose()?;
@@ -165,48 +191,36 @@ impl<'a> Database<'a> {
             }
             result => result?,
         };
-        let stat = self.derive_stat(copy.metadata()?.len());
+        let stat = self.derive_stat(copy.metadata()?.len())?;
         Ok(read(Snapshot { file: &copy, stat }))
     }
 
     /// Returns the metadata to record with a state of `size` bytes that a connection has read.
-    fn derive_stat(&self, size: u64) -> FileStat {
-        match self.get_stat(SideFile::Wal).filter(|wal| wal.size > 0) {
-            None if size == self.stat.size => self.stat,
-            wal => FileStat {
-                size,
-                mtime_ns: wal.map_or(self.stat.mtime_ns, |wal| wal.mtime_ns),
-                ..self.stat.to_untrusted()
+    fn derive_stat(&self, size: u64) -> io::Result<FileStat> {
+        Ok(
+            match self.get_stat(SideFile::Wal)?.filter(|wal| wal.size > 0) {
+                None if size == self.stat.size => self.stat,
+                wal => FileStat {
+                    size,
+                    mtime_ns: wal.map_or(self.stat.mtime_ns, |wal| wal.mtime_ns),
+                    ..self.stat.to_untrusted()
+                },
             },
-        }
+        )
     }
 
     /// Returns the metadata to record if the last committed state is the version of `record`.
     pub fn find_unchanged_stat(&self, record: &Record) -> io::Result<Option<FileStat>> {
-        self.compare_state(record, |_| {})
-    }
-
-    /// Like [`Self::find_unchanged_stat`], and passes the state to `keep_hashes` if it was hashed in place.
-    fn compare_state(
-        &self,
-        record: &Record,
-        keep_hashes: impl Fn(state::State),
-    ) -> io::Result<Option<FileStat>> {
         let fields = self.workdir.find_volatile_fields(record);
-        let hash_state = |flags| {
-            self.visit_state(flags, |mut state| {
-                state
-                    .compute_digest(fields.as_ref())
-                    .inspect(|_| keep_hashes(state))
-            })
-        };
+        let hash_state =
+            |flags| self.visit_state(flags, |mut state| state.compute_digest(fields.as_ref()));
         if fields.is_some()
-            && !self.is_at_rest()
+            && !self.is_at_rest()?
             && let Ok(Some(digest)) = self.read_with_flags(hash_state)
         {
             let is_unchanged = digest == *record.content.get_digest()
                 && self.stat.executable == record.stat.executable;
-            return Ok(is_unchanged.then(|| self.derive_stat(record.stat.size)));
+            return (is_unchanged.then(|| self.derive_stat(record.stat.size))).transpose();
         }
         self.read_snapshot(i64::MAX, |Snapshot { file, stat }| {
             let is_unchanged = (stat.size, stat.executable)
@@ -217,37 +231,24 @@ impl<'a> Database<'a> {
     }
 
     /// Returns whether no process has the database open and the main file is all of it.
-    fn is_at_rest(&self) -> bool {
-        get_file_use(&self.file) == FileUse::Closed && !self.has_side_content()
+    fn is_at_rest(&self) -> io::Result<bool> {
+        Ok(get_file_use(&self.file) == FileUse::Closed && !self.has_side_content()?)
     }
 
-    fn has_side_content(&self) -> bool {
-        self.has_content_in(SideFile::Wal) || self.has_content_in(SideFile::Journal)
+    fn has_side_content(&self) -> io::Result<bool> {
+        Ok(self.has_content_in(SideFile::Wal)? || self.has_content_in(SideFile::Journal)?)
     }
 
-    fn has_content_in(&self, side_file: SideFile) -> bool {
-        self.get_stat(side_file).is_some_and(|stat| stat.size > 0)
+    fn has_content_in(&self, side_file: SideFile) -> io::Result<bool> {
+        Ok(self.get_stat(side_file)?.is_some_and(|stat| stat.size > 0))
     }
 
-    fn get_stat(&self, side_file: SideFile) -> Option<FileStat> {
-        match self.directory.get_node(&side_file.format_name(self.name)) {
-            Ok(Some(Node::File(stat))) => Some(stat),
+    fn get_stat(&self, side_file: SideFile) -> io::Result<Option<FileStat>> {
+        let node = convert_absence(self.directory.get_node(&side_file.format_name(self.name)))?;
+        Ok(match node.flatten() {
+            Some(Node::File(stat)) => Some(stat),
             _ => None,
-        }
-    }
-
-    /// Calls `read` with the flags of a connection that can read the last committed state.
-    fn read_with_flags<T>(&self, read: impl Fn(OpenFlags) -> io::Result<T>) -> io::Result<T> {
-        // Only a writable connection recovers from a crash and removes the side files when it closes.
-        // Beside an application's connection, it would raise a file event that causes the next scan.
-        let is_shared = has_writer(&self.file)
-            || self.get_stat(SideFile::Wal).is_some()
-                && get_file_use(&self.file) != FileUse::Closed;
-        match is_shared.then(|| read(OpenFlags::SQLITE_OPEN_READ_ONLY)) {
-            Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
-            Some(Ok(value)) => Ok(value),
-            _ => read(OpenFlags::SQLITE_OPEN_READ_WRITE),
-        }
+        })
     }
 
     /// Calls `visit` with the last committed state in a read transaction, if [`Self::read_state`] has one.
@@ -256,7 +257,7 @@ impl<'a> Database<'a> {
         flags: OpenFlags,
         visit: impl FnOnce(state::State) -> io::Result<T>,
     ) -> io::Result<Option<T>> {
-        let connection = open_connection(&self.absolute_path, flags)?;
+        let connection = self.connect(flags)?;
         begin_reading(&connection)?;
         self.read_state(&connection)?.map(visit).transpose()
     }
@@ -264,12 +265,14 @@ impl<'a> Database<'a> {
     /// Returns an unlinked file with the last committed state.
     fn copy_with(&self, flags: OpenFlags) -> io::Result<File> {
         let mut copy = NamedTempFile::new_in(self.workdir.get_staging_path())?;
-        let source = open_connection(&self.absolute_path, flags)?;
+        let source = self.connect(flags)?;
         let schema_cookie = begin_reading(&source)?;
         let own_header = Header::read(&self.file)?;
-        if self.get_stat(SideFile::Wal).is_none() {
-            // The shared lock keeps writers waiting, so this takes the kernel's fastest copy.
+        if self.get_stat(SideFile::Wal)?.is_none() {
+            // The shared lock keeps SQLite's writers waiting, so this takes the kernel's fastest copy.
+            let stat = FileStat::read(&self.file)?;
             io::copy(&mut &*self.file, copy.as_file_mut())?;
+            self.check_unwritten(&stat)?;
             return Ok(copy.into_file());
         }
         let mut target = open_connection(copy.path(), OpenFlags::SQLITE_OPEN_READ_WRITE)?;
@@ -288,6 +291,36 @@ impl<'a> Database<'a> {
             copy.write_all(&header.0)?;
         }
         Ok(copy)
+    }
+
+    /// Like [`Self::copy_with`], beside an application that uses the log without locks, or never releases its own.
+    fn copy_without_connection(&self) -> io::Result<File> {
+        let mut copy = NamedTempFile::new_in(self.workdir.get_staging_path())?.into_file();
+        // While the log has one salt, only a checkpoint of frames that are then in it writes the main file.
+        let stat = FileStat::read(&self.file)?;
+        if self.get_side_files().open_journal()?.is_some() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let wal = self.get_side_files().open_wal()?;
+        match wal.as_ref().map(Wal::index_pages).transpose()?.flatten() {
+            Some(pages) => io::copy(&mut pages.apply_to(&self.file), &mut copy)?,
+            None => (&*self.file)
+                .rewind()
+                .and_then(|()| io::copy(&mut &*self.file, &mut copy))?,
+        };
+        wal.as_ref().map(Wal::check_salt).transpose()?;
+        self.check_unwritten(&stat)?;
+        Ok(copy)
+    }
+
+    /// Fails with `WouldBlock` if a writer that takes no lock may have changed the main file since it had `stat`.
+    fn check_unwritten(&self, stat: &FileStat) -> io::Result<()> {
+        // In this order, a transaction that ends between the two checks shows in the second.
+        let is_spilled = self.has_unlocked_journal()? && !self.has_idle_journal()?;
+        match is_spilled || FileStat::read(&self.file)? != *stat {
+            true => Err(io::ErrorKind::WouldBlock.into()),
+            false => Ok(()),
+        }
     }
 }
 
@@ -387,7 +420,10 @@ fn copy_pages(backup: &Backup, page_count: i32) -> io::Result<()> {
 }
 
 fn convert_error(error: rusqlite::Error) -> io::Error {
+    let is_index_full = (error.sqlite_error())
+        .is_some_and(|error| error.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_SHMSIZE);
     let kind = match error.sqlite_error_code() {
+        _ if is_index_full => io::ErrorKind::StorageFull,
         Some(
             ErrorCode::DatabaseBusy
             | ErrorCode::DatabaseLocked

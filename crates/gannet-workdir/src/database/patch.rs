@@ -13,25 +13,28 @@ use std::{
 use gannet_content::{ChangedPages, ContentError, ReadAt, read_blocks};
 use gannet_local::{FileEntry, RepositoryBlocks};
 use gannet_model::{BlockContent, ContentRef};
-use gannet_platform::FileExt;
-use rusqlite::Connection;
+use gannet_platform::{FileExt, sync_directory};
+use rusqlite::{Connection, types::Null};
 
 use super::{
     Database, Header, ReplacedDatabase, SideFile, VolatileFields, begin_reading, convert_error,
     header::{HEADER_BYTES, JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE},
     install::convert_busy,
-    open_connection,
+    side_files::convert_absence,
     state::{MAX_PAGE_MEMORY_BYTES, Pages, State, open_page_table},
     wal::read_word,
 };
 use crate::{
-    ManageFiles, Workdir, destination::CleanFile, error::CheckoutError, filesystem::split_path,
+    ManageFiles, Workdir,
+    destination::CleanFile,
+    error::CheckoutError,
+    filesystem::{FileStat, split_path},
     record::Record,
 };
 
 /// SQLite uses the page at this offset for locks, and never stores it.
 const LOCK_PAGE_OFFSET: u64 = 1 << 30;
-/// A patch of up to this size is used even if it has most pages, since recovery can detect its commit.
+/// A patch of up to this size is used even if it has most pages.
 const SMALL_PATCH_BYTES: u64 = 4 << 20;
 /// The most schema changes by applications after which recovery still detects a patch's commit.
 const MAX_SCHEMA_CHANGE_COUNT: u32 = 1 << 12;
@@ -54,10 +57,6 @@ impl Workdir {
             return (output.write_all(&pages))
                 .and_then(|()| self.write_indexes(slot, &indexes))
                 .map_err(ContentError::Output);
-        }
-        // An earlier batch that installed nothing may have left one.
-        if replaced.is_some() {
-            let _ = fs::remove_file(self.get_index_path(slot));
         }
         read_blocks(blocks, content, entry.size, output)
     }
@@ -111,8 +110,6 @@ impl Workdir {
                 }
                 return self.write_indexes(slot, &indexes);
             }
-            // An earlier batch that installed nothing may have left one.
-            let _ = fs::remove_file(self.get_index_path(slot));
         }
         view.rewind()?;
         io::copy(&mut view, output).map(drop)
@@ -148,7 +145,7 @@ impl Workdir {
     ) -> Option<T> {
         let directory = self.root.open_descendant(split_path(&entry.path).0).ok()?;
         let database = Database::open(self, &directory, &entry.path, entry.size).ok()??;
-        match database.has_side_content() {
+        match database.has_side_content().ok()? {
             true => (database.read_with_flags(|flags| database.visit_state(flags, &visit))).ok()?,
             false => State::from_file(&database.file).and_then(visit).ok(),
         }
@@ -160,8 +157,8 @@ impl Workdir {
     }
 
     /// Returns whether the staged file `slot` has only the changed pages of a database.
-    pub(crate) fn is_patch(&self, slot: &str) -> bool {
-        self.get_index_path(slot).exists()
+    pub(crate) fn is_patch(&self, slot: &str) -> io::Result<bool> {
+        self.get_index_path(slot).try_exists()
     }
 
     fn get_index_path(&self, slot: &str) -> PathBuf {
@@ -171,6 +168,14 @@ impl Workdir {
     /// Returns the path of the file with the schema cookie that the patch in `slot` commits.
     fn get_cookie_path(&self, slot: &str) -> PathBuf {
         self.get_staging_path().join(format!("{slot}.cookie"))
+    }
+
+    /// Durably records the schema cookie that the update from `slot` is about to commit.
+    fn write_cookie(&self, slot: &str, cookie: u32) -> io::Result<()> {
+        let mut file = File::create(self.get_cookie_path(slot))?;
+        file.write_all(&cookie.to_be_bytes())?;
+        file.sync_all()?;
+        sync_directory(&self.get_staging_path())
     }
 
     pub(super) fn read_patch(&self, slot: &str, page_bytes: u64) -> io::Result<Pages> {
@@ -187,31 +192,32 @@ impl Workdir {
 
 impl Database<'_> {
     /// Returns whether SQLite can write single pages of the database.
-    pub(super) fn can_patch(&self) -> bool {
-        let is_readable = |flags| {
-            Ok(open_page_table(&open_connection(
-                &self.absolute_path,
-                flags,
-            )?))
-        };
-        (self.get_stat(SideFile::Wal)).is_none_or(|wal| wal.size <= MAX_PAGE_MEMORY_BYTES)
-            && self.read_with_flags(is_readable).unwrap_or(false)
+    pub(super) fn can_patch(&self) -> io::Result<bool> {
+        let is_readable = |flags| Ok(open_page_table(&self.connect(flags)?));
+        Ok(
+            (self.get_stat(SideFile::Wal)?).is_none_or(|wal| wal.size <= MAX_PAGE_MEMORY_BYTES)
+                && self.read_with_flags(is_readable).unwrap_or(false),
+        )
     }
 
-    /// Returns whether the schema cookie proves that the patch in `slot` was committed, whatever
-    /// applications have committed since. Fails if no cookie was recorded for `slot`.
-    pub fn has_committed_patch(&self, slot: &str) -> io::Result<bool> {
-        let mut patch_cookie = [0; 4];
-        File::open(self.workdir.get_cookie_path(slot))?.read_exact(&mut patch_cookie)?;
-        let cookie = self.read_with_flags(|flags| {
-            begin_reading(&open_connection(&self.absolute_path, flags)?)
-        })?;
-        let change_count = (cookie as u32).wrapping_sub(u32::from_be_bytes(patch_cookie));
-        Ok(change_count <= MAX_SCHEMA_CHANGE_COUNT)
+    /// Returns whether the schema cookie proves that the pages in `slot` were committed, whatever
+    /// applications have committed since.
+    pub(super) fn has_committed_patch(&self, slot: &str) -> io::Result<bool> {
+        let bytes = convert_absence(fs::read(self.workdir.get_cookie_path(slot)))?;
+        let Some(patch_cookie) = bytes.and_then(|bytes| bytes.try_into().ok()) else {
+            return Ok(false);
+        };
+        let cookie = match self.has_unlocked_wal()? {
+            true => Header::read(&self.copy_without_connection()?)?
+                .map(|header| read_word(&header.0, SCHEMA_COOKIE_RANGE.start))
+                .ok_or(io::ErrorKind::InvalidData)?,
+            false => self.read_with_flags(|flags| begin_reading(&self.connect(flags)?))? as u32,
+        };
+        Ok(cookie.wrapping_sub(u32::from_be_bytes(patch_cookie)) <= MAX_SCHEMA_CHANGE_COUNT)
     }
 
     /// Commits the patch in `slot` through `connection`, if the database has the version `old` and
-    /// then has that of `new`. After an error nothing has changed.
+    /// then has that of `new`.
     pub(super) fn apply_patch(
         &self,
         connection: &Connection,
@@ -219,23 +225,11 @@ impl Database<'_> {
         (old, replaced): (&CleanFile, &ReplacedDatabase),
         new: &Record,
     ) -> Result<(), CheckoutError> {
-        let execute =
-            |sql| (connection.execute_batch(sql).map_err(convert_error)).map_err(convert_busy);
         let page_bytes = replaced
             .writable_page_bytes
             .ok_or(CheckoutError::UncommittedEdit)?;
         let mut patch = self.workdir.read_patch(slot, page_bytes)?;
-        // No commit can come between the checks and the writes. Closing the connection rolls back.
-        execute("BEGIN IMMEDIATE")?;
-        let mut state = (self.read_state(connection)?).ok_or(CheckoutError::DatabaseBusy)?;
-        self.workdir.inspected_hashes.restore(&mut state)?;
-        if state.compute_digest(replaced.fields.as_ref())? != old.fingerprint.digest
-            || !self.has_name()
-        {
-            return Err(CheckoutError::UncommittedEdit);
-        }
-        let mut header = [0; HEADER_BYTES];
-        state.read_range(0, &mut header)?;
+        let (mut state, header) = self.begin_update(connection, (old, replaced))?;
         let mut old_page = vec![0; page_bytes as usize];
         let mut unchanged_offsets = Vec::new();
         for (offset, page) in patch.range(1..state.get_size()) {
@@ -250,31 +244,87 @@ impl Database<'_> {
             let reason = "its content does not match its stated digest";
             return Err(CheckoutError::InvalidContent(reason.into()));
         }
+        let pages = patch.into_iter().map(Ok);
+        (self.commit_pages(connection, slot, &header, new, pages)).map_err(convert_busy)
+    }
+
+    /// Like [`Self::apply_patch`], where `staged`, the file `slot`, has every page of `page_bytes`.
+    pub(super) fn write_all_pages(
+        &self,
+        connection: &Connection,
+        (slot, staged, page_bytes): (&str, &File, u64),
+        (old, replaced): (&CleanFile, &ReplacedDatabase),
+        new: &Record,
+    ) -> Result<(), CheckoutError> {
+        let (_, header) = self.begin_update(connection, (old, replaced))?;
+        let pages = (0..new.stat.size / page_bytes).map(|index| {
+            let (offset, mut page) = (index * page_bytes, vec![0; page_bytes as usize]);
+            staged.read_exact_at(&mut page, offset)?;
+            Ok((offset, page))
+        });
+        (self.commit_pages(connection, slot, &header, new, pages)).map_err(convert_busy)
+    }
+
+    /// Takes the write lock, and returns the state with its header if that is the version `old`.
+    /// No commit can come between this check and the writes. Closing the connection rolls back.
+    fn begin_update(
+        &self,
+        connection: &Connection,
+        (old, replaced): (&CleanFile, &ReplacedDatabase),
+    ) -> Result<(State<'_>, [u8; HEADER_BYTES]), CheckoutError> {
+        (connection
+            .execute_batch("BEGIN IMMEDIATE")
+            .map_err(convert_error))
+        .map_err(convert_busy)?;
+        let stat = FileStat::read(&self.file)?;
+        let mut state = (self.read_state(connection)?).ok_or(CheckoutError::DatabaseBusy)?;
+        if state.compute_digest(replaced.fields.as_ref())? != old.fingerprint.digest {
+            return Err(CheckoutError::UncommittedEdit);
+        }
+        let mut header = [0; HEADER_BYTES];
+        state.read_range(0, &mut header)?;
+        self.check_sole_writer(&stat)?;
+        Ok((state, header))
+    }
+
+    /// Writes `pages` by ascending offset from 0, truncates the database to the size of `new`, and commits.
+    /// `header` is that of the database before.
+    fn commit_pages(
+        &self,
+        connection: &Connection,
+        slot: &str,
+        header: &[u8; HEADER_BYTES],
+        new: &Record,
+        mut pages: impl Iterator<Item = io::Result<(u64, Vec<u8>)>>,
+    ) -> io::Result<()> {
+        let (_, mut first_page) = pages.next().expect("an update has the first page")?;
+        let page_bytes = first_page.len() as u64;
+        let page_count = (new.stat.size / page_bytes) as u32;
         // Connections keep their journal mode, and read the schema again. The commit advances the counters.
-        let first_page = patch.get_mut(&0).expect("a patch has the first page");
         for range in [JOURNAL_MODE_RANGE, 24..28, 92..96] {
             first_page[range.clone()].copy_from_slice(&header[range]);
         }
-        first_page[28..32].copy_from_slice(&((new.stat.size / page_bytes) as u32).to_be_bytes());
+        first_page[28..32].copy_from_slice(&page_count.to_be_bytes());
         // A schema change adds 1 to the cookie, so a large pseudorandom increment identifies this commit.
         let increment = (1 << 30) + (read_word(new.content.get_digest(), 0) >> 1);
-        let cookie = read_word(&header, SCHEMA_COOKIE_RANGE.start).wrapping_add(increment);
-        fs::write(self.workdir.get_cookie_path(slot), cookie.to_be_bytes())?;
+        let cookie = read_word(header, SCHEMA_COOKIE_RANGE.start).wrapping_add(increment);
+        self.workdir.write_cookie(slot, cookie)?;
         first_page[SCHEMA_COOKIE_RANGE].copy_from_slice(&cookie.to_be_bytes());
-        patch.remove(&LOCK_PAGE_OFFSET);
-        let write_pages = || {
-            let mut insert =
-                connection.prepare("INSERT INTO temp.pages (pgno, data) VALUES (?, ?)")?;
-            // The first page goes last, since it describes the others.
-            let mut pages = patch.iter().rev();
-            pages.try_for_each(|(offset, page)| {
-                insert
-                    .execute(((offset / page_bytes) as i64 + 1, page))
-                    .map(drop)
-            })
-        };
-        write_pages().map_err(convert_error).map_err(convert_busy)?;
-        execute("COMMIT")
+        let sql = "INSERT INTO temp.pages (pgno, data) VALUES (?, ?)";
+        let mut insert = connection.prepare(sql).map_err(convert_error)?;
+        for item in pages {
+            let (offset, page) = item?;
+            if offset != LOCK_PAGE_OFFSET {
+                (insert.execute(((offset / page_bytes) as i64 + 1, page)))
+                    .map_err(convert_error)?;
+            }
+        }
+        // The first page goes last, since it describes the others. NULL removes a page and all after it,
+        // but only in a statement of its own, and if no write follows.
+        (insert.execute((1, first_page)))
+            .and_then(|_| insert.execute((i64::from(page_count) + 1, Null)))
+            .and_then(|_| connection.execute_batch("COMMIT"))
+            .map_err(convert_error)
     }
 }
 
@@ -288,7 +338,7 @@ impl ReplacedDatabase {
     }
 
     /// Returns whether a patch can give the database the content that has `header` and `size` bytes.
-    fn accepts_patch(&self, header: &Header, size: u64) -> bool {
+    pub(super) fn accepts_patch(&self, header: &Header, size: u64) -> bool {
         // With auto-vacuum, the commit could move pages into the free ones.
         header.is_valid_for(size)
             && self.writable_page_bytes == Some(header.get_page_bytes())

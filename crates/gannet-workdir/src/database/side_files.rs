@@ -2,12 +2,13 @@
 //! another version of the database, one would corrupt it.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     io,
 };
 
 use gannet_local::{FileEntry, Tree};
 use gannet_model::TreePath;
+use unicode_normalization::UnicodeNormalization;
 
 use super::{
     Database, SideFileProblem,
@@ -17,7 +18,7 @@ use super::{
 };
 use crate::{
     ManageFiles, Result, Scope, SkipReason, SkippedPath, Workdir,
-    filesystem::{Directory, DirectoryCache, Node, split_path},
+    filesystem::{Directory, DirectoryCache, Node, is_absent, split_path},
     ignore::MissingPathMatcher,
     walk::FoundFile,
 };
@@ -46,7 +47,7 @@ pub struct DatabaseFiles<'a> {
 }
 
 impl SideFile {
-    const ALL: [Self; 3] = [Self::Wal, Self::WalIndex, Self::Journal];
+    pub(super) const ALL: [Self; 3] = [Self::Wal, Self::WalIndex, Self::Journal];
 
     pub(super) fn format_name(self, database_name: &str) -> String {
         [database_name, self.get_suffix()].concat()
@@ -82,6 +83,16 @@ pub fn split_side_file_path(path: &str) -> Option<(&str, SideFile)> {
     (SideFile::ALL.into_iter().find_map(strip)).filter(|(path, _)| !split_path(path).1.is_empty())
 }
 
+/// Converts the error that a file does not exist, or that its name is too long to exist, to `None`.
+pub fn convert_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_absent(&error) || error.kind() == io::ErrorKind::InvalidFilename => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
 /// Returns whether `head` has no magic number yet. SQLite also zeroes it in a journal that it keeps.
 fn is_blank(head: &[u8]) -> bool {
     head.iter().take(8).all(|byte| *byte == 0)
@@ -103,14 +114,28 @@ impl Workdir {
                 database_paths.extend(split_side_file_path(&file.path).map(|(path, _)| path));
             }
         }
+        // SQLite names a side file after the spelling that the application used for its database.
+        if !found.side_paths.is_empty() && self.is_name_folding() {
+            let fold_name = |path: &str| path.to_lowercase().nfc().collect::<String>();
+            let listed_paths: HashMap<_, _> = (files
+                .clone()
+                .map(|file| (fold_name(&file.path), file.path.as_str())))
+            .collect();
+            let respell = |path| *listed_paths.get(&fold_name(path)).unwrap_or(&path);
+            database_paths = database_paths.into_iter().map(respell).collect();
+        }
         // A scope may name a database without its side files.
         for path in database_paths {
             let Ok((directory, name)) = directories.open_parent(path) else {
+                found.logged_paths.insert(path);
                 continue;
             };
             let [has_wal, has_journal] = [SideFile::Wal, SideFile::Journal].map(|kind| {
-                let node = directory.get_node(&kind.format_name(name));
-                matches!(node, Ok(Some(Node::File(stat))) if stat.size > 0)
+                match convert_absence(directory.get_node(&kind.format_name(name))) {
+                    Ok(node) => matches!(node.flatten(), Some(Node::File(stat)) if stat.size > 0),
+                    // The database is then read, which reports an error that recurs.
+                    Err(_) => true,
+                }
             });
             found.logged_paths.extend(has_wal.then_some(path));
             // Any other error recurs when the database is read.
@@ -155,7 +180,8 @@ impl Workdir {
         for kind in SideFile::ALL {
             let side_name = kind.format_name(split_path(path).1);
             // On Windows the handle would prevent the removal, so it is closed first.
-            if let Ok(head) = (directory.open_file(&side_name)).map(|(file, _)| read_head(&file))
+            let file = convert_absence(directory.open_file(&side_name))?;
+            if let Some(head) = file.map(|(file, _)| read_head(&file))
                 && kind.matches_head(path, &head?)
             {
                 directory.remove_file(&side_name)?;
@@ -213,12 +239,14 @@ impl Workdir {
         let Some((database_path, kind)) = split_side_file_path(path) else {
             return false;
         };
+        // After an I/O error, a listed file waits for the next scan.
         let Ok((directory, name)) = directories.open_parent(path) else {
-            return false;
+            return is_listed;
         };
         let database_size = match directory.get_node(split_path(database_path).1) {
             Ok(Some(Node::File(stat))) => Some(stat.size),
-            _ => None,
+            Ok(_) => None,
+            Err(_) => return is_listed,
         };
         // Asked first, since closing the index would release the locks of an embedding application.
         let has_header = || {
@@ -234,7 +262,7 @@ impl Workdir {
                     || is_blank(&head)
                         && database_size.is_some_and(|size| size == 0 || is_database_size(size))
             }
-            Err(error) => is_listed && error.kind() == io::ErrorKind::NotFound,
+            Err(error) => is_listed && error.kind() != io::ErrorKind::PermissionDenied,
         }
     }
 }

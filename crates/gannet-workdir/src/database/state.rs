@@ -10,8 +10,7 @@ use blake3::hazmat::{
     ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
 };
 use gannet_content::{Digest, compute_digest, get_thread_pool};
-use gannet_platform::{FileExt, FileStat};
-use parking_lot::Mutex;
+use gannet_platform::FileExt;
 use rayon::prelude::*;
 use rusqlite::{Connection, OptionalExtension};
 
@@ -37,10 +36,6 @@ pub struct State<'a> {
     /// The hash of each segment that has not changed since the last digest.
     hashes: Vec<Option<ChainingValue>>,
 }
-
-/// The segment hashes of the largest database file that awaits its update, which then need not read it again.
-#[derive(Default)]
-pub struct InspectedHashes(Mutex<Option<(FileStat, Vec<Option<ChainingValue>>)>>);
 
 impl Database<'_> {
     /// Returns the state that the transaction of `connection` sees. There is none if the log is very
@@ -77,30 +72,6 @@ impl Database<'_> {
             size,
             hashes: Vec::new(),
         }))
-    }
-}
-
-impl InspectedHashes {
-    /// Keeps the hashes of `state`, whose file had `stat` before they were computed. A later write must change `stat`.
-    pub(super) fn store(&self, stat: FileStat, mut state: State) {
-        state.discard_replaced_hashes();
-        let mut entry = self.0.lock();
-        if entry
-            .as_ref()
-            .is_none_or(|(other, _)| other.inode == stat.inode || other.size <= stat.size)
-        {
-            *entry = Some((stat, state.hashes));
-        }
-    }
-
-    /// Gives `state` the stored hashes, if they are those of its file as it is now.
-    pub(super) fn restore(&self, state: &mut State) -> io::Result<()> {
-        let stat = FileStat::read(state.file)?;
-        if let Some((_, hashes)) = self.0.lock().take_if(|(stored, _)| *stored == stat) {
-            state.hashes = hashes;
-            state.discard_replaced_hashes();
-        }
-        Ok(())
     }
 }
 

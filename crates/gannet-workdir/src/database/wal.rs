@@ -8,6 +8,8 @@ use std::{
 
 use gannet_platform::FileExt;
 
+use super::overlay::SidePages;
+
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// The lowest bit of a log's magic number is set if its checksums read big-endian words.
@@ -79,9 +81,52 @@ impl Wal {
 
     /// Fills `page` from the frame at `index`.
     pub fn read_page(&self, index: usize, page: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(page, self.get_page_offset(index))
+    }
+
+    /// Returns the pages of the committed transactions, if there are any. They are valid until [`Self::check_salt`] fails.
+    pub fn index_pages(&self) -> io::Result<Option<SidePages>> {
+        let frames = self.list_frames()?;
+        let Some(last_frame) = frames.last() else {
+            return Ok(None);
+        };
+        let offsets = (frames.iter().enumerate())
+            .map(|(index, frame)| (frame.page_number, self.get_page_offset(index)));
+        let mut pages = SidePages {
+            file: self.file.try_clone()?,
+            page_bytes: self.get_page_bytes(),
+            offsets: Default::default(),
+            page_count: last_frame.page_count,
+        };
+        pages.offsets.extend(offsets);
+        Ok(Some(pages))
+    }
+
+    /// Fails with `WouldBlock` if SQLite has started the log again since it was opened.
+    pub fn check_salt(&self) -> io::Result<()> {
+        let mut header = [0; HEADER_BYTES];
+        match check_filled(self.file.read_exact_at(&mut header, 0))? && header == self.header {
+            true => Ok(()),
+            false => Err(io::Error::new(
+                io::ErrorKind::WouldBlock,
+                "its write-ahead log was reset while it was read",
+            )),
+        }
+    }
+
+    /// Returns how many frames checkpoints have copied according to `index`, or 0 if that is the index of another log.
+    pub fn read_checkpointed_count(&self, index: &File) -> io::Result<usize> {
+        let mut header = [0; 100];
+        let is_valid = check_filled(index.read_exact_at(&mut header, 0))?
+            && header[32..40] == *self.get_salt();
+        // `nBackfill`, in the byte order of this machine.
+        let frame_count = u32::from_ne_bytes(header.as_chunks().0[24]);
+        Ok(if is_valid { frame_count as usize } else { 0 })
+    }
+
+    fn get_page_offset(&self, index: usize) -> u64 {
         let frame_bytes = FRAME_HEADER_BYTES as u64 + self.get_page_bytes();
-        let offset = (HEADER_BYTES + FRAME_HEADER_BYTES) as u64 + index as u64 * frame_bytes;
-        self.file.read_exact_at(page, offset)
+        (HEADER_BYTES + FRAME_HEADER_BYTES) as u64 + index as u64 * frame_bytes
     }
 
     fn extend_checksum(&self, [mut first, mut second]: [u32; 2], bytes: &[u8]) -> [u32; 2] {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::{Alternatives, ExaminationResult, Examiner, Failure, Source, compute_prefix_digest};
 use crate::{
     WorkdirError,
+    database::Header,
     filesystem::{FileStat, has_writer},
     scan::Candidate,
     state::Variable,
@@ -57,10 +58,18 @@ impl Examiner<'_> {
         alternatives: &Alternatives,
     ) -> Result<ExaminationResult, Failure> {
         let extension = candidate.path.rsplit_once('.').unwrap_or_default().1;
-        let is_set_part = FileSet::find(&candidate.path).is_some_and(|set| {
-            (set.list_main_paths().iter()).any(|path| self.workdir.root_path.join(&**path).exists())
-        });
-        if is_set_part || WHOLE_FILE_EXTENSIONS.contains(&extension.to_lowercase().as_str()) {
+        let mut is_set_part = false;
+        for path in FileSet::find(&candidate.path)
+            .iter()
+            .flat_map(FileSet::list_main_paths)
+        {
+            is_set_part |= self.workdir.root_path.join(&*path).try_exists()?;
+        }
+        // A database whose size is no multiple of its page size is being copied.
+        if is_set_part
+            || Header::read(file)?.is_some()
+            || WHOLE_FILE_EXTENSIONS.contains(&extension.to_lowercase().as_str())
+        {
             return Err(Failure::Unstable);
         }
         let stat = match candidate.record.is_some() && is_text_file(file)? {

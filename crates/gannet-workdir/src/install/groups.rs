@@ -57,8 +57,8 @@ impl Installer<'_> {
     ) -> Result<bool> {
         if let Some(new) = new.filter(|_| step.old.is_none()) {
             let (fingerprint, stat) = (new.get_fingerprint(), new.stat);
-            let old = Some((CleanFile { fingerprint, stat }, None));
-            let removal = self.create_step(&step.path, step.slot, old, None);
+            let old = Some(CleanFile { fingerprint, stat });
+            let removal = Step::new_rename(&step.path, step.slot, old, None);
             return Ok(self.run_step(&removal, destinations, i64::MIN)?.is_ok());
         }
         let (slot, new) = (step.slot.to_string(), new.map(Record::get_fingerprint));

@@ -6,10 +6,13 @@ use gannet_core::codec::{DecodeError, Reader, Writer};
 use gannet_model::{FileSet, TreePath};
 use gannet_model::{MAX_PATH_BYTES, keys::SecretBytes};
 
-use super::{FileIdentity, Installer, Step, StepOutcome, invalidate_stat, is_caused_by_edit};
+use super::{
+    FileIdentity, Installer, Step, StepOutcome, format_committed_name, invalidate_stat,
+    is_caused_by_edit,
+};
 use crate::{
     Result,
-    database::Database,
+    database::SideFileProblem,
     destination::{CleanFile, Destinations},
     error::CheckoutError,
     filesystem::{DirectoryCache, FileStat, Node, list_ancestors, split_path},
@@ -81,10 +84,13 @@ impl Installer<'_> {
                 *outcome = Some(Err(CheckoutError::MissingContent));
             }
             let stat = FileStat::default().to_untrusted();
-            let old = entry
-                .old
-                .map(|fingerprint| (CleanFile { fingerprint, stat }, None));
-            steps.push(self.create_step(&entry.path, entry.slot, old, entry.new.clone()));
+            let old = entry.old.map(|fingerprint| CleanFile { fingerprint, stat });
+            steps.push(Step::new_rename(
+                &entry.path,
+                entry.slot,
+                old,
+                entry.new.clone(),
+            ));
         }
         let outcomes = self.run_group(&steps, outcomes, destinations, i64::MIN)?;
         Ok(outcomes.into_iter().map(Some).collect())
@@ -98,11 +104,9 @@ impl Installer<'_> {
     ) -> Result<bool> {
         let slot = entry.slot.to_string();
         if let Some(new) = entry.new.as_ref().filter(|_| entry.is_in_place) {
-            // In doubt the old record stays, which at worst makes the next commit a conflict.
-            return Ok(matches!(self.staging.get_node(&slot), Ok(None))
-                || self
-                    .is_database_updated(&entry.path, &slot, new)
-                    .unwrap_or(false));
+            let marker = (self.staging.get_node(&format_committed_name(&slot)))
+                .map_err(|error| self.describe_check_failure(&entry.path, error))?;
+            return Ok(marker.is_some() || self.is_database_updated(&entry.path, &slot, new)?);
         }
         let new = entry.new.as_ref().map(Record::get_fingerprint);
         self.recover_exchange(&entry.path, &slot, &[entry.old, new], destinations)?;
@@ -164,18 +168,33 @@ impl Installer<'_> {
         }
     }
 
-    fn is_database_updated(
+    /// Returns whether the update of the database `path` from `slot` to `record` is known to have committed.
+    pub(super) fn is_database_updated(
         &self,
         path: &TreePath,
         slot: &str,
         record: &Record,
-    ) -> io::Result<bool> {
-        let directory = self.workdir.root.open_descendant(split_path(path).0)?;
-        match Database::open(self.workdir, &directory, path, record.stat.size)? {
-            Some(database) => Ok(database.has_committed_patch(slot).unwrap_or(false)
-                || database.find_unchanged_stat(record)?.is_some()),
-            None => Ok(false),
-        }
+    ) -> Result<bool> {
+        let result =
+            (self.workdir.root.open_descendant(split_path(path).0)).and_then(|directory| {
+                (self.workdir).resume_database_update(&directory, path, slot, record)
+            });
+        result.or_else(|error| {
+            // These can last, and must not stop every command. The old record then stays, which at worst
+            // makes the next commit a conflict.
+            let is_lasting = is_caused_by_edit(&error)
+                || SideFileProblem::from_error(&error).is_some()
+                || matches!(
+                    error.kind(),
+                    io::ErrorKind::WouldBlock
+                        | io::ErrorKind::InvalidData
+                        | io::ErrorKind::StorageFull
+                );
+            match is_lasting {
+                true => Ok(false),
+                false => Err(self.describe_check_failure(path, error)),
+            }
+        })
     }
 }
 

@@ -18,7 +18,7 @@ use super::{
     store::ViewDirectory,
     versions::{PathVersions, to_version_ids},
 };
-use crate::{FileManager, Result, WorkdirError};
+use crate::{FileManager, Result, SourceFile, WorkdirError};
 
 /// How a merge ends the conflicts between rows. The default ends none.
 #[derive(Clone, Debug, Default)]
@@ -209,6 +209,12 @@ impl FileManager<'_> {
             )
             .and_then(|()| fs::copy(&files.merged, &files.local))
             .and_then(|_| run_tool(&files))
+            // The tool may exit without closing a database.
+            .and_then(|()| SourceFile::apply_side_files(&files.merged))
+            .and_then(|()| {
+                let inputs = [&files.base, &files.local, &files.remote];
+                (inputs.into_iter()).try_for_each(|path| SourceFile::remove_side_files(path))
+            })
             .map_err(convert_io)?;
         }
         let (mut writer, first) = (self.repository.lock()?, &entries[0]);

@@ -5,9 +5,9 @@ use rusqlite::Connection;
 use super::{filesystem::FileStat, *};
 
 const JOURNAL_MODES: [&str; 4] = ["wal", "delete", "persist", "memory"];
-const NAME: &str = "points.gpkg";
+pub(super) const NAME: &str = "points.gpkg";
 
-fn open_database(replica: &Replica, journal_mode: &str) -> Connection {
+pub(super) fn open_database(replica: &Replica, journal_mode: &str) -> Connection {
     let connection = Connection::open(replica.get_path(NAME)).unwrap();
     let sql = format!(
         "PRAGMA journal_mode = {journal_mode};
@@ -17,7 +17,7 @@ fn open_database(replica: &Replica, journal_mode: &str) -> Connection {
     connection
 }
 
-fn insert_rows(connection: &Connection, author: &str, row_count: u32) {
+pub(super) fn insert_rows(connection: &Connection, author: &str, row_count: u32) {
     let sql = "WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter LIMIT ?2)
                INSERT INTO points SELECT ?1, printf('%s %0100d', ?1, n) FROM counter";
     connection.execute(sql, (author, row_count)).unwrap();
@@ -25,7 +25,7 @@ fn insert_rows(connection: &Connection, author: &str, row_count: u32) {
 
 /// Returns the row count of each author, as `a=1,b=2`, after an integrity check.
 #[track_caller]
-fn summarize_rows(connection: &Connection) -> String {
+pub(super) fn summarize_rows(connection: &Connection) -> String {
     let query = |sql| connection.query_row(sql, [], |row| row.get::<_, String>(0));
     assert_eq!(query("PRAGMA integrity_check").unwrap(), "ok");
     query(
@@ -37,7 +37,7 @@ fn summarize_rows(connection: &Connection) -> String {
 
 /// Returns the sorted summaries of all files, each of which must be a database.
 #[track_caller]
-fn summarize_files(replica: &Replica) -> Vec<String> {
+pub(super) fn summarize_files(replica: &Replica) -> Vec<String> {
     let open = |path: String| Connection::open(replica.get_path(&path)).unwrap();
     let connections = replica.list_tree_paths().into_iter().map(open);
     let mut summaries: Vec<_> = connections.map(|c| summarize_rows(&c)).collect();
@@ -45,7 +45,7 @@ fn summarize_files(replica: &Replica) -> Vec<String> {
     summaries
 }
 
-fn create_shared_database(journal_mode: &str) -> [Replica; 2] {
+pub(super) fn create_shared_database(journal_mode: &str) -> [Replica; 2] {
     let [alice, bob] = create_replicas();
     insert_rows(&open_database(&alice, journal_mode), "base", 500);
     bob.pull(&alice);
@@ -54,7 +54,7 @@ fn create_shared_database(journal_mode: &str) -> [Replica; 2] {
 }
 
 #[track_caller]
-fn exchange(alice: &Replica, bob: &Replica) {
+pub(super) fn exchange(alice: &Replica, bob: &Replica) {
     bob.commit();
     for (target, source) in [(bob, alice), (alice, bob)] {
         target.pull(source);

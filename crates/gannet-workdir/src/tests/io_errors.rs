@@ -20,7 +20,7 @@ pub(crate) fn count_open() -> io::Result<()> {
 }
 
 /// Runs `action` while the opens with the indexes `failing` fail, and returns whether one did.
-fn run_with_failing_opens(failing: Range<usize>, action: impl FnOnce()) -> bool {
+pub(super) fn run_with_failing_opens(failing: Range<usize>, action: impl FnOnce()) -> bool {
     OPEN_FAULT.set((0, failing.clone()));
     action();
     OPEN_FAULT.take().0 > failing.start

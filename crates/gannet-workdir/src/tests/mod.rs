@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod crashes;
+mod database_writers;
 mod databases;
 mod directories;
 pub(super) mod durability;

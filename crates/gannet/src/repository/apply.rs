@@ -11,6 +11,7 @@ use bytes::Bytes;
 use gannet_core::{OperationId, Role};
 use gannet_local::{convert_to_unix_ns, get_unix_time_s};
 use gannet_model::{CommitSequence, payload::NANOSECONDS_PER_SECOND};
+use gannet_workdir::SourceFile;
 
 use super::Repository;
 use crate::{
@@ -32,7 +33,8 @@ pub struct ApplyItem {
 pub enum FileSource {
     /// These bytes, with the current time.
     Bytes(Bytes),
-    /// This local file, with its modification time. It is streamed.
+    /// This local file, with its modification time. It is streamed. An SQLite database is read with
+    /// the transactions in its write-ahead log.
     File(PathBuf),
     /// Nowhere: the path is deleted.
     Delete,
@@ -208,7 +210,8 @@ fn import_file(
     {
         return Err(Error::NotRegularFile { path: path.into() });
     }
-    let mut file = File::open(path).map_err(Error::from_io("read", path))?;
+    let source = SourceFile::open(path).map_err(Error::from_io("read", path))?;
+    let file = source.get_file();
     let read_stat = |file: &File| {
         let stat = file.metadata().and_then(|metadata| {
             Ok((
@@ -219,9 +222,11 @@ fn import_file(
         });
         stat.map_err(Error::from_io("read", path))
     };
-    let stat @ (_, mtime, executable) = read_stat(&file)?;
-    let (content, size) = importer.import(tree_path, &mut file)?;
-    if read_stat(&file)? != stat {
+    let stat @ (_, mtime, executable) = read_stat(file)?;
+    let (content, size) = source
+        .read_content(|mut input| importer.import(tree_path, &mut input))
+        .map_err(Error::from_io("read", path))??;
+    if read_stat(file)? != stat {
         return Err(Error::FileChanged { path: path.into() });
     }
     let mtime_ns = convert_to_unix_ns(mtime);

@@ -1,0 +1,7 @@
+# known-B14: A kill after a write of all pages caused a conflict
+
+- **Found by** the independent tester of known issues.
+- **How it showed.** The next edit was committed on the earlier version.
+- **Cause.** SQLite's backup left no evidence of its commit.
+- **Fix.** All pages are written through `sqlite_dbpage`, with the schema cookie of a patch, and the cookie is fsynced. The backup remains for incremental auto-vacuum with free pages and for a log above 64 MiB. A first attempt truncated in the same statement that wrote the first page, which SQLite silently ignores. Cost: four more fsyncs for each update.
+- **Test.** `crates/gannet-cli/tests/regressions/known/kill_after_full_database_write_causes_conflict.py`, `gannet-workdir tests::database_writers::shrinking_update_truncates_the_file_and_is_detected_after_a_crash`

@@ -8,7 +8,9 @@ use crate::{
     driver::{MergeDriver, Value},
     drivers::{CsvDriver, SqliteDriver, TextDriver},
     engine::Engine,
+    error::MergeError,
     keys::Key,
+    renumbering::{RenumberedStore, Renumbering},
 };
 
 /// The first bytes of an SQLite database.
@@ -90,7 +92,26 @@ impl Format {
         output: &Path,
     ) -> Result<Lineage> {
         let driver_name = &format!("{self:?}");
-        with_driver!(self, driver => Engine { driver, history, store, driver_name }.merge(heads, options, output))
+        let merge = |history: &History, store: &dyn VersionStore, heads: &[VersionId]| with_driver!(self, driver => Engine { driver, history, store, driver_name }.merge(heads, options, output));
+        let Some(renumbering) = &Renumbering::create(history) else {
+            return merge(history, store, heads);
+        };
+        // Release 0.3.0 ignores a parent that sorts after its child. Where it has a view, this one must be the same.
+        if options.is_automatic {
+            match merge(history, store, heads) {
+                // A refusal can leave a partial result.
+                Err(MergeError::Refused(_)) if output.exists() => std::fs::remove_file(output)?,
+                Err(MergeError::Refused(_)) => {}
+                result => return result,
+            }
+        }
+        let store = RenumberedStore { renumbering, store };
+        match merge(&renumbering.history, &store, &renumbering.to_new_ids(heads)) {
+            Err(MergeError::MissingContent(ids)) => {
+                Err(MergeError::MissingContent(renumbering.to_old_ids(&ids)))
+            }
+            result => result,
+        }
     }
 
     /// Returns the lineage of the file `new` with the file `old` as its only parent.

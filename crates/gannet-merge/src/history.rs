@@ -12,9 +12,10 @@ use crate::{
     Lineage,
     keys::KeyMap,
     lineage::{ParentRows, TableMaps},
+    renumbering::Renumbering,
 };
 
-/// Names a version. Every version sorts after its parents.
+/// Names a version. A version sorts after its parents, unless a restored device wrote it offline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VersionId {
     pub depth: u64,
@@ -134,6 +135,19 @@ impl History {
 
     /// Returns the latest common ancestors of `heads`, in ascending order.
     pub fn find_bases(&self, heads: &[VersionId]) -> Vec<VersionId> {
+        let bases = self.find_ordered_bases(heads);
+        match bases
+            .is_empty()
+            .then(|| Renumbering::create(self))
+            .flatten()
+        {
+            Some(new) => new.to_old_ids(&new.history.find_ordered_bases(&new.to_new_ids(heads))),
+            None => bases,
+        }
+    }
+
+    /// Like [`Self::find_bases`], but ignores each parent that sorts after its child.
+    fn find_ordered_bases(&self, heads: &[VersionId]) -> Vec<VersionId> {
         let sets = heads
             .iter()
             .map(|head| self.collect_ancestors([*head], None));

@@ -15,6 +15,7 @@ mod format;
 mod history;
 mod keys;
 mod lineage;
+mod renumbering;
 
 pub use self::{
     difference::{CellChange, Difference, RowChange, RowChangeKind},

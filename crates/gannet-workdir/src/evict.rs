@@ -200,6 +200,46 @@ impl FileManager<'_> {
         locked.compact_roots(None, options.get_trust(), options.dry_run)
     }
 
+    /// On a compacted device, stores again the blocks of each working file that shares a block with wanted
+    /// content. An increment omits them, also for a file that was renamed or copied since its base.
+    pub fn rebuild_shared_blocks(&self) -> Result<()> {
+        // An absent or unmounted working directory has nothing to rebuild from.
+        let Ok(Some(workdir)) = Workdir::open_configured(self.repository) else {
+            return Ok(());
+        };
+        let (id, store) = (
+            self.repository.get_id(),
+            self.repository.get_device().get_block_store()?,
+        );
+        let mut wanted = HashSet::new();
+        let selection = self.get_selection()?;
+        for entry in self.repository.get_tree()?.iter_block_files()? {
+            let entry = entry?;
+            if let Some(root) = entry.content.get_root()
+                && !workdir.has_file(&entry)?
+                && workdir.is_selected(&selection, &entry)?
+            {
+                store.collect_reachable(&id, root, &mut wanted)?;
+            }
+        }
+        let wanted = Vec::from_iter(wanted);
+        let is_held = store.has_blocks(&id, &wanted)?;
+        let mut missing: HashSet<_> = (wanted.into_iter().zip(is_held))
+            .filter_map(|(block, is_held)| (!is_held).then_some(block))
+            .collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let mut roots = Vec::new();
+        for file in self.select_incomplete(workdir.list_working_files(|_| true)?)? {
+            let (mut blocks, missing_count) = (HashSet::new(), missing.len());
+            store.collect_reachable(&id, file.content.root, &mut blocks)?;
+            blocks.iter().for_each(|block| _ = missing.remove(block));
+            roots.extend((missing.len() < missing_count).then_some(file.content.root));
+        }
+        self.rebuild_roots(&roots).map(drop)
+    }
+
     /// Fails unless the custody rule allows the removal of each of `copies`, given as a path and a root.
     pub(super) fn check_removals(
         &self,

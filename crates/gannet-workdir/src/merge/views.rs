@@ -300,7 +300,15 @@ impl FileManager<'_> {
                     PathVersions::load(self.repository, path)?,
                     to_version_ids(&base.versions),
                 );
-                if versions.history.has_different_contents(&members) {
+                if !members.iter().all(|id| versions.history.0.contains_key(id))
+                    && !(self
+                        .repository
+                        .find_missing_versions(base.versions.iter().copied())?)
+                    .is_empty()
+                {
+                    // A restored home lacks a member, so only other devices can compute the view.
+                    lineages.insert(path.clone(), Vec::new());
+                } else if versions.history.has_different_contents(&members) {
                     // An empty lineage tells other devices to compute it, so no failure stops the commit.
                     let lineage = self.derive_lineage(versions, &members, file);
                     lineages.insert(

@@ -37,6 +37,7 @@ impl Replica {
     }
 
     /// Runs `action` while each flush of the file at `path` fails.
+    #[cfg(target_os = "linux")]
     fn run_with_failing_sync<T>(&self, path: &str, action: impl FnOnce() -> T) -> T {
         let id = self.get_file_id(path);
         FAILING_FILES.lock().push(id);

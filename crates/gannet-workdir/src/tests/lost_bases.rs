@@ -76,6 +76,29 @@ fn deferred_edit_supersedes_the_version_that_the_exchange_returns() {
 }
 
 #[test]
+fn offline_edit_of_a_merged_file_after_a_restore_is_merged() {
+    let [local, remote] = create_replicas();
+    let append_row = |replica: &Replica, row: &str| {
+        let table = replica.read_text("counts.csv").unwrap();
+        replica.write_file("counts.csv", format!("{table}{row}\n"));
+        replica.commit();
+    };
+    local.write_file("counts.csv", TABLE);
+    converge(&local, &remote);
+    append_row(&local, "3,local");
+    let (local, backup) = local.create_backup("home");
+    (4..9).for_each(|index| append_row(&remote, &format!("{index},remote")));
+    converge(&local, &remote);
+    let local = local.restore_backup("home", &backup);
+    append_row(&local, "9,local");
+    append_row(&local, "10,local");
+    append_row(&remote, "11,remote");
+    converge(&local, &remote);
+    assert_eq!(remote.list_tree_paths(), ["counts.csv"]);
+    assert_eq!(remote.read_text("counts.csv").unwrap().lines().count(), 12);
+}
+
+#[test]
 fn edit_in_a_restored_directory_that_was_committed_later_is_not_committed_again() {
     let [local, remote] = create_replicas();
     local.write_file("edited", "first");

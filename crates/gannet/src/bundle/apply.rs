@@ -170,6 +170,7 @@ impl Application<'_> {
         if self.repository.manage_files().get_selection()?.is_compact() {
             // This rebuilds the bases of new deltas from the working files.
             self.repository.manage_files().update_wants()?;
+            self.repository.manage_files().rebuild_shared_blocks()?;
             self.repository.local.register_complete_roots(&self.roots)?;
         }
         Ok(())

@@ -89,6 +89,9 @@ pub enum Error {
     /// Every grant of the key is already revoked.
     #[error("device {key:.12} is already removed")]
     AlreadyRemoved { key: PeerKey },
+    /// No grant of the key is revoked.
+    #[error("device {key:.12} has no cutoff to widen, because it was not removed")]
+    NotRemoved { key: PeerKey },
     /// A grant of the key does not rank below the revoker's, or a non-admin did not issue it.
     #[error(
         "cannot remove device {key:.12}: that takes the member that added it, an admin that outranks it, or the recovery key"

@@ -42,6 +42,13 @@ pub const DEVICE_REPORT: ExtensionKind = ExtensionKind {
     is_critical: false,
 };
 
+/// The id of a grant that raises a linked device's role, and then that of the grant which it had.
+pub const ROLE_CHANGE: ExtensionKind = ExtensionKind {
+    number: 13,
+    role: Role::Reader,
+    is_critical: false,
+};
+
 /// The kinds of [`Body::Extension`].
 const BODY_KINDS: &[ExtensionKind] = &[
     KEY_BINDING,
@@ -56,6 +63,7 @@ const BODY_KINDS: &[ExtensionKind] = &[
     PURGE,
     REPLACEMENT,
     COUNTERSIGNATURE,
+    ROLE_CHANGE,
 ];
 
 /// What a token delta patches. Its value is the number of an empty record, which says that a root of the operation needs it.

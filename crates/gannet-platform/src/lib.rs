@@ -10,6 +10,7 @@ mod network;
 mod page_cache;
 #[cfg(feature = "signals")]
 mod signals;
+mod standard_output;
 mod stat;
 #[cfg(unix)]
 mod unix;
@@ -21,6 +22,7 @@ pub use network::*;
 pub use page_cache::*;
 #[cfg(feature = "signals")]
 pub use signals::StopSignals;
+pub use standard_output::find_stdout_path;
 pub use stat::*;
 #[cfg(unix)]
 pub use unix::*;

@@ -36,6 +36,7 @@ pub fn create_bundle(
         max_part_bytes: max_part_bytes.unwrap_or(BundleOptions::default().max_part_bytes),
     };
     let target = context.get_target()?;
+    maintain_membership(context.ui, &target.repository);
     commit_if_possible(context.ui, target.open_workdir()?.as_ref());
     let progress = context.ui.start_progress("Writing the bundle");
     let report = target
@@ -95,6 +96,7 @@ pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
             "this device is not a member, so it cannot read new files; an admin must run `gannet member add` with the key from `gannet id`, and create the bundle again",
         );
     }
+    maintain_membership(context.ui, &repository);
     commit_if_possible(context.ui, workdir.as_ref());
     let pending_paths = match &workdir {
         Some(workdir) => check_out_with_progress(context.ui, workdir)?.waiting,
@@ -178,6 +180,14 @@ fn join_from_bundle(
         context.device.forget_repository(&id)?;
     }
     result
+}
+
+/// Writes the revocations and content keys that a sync would. A failure is no reason to carry nothing.
+fn maintain_membership(ui: &mut Ui, repository: &Repository) {
+    match repository.maintain_membership() {
+        Ok(descriptions) => (descriptions.iter()).for_each(|text| ui.print_warning(text)),
+        Err(error) => ui.print_warning(format_args!("cannot update the members' keys: {error}")),
+    }
 }
 
 /// A failed commit, such as a reader's, is no reason to carry nothing.

@@ -205,6 +205,15 @@ pub fn check_secret_path(path: &Path) -> Result<()> {
             "choose another file name"
         ));
     }
+    check_outside_workdir(path)
+}
+
+/// Fails if the shell has redirected standard output, which will have a secret, into a working directory.
+pub fn check_secret_stdout() -> Result<()> {
+    gannet_platform::find_stdout_path().map_or(Ok(()), |path| check_outside_workdir(&path))
+}
+
+fn check_outside_workdir(path: &Path) -> Result<()> {
     if let Some(parent) = path::absolute(path)?.parent()
         && let Some((root, _)) = Workdir::find_root(parent)?
     {
@@ -227,6 +236,7 @@ fn create_invitation(
     role: Option<Role>,
     arguments: &LinkArguments,
 ) -> Result<()> {
+    check_secret_stdout()?;
     arguments
         .qr_code
         .as_deref()

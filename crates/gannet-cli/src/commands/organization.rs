@@ -20,7 +20,7 @@ use gannet::{
 use serde_json::json;
 
 use super::{
-    invitations::check_secret_path,
+    invitations::{check_secret_path, check_secret_stdout},
     members::{format_device, read_recovery_secret},
 };
 use crate::{
@@ -53,6 +53,9 @@ pub fn run_organization_command(
             change,
         } => {
             output.as_deref().map(check_secret_path).transpose()?;
+            if !change.dry_run && (output.is_none() || context.ui.is_json()) {
+                check_secret_stdout()?;
+            }
             let rows = parse_rows(&read_input(&file)?).map_err(gannet::Error::from)?;
             let options = ReconcileOptions {
                 lifetime: expires.unwrap_or(DEFAULT_LIFETIME),
@@ -94,11 +97,13 @@ pub fn run_organization_command(
             report.invitations.clear();
             print_report(context.ui, &report, &change)
         }
-        Reconcile(change) => print_report(
-            context.ui,
-            &organization?.import_rows(&[], &build_options(&change)?)?,
-            &change,
-        ),
+        Reconcile(change) => {
+            if !change.dry_run && context.ui.is_json() {
+                check_secret_stdout()?;
+            }
+            let report = organization?.import_rows(&[], &build_options(&change)?)?;
+            print_report(context.ui, &report, &change)
+        }
         List => list_people(context.ui, &organization?),
         Adopt {
             repositories,

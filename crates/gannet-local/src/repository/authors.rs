@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use gannet_core::{PeerKey, RepositoryState, SegmentEntry, list_entry_page};
+use gannet_core::{PeerKey, RepositoryState, Role, SegmentEntry, list_entry_page};
 use gannet_model::member::MemberNames;
 
 use crate::{FileEntry, LocalRepository, Result};
@@ -43,6 +43,14 @@ impl AuthorIndex<'_> {
         let (history, id) = (self.repository.get_history()?, self.repository.get_id());
         let segments = list_entry_page(history, &id, entry.position - 1, entry.position, 1)?;
         Ok(self.add_segment(&segments[0]))
+    }
+
+    /// Returns the role of the grant under which `entry.version` was written.
+    pub fn get_author_role(&self, entry: &FileEntry) -> Result<Option<Role>> {
+        let (history, id) = (self.repository.get_history()?, self.repository.get_id());
+        let segments = list_entry_page(history, &id, entry.position - 1, entry.position, 1)?;
+        let grant = self.state.get_branch(segments[0].branch).grant;
+        Ok(self.state.get_grant(&grant).map(|grant| grant.role))
     }
 
     /// Returns whether the device that wrote `entry.version` is no longer a member.

@@ -9,12 +9,12 @@ use std::{
 };
 
 use gannet_core::{
-    EpochId, Locator, OperationId, Role, VerifiedSegment,
+    EpochId, Locator, OperationId, PeerKey, Role, VerifiedSegment,
     codec::{Reader, Writer},
 };
 use gannet_model::{
     Author, Base, DeviceSecret, Edit, EpochCheckpoint, EpochKey, Transaction, TreePath,
-    WrittenOperation, derive_changes, payload::NANOSECONDS_PER_SECOND,
+    WrittenOperation, derive_changes, member::OverriddenGrants, payload::NANOSECONDS_PER_SECOND,
 };
 use gannet_store::filesystem::LockedFile;
 
@@ -97,6 +97,23 @@ impl LocalRepository {
         }
         self.lock()?
             .run_transaction(|transaction| Ok(transaction.share_keys()?))
+    }
+
+    /// Revokes the grants that were written concurrently with a removal of their device, if this device may.
+    /// Returns their keys.
+    pub fn revoke_overridden_grants(&self) -> Result<Vec<PeerKey>> {
+        let state = self.get_state()?;
+        if !(state.get_membership()).is_member(&self.get_signer()?.get_peer_key())
+            || (OverriddenGrants::find(self.get_history()?, &state)?.grants).is_empty()
+        {
+            return Ok(Vec::new());
+        }
+        let plan = self.lock()?.append_transaction(|transaction| {
+            Ok::<_, LocalError>(transaction.revoke_overridden_grants()?)
+        })?;
+        let state = self.get_state()?;
+        let grants = (plan.revocations.iter()).filter_map(|revoke| state.get_grant(&revoke.grant));
+        Ok(grants.map(|grant| grant.key.signing).collect())
     }
 
     /// Returns the secret that signs this handle's operations.

@@ -3,17 +3,20 @@
 use std::sync::Arc;
 
 use gannet_core::{
-    Admission, Body, DeviceKey, Extension, Grant, GrantId, History, InvitationTerms, RepositoryId,
-    Role, SegmentSink, SegmentSource, StorageError, VerifiedSegment, forward_reads,
+    Admission, Body, DeviceKey, Extension, Grant, GrantId, History, InvitationTerms,
+    MAX_CUTOFF_COUNT, RepositoryId, Role, SegmentSink, SegmentSource, StorageError,
+    VerifiedSegment, forward_reads,
 };
 
 use super::{
-    EpochCheckpoint, RemovalOptions, RemovalPlan, Transaction,
+    Cutoff, EpochCheckpoint, RemovalOptions, RemovalPlan, Transaction,
     epochs::{EpochPlan, MAX_SEALS_PER_OPERATION, seal_epoch},
 };
 use crate::{
-    EpochKey, Error, Result, keyring::list_epochs, kinds::DEVICE_REPORT,
-    member::format_device_label,
+    EpochKey, Error, Result,
+    keyring::list_epochs,
+    kinds::{DEVICE_REPORT, ROLE_CHANGE},
+    member::{RoleChanges, find_active_grant, format_device_label},
 };
 
 impl Transaction<'_> {
@@ -101,6 +104,21 @@ impl Transaction<'_> {
         self.push_revocations(&plan)
     }
 
+    /// Gives the member `key` the higher `role`. A linked device stays linked.
+    pub fn raise_role(&mut self, key: &DeviceKey, role: Role) -> Result<()> {
+        let predecessor = find_active_grant(&self.state, &key.signing)
+            .filter(|grant| RoleChanges::new(&self.state).find_link(grant).is_some())
+            .map(|grant| grant.id);
+        let grant = self.add_member(key, role, "")?;
+        if let Some(predecessor) = predecessor {
+            self.push_body(Body::Extension(Extension {
+                kind: ROLE_CHANGE,
+                data: [grant.0, predecessor.0].concat().into(),
+            }))?;
+        }
+        Ok(())
+    }
+
     /// Returns the role of the signing device.
     pub fn get_role(&self) -> Role {
         self.role
@@ -126,11 +144,33 @@ impl Transaction<'_> {
 
     /// Revokes the grants of `keys`, starts one epoch without them, and completes the transaction.
     pub fn remove_members(
-        mut self,
+        self,
         keys: &[DeviceKey],
         options: &RemovalOptions,
     ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
         let plan = self.plan_removal(keys, options)?;
+        self.apply_removal(plan)
+    }
+
+    /// Revokes the [overridden grants](crate::member::OverriddenGrants) that the signer may, and completes the transaction.
+    ///
+    /// The cutoff keeps only the work that the signer's last operation may have built on.
+    pub fn revoke_overridden_grants(self) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
+        let cutoff = match self.author.get_last_written() {
+            Some(locator) if self.state.locate(self.history, &locator)?.is_some() => {
+                Cutoff::Until(locator)
+            }
+            _ => Cutoff::Nothing,
+        };
+        let plan =
+            RemovalPlan::for_overridden_grants(self.history, &self.state, self.grant, cutoff)?;
+        match plan.revocations.is_empty() {
+            true => Ok((plan, self.finish()?)),
+            false => self.apply_removal(plan),
+        }
+    }
+
+    fn apply_removal(mut self, plan: RemovalPlan) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
         self.push_revocations(&plan)?;
         // A cutoff can also undo grants, so the new epoch's recipients come from the resulting state.
         let mut segments = self.take_verified_segments()?;
@@ -162,6 +202,10 @@ impl Transaction<'_> {
             return Err(Error::Contested);
         }
         let plan = self.share_planned_keys()?;
+        if plan.is_own_key_overridden {
+            let repository = self.state.get_repository();
+            return Err(Error::Revoked { repository });
+        }
         for epoch in &plan.usable_epochs {
             if let Some(key) = self
                 .author
@@ -179,8 +223,10 @@ impl Transaction<'_> {
         let (state, now_s, keyring) = (&self.state, self.author.now_s, &mut self.author.keyring);
         let own_key = keyring.get_secret().get_public_key();
         let plan = EpochPlan::new(self.history, state, &own_key, now_s)?;
-        // The seals of a contested device do not count, so it would repeat them forever.
-        let bodies = match state.get_membership().is_contested(&own_key.signing) {
+        // The seals of a contested or removed device do not count, so it would repeat them forever.
+        let bodies = match state.get_membership().is_contested(&own_key.signing)
+            || plan.is_own_key_overridden
+        {
             true => Vec::new(),
             false => plan.create_sharing_bodies(self.history, state, keyring, &mut self.rng)?,
         };
@@ -234,6 +280,20 @@ impl Transaction<'_> {
             label,
             invitation,
         };
+        // With many heads an operation names only some, and a grant must follow each known removal of its key.
+        let records = self.state.get_membership_records().iter().rev();
+        let revocations = records.filter(|record| {
+            matches!(&record.body, Body::Revoke(revoke)
+                if self.state.get_grant(&revoke.grant).is_some_and(|grant| grant.key.signing == key.signing))
+        });
+        let dependencies = Vec::from_iter(
+            revocations
+                .take(MAX_CUTOFF_COUNT)
+                .map(|record| record.locator),
+        );
+        if !dependencies.is_empty() {
+            self.start_segment(&dependencies)?;
+        }
         let locator = self.push_body(Body::Grant(Box::new(grant)))?;
         Ok((GrantId(locator.id.0), excess_keys))
     }

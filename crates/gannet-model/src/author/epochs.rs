@@ -9,7 +9,9 @@ use gannet_core::{
 use rand::CryptoRng;
 
 use super::recipients::Recipients;
-use crate::{EpochKey, Keyring, Result, keyring::SealReader, kinds::KEY_BINDING};
+use crate::{
+    EpochKey, Keyring, Result, keyring::SealReader, kinds::KEY_BINDING, member::OverriddenGrants,
+};
 
 /// The most seals that one commit shares with members that lack them. Later commits share the rest.
 pub const MAX_SHARED_SEALS_PER_COMMIT: usize = 4096;
@@ -23,6 +25,8 @@ pub(super) struct EpochPlan {
     pub members: Vec<DeviceKey>,
     /// The epochs that an effective operation started and only current recipients hold, newest first.
     pub usable_epochs: Vec<EpochId>,
+    /// Whether a removal overrides every grant of this device.
+    pub is_own_key_overridden: bool,
     /// For each epoch, the indexes in `members` of those to which no effective operation seals it.
     missing_seals: Vec<(EpochId, Vec<usize>)>,
     needs_own_binding: bool,
@@ -71,7 +75,8 @@ impl EpochPlan {
         own_key: &DeviceKey,
         now_s: u64,
     ) -> Result<Self> {
-        let recipients = Recipients::new(state, own_key, now_s);
+        let overridden_keys = OverriddenGrants::find(history, state)?.keys;
+        let recipients = Recipients::new(state, own_key, now_s, &overridden_keys);
         let mut facts = Vec::from_iter(collect_facts(history, state, &recipients)?);
         facts.sort_by_key(|(_, facts)| Reverse(facts.start));
         // Clocks differ, so an invitation never gets an epoch that another writer withheld as expired.
@@ -100,6 +105,7 @@ impl EpochPlan {
                 .filter(|(_, indexes)| !indexes.is_empty())
                 .collect(),
             members: recipients.keys,
+            is_own_key_overridden: overridden_keys.contains(&own_key.signing),
             needs_own_binding: recipients.needs_own_binding,
         })
     }

@@ -25,8 +25,13 @@ pub(super) struct Recipients {
 }
 
 impl Recipients {
-    /// Selects the recipients as the device `own_key` does at the time `now_s`.
-    pub fn new(state: &RepositoryState, own_key: &DeviceKey, now_s: u64) -> Self {
+    /// Selects the recipients as the device `own_key` does at the time `now_s`. It omits `overridden_keys`.
+    pub fn new(
+        state: &RepositoryState,
+        own_key: &DeviceKey,
+        now_s: u64,
+        overridden_keys: &HashSet<PeerKey>,
+    ) -> Self {
         let membership = state.get_membership();
         let mut grants_by_key = HashMap::<PeerKey, Vec<&GrantRecord>>::new();
         for grant in iter_grants(state) {
@@ -51,6 +56,7 @@ impl Recipients {
                 membership.get_member_state_at(&signing, now_s),
                 MemberState::Member { .. }
             ) && !membership.is_contested(&signing)
+                && !overridden_keys.contains(&signing)
             {
                 recipients.trusted_keys.insert(signing);
                 selected = selector.select_key(&grants);

@@ -9,7 +9,7 @@ use gannet_core::{
 
 use crate::{
     Error, Result,
-    member::{is_grant_issued, iter_grants, list_redemptions},
+    member::{OverriddenGrants, is_grant_issued, iter_grants, list_redemptions, list_revocations},
 };
 
 /// Which operations of a removed device stay effective.
@@ -78,6 +78,35 @@ impl RemovalPlan {
             plan.revoke_excluded_grants(history, state, &limits)?;
         }
         plan.add_grantees(state, revoker, &limits);
+        Ok(plan)
+    }
+
+    /// Plans the revocation of the [`OverriddenGrants`] on which the active grant `revoker` acts.
+    pub(super) fn for_overridden_grants(
+        history: &dyn History,
+        state: &RepositoryState,
+        revoker: GrantId,
+        cutoff: Cutoff,
+    ) -> Result<Self> {
+        let (mut plan, overridden) = (Self::default(), OverriddenGrants::find(history, state)?);
+        let revoker = state
+            .get_grant(&revoker)
+            .expect("an active grant is admitted");
+        let mut targets = overridden.grants;
+        targets.retain(|target| state.get_membership().can_revoke(state, revoker, target));
+        if targets.is_empty() || overridden.keys.contains(&revoker.key.signing) {
+            return Ok(plan);
+        }
+        let limits = compute_sequence_limits(history, state, cutoff)?;
+        // Grantees go first, since a relay can withhold any suffix.
+        for target in targets.into_iter().rev() {
+            let cutoff = plan.select_cutoff(history, state, &target.id, &limits)?;
+            plan.revocations.push(Revoke {
+                grant: target.id,
+                cutoff,
+                replaces: Vec::new(),
+            });
+        }
         Ok(plan)
     }
 
@@ -228,11 +257,6 @@ pub fn list_removal_targets<'a>(
         true => Ok(targets),
         false => Err(Error::CannotRemove { key }),
     }
-}
-
-fn list_revocations<'a>(state: &'a RepositoryState, grant: &GrantId) -> &'a [usize] {
-    let status = state.get_membership().get_status(grant);
-    status.map_or(&[], |status| &status.revocations)
 }
 
 /// Returns the revocations in force on `target`, unless one of them outranks `revoker`.

@@ -1,6 +1,8 @@
 //! The causal past of one operation.
 
-use gannet_core::{Coverage, History, Locator, Origin, Point, RepositoryState, Segment};
+use gannet_core::{
+    Coverage, History, Locator, MembershipRecord, Origin, Point, RepositoryState, Segment,
+};
 
 use super::scan_entries_backward;
 use crate::{Error, Result};
@@ -56,6 +58,39 @@ impl Ancestry {
             }
         }
         Ok(ancestry)
+    }
+
+    /// Returns whether `descendant` causally follows `ancestor`. It reads at most the segments between them.
+    pub fn is_ancestor(
+        history: &dyn History,
+        state: &RepositoryState,
+        ancestor: &MembershipRecord,
+        descendant: &MembershipRecord,
+    ) -> Result<bool> {
+        if ancestor.depth >= descendant.depth || ancestor.position > descendant.position {
+            return Ok(false);
+        }
+        let mut ancestry = Self {
+            point: descendant.point,
+            coverage: Coverage::default(),
+            complete_position: 0,
+        };
+        ancestry.coverage.insert(state, descendant.point);
+        let is_covered = |ancestry: &Self| {
+            ancestor.point.sequence < ancestry.coverage.get_limit(ancestor.point.branch)
+        };
+        for entry in scan_entries_backward(history, state, descendant.position) {
+            let entry = entry?;
+            if is_covered(&ancestry) || entry.position <= ancestor.position {
+                break;
+            }
+            if ancestry.coverage.count_covered(&entry) > 0 {
+                for segment in history.read_segments(&state.get_repository(), &[entry])? {
+                    ancestry.add_predecessors(history, state, &segment)?;
+                }
+            }
+        }
+        Ok(is_covered(&ancestry))
     }
 
     fn add_predecessors(

@@ -1,7 +1,9 @@
 //! The members of a repository, who added them, and which belong to one person.
 
+mod concurrent;
 mod devices;
 mod names;
+mod role_changes;
 mod selection;
 
 use std::collections::{HashMap, HashSet};
@@ -11,8 +13,10 @@ use gannet_core::{
     Role,
 };
 
+pub use self::concurrent::OverriddenGrants;
 pub use self::devices::{DeviceDetails, format_device_label, map_device_details};
 pub use self::names::{MemberNames, decrypt_grant_name, decrypt_repository_name};
+pub use self::role_changes::RoleChanges;
 pub use self::selection::{has_key_prefix, prefer_removable, select_members};
 use crate::{Keyring, Result, history::Effectiveness};
 
@@ -50,10 +54,15 @@ pub fn list_members(
     keyring: &mut Keyring,
 ) -> Result<Vec<Member>> {
     let (membership, repository) = (state.get_membership(), state.get_repository());
+    let role_changes = RoleChanges::new(state);
     let (names, persons) = (
         MemberNames::new(history, state, keyring)?,
-        map_persons(state),
+        map_persons(&role_changes),
     );
+    let find_sponsor_key = |grant| {
+        let sponsor = (role_changes.find_linker(grant)).or_else(|| find_sponsor(state, grant));
+        sponsor.map(|sponsor| sponsor.key)
+    };
     let mut excluded_counts = HashMap::<GrantId, u64>::new();
     for (index, limit) in Effectiveness::new(state).limits {
         let branch = state.get_branch(index);
@@ -76,7 +85,7 @@ pub fn list_members(
                 is_creator: grant.id == GrantId::for_creator(&repository),
                 is_recovery_key: grant.issuer.is_none()
                     && grant.id != GrantId::for_creator(&repository),
-                granted_by: find_sponsor(state, shown).map(|sponsor| sponsor.key),
+                granted_by: find_sponsor_key(shown),
                 person: persons[&shown.id],
                 cutoff: Vec::new(),
                 excluded_operation_count: 0,
@@ -87,7 +96,7 @@ pub fn list_members(
             && is_sponsored_by_admin(state, grant)
             && confirmed_keys.insert(key)
         {
-            member.granted_by = find_sponsor(state, grant).map(|sponsor| sponsor.key);
+            member.granted_by = find_sponsor_key(grant);
             (member.key, member.person) = (grant.key, persons[&grant.id]);
         }
         member.excluded_operation_count += excluded_counts.get(&grant.id).unwrap_or(&0);
@@ -128,6 +137,12 @@ pub fn is_grant_active(state: &RepositoryState, grant: &GrantId) -> bool {
     (state.get_membership().get_status(grant)).is_some_and(|status| status.is_active())
 }
 
+/// Returns the revocations in force on `grant`, as indexes in [`RepositoryState::get_membership_records`].
+pub fn list_revocations<'a>(state: &'a RepositoryState, grant: &GrantId) -> &'a [usize] {
+    let status = state.get_membership().get_status(grant);
+    status.map_or(&[], |status| &status.revocations)
+}
+
 /// Returns the grant of the device that issued `grant`, directly or through an invitation.
 pub fn find_sponsor<'a>(
     state: &'a RepositoryState,
@@ -158,11 +173,16 @@ pub fn list_redemptions(state: &RepositoryState) -> Vec<(&GrantRecord, Vec<&Gran
 pub fn list_linked_keys(state: &RepositoryState, keys: &[DeviceKey]) -> Vec<DeviceKey> {
     let roots = HashSet::<PeerKey>::from_iter(keys.iter().map(|key| key.signing));
     let (mut sponsors, mut linked, mut independent) = (HashSet::new(), Vec::new(), HashSet::new());
-    for grant in iter_grants(state).filter(|grant| grant.invitation.is_none()) {
+    let role_changes = RoleChanges::new(state);
+    let grants = role_changes.list_grants_by_depth().into_iter();
+    for grant in grants.filter(|grant| grant.invitation.is_none()) {
         let is_active = is_grant_active(state, &grant.id);
         if roots.contains(&grant.key.signing) {
             sponsors.insert(grant.id);
-        } else if find_linker(state, grant).is_some_and(|linker| sponsors.contains(&linker.id)) {
+        } else if role_changes
+            .find_linker(grant)
+            .is_some_and(|linker| sponsors.contains(&linker.id))
+        {
             sponsors.insert(grant.id);
             linked.extend(is_active.then_some(grant.key));
         } else if is_active {
@@ -177,20 +197,13 @@ fn is_sponsored_by_admin(state: &RepositoryState, grant: &GrantRecord) -> bool {
     find_sponsor(state, grant).is_none_or(|sponsor| sponsor.role == Role::Admin)
 }
 
-/// Returns the sponsor of `grant` if both belong to one person: it came from a link, or a non-admin added it.
-fn find_linker<'a>(state: &'a RepositoryState, grant: &GrantRecord) -> Option<&'a GrantRecord> {
-    let issuer = state.get_grant(&grant.issuer?)?;
-    let is_link = issuer
-        .invitation
-        .map_or(issuer.role != Role::Admin, |terms| terms.is_link);
-    find_sponsor(state, grant).filter(|_| is_link)
-}
-
 /// Returns, for each grant, the first device of its person.
-fn map_persons(state: &RepositoryState) -> HashMap<GrantId, PeerKey> {
+fn map_persons(role_changes: &RoleChanges) -> HashMap<GrantId, PeerKey> {
     let mut persons = HashMap::new();
-    for grant in iter_grants(state) {
-        let person = find_linker(state, grant).and_then(|linker| persons.get(&linker.id).copied());
+    for grant in role_changes.list_grants_by_depth() {
+        let person = role_changes
+            .find_linker(grant)
+            .and_then(|linker| persons.get(&linker.id).copied());
         persons.insert(grant.id, person.unwrap_or(grant.key.signing));
     }
     persons

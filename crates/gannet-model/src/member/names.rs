@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gannet_core::{Body, GrantId, GrantRecord, History, PeerKey, RepositoryState, Role};
 
 use super::{
-    find_linker, find_sponsor, is_grant_issued, is_sponsored_by_admin, iter_grants, map_persons,
+    RoleChanges, find_sponsor, is_grant_issued, is_sponsored_by_admin, iter_grants, map_persons,
 };
 use crate::{Keyring, Result};
 
@@ -58,9 +58,11 @@ impl MemberNames {
                 }
             }
         }
-        let mut names = qualify_names(state, named);
+        let role_changes = RoleChanges::new(state);
+        let mut names = qualify_names(state, &role_changes, named);
         for grant in devices {
-            if let Some(name) = find_linker(state, grant)
+            if let Some(name) = role_changes
+                .find_linker(grant)
                 .and_then(|linker| names.get(&linker.key.signing))
                 .cloned()
             {
@@ -119,8 +121,12 @@ fn decrypt_names(
     }
 }
 
-fn qualify_names(state: &RepositoryState, named: Vec<NamedGrant>) -> HashMap<PeerKey, String> {
-    let persons = map_persons(state);
+fn qualify_names(
+    state: &RepositoryState,
+    role_changes: &RoleChanges,
+    named: Vec<NamedGrant>,
+) -> HashMap<PeerKey, String> {
+    let persons = map_persons(role_changes);
     let mut persons_by_skeleton = HashMap::<String, HashSet<PeerKey>>::new();
     for NamedGrant { grant, name, .. } in &named {
         persons_by_skeleton

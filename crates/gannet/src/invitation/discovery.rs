@@ -52,6 +52,10 @@ pub(super) struct JoinRecord {
     /// Whether this device has created or used a device link. Earlier releases did not record that.
     pub has_links: Option<bool>,
     pub inviters: BTreeSet<String>,
+    /// By linker, the repositories that this device had before the link, which it does not share.
+    pub earlier_repositories: BTreeMap<String, BTreeSet<String>>,
+    /// By repository that this device has left, the own devices that it had removed, or may have.
+    pub removed_devices: BTreeMap<String, BTreeSet<String>>,
     parent_directory: Option<PathBuf>,
 }
 

@@ -252,9 +252,14 @@ impl<'a> Joiner<'a> {
             }
             result => result?,
         };
-        Ok(repository
-            .lock()?
-            .run_transaction(|transaction| Ok(transaction.seal_keys(&excess_keys, &own_key)?))?)
+        Ok(repository.lock()?.run_transaction(|transaction| {
+            transaction.seal_keys(&excess_keys, &own_key)?;
+            // The device's own signature confirms the link, so that a removal of the person covers it everywhere.
+            if is_link {
+                transaction.report_device("")?;
+            }
+            Ok(())
+        })?)
     }
 
     /// Replaces each problem that is a remote's refusal of a key, and returns the repositories concerned.

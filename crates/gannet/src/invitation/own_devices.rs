@@ -1,50 +1,50 @@
 //! Gives the other devices of this device's person the repositories that it gets after their link.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gannet_core::{Body, DeviceKey, InvitationTerms, MemberState, PeerKey, RepositoryState};
 use gannet_model::kinds::DEVICE_REPORT;
 
-use super::{DEFAULT_LIFETIME, compute_expiry_s};
+use super::{DEFAULT_LIFETIME, compute_expiry_s, discovery::JoinRecord};
 use crate::{
     Device, Repository, Result,
-    member::{find_sponsor, list_redemptions},
+    member::{OverriddenGrants, find_sponsor, iter_grants, list_redemptions},
     network::{self, SyncOptions},
 };
 
-/// The devices that this one linked or was linked by, each with a repository that records the link.
-type OwnDevices = BTreeMap<DeviceKey, Repository>;
+/// The devices that this one linked or was linked by, each with the repositories that can record its removal.
+type OwnDevices = BTreeMap<DeviceKey, Vec<Repository>>;
+
+type MissingLinks = (DeviceKey, Vec<Repository>, Vec<Repository>);
 
 impl Device {
     /// Links the person's other devices to those of `repositories` that lack them, and returns whether it did.
     ///
-    /// A device may have been removed meanwhile, so it first pulls the repository of each link, and does nothing offline.
+    /// A device may have been removed meanwhile, so it first pulls every repository that has the device, and gives
+    /// it nothing unless all of those pulls succeed.
     pub fn extend_links(&self, repositories: &[Repository], options: &SyncOptions) -> Result<bool> {
         let missing = self.list_missing_links(repositories)?;
-        let witnesses = BTreeMap::from_iter(
-            missing
-                .iter()
-                .map(|(_, _, witness)| (witness.get_id(), witness)),
-        );
+        let configs = self.get_registry().load()?;
+        let witness_ids = missing.iter().flat_map(|(_, witnesses, _)| witnesses);
         let mut remotes = Vec::new();
-        for (id, witness) in witnesses {
-            remotes.extend(
-                witness
-                    .get_config()?
-                    .remotes
-                    .into_iter()
-                    .map(|remote| (id, remote)),
-            );
+        for id in BTreeSet::from_iter(witness_ids.map(Repository::get_id)) {
+            let known = configs
+                .get(&id)
+                .into_iter()
+                .flat_map(|config| &config.remotes);
+            remotes.extend(known.map(|remote| (id, remote.clone())));
         }
         let (synced, _) = network::exchange_as(self, self.get_secret()?, remotes, options)?;
         if synced.is_empty() {
             return Ok(false);
         }
         let mut changed = BTreeMap::new();
-        for (repository, key, witness) in self.list_missing_links(repositories)? {
-            if synced.contains(&witness.get_id()) {
-                repository.link_device(&key)?;
-                changed.insert(witness.get_id(), witness);
+        for (key, witnesses, targets) in self.list_missing_links(repositories)? {
+            if let Some(witness) = witnesses.first()
+                && (witnesses.iter()).all(|witness| synced.contains(&witness.get_id()))
+            {
+                (targets.iter()).try_for_each(|repository| repository.link_device(&key))?;
+                changed.insert(witness.get_id(), witness.clone());
             }
         }
         // The report tells the other device's daemon to look for new repositories.
@@ -74,78 +74,133 @@ impl Device {
 
     /// Records that the user created a device link, or used one of `linker`.
     pub(super) fn record_link(&self, linker: Option<PeerKey>) -> Result<()> {
+        let configs = self.get_registry().load()?;
         self.update_join_record(|record| {
             record.has_links = Some(true);
-            record.linkers.extend(linker.map(|key| key.to_string()));
+            if let Some(linker) = linker.map(|key| key.to_string())
+                && record.linkers.insert(linker.clone())
+            {
+                let ids = configs.keys().map(|id| id.to_string());
+                record.earlier_repositories.insert(linker, ids.collect());
+            }
         })
     }
 
-    /// Returns each of `repositories` with an own device that it lacks, and the repository of that device's link.
-    fn list_missing_links(
-        &self,
-        repositories: &[Repository],
-    ) -> Result<Vec<(Repository, DeviceKey, Repository)>> {
+    /// Records the own devices that `repository` has removed, or may have, so that they get nothing after it is left.
+    pub(crate) fn record_removed_devices(&self, repository: &Repository) -> Result<()> {
+        let record = self.read_join_record()?;
+        if record.has_links == Some(false) {
+            return Ok(());
+        }
+        let mut keys = self.list_linked_devices(&record)?;
+        let state = repository.get_state()?;
+        let removed_keys = repository.list_distrusted_keys(&state)?;
+        keys.retain(|key| removed_keys.contains(&key.signing));
+        let id = repository.get_id().to_string();
+        if keys.is_empty() && !record.removed_devices.contains_key(&id) {
+            return Ok(());
+        }
+        let keys = keys.iter().map(|key| key.signing.to_string());
+        self.update_join_record(|record| _ = record.removed_devices.insert(id, keys.collect()))
+    }
+
+    /// Returns each own device that some of `repositories` lack, the repositories that have it, and those that lack it.
+    fn list_missing_links(&self, repositories: &[Repository]) -> Result<Vec<MissingLinks>> {
         let (own_key, mut missing) = (self.get_key()?.signing, Vec::new());
-        for (key, witness) in self.list_own_devices()? {
-            let configs = self.get_registry().load()?;
+        for (key, witnesses) in self.list_own_devices()? {
+            let (configs, record) = (self.get_registry().load()?, self.read_join_record()?);
+            let earlier_ids = record.earlier_repositories.get(&key.signing.to_string());
+            let mut targets = Vec::new();
             for repository in repositories {
-                let state = repository.get_state()?;
+                let (id, state) = (repository.get_id(), repository.get_state()?);
                 let membership = state.get_membership();
-                if membership.is_member(&own_key)
-                    && !membership.is_contested(&own_key)
-                    && membership.get_member_state(&key.signing) == MemberState::Unknown
-                    && (configs.get(&repository.get_id()))
-                        .is_some_and(|config| !config.remotes.is_empty())
+                if membership.get_member_state(&key.signing) == MemberState::Unknown
+                    && membership.is_member(&own_key)
+                    && earlier_ids.is_none_or(|ids| !ids.contains(&id.to_string()))
+                    && (configs.get(&id)).is_some_and(|config| !config.remotes.is_empty())
+                    && !repository.list_distrusted_keys(&state)?.contains(&own_key)
                 {
-                    missing.push((repository.clone(), key, witness.clone()));
+                    targets.push(repository.clone());
                 }
             }
+            missing.extend((!targets.is_empty()).then_some((key, witnesses, targets)));
         }
         Ok(missing)
     }
 
-    /// Returns the person's other devices, without any that a repository has removed.
+    /// Returns the person's other devices, without any that a repository has removed, or may have.
     fn list_own_devices(&self) -> Result<OwnDevices> {
-        let (record, mut devices) = (self.read_join_record()?, OwnDevices::new());
+        let record = self.read_join_record()?;
+        let keys = self.list_linked_devices(&record)?.into_iter();
+        let mut devices = OwnDevices::from_iter(keys.map(|key| (key, Vec::new())));
+        if devices.is_empty() {
+            return Ok(devices);
+        }
+        let mut removed_devices = record.removed_devices;
+        for repository in self.list_repositories()? {
+            removed_devices.remove(&repository.get_id().to_string());
+            let state = repository.get_state()?;
+            let removed_keys = repository.list_distrusted_keys(&state)?;
+            let has_remote = !repository.get_config()?.remotes.is_empty();
+            devices.retain(|key, witnesses| {
+                if has_remote && state.get_membership().is_member(&key.signing) {
+                    witnesses.push(repository.clone());
+                }
+                !removed_keys.contains(&key.signing)
+            });
+        }
+        let removed_keys = BTreeSet::from_iter(removed_devices.into_values().flatten());
+        devices.retain(|key, _| !removed_keys.contains(&key.signing.to_string()));
+        Ok(devices)
+    }
+
+    /// Returns the devices that this one linked or was linked by, removed or not.
+    fn list_linked_devices(&self, record: &JoinRecord) -> Result<BTreeSet<DeviceKey>> {
+        let mut devices = BTreeSet::new();
         if record.has_links == Some(false) {
             return Ok(devices);
         }
-        let (own_key, mut states, mut has_links) = (self.get_key()?.signing, Vec::new(), false);
-        for repository in self.list_repositories()? {
+        let (own_key, repositories) = (self.get_key()?.signing, self.list_repositories()?);
+        let mut has_links = false;
+        for repository in &repositories {
             let state = repository.get_state()?;
             has_links |= has_open_link(&state, &own_key);
             for (linker, linked) in list_links(&state) {
                 // Any member can redeem its link for any key, so only the user's own join makes a linker trusted.
                 if linked.signing == own_key && record.linkers.contains(&linker.signing.to_string())
                 {
-                    devices.entry(linker).or_insert(repository.clone());
+                    devices.insert(linker);
                 } else if linker.signing == own_key {
-                    devices.entry(linked).or_insert(repository.clone());
+                    devices.insert(linked);
                 }
             }
-            states.push(state);
         }
-        if record.has_links.is_none() && !states.is_empty() {
+        if record.has_links.is_none() && !repositories.is_empty() {
             self.update_join_record(|record| {
                 _ = record
                     .has_links
                     .get_or_insert(has_links || !devices.is_empty())
             })?;
         }
-        devices.retain(|key, _| {
-            states
-                .iter()
-                .map(|state| state.get_membership())
-                .all(|membership| {
-                    membership.get_member_state(&key.signing) != MemberState::Revoked
-                        && !membership.is_contested(&key.signing)
-                })
-        });
         Ok(devices)
     }
 }
 
 impl Repository {
+    /// Returns the keys in `state` that are removed or contested. If a remote reports this device as removed, it
+    /// sends no further removals, so that is every key.
+    fn list_distrusted_keys(&self, state: &RepositoryState) -> Result<HashSet<PeerKey>> {
+        let (membership, remotes) = (state.get_membership(), self.get_config()?.remotes);
+        let is_stale = remotes.iter().any(|remote| remote.has_reported_removal);
+        let mut keys = OverriddenGrants::find(self.get_history()?, state)?.keys;
+        keys.extend(
+            (iter_grants(state).map(|grant| grant.key.signing)).filter(|key| {
+                is_stale || !membership.is_member(key) || membership.is_contested(key)
+            }),
+        );
+        Ok(keys)
+    }
+
     /// Creates a device link and uses it for `key`, so that a removal of this device's linked devices includes it.
     fn link_device(&self, key: &DeviceKey) -> Result<()> {
         let secret = Device::generate_secret();
@@ -182,7 +237,7 @@ pub(super) fn list_links(state: &RepositoryState) -> impl Iterator<Item = (Devic
 
 /// Returns whether a link of `linker` is unused here.
 fn has_open_link(state: &RepositoryState, linker: &PeerKey) -> bool {
-    crate::member::iter_grants(state).any(|grant| {
+    iter_grants(state).any(|grant| {
         grant.invitation.is_some_and(|terms| terms.is_link)
             && state.get_membership().is_invitation(&grant.key.signing)
             && find_sponsor(state, grant).is_some_and(|sponsor| sponsor.key.signing == *linker)

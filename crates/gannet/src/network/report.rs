@@ -93,7 +93,7 @@ pub struct SyncReport {
     pub problems: Vec<SyncProblem>,
     /// What the user should know although it leaves the sync complete, such as a relay that another replaced.
     pub warnings: Vec<SyncProblem>,
-    /// Whether it wrote releases or replacements after its last exchange, which the next sync sends.
+    /// Whether it wrote releases, replacements or access changes after its last exchange, which the next sync sends.
     pub has_unsent_releases: bool,
 }
 
@@ -187,6 +187,14 @@ pub enum SyncProblem {
         path: String,
         /// The number of files.
         count: usize,
+    },
+    /// This device changed a member's access, because of an operation that arrived.
+    #[error("repository {repository:.12}: {description}")]
+    AccessChanged {
+        /// The repository.
+        repository: RepositoryId,
+        /// The member and the change.
+        description: String,
     },
     /// A repository has nothing to sync with.
     #[error("repository {repository:.12} has no remote, so its work is only on this device")]
@@ -401,9 +409,10 @@ impl SyncProblem {
             | Self::FilesPending { .. }
             | Self::FilesBlocked { .. }
             | Self::FilesDeferred { .. } => true,
-            Self::ContentStorage(_) | Self::FilesWithoutSpace { .. } | Self::NoRemote { .. } => {
-                false
-            }
+            Self::ContentStorage(_)
+            | Self::FilesWithoutSpace { .. }
+            | Self::AccessChanged { .. }
+            | Self::NoRemote { .. } => false,
         }
     }
 }

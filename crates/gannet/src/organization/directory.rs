@@ -1,17 +1,14 @@
 //! The directory's entries. Each is one small file, so that the changes of several admins merge.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use gannet_core::{DeviceKey, GrantId, OrganizationKey, PeerKey, RepositoryId, Role};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr, hex::Hex};
 use unicode_normalization::UnicodeNormalization;
 
-use super::{Organization, OrganizationError};
-use crate::{
-    Content, Edit, FileData, Result, TreePath,
-    member::{is_grant_issued, iter_grants},
-};
+use super::OrganizationError;
+use crate::{Result, TreePath};
 
 /// The people, groups and repositories of an organization. Maps by name use [`fold_name`].
 #[derive(Clone, Default)]
@@ -49,7 +46,7 @@ pub struct Person {
 }
 
 /// Whether a person or a device gets its roles.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Presence {
     #[default]
@@ -67,6 +64,9 @@ pub(crate) struct DeviceRecord {
     /// The earlier invitations, whose use may still arrive.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaced: Vec<Credential>,
+    /// Those of `replaced` that another admin created concurrently. They stay open, since either link may have been sent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub concurrent: Vec<Credential>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub presence: Presence,
 }
@@ -162,7 +162,7 @@ impl Entry {
     }
 
     /// Returns the path of the entry, which is the same for all that replace one another.
-    fn compute_path(&self) -> Result<TreePath> {
+    pub(super) fn compute_path(&self) -> Result<TreePath> {
         let (directory, names) = match self {
             Self::Key { .. } => return Ok(TreePath::new("key")?),
             Self::Repository { id, .. } => ("repositories", [id.to_string(), String::new()]),
@@ -340,59 +340,13 @@ impl DeviceRecord {
         Self {
             credential,
             replaced: Vec::new(),
+            concurrent: Vec::new(),
             presence: Presence::Listed,
         }
     }
 
     pub fn iter_credentials(&self) -> impl Iterator<Item = &Credential> {
         self.replaced.iter().chain([&self.credential])
-    }
-}
-
-impl Organization {
-    /// Reads the entries that admins wrote. Of concurrent versions of an entry, the highest counts.
-    pub fn read_directory(&self) -> Result<Directory> {
-        let mut files = self.0.get_tree()?.list_files(None)?;
-        let (state, mut authors) = (self.0.get_state()?, self.0.local.create_author_index()?);
-        let admins = iter_grants(&state)
-            .filter(|grant| grant.role == Role::Admin && is_grant_issued(&state, &grant.id));
-        let admins = HashSet::<_>::from_iter(admins.map(|grant| grant.key.signing));
-        // In this order each operation is decrypted once.
-        files.sort_by_key(|file| file.version);
-        let mut directory = Directory::default();
-        for file in files {
-            if !file.is_conflict()
-                && admins.contains(&authors.get_author(&file)?)
-                && let Content::Inline(bytes) = self.0.manage_files().read_content(&file)?
-                && let Ok(entry) = serde_json::from_slice(&bytes)
-            {
-                directory.apply_entry(entry);
-            }
-        }
-        Ok(directory)
-    }
-
-    /// Commits `entries`, all or none. A later one replaces an earlier one.
-    pub(super) fn write_entries(&self, entries: &[Entry]) -> Result<()> {
-        let (mut writer, tree, mut edits) = (self.0.lock()?, self.0.get_tree()?, BTreeMap::new());
-        for entry in entries {
-            let (path, bytes) = (
-                entry.compute_path()?,
-                serde_json::to_vec(entry).expect("an entry has only strings, numbers and flags"),
-            );
-            let base = tree.get_file(&path)?.map(|file| file.base);
-            edits.insert(
-                path.clone(),
-                Edit {
-                    path,
-                    file: Some(FileData::new_inline(bytes, 0)),
-                    base,
-                },
-            );
-        }
-        Ok(writer
-            .commit(edits.into_values().collect(), "Update the directory")
-            .map(drop)?)
     }
 }
 

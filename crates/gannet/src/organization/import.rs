@@ -102,7 +102,8 @@ impl Organization {
         let _lock = gannet_local::home::acquire_lock(
             &layout.get_repository_path(&self.0.get_id(), "import-lock"),
         )?;
-        let (directory, expiry_s) = (self.read_directory()?, compute_expiry_s(options.lifetime)?);
+        let (tree, expiry_s) = (self.0.get_tree()?, compute_expiry_s(options.lifetime)?);
+        let (directory, merged_entries) = self.read_entries(&tree)?;
         let key = directory.get_key()?.key;
         if (options.organization_secret.as_ref())
             .is_some_and(|secret| secret.get_public_key() != key)
@@ -110,6 +111,8 @@ impl Organization {
             return Err(OrganizationError::ForeignKey.into());
         }
         let (mut update, mut planner) = (Update::new(directory), Planner::default());
+        // Release 0.3.0 reads only its own version of a concurrently changed entry.
+        update.entries = merged_entries;
         self.add_unlisted_repositories(&mut update)?;
         self.load_repositories(&update.directory, &mut planner)?;
         for entry in planner.list_new_blocks(&update.directory) {
@@ -118,7 +121,7 @@ impl Organization {
         let created_repositories = change(&mut update, &mut planner)?;
         update.add_invitations(expiry_s, &planner);
         if !options.is_dry_run {
-            self.write_entries(&std::mem::take(&mut update.entries))?;
+            self.replace_entries(&tree, &std::mem::take(&mut update.entries))?;
         }
         Ok(ReconcileReport {
             created_repositories,

@@ -12,6 +12,7 @@ mod planner;
 mod reconcile;
 mod rows;
 mod spreadsheet;
+mod storage;
 mod update;
 
 use std::path::Path;

@@ -21,7 +21,7 @@ use crate::{
     DeviceSecret, Member, Repository, Result,
     invitation::{Invitation, Target},
     keys::Zeroizing,
-    member::{iter_grants, list_redemptions},
+    member::{OverriddenGrants, iter_grants, list_redemptions},
 };
 
 /// The names of a person and of its device.
@@ -45,6 +45,8 @@ pub(super) struct Plan {
     pub assignments: HashMap<PeerKey, (Option<Role>, usize)>,
     /// The devices that used an invitation whose grant was then replaced, which excludes that use.
     late_redeemers: HashSet<PeerKey>,
+    /// The keys whose only grants are concurrent with their removal.
+    overridden_keys: HashSet<PeerKey>,
 }
 
 /// A key of a device or an invitation in the directory.
@@ -65,12 +67,18 @@ pub(super) struct Planner {
     redeemers: HashMap<PeerKey, Vec<DeviceKey>>,
     holders: Vec<Holder>,
     admin_keys: HashSet<PeerKey>,
+    /// The keys that several devices of the directory joined with. Each has the latest expiry time of the invitations of the listed ones.
+    shared_keys: HashMap<PeerKey, Option<u64>>,
+    /// Those of them that a listed device has taken over, with the names that they had.
+    superseded: Vec<(DeviceKey, Names)>,
     /// The public key of each invitation's seed, which takes a scalar multiplication to derive.
     invitation_keys: parking_lot::Mutex<HashMap<gannet_model::SecretKey, DeviceKey>>,
 }
 
 impl Planner {
     pub fn add_repository(&mut self, repository: Repository, target: Option<Target>) -> Result<()> {
+        let overridden_keys =
+            OverriddenGrants::find(repository.get_history()?, &*repository.get_state()?)?.keys;
         let (state, mut late_redeemers) = (repository.get_state()?, HashSet::new());
         for (invitation, redemptions) in list_redemptions(&state) {
             for grant in redemptions {
@@ -78,6 +86,8 @@ impl Planner {
                     if !state
                         .get_membership()
                         .is_invitation(&invitation.key.signing)
+                        && (repository.find_direct_grant(&state, invitation, &grant.key.signing)?)
+                            .is_none()
                     {
                         continue;
                     }
@@ -100,6 +110,7 @@ impl Planner {
             withdrawals,
             assignments,
             late_redeemers,
+            overridden_keys,
         };
         self.plans.insert(id, plan);
         Ok(())
@@ -187,26 +198,35 @@ impl Planner {
         self.admin_keys
             .extend(admins.iter().map(|admin| admin.key.signing));
         let no_roles = Roles::from_iter(self.plans.keys().map(|id| (*id, None)));
+        self.shared_keys = self.find_shared_keys(directory);
         for person in directory.people.values() {
             let roles = (!person.is_removed).then(|| directory.resolve_roles(person));
             for (name, device) in &person.devices {
                 let roles = roles
                     .as_ref()
                     .filter(|_| device.presence == Presence::Listed);
+                let has_joined =
+                    !device.concurrent.is_empty() && !self.list_device_keys(device).is_empty();
                 let mut is_open = false;
                 for credential in device.iter_credentials() {
-                    let (names, is_current) = (
+                    let (names, is_primary) = (
                         [person.name.as_str().into(), name.as_str().into()],
                         *credential == device.credential,
                     );
+                    let presence = person.get_presence().max(device.presence);
+                    let invitation_count = report.invitations.len();
                     is_open |= self.add_credential(
                         directory,
                         names,
                         credential,
-                        is_current,
-                        roles.unwrap_or(&no_roles),
+                        is_primary || device.concurrent.contains(credential),
+                        (roles.unwrap_or(&no_roles), presence),
                         &mut report,
                     );
+                    // One link per device is printed, and none after it has joined.
+                    if !is_primary || has_joined {
+                        report.invitations.truncate(invitation_count);
+                    }
                 }
                 let has_role = roles.is_none_or(|roles| roles.values().any(Option::is_some));
                 if !is_open && !person.is_removed && has_role && device.presence == Presence::Listed
@@ -216,6 +236,11 @@ impl Planner {
                         .push((person.name.clone(), name.clone()));
                 }
             }
+        }
+        for (key, names) in std::mem::take(&mut self.superseded) {
+            let mut roles = no_roles.clone();
+            roles.retain(|id, _| !self.plans[id].assignments.contains_key(&key.signing));
+            self.assign_roles(directory, key, names, None, &roles);
         }
         let admin_roles = Roles::from_iter(
             directory
@@ -250,6 +275,26 @@ impl Planner {
         report
     }
 
+    /// Returns the value of [`Self::shared_keys`].
+    fn find_shared_keys(&self, directory: &Directory) -> HashMap<PeerKey, Option<u64>> {
+        let mut holders = HashMap::<PeerKey, (usize, Option<u64>)>::new();
+        for person in directory.people.values() {
+            for device in person.devices.values() {
+                let is_listed = !person.is_removed && device.presence == Presence::Listed;
+                let expiry_s = match device.credential {
+                    Credential::Invitation { expiry_s, .. } => expiry_s,
+                    Credential::Key(_) => u64::MAX,
+                };
+                for key in self.list_device_keys(device) {
+                    let (count, latest) = holders.entry(key.signing).or_default();
+                    (*count, *latest) = (*count + 1, is_listed.then_some(expiry_s).max(*latest));
+                }
+            }
+        }
+        let shared = holders.into_iter().filter(|(_, (count, _))| *count > 1);
+        shared.map(|(key, (_, latest))| (key, latest)).collect()
+    }
+
     /// Assigns `roles` to the key of `credential`, or to the device that used it. Returns whether either may get grants.
     fn add_credential(
         &mut self,
@@ -257,7 +302,7 @@ impl Planner {
         names: Names,
         credential: &Credential,
         is_current: bool,
-        roles: &Roles,
+        (roles, presence): (&Roles, Presence),
         report: &mut ReconcileReport,
     ) -> bool {
         let key = self.get_key(credential);
@@ -307,35 +352,33 @@ impl Planner {
             }
             return self.assign_roles(directory, key, names, terms, roles);
         }
-        // A join that was cut short, or that has not arrived, still uses the invitation where its role is right.
-        let (mut ended, mut device_roles) = (Roles::new(), roles.clone());
+        // A known device gets its grants directly. Otherwise a join that has not arrived may still use the invitation.
+        let is_ended =
+            !redeemers.is_empty() || (!is_current && expiry_s as i64 > get_unix_time_s());
+        let mut ended = Roles::new();
         for (id, role) in roles {
-            let Some(plan) = self
-                .plans
-                .get(id)
-                .filter(|plan| plan.get_role(&key.signing).is_some())
-            else {
-                continue;
-            };
-            let is_replaced =
-                !is_current && redeemers.is_empty() && expiry_s as i64 > get_unix_time_s();
-            let is_known = |device: &DeviceKey| {
-                plan.state
-                    .get_membership()
-                    .get_member_state(&device.signing)
-                    != MemberState::Unknown
-            };
-            if is_replaced || plan.get_role(&key.signing) != *role || redeemers.iter().any(is_known)
+            if let Some(old_role) =
+                (self.plans.get(id)).and_then(|plan| plan.get_role(&key.signing))
+                && (is_ended || Some(old_role) != *role)
             {
                 ended.insert(*id, None);
-            } else {
-                device_roles.remove(id);
             }
         }
         self.assign_roles(directory, key, names.clone(), terms, &ended);
         let mut is_open = redeemers.len() == 1;
         for device in &redeemers {
-            is_open &= self.assign_roles(directory, *device, names.clone(), None, &device_roles);
+            // A device that has joined again under a listed name loses only what that name lacks.
+            let listed_expiry_s = self.shared_keys.get(&device.signing).copied().flatten();
+            let is_superseded = listed_expiry_s.is_some_and(|other| match presence {
+                Presence::Listed => false,
+                Presence::Omitted => true,
+                Presence::Removed => other > expiry_s,
+            });
+            if is_superseded {
+                self.superseded.push((*device, names.clone()));
+                continue;
+            }
+            is_open &= self.assign_roles(directory, *device, names.clone(), None, roles);
             self.holders
                 .last_mut()
                 .expect("a holder was just added")
@@ -368,6 +411,7 @@ impl Planner {
             if let Some(plan) = self.plans.get_mut(id)
                 && (role.is_some()
                     || plan.get_role(&key.signing).is_some()
+                    || self.shared_keys.contains_key(&key.signing)
                     || self.admin_keys.contains(&key.signing))
             {
                 let assignment = plan
@@ -425,7 +469,7 @@ impl Plan {
     /// Returns whether `key` lost its access here other than by an entry of `directory`.
     fn has_foreign_revocation(&self, directory: &Directory, key: &PeerKey) -> bool {
         if self.state.get_membership().get_member_state(key) != MemberState::Revoked {
-            return false;
+            return self.overridden_keys.contains(key);
         }
         let fingerprint = list_revocation_marks(&self.state, key);
         match directory.withdrawals.get(&(self.repository.get_id(), *key)) {

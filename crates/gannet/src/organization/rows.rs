@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use gannet_core::{DeviceKey, Role};
 
-use super::{OrganizationError, directory::fold_name};
+use super::{OrganizationError, directory::fold_name, update::DEFAULT_DEVICE_NAME};
 use crate::MAX_LABEL_NAME_BYTES;
 
 const MAX_DEVICE_COUNT: usize = 100;
@@ -53,7 +53,7 @@ enum Setting {
     KeyOwner(DeviceKey),
     Address {
         person: String,
-        devices: Vec<String>,
+        device: String,
         heading: String,
     },
 }
@@ -236,15 +236,16 @@ impl Row {
         // Two addresses for one device mean two people of the same name, who would share their roles.
         for (heading, text) in &self.other_cells {
             if text.contains('@') && !text.contains(' ') {
-                let (devices, heading) = (self.devices.clone(), heading.clone());
-                settings.push((
-                    Setting::Address {
+                let mut devices = Vec::from_iter(self.devices.iter().map(|name| fold_name(name)));
+                devices.extend(devices.is_empty().then(|| DEFAULT_DEVICE_NAME.to_owned()));
+                settings.extend(devices.into_iter().map(|device| {
+                    let setting = Setting::Address {
                         person: get_person(),
-                        devices,
-                        heading,
-                    },
-                    fold_name(text),
-                ));
+                        device,
+                        heading: heading.clone(),
+                    };
+                    (setting, fold_name(text))
+                }));
             }
         }
         settings

@@ -12,7 +12,7 @@ use super::{
 };
 
 /// The name of a person's device if no row names one.
-const DEFAULT_DEVICE_NAME: &str = "1";
+pub(super) const DEFAULT_DEVICE_NAME: &str = "1";
 
 /// A directory with changes that are not written yet.
 pub(super) struct Update {

@@ -13,6 +13,7 @@ impl Repository {
     /// It fails while work or custody exists only here. With `is_forced` it checks nothing and deletes
     /// no block, so that a later clone finds that work.
     pub fn leave(&self, options: &EvictOptions, is_forced: bool) -> Result<EvictReport> {
+        self.get_device().record_removed_devices(self)?;
         self.manage_files()
             .unregister(options, is_forced, || self.check_nothing_unshared())
     }

@@ -240,6 +240,10 @@ impl Pass<'_> {
             != self.worker.updated.map(|size| size.membership_record_count);
         if has_new_members {
             self.engine.members_changed.notify_one();
+            // A single sync does this in `SyncReport::add_notices`.
+            if self.engine.is_live() {
+                self.settle_concurrent_changes();
+            }
         }
         let has_failed_commit = (self.report.commit.as_ref())
             .is_some_and(|commit| !commit.as_ref().is_ok_and(|commit| commit.check().is_ok()));
@@ -416,6 +420,20 @@ impl Pass<'_> {
         has_written
     }
 
+    fn settle_concurrent_changes(&mut self) {
+        match self.open.repository.settle_concurrent_changes() {
+            Ok(descriptions) if descriptions.is_empty() => {}
+            Ok(descriptions) => {
+                for description in descriptions {
+                    tracing::warn!(repository = %self.id, "{description}");
+                }
+                // A history that cannot be read fails the next update.
+                drop(self.engine.announce_commit(&self.open.repository));
+            }
+            Err(error) => self.report.maintenance_error = Some(error),
+        }
+    }
+
     fn maintain_membership(&mut self) {
         let repository = &self.open.repository;
         let result = repository
@@ -423,7 +441,7 @@ impl Pass<'_> {
             .maintain_membership()
             .map_err(Error::from)
             .and_then(|()| repository.adopt_announced_relays());
-        self.report.maintenance_error = result.err();
+        self.report.maintenance_error = result.err().or(self.report.maintenance_error.take());
     }
 
     /// Replays new operations and computes the wants. Returns whether the history has changed or `is_forced`.

@@ -2,6 +2,7 @@
 
 mod activity;
 mod inquiry;
+mod maintenance;
 mod manager;
 mod new_members;
 mod notices;
@@ -23,7 +24,7 @@ use gannet_model::list_members;
 use super::Repository;
 use crate::{
     Member, ModelError, Result,
-    member::{find_active_grant, list_linked_keys},
+    member::{OverriddenGrants, find_active_grant, list_linked_keys},
 };
 
 impl Repository {
@@ -38,18 +39,22 @@ impl Repository {
     /// Gives the member `key` the `role`, and lowers the devices that it linked to at most that role, offline.
     /// Returns whether anything changed. Lowering has a cutoff, as a removal does.
     pub fn set_role(&self, key: &DeviceKey, role: Role) -> Result<bool> {
+        self.local.revoke_overridden_grants()?;
         let mut writer = self.lock()?;
         let state = self.get_state()?;
+        let removed_keys = OverriddenGrants::find(self.get_history()?, &state)?.keys;
         let own = find_active_grant(&state, &key.signing)
+            .filter(|_| !removed_keys.contains(&key.signing))
             .ok_or(ModelError::UnknownMember { key: key.signing })?;
-        let linked = list_linked_keys(&state, &[*key]);
+        let mut linked = list_linked_keys(&state, &[*key]);
+        linked.retain(|key| !removed_keys.contains(&key.signing));
         let grants = linked
             .iter()
             .filter_map(|key| find_active_grant(&state, &key.signing));
         let lowered = Vec::from_iter(grants.chain([own]).filter(|grant| grant.role > role));
         Ok(writer.run_transaction(|transaction| {
             if own.role < role {
-                transaction.add_member(&own.key, role, "")?;
+                transaction.raise_role(&own.key, role)?;
             }
             lowered
                 .iter()
@@ -66,12 +71,15 @@ impl Repository {
         if !key.is_bound() {
             return Err(ModelError::UnboundKey { key: key.signing }.into());
         }
+        self.local.revoke_overridden_grants()?;
         let mut writer = self.lock()?;
         let state = self.get_state()?;
+        let removed_keys = OverriddenGrants::find(self.get_history()?, &state)?.keys;
         // A bound grant also corrects one that has a false agreement key.
         let current = find_active_grant(&state, &key.signing).filter(|grant| {
             grant.key == *key
                 && grant.invitation.is_none()
+                && !removed_keys.contains(&key.signing)
                 && !state.get_membership().is_contested(&key.signing)
         });
         match current.map(|grant| grant.role) {
@@ -81,6 +89,10 @@ impl Repository {
                 role: actual,
             }
             .into()),
+            // A name makes a linked device a member in its own right.
+            Some(_) if name.is_empty() => Ok(writer.run_transaction(|transaction| {
+                Ok(transaction.raise_role(key, role).map(|()| true)?)
+            })?),
             _ => Ok(writer.run_transaction(|transaction| {
                 Ok(transaction.add_member(key, role, name).map(|_| true)?)
             })?),

@@ -8,7 +8,7 @@ use crate::{
 };
 
 impl SyncReport {
-    /// Adopts the relays that `repository` announces, and reports the operations that this device cannot read.
+    /// Settles concurrent access changes, adopts the relays that `repository` announces, and reports the operations that this device cannot read.
     pub fn add_notices(&mut self, repository: &Repository) {
         let has_files = || {
             repository.get_tree().is_ok_and(|tree| {
@@ -16,7 +16,17 @@ impl SyncReport {
                     .is_ok_and(|mut files| files.next().is_some())
             })
         };
+        let settlement = repository.settle_concurrent_changes().map(|descriptions| {
+            self.has_unsent_releases |= !descriptions.is_empty();
+            let warnings =
+                (descriptions.into_iter()).map(|description| SyncProblem::AccessChanged {
+                    repository: repository.get_id(),
+                    description,
+                });
+            self.warnings.extend(warnings);
+        });
         let results = [
+            settlement,
             repository.adopt_announced_relays(),
             repository.local.check_readable().map_err(Error::from),
         ];

@@ -2,13 +2,16 @@
 
 use std::collections::HashSet;
 
-use gannet_core::{Body, Coverage, DeviceKey, MembershipRecord, PeerKey};
+use gannet_core::{
+    Body, Coverage, DeviceKey, GrantRecord, MembershipRecord, PeerKey, RepositoryState,
+};
 use gannet_model::list_removal_targets;
 
 use crate::{
     Device, Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
     member::{
-        find_active_grant, has_key_prefix, list_linked_keys, prefer_removable, select_members,
+        find_active_grant, has_key_prefix, iter_grants, list_linked_keys, list_redemptions,
+        list_revocations, prefer_removable, select_members,
     },
     organization::EndedInvitations,
 };
@@ -88,33 +91,53 @@ impl Repository {
                 keys.extend(select_members(&members, selector, &request.options)?);
             }
         }
-        self.remove_keys(members, keys, request)
+        let used_invitations = list_used_invitations(&*self.get_state()?, &keys);
+        self.remove_keys(members, keys, &used_invitations, request)
     }
 
+    /// Removes `keys`, and ends those of `used_invitations` that are still open here.
     fn remove_keys(
         &self,
         members: Vec<Member>,
         mut keys: Vec<DeviceKey>,
+        used_invitations: &[DeviceKey],
         request: &RemovalRequest,
     ) -> Result<Removal> {
         let state = self.get_state()?;
-        if request.includes_linked
-            && let Some(revoker) =
-                find_active_grant(&state, &self.local.get_signer()?.get_peer_key())
-        {
+        if request.options.widen {
+            let revoked =
+                iter_grants(&state).filter(|grant| !list_revocations(&state, &grant.id).is_empty());
+            let revoked_keys =
+                HashSet::<PeerKey>::from_iter(revoked.map(|grant| grant.key.signing));
+            match keys.first().map(|key| key.signing) {
+                Some(key) if keys.iter().all(|key| !revoked_keys.contains(&key.signing)) => {
+                    return Err(ModelError::NotRemoved { key }.into());
+                }
+                _ => keys.retain(|key| revoked_keys.contains(&key.signing)),
+            }
+        }
+        let mut invitations = Vec::new();
+        if let Some(revoker) = find_active_grant(&state, &self.local.get_signer()?.get_peer_key()) {
             let check_key = |key: &DeviceKey| {
                 list_removal_targets(&state, revoker, key.signing, &request.options)
             };
-            let mut linked = list_linked_keys(&state, &keys);
-            linked.retain(|key| check_key(key).is_ok());
-            // An earlier removal may have left the linked devices.
+            let mut linked = Vec::new();
+            if request.includes_linked {
+                linked = self.list_removable_links(&state, &keys)?;
+                linked.retain(|key| check_key(key).is_ok());
+            }
+            invitations.extend(used_invitations.iter().filter(|key| {
+                !request.options.widen && state.get_membership().is_invitation(&key.signing)
+            }));
+            // An earlier removal may have left the linked devices or the invitations.
             keys.retain(|key| {
-                linked.is_empty()
+                (linked.is_empty() && invitations.is_empty())
                     || !matches!(check_key(key), Err(ModelError::AlreadyRemoved { .. }))
             });
             keys.extend(linked);
         }
-        let plan = self.revoke_keys(&keys, &request.options, request.is_dry_run)?;
+        let targets = [&keys[..], &invitations].concat();
+        let plan = self.revoke_keys(&targets, &request.options, request.is_dry_run)?;
         let (removed, mut remaining): (Vec<_>, Vec<_>) = (members.into_iter())
             .partition(|member| keys.iter().any(|key| key.signing == member.key.signing));
         // The wider cutoff of an invitation admits the device that used it.
@@ -135,6 +158,20 @@ impl Repository {
         })
     }
 
+    /// Returns the devices that `keys` linked, without this device and those that it linked.
+    fn list_removable_links(
+        &self,
+        state: &RepositoryState,
+        keys: &[DeviceKey],
+    ) -> Result<Vec<DeviceKey>> {
+        let (mut linked, own_key) = (list_linked_keys(state, keys), self.get_device().get_key()?);
+        if linked.iter().any(|key| key.signing == own_key.signing) {
+            let own_links = list_linked_keys(state, &[own_key]);
+            linked.retain(|key| key.signing != own_key.signing && !own_links.contains(key));
+        }
+        Ok(linked)
+    }
+
     pub(crate) fn revoke_keys(
         &self,
         keys: &[DeviceKey],
@@ -149,6 +186,39 @@ impl Repository {
                 false => Ok(transaction.remove_members(keys, options)?),
             })
     }
+}
+
+/// Returns the invitations that `keys` used in `state`.
+fn list_used_invitations(state: &RepositoryState, keys: &[DeviceKey]) -> Vec<DeviceKey> {
+    let is_selected =
+        |grant: &&GrantRecord| keys.iter().any(|key| key.signing == grant.key.signing);
+    let invitations = list_redemptions(state).into_iter();
+    invitations
+        .filter(|(_, redemptions)| redemptions.iter().any(is_selected))
+        .map(|(invitation, _)| invitation.key)
+        .collect()
+}
+
+/// Returns the devices that `keys` linked in some of `repositories`, and that have written an operation there.
+/// Any member can link any key, so only that shows that the device accepted the link.
+fn list_confirmed_links(repositories: &[Repository], keys: &[DeviceKey]) -> Result<Vec<DeviceKey>> {
+    let (mut all_keys, mut known_count) = (keys.to_vec(), 0);
+    while known_count < all_keys.len() {
+        known_count = all_keys.len();
+        // A repository that cannot be read has its own error.
+        for (repository, state) in (repositories.iter())
+            .filter_map(|repository| Some((repository, repository.get_state().ok()?)))
+        {
+            for key in repository.list_removable_links(&state, &all_keys)? {
+                let mut authors =
+                    (state.iter_branches()).map(|(index, _)| state.get_branch_author(index));
+                if authors.any(|author| author == Some(key.signing)) {
+                    all_keys.push(key);
+                }
+            }
+        }
+    }
+    Ok(all_keys.split_off(keys.len()))
 }
 
 pub(super) fn is_record_held(record: &MembershipRecord, held: &Coverage) -> bool {
@@ -172,6 +242,12 @@ impl Device {
         for selector in &request.selectors {
             keys.extend(select_members(&all_members, selector, &request.options)?);
         }
+        if request.includes_linked {
+            keys.extend(list_confirmed_links(&repositories, &keys)?);
+        }
+        let states = repositories.iter().flat_map(Repository::get_state);
+        let used_invitations =
+            Vec::from_iter(states.flat_map(|state| list_used_invitations(&state, &keys)));
         if !request.is_dry_run && !request.options.widen {
             self.block_keys(&keys)?;
         }
@@ -183,12 +259,18 @@ impl Device {
                     members.iter().filter(is_selected).collect(),
                     &request.options,
                 );
-                (!present.is_empty())
-                    .then(|| repository.remove_keys(members, present, request))
+                let state = repository.get_state()?;
+                let has_invitation = !request.options.widen
+                    && (used_invitations.iter())
+                        .any(|key| state.get_membership().is_invitation(&key.signing));
+                (!present.is_empty() || has_invitation)
+                    .then(|| repository.remove_keys(members, present, &used_invitations, request))
                     .transpose()
             });
             match result {
-                Err(crate::Error::Model(ModelError::AlreadyRemoved { .. })) => None,
+                Err(crate::Error::Model(
+                    ModelError::AlreadyRemoved { .. } | ModelError::NotRemoved { .. },
+                )) => None,
                 result => Some((repository, result.transpose()?)),
             }
         };

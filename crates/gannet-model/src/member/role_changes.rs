@@ -1,0 +1,119 @@
+//! Tells the grants that change a member's role from those that add a member.
+
+use std::collections::HashMap;
+
+use gannet_core::{Body, GrantId, GrantRecord, MembershipRecord, PeerKey, RepositoryState};
+
+use super::{find_sponsor, is_grant_issued, iter_grants};
+use crate::kinds::ROLE_CHANGE;
+
+/// The role changes of one state.
+pub struct RoleChanges<'a> {
+    state: &'a RepositoryState,
+    /// By the index of a revocation that lowers a role, the grant with the lower role.
+    replacements: HashMap<usize, &'a GrantRecord>,
+    /// By the grant that changes a linked device's role, the grant that linked the device.
+    links: HashMap<GrantId, &'a GrantRecord>,
+}
+
+impl<'a> RoleChanges<'a> {
+    /// Finds the role changes in the membership operations of `state`, effective or not.
+    pub fn new(state: &'a RepositoryState) -> Self {
+        let records = state.get_membership_records();
+        let mut changes = Self {
+            state,
+            replacements: HashMap::new(),
+            links: HashMap::new(),
+        };
+        // By log and key, the latest grant that the log has not revoked.
+        let mut latest_grants = HashMap::<(_, PeerKey), &GrantRecord>::new();
+        let mut predecessors = HashMap::<GrantId, Vec<&GrantRecord>>::new();
+        for (index, record) in records.iter().enumerate() {
+            let log = record.locator.log;
+            match &record.body {
+                Body::Grant(body) if body.invitation.is_none() => latest_grants.extend(
+                    (state.get_grant(&GrantId(record.locator.id.0)))
+                        .map(|grant| ((log, grant.key.signing), grant)),
+                ),
+                Body::Revoke(revoke) => {
+                    let Some(target) = state.get_grant(&revoke.grant) else {
+                        continue;
+                    };
+                    match latest_grants.get(&(log, target.key.signing)) {
+                        Some(grant) if grant.id == target.id => {
+                            latest_grants.remove(&(log, target.key.signing));
+                        }
+                        Some(&grant) if grant.role < target.role && grant.depth > target.depth => {
+                            changes.replacements.insert(index, grant);
+                            predecessors.entry(grant.id).or_default().push(target);
+                        }
+                        _ => {}
+                    }
+                }
+                _ => {
+                    if let Some([grant, predecessor]) = parse_role_change(state, record) {
+                        predecessors.entry(grant.id).or_default().push(predecessor);
+                    }
+                }
+            }
+        }
+        let mut grants = Vec::from_iter(predecessors.keys().filter_map(|id| state.get_grant(id)));
+        grants.sort_by_key(|grant| grant.depth);
+        for grant in grants {
+            // Any member can link any key, so a single predecessor without a link decides.
+            let links = (predecessors[&grant.id].iter()).map(|other| changes.find_link(other));
+            let link = Option::<Vec<_>>::from_iter(links).and_then(|links| {
+                (links.into_iter()).min_by_key(|link| (!is_grant_issued(state, &link.id), link.id))
+            });
+            changes.links.extend(link.map(|link| (grant.id, link)));
+        }
+        changes
+    }
+
+    /// Returns the grant with the lower role, if the revocation at `record_index` lowers a role and is no removal.
+    pub fn find_replacement(&self, record_index: usize) -> Option<&'a GrantRecord> {
+        self.replacements.get(&record_index).copied()
+    }
+
+    /// Returns the grant that linked the device of `grant`: `grant` itself, or the one whose role it changes.
+    pub fn find_link(&self, grant: &'a GrantRecord) -> Option<&'a GrantRecord> {
+        let issuer = self.state.get_grant(&grant.issuer?)?;
+        let is_link = (issuer.invitation)
+            .map_or(issuer.role != gannet_core::Role::Admin, |terms| {
+                terms.is_link
+            });
+        (self.links.get(&grant.id).copied()).or(is_link.then_some(grant))
+    }
+
+    /// Returns the grant of the device that linked that of `grant`. Both belong to one person.
+    pub fn find_linker(&self, grant: &'a GrantRecord) -> Option<&'a GrantRecord> {
+        find_sponsor(self.state, self.find_link(grant)?)
+    }
+
+    /// Returns all grants, each after that of its linker.
+    pub(super) fn list_grants_by_depth(&self) -> Vec<&'a GrantRecord> {
+        let mut grants = Vec::from_iter(iter_grants(self.state));
+        grants.sort_by_key(|grant| grant.depth);
+        grants
+    }
+}
+
+/// Returns the two grants that `record` names, if it is a valid [`ROLE_CHANGE`] by the issuer of the first.
+fn parse_role_change<'a>(
+    state: &'a RepositoryState,
+    record: &MembershipRecord,
+) -> Option<[&'a GrantRecord; 2]> {
+    let Body::Extension(body) = &record.body else {
+        return None;
+    };
+    let (&[grant, predecessor], []) = body.data.as_chunks() else {
+        return None;
+    };
+    let grant = state.get_grant(&GrantId(grant))?;
+    let predecessor = state.get_grant(&GrantId(predecessor))?;
+    (body.kind == ROLE_CHANGE
+        && grant.issuer == Some(record.grant)
+        && grant.key.signing == predecessor.key.signing
+        && grant.depth > predecessor.depth)
+        .then_some([grant, predecessor])
+}

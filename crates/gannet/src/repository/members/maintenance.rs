@@ -1,0 +1,145 @@
+//! Completes the access changes that were concurrent with operations which arrived later.
+
+use std::collections::HashMap;
+
+use gannet_core::{DeviceKey, GrantRecord, PeerKey, RepositoryState, Role};
+
+use crate::{
+    ModelError, RemovalOptions, Repository, Result,
+    member::{
+        decrypt_grant_name, find_active_grant, is_grant_issued, iter_grants, list_redemptions,
+        list_revocations,
+    },
+};
+
+impl Repository {
+    /// As [`Repository::settle_concurrent_changes`], and then gives members the content keys that they lack.
+    pub fn maintain_membership(&self) -> Result<Vec<String>> {
+        let descriptions = self.settle_concurrent_changes()?;
+        self.local.maintain_membership()?;
+        Ok(descriptions)
+    }
+
+    /// Revokes the grants that a concurrent removal overrides, and admits the devices that used an invitation
+    /// concurrently with its replacement. Returns a description of each change that it wrote.
+    pub fn settle_concurrent_changes(&self) -> Result<Vec<String>> {
+        let mut removed_keys = self.local.revoke_overridden_grants()?;
+        removed_keys.sort_unstable();
+        removed_keys.dedup();
+        let admitted_keys = self.admit_late_redeemers()?;
+        if removed_keys.is_empty() && admitted_keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let names = self.local.load_member_names()?;
+        let removals = removed_keys.iter().map(|key| {
+            (key, "got a grant concurrently with a removal, so this device revoked that grant; `gannet member add` grants it again")
+        });
+        let admissions = admitted_keys.iter().map(|key| {
+            (key, "used its invitation concurrently with a change of that invitation, and is a member")
+        });
+        let describe_change = |(key, text): (&PeerKey, &str)| {
+            let description = format!("{} ({key:.12}) {text}", names.get_name(key));
+            description.trim_start().to_owned()
+        };
+        Ok(removals.chain(admissions).map(describe_change).collect())
+    }
+
+    /// Returns the grant that an admin gave `key` directly in place of `invitation`. It has the invitation's name.
+    pub(crate) fn find_direct_grant<'a>(
+        &self,
+        state: &'a RepositoryState,
+        invitation: &GrantRecord,
+        key: &PeerKey,
+    ) -> Result<Option<&'a GrantRecord>> {
+        let name = self.decrypt_name(state, invitation)?;
+        for grant in iter_grants(state).filter(|grant| grant.key.signing == *key) {
+            let issuer = state.iter_issuers(grant).next();
+            if issuer
+                .is_some_and(|issuer| issuer.role == Role::Admin && issuer.invitation.is_none())
+                && grant.invitation.is_none()
+                && grant.depth > invitation.depth
+                && is_grant_issued(state, &grant.id)
+                && !name.is_empty()
+                && self.decrypt_name(state, grant)? == name
+            {
+                return Ok(Some(grant));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Handles each invitation whose only use is beyond its cutoff, although this device did not mean to end its
+    /// access: it granted the invitation again with another role, or granted that device directly.
+    fn admit_late_redeemers(&self) -> Result<Vec<PeerKey>> {
+        let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
+        if find_active_grant(&state, &own_key).is_none_or(|grant| grant.role < Role::Admin) {
+            return Ok(Vec::new());
+        }
+        let is_own = |grant: &GrantRecord| {
+            (state.iter_issuers(grant).next()).is_some_and(|issuer| issuer.key.signing == own_key)
+        };
+        let mut uses = HashMap::<PeerKey, Vec<_>>::new();
+        for (invitation, redemptions) in list_redemptions(&state) {
+            let pairs = redemptions.into_iter().map(|grant| (invitation, grant));
+            uses.entry(invitation.key.signing)
+                .or_default()
+                .extend(pairs);
+        }
+        let mut admitted_keys = Vec::new();
+        for uses in uses.into_values() {
+            let [(invitation, redemption)] = uses[..] else {
+                continue;
+            };
+            let key = redemption.key;
+            if is_grant_issued(&state, &redemption.id)
+                || !is_grant_issued(&state, &invitation.id)
+                || iter_grants(&state).any(|grant| {
+                    grant.key.signing == key.signing
+                        && !list_revocations(&state, &grant.id).is_empty()
+                })
+            {
+                continue;
+            }
+            let replacement = find_active_grant(&state, &invitation.key.signing)
+                .filter(|grant| grant.invitation.is_some() && is_own(grant));
+            let direct_grant = self.find_direct_grant(&state, invitation, &key.signing)?;
+            let Some(successor) = replacement.or(direct_grant.filter(|grant| is_own(grant))) else {
+                continue;
+            };
+            if direct_grant.is_none() {
+                let name = self.decrypt_name(&state, invitation)?;
+                self.lock()?.run_transaction(|transaction| {
+                    Ok(transaction.add_member(&key, successor.role, &name)?)
+                })?;
+            }
+            // A lower role keeps the cutoff, as in any role change.
+            let is_widened =
+                successor.role >= invitation.role && self.widen_cutoff(&invitation.key)?;
+            if replacement.is_some() {
+                self.revoke_keys(&[invitation.key], &RemovalOptions::default(), false)?;
+            }
+            admitted_keys.extend((is_widened || replacement.is_some()).then_some(key.signing));
+        }
+        Ok(admitted_keys)
+    }
+
+    /// Returns whether this device's rank allowed it to widen the cutoff of the invitation `key`.
+    fn widen_cutoff(&self, key: &DeviceKey) -> Result<bool> {
+        let options = RemovalOptions {
+            widen: true,
+            ..RemovalOptions::default()
+        };
+        match self.revoke_keys(&[*key], &options, false) {
+            Err(crate::Error::Model(
+                ModelError::CannotWiden { .. } | ModelError::CannotRemove { .. },
+            )) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    fn decrypt_name(&self, state: &RepositoryState, grant: &GrantRecord) -> Result<String> {
+        let history = self.get_history()?;
+        Ok((self.local)
+            .use_keyring(|keyring| Ok(decrypt_grant_name(history, state, keyring, grant)?))?)
+    }
+}

@@ -119,7 +119,10 @@ function Remedy({ repository, problem }) {
       h(ActionButton, { label: "Review the purge", task: () => runConfirmedAction("approve-purges", parameters) }),
     problem.kind === "new_member" &&
       h(ActionButton, { label: "Accept new members", task: () => runAction("acknowledge-members", parameters) }),
+    problem.kind === "excluded_revocation" &&
+      h(ActionButton, { label: "Keep these members", task: () => runAction("acknowledge-members", parameters) }),
     problem.kind === "excluded_by_removal" &&
+      repository.excluding_keys.length > 0 &&
       repository.role === "admin" &&
       h(ActionButton, {
         label: "Keep this work",

@@ -51,6 +51,7 @@ const REMEDIES = {
     canRetry: true,
   },
   contested_invitation: { advice: "Remove the device that was not invited.", link: ["members", "Review members"] },
+  excluded_revocation: { advice: "If it was intended, repeat it.", link: ["members", "Review members"] },
   new_member: { link: ["members", "Review members"] },
   lost: {
     advice: "Such files return if another device or a relay has them. Otherwise restore an earlier version.",

@@ -97,6 +97,11 @@ pub enum Error {
         "cannot remove device {key:.12}: that takes the member that added it, an admin that outranks it, or the recovery key"
     )]
     CannotRemove { key: PeerKey },
+    /// The device used the same invitation as a member, and that invitation's cutoff excludes it.
+    #[error(
+        "cannot widen the cutoff of device {key:.12}: it used the same invitation as another member, so restore its files with `restore --at`"
+    )]
+    LostContest { key: PeerKey },
     /// A higher-ranked member set the cutoff.
     #[error("cannot widen the cutoff of device {key:.12}: a higher-ranked member set it")]
     CannotWiden { key: PeerKey },

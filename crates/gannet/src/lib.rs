@@ -69,7 +69,7 @@ pub use gannet_store::{StoreError, filesystem::LockedFile, format_causes};
 pub use gannet_transport::url::RemoteUrl;
 pub use repository::{
     ACTIVITY_INTERVAL, ApplyItem, FileChange, FileSource, MemberManager, NewMember, Removal,
-    RemovalRequest, Repository, SilentDevice, TreeSubscription,
+    RemovalRequest, Repository, RoleChange, SilentDevice, TreeSubscription,
 };
 pub use status::{RemoteStatus, Status};
 pub use verify::{LostVersion, VerifyReport};

@@ -15,7 +15,10 @@ use crate::LocalError;
 
 pub use self::{
     apply::{ApplyItem, FileSource},
-    members::{ACTIVITY_INTERVAL, MemberManager, NewMember, Removal, RemovalRequest, SilentDevice},
+    members::{
+        ACTIVITY_INTERVAL, MemberManager, NewMember, Removal, RemovalRequest, RoleChange,
+        SilentDevice,
+    },
     subscription::{FileChange, TreeSubscription},
 };
 use crate::{

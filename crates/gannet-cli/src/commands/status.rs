@@ -166,7 +166,7 @@ fn format_hint(status: &Status, kind: ProblemKind) -> String {
         .iter()
         .map(|key| format!("{key:.12} "));
     match kind {
-        ProblemKind::ExcludedByRemoval => format!(
+        ProblemKind::ExcludedByRemoval if !status.excluding_keys.is_empty() => format!(
             "an admin keeps them with `gannet member remove {}--widen-cutoff`, and {}",
             String::from_iter(keys),
             get_hint(kind)
@@ -205,6 +205,9 @@ fn get_hint(kind: ProblemKind) -> &'static str {
         NeedsNewerRelease => "an upgrade applies them",
         ContestedInvitation => {
             "an admin runs `gannet member remove` on the device that was not invited"
+        }
+        ExcludedRevocation => {
+            "if it was intended, repeat it with `gannet member remove` or `gannet member role`; `gannet member list` ends this notice"
         }
         NewMember => {
             "`gannet member list` ends this notice, and `gannet member remove` the membership"

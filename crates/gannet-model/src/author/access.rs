@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gannet_core::{
     Admission, Body, DeviceKey, Extension, Grant, GrantId, History, InvitationTerms,
-    MAX_CUTOFF_COUNT, RepositoryId, Role, SegmentSink, SegmentSource, StorageError,
+    MAX_CUTOFF_COUNT, RepositoryId, Revoke, Role, SegmentSink, SegmentSource, StorageError,
     VerifiedSegment, forward_reads,
 };
 
@@ -168,6 +168,17 @@ impl Transaction<'_> {
             true => Ok((plan, self.finish()?)),
             false => self.apply_removal(plan),
         }
+    }
+
+    /// Writes `revocations`, which another member planned, starts an epoch, and completes the transaction.
+    pub fn repeat_revocations(
+        self,
+        revocations: Vec<Revoke>,
+    ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
+        self.apply_removal(RemovalPlan {
+            revocations,
+            ..RemovalPlan::default()
+        })
     }
 
     fn apply_removal(mut self, plan: RemovalPlan) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {

@@ -1,15 +1,18 @@
 //! Choosing the revocations and cutoffs that remove a device.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gannet_core::{
-    DeviceKey, GrantId, GrantRecord, History, Locator, MAX_CUTOFF_COUNT, OperationId, PeerKey,
-    Point, RepositoryState, Revoke, scan_entries,
+    Body, DeviceKey, GrantId, GrantRecord, History, Locator, MAX_CUTOFF_COUNT, OperationId,
+    PeerKey, Point, RepositoryState, Revoke, Role, scan_entries,
 };
 
 use crate::{
     Error, Result,
-    member::{OverriddenGrants, is_grant_issued, iter_grants, list_redemptions, list_revocations},
+    member::{
+        OverriddenGrants, RoleChanges, is_grant_active, is_grant_issued, iter_grants,
+        list_contest_losers, list_redemptions, list_revocations,
+    },
 };
 
 /// Which operations of a removed device stay effective.
@@ -18,7 +21,7 @@ pub enum Cutoff {
     /// All that this replica holds.
     #[default]
     Current,
-    /// Those that this replica admitted up to and including this operation, of any author.
+    /// Those that this replica admitted up to and including this operation, of any author, and that the log shows no later.
     Until(Locator),
     /// None.
     Nothing,
@@ -44,6 +47,8 @@ pub struct RemovalPlan {
     pub excluded_operation_count: u64,
     /// The devices that it granted within the cutoff, directly or through others. They stay members until they are removed too.
     pub granted_keys: Vec<DeviceKey>,
+    /// The members that the devices removed, or gave a lower role, within a wider cutoff. That now takes effect.
+    pub restored_role_changes: BTreeMap<PeerKey, Option<Role>>,
 }
 
 impl RemovalPlan {
@@ -58,24 +63,34 @@ impl RemovalPlan {
         let revoker = state
             .get_grant(&revoker)
             .expect("an active grant is admitted");
-        let limits = compute_sequence_limits(history, state, options.cutoff)?;
-        let mut plan = Self::default();
+        let mut limits = compute_sequence_limits(history, state, options.cutoff)?;
+        let mut targets = Vec::new();
         for key in BTreeSet::from_iter(keys.iter().map(|key| key.signing)) {
-            for target in list_removal_targets(state, revoker, key, options)? {
-                let replaces = match options.widen {
-                    true => list_replaceable(state, &revoker.id, target)?,
-                    false => Vec::new(),
-                };
-                let cutoff = plan.select_cutoff(history, state, &target.id, &limits)?;
-                plan.revocations.push(Revoke {
-                    grant: target.id,
-                    cutoff,
-                    replaces,
-                });
-            }
+            targets.extend(list_removal_targets(state, revoker, key, options)?);
+        }
+        exclude_contest_losers(state, revoker, &targets, &mut limits);
+        let mut plan = Self::default();
+        for target in targets {
+            let replaces = match options.widen {
+                true => list_replaceable(state, &revoker.id, target)?,
+                false => Vec::new(),
+            };
+            let cutoff = plan.select_cutoff(history, state, &target.id, &limits)?;
+            plan.revocations.push(Revoke {
+                grant: target.id,
+                cutoff,
+                replaces,
+            });
         }
         if options.widen {
-            plan.revoke_excluded_grants(history, state, &limits)?;
+            let (replacements, lowered_grants) =
+                plan.replace_excluded_revocations(history, state, revoker, &limits)?;
+            plan.revoke_excluded_grants(history, state, &limits, &lowered_grants)?;
+            plan.add_grantees(state, revoker, &limits);
+            plan.granted_keys
+                .retain(|key| !plan.restored_role_changes.contains_key(&key.signing));
+            plan.revocations.splice(..0, replacements);
+            return Ok(plan);
         }
         plan.add_grantees(state, revoker, &limits);
         Ok(plan)
@@ -110,6 +125,52 @@ impl RemovalPlan {
         Ok(plan)
     }
 
+    /// Finds the excluded revocations of current members that the wider cutoffs include. Their own cutoffs would
+    /// exclude the members' later work, so this returns their replacements, and the grants of the lower roles.
+    fn replace_excluded_revocations(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        revoker: &GrantRecord,
+        limits: &[u64],
+    ) -> Result<(Vec<Revoke>, HashSet<GrantId>)> {
+        let (membership, role_changes) = (state.get_membership(), RoleChanges::new(state));
+        let targets =
+            HashSet::<GrantId>::from_iter(self.revocations.iter().map(|revoke| revoke.grant));
+        let current_limits = compute_sequence_limits(history, state, Cutoff::Current)?;
+        let (mut replacements, mut lowered_grants) = (Vec::new(), HashSet::new());
+        for (index, record) in state.get_membership_records().iter().enumerate() {
+            if let Body::Revoke(revoke) = &record.body
+                && let Some(author) = state.get_grant(&record.grant)
+                && let Some(target) = state.get_grant(&revoke.grant)
+                && !state.is_effective(record.point)
+                && record.point.sequence < limits[record.point.branch as usize]
+                && is_restored(state, author, &targets)
+                && target.invitation.is_none()
+                && is_grant_active(state, &target.id)
+                && !targets.contains(&target.id)
+                && membership.can_revoke(state, author, target)
+                && membership.can_revoke(state, revoker, target)
+            {
+                replacements.push(Revoke {
+                    grant: target.id,
+                    cutoff: Self::default().select_cutoff(
+                        history,
+                        state,
+                        &target.id,
+                        &current_limits,
+                    )?,
+                    replaces: vec![record.locator.id],
+                });
+                let lowered = role_changes.find_replacement(index);
+                lowered_grants.extend(lowered.map(|grant| grant.id));
+                self.restored_role_changes
+                    .insert(target.key.signing, lowered.map(|grant| grant.role));
+            }
+        }
+        Ok((replacements, lowered_grants))
+    }
+
     /// Revokes the excluded grants that descend from the revoked devices, and keeps their operations below `limits`.
     /// A wider cutoff thus restores work and never access. These go first, since a relay can withhold any suffix.
     fn revoke_excluded_grants(
@@ -117,6 +178,7 @@ impl RemovalPlan {
         history: &dyn History,
         state: &RepositoryState,
         limits: &[u64],
+        lowered_grants: &HashSet<GrantId>,
     ) -> Result<()> {
         let targets = self
             .revocations
@@ -127,6 +189,7 @@ impl RemovalPlan {
         let mut revocations = Vec::new();
         for grant in iter_grants(state) {
             if grant.issuer.is_some_and(|issuer| issuers.contains(&issuer))
+                && !lowered_grants.contains(&grant.id)
                 && issuers.insert(grant.id)
                 && !is_grant_issued(state, &grant.id)
                 && list_revocations(state, &grant.id).is_empty()
@@ -228,6 +291,45 @@ impl RemovalPlan {
     }
 }
 
+/// Returns whether wider cutoffs of `targets` bring back operations under `grant`.
+fn is_restored(state: &RepositoryState, grant: &GrantRecord, targets: &HashSet<GrantId>) -> bool {
+    let mut chain = [grant].into_iter().chain(state.iter_issuers(grant));
+    (chain.find(|grant| targets.contains(&grant.id) || is_grant_issued(state, &grant.id)))
+        .is_some_and(|grant| targets.contains(&grant.id) && is_grant_issued(state, &grant.id))
+}
+
+/// Lowers `limits` so that they exclude the redemptions that have lost a contest, and all work of those `targets`
+/// that lose one now. Only the exclusion of its redemption takes a device out of a contest.
+fn exclude_contest_losers(
+    state: &RepositoryState,
+    revoker: &GrantRecord,
+    targets: &[&GrantRecord],
+    limits: &mut [u64],
+) {
+    let (membership, records) = (state.get_membership(), state.get_membership_records());
+    for loser in list_contest_losers(state) {
+        limits[records[loser.record_index].point.branch as usize] = 0;
+    }
+    let is_target = |grant: &GrantRecord| targets.iter().any(|target| target.id == grant.id);
+    for (invitation, redemptions) in list_redemptions(state) {
+        let has_winner = redemptions.iter().any(|grant| {
+            !is_target(grant)
+                && is_grant_issued(state, &grant.id)
+                && membership.is_contested(&grant.key.signing)
+        });
+        if has_winner && membership.can_revoke(state, revoker, invitation) {
+            for loser in redemptions.iter().filter(|grant| is_target(grant)) {
+                for (index, _) in state
+                    .iter_branches()
+                    .filter(|(_, branch)| branch.grant == loser.id)
+                {
+                    limits[index as usize] = 0;
+                }
+            }
+        }
+    }
+}
+
 /// Returns the grants of `key` that its removal by `revoker` revokes.
 pub fn list_removal_targets<'a>(
     state: &'a RepositoryState,
@@ -244,6 +346,8 @@ pub fn list_removal_targets<'a>(
         _ if current.is_empty() && revoked.is_empty() => return Err(Error::UnknownMember { key }),
         // A device that was added again stays a member.
         (true, _) if !revoked.is_empty() => revoked,
+        // An earlier release could leave a removed device in its contest.
+        (false, Cutoff::Current) if current.is_empty() && is_contender(state, key) => revoked,
         (false, Cutoff::Current) if current.is_empty() => {
             return Err(Error::AlreadyRemoved { key });
         }
@@ -257,6 +361,12 @@ pub fn list_removal_targets<'a>(
         true => Ok(targets),
         false => Err(Error::CannotRemove { key }),
     }
+}
+
+/// Returns whether a revoked redemption of `key` still keeps another device contested.
+fn is_contender(state: &RepositoryState, key: PeerKey) -> bool {
+    (list_contest_losers(state).iter())
+        .any(|grant| grant.key.signing == key && is_grant_issued(state, &grant.id))
 }
 
 /// Returns the revocations in force on `target`, unless one of them outranks `revoker`.
@@ -291,15 +401,30 @@ fn compute_sequence_limits(
         Cutoff::Nothing => return Ok(limits),
         Cutoff::Until(locator) => locator,
     };
-    let (point, _) = (state.locate(history, &last)?).ok_or_else(|| Error::UnknownOperation {
-        operation: last.id.to_string(),
-    })?;
+    let (point, depth) =
+        (state.locate(history, &last)?).ok_or_else(|| Error::UnknownOperation {
+            operation: last.id.to_string(),
+        })?;
     for entry in scan_entries(history, state.get_repository(), 0, state.get_position()) {
         let entry = entry?;
         if entry.branch == point.branch && entry.last_sequence >= point.sequence {
             break;
         }
-        limits[entry.branch as usize] = entry.last_sequence + 1;
+        // The log's order is by depth, and then by id.
+        let mut limit = entry.first_sequence
+            + depth
+                .saturating_sub(entry.first_depth)
+                .min(entry.get_operation_count());
+        if limit <= entry.last_sequence && entry.first_depth <= depth {
+            let next = Point {
+                branch: entry.branch,
+                sequence: limit,
+            };
+            limit += u64::from(state.read_operation(history, next)?.0 < last.id);
+        }
+        if limit > entry.first_sequence {
+            limits[entry.branch as usize] = limit;
+        }
     }
     limits[point.branch as usize] = point.sequence + 1;
     Ok(limits)

@@ -167,6 +167,29 @@ pub fn list_redemptions(state: &RepositoryState) -> Vec<(&GrantRecord, Vec<&Gran
     invitations
 }
 
+/// Returns the revoked redemptions of the invitations that a current member has also used.
+pub fn list_contest_losers(state: &RepositoryState) -> Vec<&GrantRecord> {
+    let mut losers = Vec::new();
+    for (_, redemptions) in list_redemptions(state) {
+        let is_current = |key: &PeerKey| {
+            state.get_membership().is_member(key) || state.get_membership().is_contested(key)
+        };
+        let has_winner = |loser: &GrantRecord| {
+            redemptions.iter().any(|grant| {
+                grant.key.signing != loser.key.signing
+                    && is_grant_issued(state, &grant.id)
+                    && is_current(&grant.key.signing)
+            })
+        };
+        losers.extend(
+            redemptions.iter().filter(|grant| {
+                !list_revocations(state, &grant.id).is_empty() && has_winner(grant)
+            }),
+        );
+    }
+    losers
+}
+
 /// Returns the current members that `keys` linked, directly or through other linked devices.
 ///
 /// A device that is also a member in its own right is left out, since any member can link any key.

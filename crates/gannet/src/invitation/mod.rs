@@ -8,7 +8,10 @@ pub(crate) mod link;
 mod own_devices;
 mod recovery;
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    time::Duration,
+};
 
 use gannet_core::{DeviceKey, GrantRecord, InvitationTerms, PeerKey, RepositoryState, Role};
 
@@ -35,6 +38,9 @@ pub const DEFAULT_LIFETIME: Duration = Duration::from_hours(30 * 24);
 pub const MAX_LIFETIME: Duration = Duration::from_hours(10 * 366 * 24);
 /// An expired invitation is revoked this much later, when every relay's clock has passed its expiry.
 const REVOCATION_DELAY_S: u64 = 3600;
+
+/// The file with the invitations that were unused here when a relay lost data, and may thus have a use that it lacks.
+const UNCERTAIN_EXTENSION: &str = "uncertain-invitations";
 
 /// What an invitation offers.
 #[derive(Clone, Debug)]
@@ -246,14 +252,39 @@ impl Repository {
     }
 
     /// Revokes the expired invitations that this device may, so that not even a dishonest relay can admit a
-    /// late use. It must follow a complete sync with `remote`, which has brought every timely use if that is a relay.
-    pub(crate) fn revoke_expired_invitations(&self, remote: &PeerKey) -> Result<()> {
+    /// late use. It must follow a complete sync with `remote`, which has brought every timely use if that is a relay,
+    /// unless the relay `was_reset` or the use is on another relay.
+    pub(crate) fn revoke_expired_invitations(
+        &self,
+        remote: &PeerKey,
+        was_reset: bool,
+    ) -> Result<()> {
         let state = self.get_state()?;
-        let keys = list_expired_keys(
-            &state,
-            self.local.get_signer()?,
-            get_unix_time_s().max(0) as u64,
-        );
+        if was_reset {
+            let keys = iter_grants(&state).map(|grant| grant.key.signing);
+            let keys = Vec::from_iter(keys.filter(|key| state.get_membership().is_invitation(key)));
+            if !keys.is_empty() {
+                self.local.update_json(
+                    UNCERTAIN_EXTENSION,
+                    |uncertain: &mut BTreeSet<String>| {
+                        uncertain.extend(keys.iter().map(PeerKey::to_string));
+                        Ok(())
+                    },
+                )?;
+            }
+        }
+        let (signer, mut time_s) = (self.local.get_signer()?, get_unix_time_s());
+        if list_expired_keys(&state, signer, time_s.max(0) as u64).is_empty() {
+            return Ok(());
+        }
+        for other in self.local.list_known_remotes(&state)? {
+            if other.is_relay && other.config.is_some() && other.key != *remote {
+                time_s = time_s.min(self.get_sync_time(&other.key).unwrap_or(0));
+            }
+        }
+        let uncertain: BTreeSet<String> = self.local.read_json(UNCERTAIN_EXTENSION)?;
+        let mut keys = list_expired_keys(&state, signer, time_s.max(0) as u64);
+        keys.retain(|key| !uncertain.contains(&key.signing.to_string()));
         // Only a relay issues tickets.
         if !keys.is_empty()
             && self

@@ -18,6 +18,8 @@ pub(crate) enum ContactResult {
     Unreachable,
     Synced {
         has_content: bool,
+        /// Whether the remote had lost operations since the previous sync.
+        was_reset: bool,
     },
     /// The remote reports that this device was removed.
     Removed,
@@ -60,6 +62,7 @@ pub(super) fn list_contact_results(
             (None, _) | (_, Some(ContactResult::Failed(_))) => connection_result.clone()?,
             (Some(Ok(())), _) => ContactResult::Synced {
                 has_content: !plan.operations_only.contains(id),
+                was_reset: status.reset.contains(id),
             },
             (Some(Err(error)), _) => classify_repository_error(error, status.kind)?,
         };
@@ -137,7 +140,10 @@ pub(super) fn record_contact_results(device: &Device, results: ContactResults) {
 
 fn apply_result(repository: &Repository, remote: &PeerKey, result: &ContactResult) -> Result<()> {
     match result {
-        ContactResult::Synced { .. } => repository.revoke_expired_invitations(remote),
+        ContactResult::Synced { was_reset, .. } => {
+            repository.record_shared_role_changes(false)?;
+            repository.revoke_expired_invitations(remote, *was_reset)
+        }
         // A remote that lacks the repository or this device's grant has lost what it acknowledged.
         ContactResult::Failed(ContactFailure {
             kind: FailureKind::Absent | FailureKind::NotMember,

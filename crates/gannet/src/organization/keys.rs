@@ -4,11 +4,12 @@ use std::path::Path;
 
 use gannet_content::get_thread_pool;
 use gannet_core::{
-    ADOPTION, Body, Extension, GrantId, OrganizationKey, RepositoryState, commit_to_successor,
+    ADOPTION, Body, Extension, GrantId, OrganizationKey, RepositoryId, RepositoryState, SUCCESSION,
+    commit_to_successor,
 };
 use rayon::prelude::*;
 
-use super::{Organization, OrganizationError, directory::Entry};
+use super::{NAME_PREFIX, Organization, OrganizationError, directory::Entry};
 use crate::{
     Device, DeviceSecret, Error, KEY_FILE_NAME, RemovalOptions, Repository, Result,
     member::{is_grant_active, iter_grants},
@@ -152,6 +153,29 @@ impl Organization {
             id,
             name: repository.get_config()?.name,
         }])
+    }
+}
+
+impl Repository {
+    /// Returns the organization's repositories that a rotation has missed, if this repository is its directory.
+    pub(crate) fn list_unrotated_repositories(&self) -> Result<Vec<RepositoryId>> {
+        let is_rotated = |state: &RepositoryState| {
+            (state.get_membership_records().iter()).any(
+                |record| matches!(&record.body, Body::Extension(body) if body.kind == SUCCESSION),
+            )
+        };
+        if !is_rotated(&*self.get_state()?) || !self.get_config()?.name.starts_with(NAME_PREFIX) {
+            return Ok(Vec::new());
+        }
+        let (directory, mut ids) = (Organization(self.clone()).read_directory()?, Vec::new());
+        let Ok(key) = directory.get_key() else {
+            return Ok(ids);
+        };
+        for id in directory.repositories.into_keys() {
+            let state = Repository::new(self.get_device().clone(), id).get_state()?;
+            ids.extend((state.get_position() > 0 && !is_governed(&state, &key)).then_some(id));
+        }
+        Ok(ids)
     }
 }
 

@@ -84,6 +84,11 @@ pub enum OrganizationError {
     /// A key belongs to another organization.
     #[error("the key is not one of this organization")]
     ForeignKey,
+    /// A repository was created or adopted concurrently with a rotation.
+    #[error(
+        "it does not have the organization's current key, so a former key may still read it; after a sync, repeat `gannet organization rotate` with the current key home"
+    )]
+    FormerKey,
     /// Every key of the chain was used.
     #[error("the organization has used all of its {key_count} keys")]
     KeysExhausted { key_count: usize },

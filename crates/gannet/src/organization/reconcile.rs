@@ -8,7 +8,7 @@ use gannet_model::list_removal_targets;
 use rayon::prelude::*;
 
 use super::{
-    Directory, EndedInvitations, Organization,
+    Directory, EndedInvitations, Organization, OrganizationError,
     admins::build_admin_list,
     directory::Entry,
     planner::{Plan, Planner, list_revocation_marks},
@@ -144,6 +144,12 @@ impl Organization {
                     .extend(members.into_iter().map(|member| (name.clone(), member))),
                 Err(error) => report.failures.push((name, error)),
             }
+        }
+        for id in self.0.list_unrotated_repositories()? {
+            let name = directory.repositories.get(&id).cloned().unwrap_or_default();
+            report
+                .failures
+                .push((name, OrganizationError::FormerKey.into()));
         }
         // Without these entries a removal is final, so an interruption grants nothing.
         if !entries.is_empty() && !leaving.contains(&own_key) {

@@ -45,7 +45,7 @@ impl Device {
             let contact = contacts.entry(repository.to_string()).or_default();
             let previous = contact.clone();
             match result {
-                ContactResult::Synced { has_content } => {
+                ContactResult::Synced { has_content, .. } => {
                     (contact.operations, contact.failure) = (now, None);
                     contact.content = now.filter(|_| *has_content).or(contact.content);
                 }
@@ -82,6 +82,11 @@ impl Device {
 }
 
 impl Repository {
+    /// Returns the Unix time of the last complete sync with `remote`.
+    pub(crate) fn get_sync_time(&self, remote: &PeerKey) -> Option<i64> {
+        self.get_contact(remote).operations
+    }
+
     pub(super) fn get_contact(&self, remote: &PeerKey) -> Contact {
         self.get_device()
             .load_contacts(remote)

@@ -3,7 +3,10 @@
 use gannet_core::PeerKey;
 
 use super::{Problem, ProblemFile, ProblemKind, Status};
-use crate::{ExcludedChange, Repository, Result, Tree, member::iter_grants};
+use crate::{
+    ExcludedChange, Repository, Result, Tree,
+    member::{iter_grants, list_contest_losers},
+};
 
 impl Repository {
     pub(super) fn examine_members(&self, tree: &Tree, status: &mut Status) -> Result<()> {
@@ -19,6 +22,11 @@ impl Repository {
         if let Some(remote) = reporter.filter(|_| status.role.is_some()) {
             excluded.extend(self.local.list_unshared_changes(&remote.key)?);
         }
+        let contest_losers = Vec::from_iter(
+            list_contest_losers(&state)
+                .iter()
+                .map(|grant| grant.key.signing),
+        );
         for ExcludedChange {
             change,
             operation,
@@ -39,7 +47,10 @@ impl Repository {
                 ProblemKind::ExcludedByRemoval,
                 [ProblemFile::new(&change.path, size).with_detail(detail)],
             );
-            if !status.excluding_keys.contains(&removed_key) {
+            // No cutoff of a device that lost a contest can keep its work, since its invitation's excludes it.
+            if !status.excluding_keys.contains(&removed_key)
+                && !contest_losers.contains(&removed_key)
+            {
                 status.excluding_keys.push(removed_key);
             }
         }
@@ -50,6 +61,10 @@ impl Repository {
         for key in contested_keys {
             let detail = format!("{} ({key:.12})", authors.get_member_name(&key)?);
             status.add_problem(Problem::new(ProblemKind::ContestedInvitation).with_detail(detail));
+        }
+
+        for detail in self.describe_excluded_revocations()? {
+            status.add_problem(Problem::new(ProblemKind::ExcludedRevocation).with_detail(detail));
         }
 
         let new_members = self.list_new_members()?;

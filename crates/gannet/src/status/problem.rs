@@ -71,6 +71,8 @@ pub enum ProblemKind {
     NeedsNewerRelease,
     /// Several devices used one invitation.
     ContestedInvitation,
+    /// A removal or a lower role has no effect, because a cutoff of its author excludes it.
+    ExcludedRevocation,
     /// A member that is no admin added a device.
     NewMember,
     /// An admin has purged content that this device keeps until the purge is approved.
@@ -145,6 +147,9 @@ impl ProblemKind {
             Self::CannotConnect => "Cannot connect to a remote",
             Self::NeedsNewerRelease => "Pending, needs a newer Gannet",
             Self::ContestedInvitation => "Used the same invitation as another device",
+            Self::ExcludedRevocation => {
+                "A revocation has no effect, because its author lost its own role"
+            }
             Self::NewMember => "New member",
             Self::PendingPurge => "Purged by an admin, and kept here until that is approved",
             Self::IncompletePurge => {

@@ -137,8 +137,21 @@ pub fn format_device(name: &str, key: &DeviceKey) -> String {
 
 fn set_role(ui: &mut Ui, repository: &Repository, selector: &str, role: Role) -> Result<()> {
     let keys = select_members(&repository.list_members()?, selector, &Default::default())?;
-    keys.iter()
-        .try_for_each(|key| repository.set_role(key, role).map(drop))?;
+    for key in &keys {
+        let change = repository.plan_role_change(key, role)?;
+        repository.set_role(key, role)?;
+        for member in change
+            .linked_devices
+            .iter()
+            .filter(|member| !keys.contains(&member.key))
+        {
+            let device = format_device(&member.name, &member.key);
+            ui.print_note(format_args!(
+                "{device}, which it linked, also has the role {role}"
+            ));
+        }
+        removal::print_revoked_invitations(ui, &change.revoked_invitations, "");
+    }
     let json = json!({"members": build_json(&repository.list_members()?, false)});
     Ok(ui.print_result(json, |ui| {
         keys.iter()

@@ -3,7 +3,10 @@
 use std::io;
 
 use anyhow::{Result, bail};
-use gannet::{Cutoff, Member, Removal, RemovalOptions, RemovalRequest, Repository};
+use gannet::{
+    Cutoff, Member, Removal, RemovalOptions, RemovalRequest, Repository,
+    invitation::InvitationSummary,
+};
 use serde_json::{Value, json};
 
 use super::{build_json, build_member_json, format_device};
@@ -80,7 +83,10 @@ pub fn remove_from_all(
         },
     )?;
     if removals.is_empty() && skipped_json.is_empty() {
-        ui.print_note("It is already removed from every repository of this device.");
+        ui.print_note(match arguments.widen_cutoff {
+            true => "It has no cutoff in any repository of this device.",
+            false => "It is already removed from every repository of this device.",
+        });
     } else if !removals.is_empty() && !arguments.dry_run {
         ui.print_note(
             "This takes effect after `gannet sync --all`. Until then the relays and the other members still serve it.",
@@ -135,6 +141,8 @@ fn build_removal_json(removal: &Removal) -> Value {
     json!({
         "removed": Vec::from_iter(removal.removed.iter().map(build_member_json)),
         "remaining_grantees": Vec::from_iter(removal.remaining.iter().map(build_member_json)),
+        "revoked_invitations": Vec::from_iter(removal.revoked_invitations.iter().map(|invitation| invitation.key.to_string())),
+        "affected": Vec::from_iter(removal.affected.iter().map(|(member, role)| json!({"key": member.key.to_string(), "name": member.name, "new_role": role.map(|role| role.to_string())}))),
         "cutoff": list_tips(removal),
         "operations_kept": removal.plan.kept_operation_count,
         "operations_excluded": removal.plan.excluded_operation_count,
@@ -161,7 +169,24 @@ fn print_removed(
     })
 }
 
+pub fn print_revoked_invitations(ui: &mut Ui, invitations: &[InvitationSummary], suffix: &str) {
+    for invitation in invitations {
+        let name = format_device(&invitation.name, &invitation.key);
+        ui.print_note(format_args!("The open invitation {name} ends{suffix}"));
+    }
+}
+
 fn warn_of_remaining(ui: &mut Ui, removal: &Removal, suffix: &str) {
+    print_revoked_invitations(ui, &removal.revoked_invitations, suffix);
+    for (member, role) in &removal.affected {
+        let effect = role.map_or("is removed".to_owned(), |role| {
+            format!("has the role {role}")
+        });
+        ui.print_warning(format_args!(
+            "{} {effect}{suffix}, because the wider cutoff includes that change; its synced work stays",
+            format_device(&member.name, &member.key)
+        ));
+    }
     warn_of_ended_invitations(ui, &removal.ended_invitations);
     for address in &removal.announced_relays {
         ui.print_warning(format_args!(

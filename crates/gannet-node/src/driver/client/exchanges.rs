@@ -167,6 +167,7 @@ impl Client<'_> {
                     tracing::debug!(%repository, remote = %plan.url, ?reason, "exchange starts again");
                     // New work must not wait for a refill if another relay can take it.
                     if reason == RetryReason::CursorReset {
+                        (self.context).update_status(|status| _ = status.reset.insert(repository));
                         self.turns.release(&repository);
                     }
                 }

@@ -45,6 +45,8 @@ pub struct ConnectionStatus {
     pub is_over_budget: bool,
     /// The repositories whose local operations the remote has acknowledged.
     pub pushed: BTreeSet<RepositoryId>,
+    /// The repositories for which the remote has lost the cursor, because it was restored or wiped.
+    pub reset: BTreeSet<RepositoryId>,
     /// The latest result of each repository.
     pub results: BTreeMap<RepositoryId, Result<(), RepositoryError>>,
     /// The block transfers of the current or last connection.

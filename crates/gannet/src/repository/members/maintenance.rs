@@ -14,8 +14,10 @@ use crate::{
 
 impl Repository {
     /// As [`Repository::settle_concurrent_changes`], and then gives members the content keys that they lack.
+    /// It is for bundles, which no remote acknowledges.
     pub fn maintain_membership(&self) -> Result<Vec<String>> {
         let descriptions = self.settle_concurrent_changes()?;
+        self.record_shared_role_changes(true)?;
         self.local.maintain_membership()?;
         Ok(descriptions)
     }
@@ -23,11 +25,12 @@ impl Repository {
     /// Revokes the grants that a concurrent removal overrides, and admits the devices that used an invitation
     /// concurrently with its replacement. Returns a description of each change that it wrote.
     pub fn settle_concurrent_changes(&self) -> Result<Vec<String>> {
+        let repeated_keys = self.repeat_excluded_revocations()?;
         let mut removed_keys = self.local.revoke_overridden_grants()?;
         removed_keys.sort_unstable();
         removed_keys.dedup();
         let admitted_keys = self.admit_late_redeemers()?;
-        if removed_keys.is_empty() && admitted_keys.is_empty() {
+        if repeated_keys.is_empty() && removed_keys.is_empty() && admitted_keys.is_empty() {
             return Ok(Vec::new());
         }
         let names = self.local.load_member_names()?;
@@ -37,11 +40,18 @@ impl Repository {
         let admissions = admitted_keys.iter().map(|key| {
             (key, "used its invitation concurrently with a change of that invitation, and is a member")
         });
+        let repetitions = repeated_keys.iter().map(|key| {
+            (key, "was revoked by a member whose role this device lowered concurrently, so this device repeated that revocation")
+        });
         let describe_change = |(key, text): (&PeerKey, &str)| {
             let description = format!("{} ({key:.12}) {text}", names.get_name(key));
             description.trim_start().to_owned()
         };
-        Ok(removals.chain(admissions).map(describe_change).collect())
+        Ok(removals
+            .chain(admissions)
+            .chain(repetitions)
+            .map(describe_change)
+            .collect())
     }
 
     /// Returns the grant that an admin gave `key` directly in place of `invitation`. It has the invitation's name.

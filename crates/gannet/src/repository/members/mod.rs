@@ -1,6 +1,7 @@
 //! Granting and revoking access.
 
 mod activity;
+mod excluded_revocations;
 mod inquiry;
 mod maintenance;
 mod manager;
@@ -8,6 +9,7 @@ mod new_members;
 mod notices;
 mod relays;
 mod removal;
+mod roles;
 mod silence;
 
 use gannet_core::{DeviceKey, Role};
@@ -17,6 +19,7 @@ pub use self::{
     manager::MemberManager,
     new_members::NewMember,
     removal::{Removal, RemovalRequest},
+    roles::RoleChange,
     silence::SilentDevice,
 };
 use gannet_model::list_members;
@@ -24,7 +27,7 @@ use gannet_model::list_members;
 use super::Repository;
 use crate::{
     Member, ModelError, Result,
-    member::{OverriddenGrants, find_active_grant, list_linked_keys},
+    member::{OverriddenGrants, find_active_grant},
 };
 
 impl Repository {
@@ -34,33 +37,6 @@ impl Repository {
         Ok(self
             .local
             .use_keyring(|keyring| Ok(list_members(self.local.get_history()?, &state, keyring)?))?)
-    }
-
-    /// Gives the member `key` the `role`, and lowers the devices that it linked to at most that role, offline.
-    /// Returns whether anything changed. Lowering has a cutoff, as a removal does.
-    pub fn set_role(&self, key: &DeviceKey, role: Role) -> Result<bool> {
-        self.local.revoke_overridden_grants()?;
-        let mut writer = self.lock()?;
-        let state = self.get_state()?;
-        let removed_keys = OverriddenGrants::find(self.get_history()?, &state)?.keys;
-        let own = find_active_grant(&state, &key.signing)
-            .filter(|_| !removed_keys.contains(&key.signing))
-            .ok_or(ModelError::UnknownMember { key: key.signing })?;
-        let mut linked = list_linked_keys(&state, &[*key]);
-        linked.retain(|key| !removed_keys.contains(&key.signing));
-        let grants = linked
-            .iter()
-            .filter_map(|key| find_active_grant(&state, &key.signing));
-        let lowered = Vec::from_iter(grants.chain([own]).filter(|grant| grant.role > role));
-        Ok(writer.run_transaction(|transaction| {
-            if own.role < role {
-                transaction.raise_role(&own.key, role)?;
-            }
-            lowered
-                .iter()
-                .try_for_each(|grant| transaction.lower_role(&grant.key, role))?;
-            Ok(own.role < role || !lowered.is_empty())
-        })?)
     }
 
     /// Gives the device `key` the `role` and every epoch key, offline. `name` may be empty.

@@ -36,6 +36,12 @@ struct NoticeCursors {
 }
 
 impl Repository {
+    /// Returns the number of membership operations that the user has reviewed.
+    pub(super) fn get_reviewed_count(&self) -> Result<usize> {
+        let cursors: NoticeCursors = self.local.read_json(CURSORS_EXTENSION)?;
+        Ok(cursors.reviewed_count)
+    }
+
     /// Returns the members that are new to this device's user. Only an admin has any.
     pub(crate) fn list_new_members(&self) -> Result<Vec<NewMember>> {
         let (state, own_key) = (
@@ -95,6 +101,7 @@ impl super::MemberManager<'_> {
             .list_new_members()?
             .iter()
             .all(|member| member.needs_review && !is_review)
+            && (!is_review || self.repository.describe_excluded_revocations()?.is_empty())
         {
             return Ok(());
         }

@@ -5,6 +5,7 @@ use gannet_core::MemberState;
 use crate::{
     Error, ModelError, Repository,
     network::{SyncProblem, SyncReport},
+    organization::OrganizationError,
 };
 
 impl SyncReport {
@@ -25,8 +26,16 @@ impl SyncReport {
                 });
             self.warnings.extend(warnings);
         });
+        let rotation = repository.list_unrotated_repositories().map(|ids| {
+            self.warnings
+                .extend(ids.into_iter().map(|id| SyncProblem::Local {
+                    repository: id,
+                    source: OrganizationError::FormerKey.into(),
+                }))
+        });
         let results = [
             settlement,
+            rotation,
             repository.adopt_announced_relays(),
             repository.local.check_readable().map_err(Error::from),
         ];

@@ -7,7 +7,7 @@ use gannet_model::kinds::RELAY_ADDRESS;
 use gannet_transport::url::RemoteUrl;
 
 use super::removal::is_record_held;
-use crate::{Device, LocalError, RemoteConfig, Repository, Result};
+use crate::{Device, LocalError, RemoteConfig, Repository, Result, member::list_revocations};
 
 /// The file that maps each announced URL that this device has seen to whether it added a remote for it.
 const ANNOUNCED_EXTENSION: &str = "announced";
@@ -102,7 +102,17 @@ impl Repository {
         };
         let seen: BTreeMap<String, bool> = self.local.read_json(ANNOUNCED_EXTENSION)?;
         let urls = self.select_valid_urls(&announcements, &seen)?;
-        let latest = urls.iter().rev().take(MAX_ANNOUNCED_COUNT);
+        // An excluded announcement adds no remote, but one that it added ends as that of any former admin.
+        let state = self.get_state()?;
+        let is_effective = |url: &&RemoteUrl| {
+            (announcements.iter())
+                .any(|(other, record)| other == *url && state.is_effective(record.point))
+        };
+        let latest = urls
+            .iter()
+            .rev()
+            .filter(is_effective)
+            .take(MAX_ANNOUNCED_COUNT);
         let new_urls = Vec::from_iter(latest.filter(|url| !seen.contains_key(&url.to_string())));
         let (mut kept, excluded): (BTreeMap<_, _>, _) = seen
             .into_iter()
@@ -128,10 +138,11 @@ impl Repository {
 
     /// Returns the addresses of the relays that `keys` announced, and no other admin.
     pub(super) fn list_relays_announced_by(&self, keys: &[DeviceKey]) -> Result<Vec<String>> {
-        let (state, announcements) = (
+        let (state, mut announcements) = (
             self.get_state()?,
             self.list_announcements()?.unwrap_or_default(),
         );
+        announcements.retain(|(_, record)| state.is_effective(record.point));
         let is_selected = |record: &MembershipRecord| {
             (state.get_grant(&record.grant))
                 .is_some_and(|grant| keys.iter().any(|key| key.signing == grant.key.signing))
@@ -163,11 +174,13 @@ impl Repository {
                     ..
                 }
             );
-            let index = membership
-                .get_status(&grant.id)?
-                .revocations
-                .first()
-                .filter(|_| !is_admin)?;
+            let index = match state.is_effective(record.point) {
+                true => list_revocations(&state, &grant.id)
+                    .first()
+                    .filter(|_| !is_admin)?,
+                false => ([grant].into_iter().chain(state.iter_issuers(grant)))
+                    .find_map(|grant| list_revocations(&state, &grant.id).first())?,
+            };
             Some(&state.get_membership_records()[*index])
         };
         let mut witnesses = Vec::new();
@@ -198,7 +211,7 @@ impl Repository {
         Ok(valid.map(|(url, _)| url.clone()).collect())
     }
 
-    /// Returns the effective announcements, oldest first, or `None` if there never was one.
+    /// Returns all announcements, oldest first, or `None` if there never was one.
     fn list_announcements(&self) -> Result<Option<Vec<(RemoteUrl, MembershipRecord)>>> {
         let (history, state, mut announcements) =
             (self.get_history()?, self.get_state()?, None::<Vec<_>>);
@@ -209,8 +222,8 @@ impl Repository {
                 let text = self.local.use_keyring(|keyring| {
                     Ok(keyring.decrypt_field(history, &state, &body.data)?)
                 })?;
-                let url = (text.filter(|_| state.is_effective(record.point)))
-                    .and_then(|text| String::from_utf8_lossy(&text).parse::<RemoteUrl>().ok());
+                let url =
+                    text.and_then(|text| String::from_utf8_lossy(&text).parse::<RemoteUrl>().ok());
                 announcements
                     .get_or_insert_default()
                     .extend(url.map(|url| (url, record.clone())));

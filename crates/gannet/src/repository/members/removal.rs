@@ -3,15 +3,16 @@
 use std::collections::HashSet;
 
 use gannet_core::{
-    Body, Coverage, DeviceKey, GrantRecord, MembershipRecord, PeerKey, RepositoryState,
+    Body, Coverage, DeviceKey, GrantRecord, MembershipRecord, PeerKey, RepositoryState, Role,
 };
 use gannet_model::list_removal_targets;
 
 use crate::{
     Device, Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
+    invitation::{InvitationState, InvitationSummary},
     member::{
-        find_active_grant, has_key_prefix, iter_grants, list_linked_keys, list_redemptions,
-        list_revocations, prefer_removable, select_members,
+        find_active_grant, has_key_prefix, is_grant_issued, iter_grants, list_contest_losers,
+        list_linked_keys, list_redemptions, list_revocations, prefer_removable, select_members,
     },
     organization::EndedInvitations,
 };
@@ -38,6 +39,10 @@ pub struct Removal {
     pub remaining: Vec<Member>,
     /// The addresses of the relays that they announced, which members stop using unless an admin announces them again.
     pub announced_relays: Vec<String>,
+    /// The open invitations of this repository that end.
+    pub revoked_invitations: Vec<InvitationSummary>,
+    /// The other members whose removal or lower role a wider cutoff puts into effect, each with its new role.
+    pub affected: Vec<(Member, Option<Role>)>,
     /// The revocations and their counts.
     pub plan: RemovalPlan,
     /// In an organization's directory, the invitations that ended because the removed devices knew their secrets.
@@ -105,6 +110,18 @@ impl Repository {
     ) -> Result<Removal> {
         let state = self.get_state()?;
         if request.options.widen {
+            if let Some(loser) = list_contest_losers(&state).into_iter().find(|loser| {
+                keys.iter().any(|key| key.signing == loser.key.signing)
+                    && iter_grants(&state).all(|grant| {
+                        grant.key.signing != loser.key.signing
+                            || !is_grant_issued(&state, &grant.id)
+                    })
+            }) {
+                return Err(ModelError::LostContest {
+                    key: loser.key.signing,
+                }
+                .into());
+            }
             let revoked =
                 iter_grants(&state).filter(|grant| !list_revocations(&state, &grant.id).is_empty());
             let revoked_keys =
@@ -137,7 +154,15 @@ impl Repository {
             keys.extend(linked);
         }
         let targets = [&keys[..], &invitations].concat();
+        let open_invitations = self.list_invitations()?;
         let plan = self.revoke_keys(&targets, &request.options, request.is_dry_run)?;
+        let affected = (members.iter()).filter_map(|member| {
+            Some((
+                member.clone(),
+                *plan.restored_role_changes.get(&member.key.signing)?,
+            ))
+        });
+        let affected = Vec::from_iter(affected);
         let (removed, mut remaining): (Vec<_>, Vec<_>) = (members.into_iter())
             .partition(|member| keys.iter().any(|key| key.signing == member.key.signing));
         // The wider cutoff of an invitation admits the device that used it.
@@ -148,6 +173,8 @@ impl Repository {
         });
         Ok(Removal {
             announced_relays: self.list_relays_announced_by(&keys)?,
+            revoked_invitations: select_ending_invitations(&state, open_invitations, &plan),
+            affected,
             removed,
             remaining,
             plan,
@@ -156,6 +183,18 @@ impl Repository {
                 false => self.end_directory_invitations(request.is_dry_run)?,
             },
         })
+    }
+
+    /// Returns the open invitations that `plan`, which is not applied yet, ends.
+    pub(super) fn list_ending_invitations(
+        &self,
+        plan: &RemovalPlan,
+    ) -> Result<Vec<InvitationSummary>> {
+        Ok(select_ending_invitations(
+            &*self.get_state()?,
+            self.list_invitations()?,
+            plan,
+        ))
     }
 
     /// Returns the devices that `keys` linked, without this device and those that it linked.
@@ -186,6 +225,20 @@ impl Repository {
                 false => Ok(transaction.remove_members(keys, options)?),
             })
     }
+}
+
+/// Returns the open ones of `invitations` that `plan` revokes.
+fn select_ending_invitations(
+    state: &RepositoryState,
+    mut invitations: Vec<InvitationSummary>,
+    plan: &RemovalPlan,
+) -> Vec<InvitationSummary> {
+    let grants = (plan.revocations.iter()).filter_map(|revoke| state.get_grant(&revoke.grant));
+    let keys = HashSet::<PeerKey>::from_iter(grants.map(|grant| grant.key.signing));
+    invitations.retain(|invitation| {
+        invitation.state == InvitationState::Open && keys.contains(&invitation.key.signing)
+    });
+    invitations
 }
 
 /// Returns the invitations that `keys` used in `state`.

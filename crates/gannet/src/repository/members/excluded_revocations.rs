@@ -1,0 +1,180 @@
+//! The revocations that have no effect, because their author was concurrently removed or given a lower role.
+//!
+//! A former admin can write such revocations at any time. So they are repeated only if they arrive before the
+//! lower role has left this device, and are otherwise reported.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gannet_core::{Body, GrantId, GrantRecord, RepositoryState, Revoke, Role};
+
+use super::removal::is_record_held;
+use crate::{
+    Repository, Result,
+    member::{RoleChanges, find_active_grant, is_grant_active, list_revocations},
+};
+
+/// The file with the [`LoweredGrants`].
+const LOWERED_EXTENSION: &str = "lowered-grants";
+
+/// By grant whose role this device has lowered, its membership operation count when a relay first held that.
+type LoweredGrants = BTreeMap<String, Option<usize>>;
+
+/// A revocation beyond its author's cutoff, whose target is still active.
+struct ExcludedRevocation<'a> {
+    record_index: usize,
+    revoke: &'a Revoke,
+    author: &'a GrantRecord,
+    target: &'a GrantRecord,
+}
+
+impl Repository {
+    /// Records that this device lowers the roles of `grants`.
+    pub(super) fn record_lowered_grants(&self, grants: &[&GrantRecord]) -> Result<()> {
+        if grants.is_empty() {
+            return Ok(());
+        }
+        Ok(self
+            .local
+            .update_json(LOWERED_EXTENSION, |lowered: &mut LoweredGrants| {
+                lowered.extend(grants.iter().map(|grant| (grant.id.to_string(), None)));
+                Ok(())
+            })?)
+    }
+
+    /// Records which lower roles a relay holds, or with `is_exported`, that all have left this device.
+    pub(crate) fn record_shared_role_changes(&self, is_exported: bool) -> Result<()> {
+        let lowered: LoweredGrants = self.local.read_json(LOWERED_EXTENSION)?;
+        if lowered.values().all(Option::is_some) {
+            return Ok(());
+        }
+        let state = self.get_state()?;
+        let (records, remotes) = (
+            state.get_membership_records(),
+            self.list_known_remotes(&state)?,
+        );
+        let is_shared = |id: GrantId| {
+            list_revocations(&state, &id).iter().any(|&index| {
+                is_exported
+                    || (remotes.iter()).any(|remote| is_record_held(&records[index], &remote.held))
+            })
+        };
+        Ok(self
+            .local
+            .update_json(LOWERED_EXTENSION, |lowered: &mut LoweredGrants| {
+                for (id, record_count) in lowered {
+                    if id.parse().is_ok_and(is_shared) {
+                        record_count.get_or_insert(records.len());
+                    }
+                }
+                Ok(())
+            })?)
+    }
+
+    /// Repeats the revocations that a member wrote before it could know that this device had lowered its role.
+    /// Returns the keys of their targets.
+    pub(super) fn repeat_excluded_revocations(&self) -> Result<BTreeSet<gannet_core::PeerKey>> {
+        let lowered: LoweredGrants = self.local.read_json(LOWERED_EXTENSION)?;
+        let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
+        let Some(own_grant) = find_active_grant(&state, &own_key).filter(|_| !lowered.is_empty())
+        else {
+            return Ok(BTreeSet::new());
+        };
+        let membership = state.get_membership();
+        let mut excluded = list_excluded_revocations(&state);
+        excluded.retain(|excluded| {
+            (lowered.get(&excluded.author.id.to_string()))
+                .is_some_and(|count| count.is_none_or(|count| excluded.record_index < count))
+                && membership.is_member(&excluded.author.key.signing)
+                && membership.can_revoke(&state, own_grant, excluded.target)
+        });
+        let (role_changes, mut revocations) = (RoleChanges::new(&state), Vec::new());
+        for excluded in &excluded {
+            match role_changes.find_replacement(excluded.record_index) {
+                Some(grant) => {
+                    let state = self.get_state()?;
+                    let current = find_active_grant(&state, &grant.key.signing);
+                    if current.is_some_and(|current| current.role > grant.role) {
+                        self.set_role(&grant.key, grant.role)?;
+                    }
+                }
+                None => revocations.push(excluded.revoke.clone()),
+            }
+        }
+        if !revocations.is_empty() {
+            self.lock()?.append_transaction(|transaction| {
+                Ok::<_, crate::Error>(transaction.repeat_revocations(revocations)?)
+            })?;
+        }
+        Ok(excluded
+            .iter()
+            .map(|excluded| excluded.target.key.signing)
+            .collect())
+    }
+
+    /// Describes each excluded revocation that this device's user has not reviewed. Only an admin has any.
+    pub(crate) fn describe_excluded_revocations(&self) -> Result<BTreeSet<String>> {
+        let (state, own_key) = (
+            self.get_state()?,
+            self.get_device().get_secret()?.get_peer_key(),
+        );
+        let Some(own_grant) =
+            find_active_grant(&state, &own_key).filter(|grant| grant.role == Role::Admin)
+        else {
+            return Ok(BTreeSet::new());
+        };
+        let mut excluded = list_excluded_revocations(&state);
+        if excluded.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let seen_count = self.get_reviewed_count()?.max(own_grant.record_index + 1);
+        excluded.retain(|excluded| {
+            let grants = [excluded.author]
+                .into_iter()
+                .chain(state.iter_issuers(excluded.author));
+            let mut indexes = grants.flat_map(|grant| list_revocations(&state, &grant.id));
+            excluded.record_index >= seen_count || indexes.any(|index| *index >= seen_count)
+        });
+        let names = self.local.load_member_names()?;
+        let descriptions = excluded.iter().map(|excluded| {
+            let [target, author] = [excluded.target, excluded.author].map(|grant| {
+                let name = match grant.invitation {
+                    Some(_) => "invitation",
+                    None => names.get_name(&grant.key.signing),
+                };
+                format!("{name} ({:.12})", grant.key)
+                    .trim_start()
+                    .to_owned()
+            });
+            format!(
+                "{target} keeps the role {}, which {author} revoked",
+                excluded.target.role
+            )
+        });
+        Ok(descriptions.collect())
+    }
+}
+
+fn list_excluded_revocations(state: &RepositoryState) -> Vec<ExcludedRevocation<'_>> {
+    let records = state.get_membership_records().iter().enumerate();
+    let revocations = records.filter_map(|(record_index, record)| {
+        let Body::Revoke(revoke) = &record.body else {
+            return None;
+        };
+        let (author, target) = (
+            state.get_grant(&record.grant)?,
+            state.get_grant(&revoke.grant)?,
+        );
+        let membership = state.get_membership();
+        (!state.is_effective(record.point)
+            && is_grant_active(state, &target.id)
+            && membership.is_member(&target.key.signing)
+            && membership.can_revoke(state, author, target))
+        .then_some(ExcludedRevocation {
+            record_index,
+            revoke,
+            author,
+            target,
+        })
+    });
+    revocations.collect()
+}

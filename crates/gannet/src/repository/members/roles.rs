@@ -1,0 +1,75 @@
+//! Changing a member's role.
+
+use gannet_core::{DeviceKey, GrantRecord, History, RepositoryState, Role};
+
+use crate::{
+    Member, ModelError, RemovalOptions, Repository, Result,
+    invitation::InvitationSummary,
+    member::{OverriddenGrants, find_active_grant, list_linked_keys},
+};
+
+/// What a role change does apart from changing the role of its member.
+#[derive(Clone, Debug, Default)]
+pub struct RoleChange {
+    /// The linked devices that it lowers too.
+    pub linked_devices: Vec<Member>,
+    /// The open invitations of the lowered devices, which end.
+    pub revoked_invitations: Vec<InvitationSummary>,
+}
+
+impl Repository {
+    /// Gives the member `key` the `role`, and lowers the devices that it linked to at most that role, offline.
+    /// Returns whether anything changed. Lowering has a cutoff, as a removal does.
+    pub fn set_role(&self, key: &DeviceKey, role: Role) -> Result<bool> {
+        self.local.revoke_overridden_grants()?;
+        let mut writer = self.lock()?;
+        let state = self.get_state()?;
+        let (own, lowered) = select_grants(self.get_history()?, &state, key, role)?;
+        let has_changed = writer.run_transaction(|transaction| {
+            if own.role < role {
+                transaction.raise_role(&own.key, role)?;
+            }
+            lowered
+                .iter()
+                .try_for_each(|grant| transaction.lower_role(&grant.key, role))?;
+            Ok(own.role < role || !lowered.is_empty())
+        })?;
+        drop(writer);
+        self.record_lowered_grants(&lowered)?;
+        Ok(has_changed)
+    }
+
+    /// Returns what [`Repository::set_role`] would also do, and writes nothing.
+    pub fn plan_role_change(&self, key: &DeviceKey, role: Role) -> Result<RoleChange> {
+        let state = self.get_state()?;
+        let (_, lowered) = select_grants(self.get_history()?, &state, key, role)?;
+        let keys = Vec::from_iter(lowered.iter().map(|grant| grant.key));
+        let plan = self.revoke_keys(&keys, &RemovalOptions::default(), true)?;
+        let mut linked_devices = self.list_members()?;
+        linked_devices.retain(|member| {
+            member.key.signing != key.signing
+                && keys.iter().any(|key| key.signing == member.key.signing)
+        });
+        Ok(RoleChange {
+            linked_devices,
+            revoked_invitations: self.list_ending_invitations(&plan)?,
+        })
+    }
+}
+
+/// Returns the grant of `key`, and those of it and of its linked devices that are above `role`.
+fn select_grants<'a>(
+    history: &dyn History,
+    state: &'a RepositoryState,
+    key: &DeviceKey,
+    role: Role,
+) -> Result<(&'a GrantRecord, Vec<&'a GrantRecord>)> {
+    let removed_keys = OverriddenGrants::find(history, state)?.keys;
+    let find_grant = |key: &DeviceKey| {
+        find_active_grant(state, &key.signing).filter(|_| !removed_keys.contains(&key.signing))
+    };
+    let own = find_grant(key).ok_or(ModelError::UnknownMember { key: key.signing })?;
+    let linked = list_linked_keys(state, &[*key]);
+    let grants = linked.iter().filter_map(find_grant).chain([own]);
+    Ok((own, grants.filter(|grant| grant.role > role).collect()))
+}

@@ -233,7 +233,7 @@ impl Transaction<'_> {
     fn share_planned_keys(&mut self) -> Result<EpochPlan> {
         let (state, now_s, keyring) = (&self.state, self.author.now_s, &mut self.author.keyring);
         let own_key = keyring.get_secret().get_public_key();
-        let plan = EpochPlan::new(self.history, state, &own_key, now_s)?;
+        let plan = EpochPlan::new(self.history, state, self.stored_position, &own_key, now_s)?;
         // The seals of a contested or removed device do not count, so it would repeat them forever.
         let bodies = match state.get_membership().is_contested(&own_key.signing)
             || plan.is_own_key_overridden

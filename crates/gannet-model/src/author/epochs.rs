@@ -72,10 +72,11 @@ impl EpochPlan {
     pub fn new(
         history: &dyn History,
         state: &RepositoryState,
+        stored_position: u64,
         own_key: &DeviceKey,
         now_s: u64,
     ) -> Result<Self> {
-        let overridden_keys = OverriddenGrants::find(history, state)?.keys;
+        let overridden_keys = OverriddenGrants::find_until(history, state, stored_position)?.keys;
         let recipients = Recipients::new(state, own_key, now_s, &overridden_keys);
         let mut facts = Vec::from_iter(collect_facts(history, state, &recipients)?);
         facts.sort_by_key(|(_, facts)| Reverse(facts.start));

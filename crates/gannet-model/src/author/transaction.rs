@@ -32,6 +32,8 @@ pub struct Transaction<'a> {
     pub(super) history: &'a dyn History,
     pub(super) rng: &'a mut dyn CryptoRng,
     pub(super) state: Arc<RepositoryState>,
+    /// The position of `state` at the start. A removal appends operations to `state` that `history` lacks.
+    pub(super) stored_position: u64,
     pub(super) grant: GrantId,
     pub(super) role: Role,
     /// Whether only revocations and keys may be written.
@@ -81,6 +83,7 @@ impl<'a> Transaction<'a> {
         let mut transaction = Self {
             builder: SegmentBuilder::new(author.repository, origin, Vec::new()),
             role: record.role,
+            stored_position: state.get_position(),
             is_suspended: check_not_suspended(&state).is_err(),
             author,
             history,

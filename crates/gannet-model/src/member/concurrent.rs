@@ -21,6 +21,16 @@ pub struct OverriddenGrants<'a> {
 impl<'a> OverriddenGrants<'a> {
     /// Finds them in `state`. It reads `history` only for a device that has both a removal and an active grant.
     pub fn find(history: &dyn History, state: &'a RepositoryState) -> Result<Self> {
+        Self::find_until(history, state, state.get_position())
+    }
+
+    /// As [`Self::find`], for a `state` whose operations above `stored_position` are not in `history` yet.
+    /// Those follow every other, so they override nothing.
+    pub(crate) fn find_until(
+        history: &dyn History,
+        state: &'a RepositoryState,
+        stored_position: u64,
+    ) -> Result<Self> {
         let (membership, records) = (state.get_membership(), state.get_membership_records());
         if !(records.iter()).any(|record| matches!(record.body, Body::Revoke(_))) {
             return Ok(Self::default());
@@ -31,6 +41,7 @@ impl<'a> OverriddenGrants<'a> {
             // A revocation that replaces another only moves a cutoff.
             if let Body::Revoke(revoke) = &record.body
                 && revoke.replaces.is_empty()
+                && record.position <= stored_position
                 && role_changes.find_replacement(index).is_none()
                 && let Some(target) = state.get_grant(&revoke.grant)
                 && let Some(revoker) = state.get_grant(&record.grant)

@@ -28,7 +28,7 @@ else:
 alice.write("later.txt", b"written after the change")
 if "--daemon" in sys.argv:
     sync_devices(alice, ann)
-    alice.start_daemon()
+    alice.spawn("--home", alice.home, "daemon", "--no-discovery")
     deadline = time.monotonic() + 60
     while ann.get_role(bob) is not None and time.monotonic() < deadline:
         time.sleep(0.2)

@@ -161,7 +161,7 @@ fn check_both_origins(original: &[u8], damaged: &[u8]) {
 }
 
 fn check_origin(versions: &Versions) {
-    let origin = find_origin(versions);
+    let origin = find_origin(versions).into_stale_save();
     if versions.0[0] == versions.0[1] {
         assert_eq!(origin, None, "an unchanged file is a stale save");
     }

@@ -80,7 +80,7 @@ fn read_sequences(
     pages: &mut Pages,
     tables: &BTreeMap<Vec<u8>, usize>,
 ) -> Option<BTreeMap<Vec<u8>, i64>> {
-    let mut sequences = BTreeMap::new();
+    let (mut sequences, decode_text) = (BTreeMap::new(), pages.create_text_decoder());
     if let Some(root) = tables.get(&b"sqlite_sequence"[..]) {
         pages.visit_tree(*root, &mut |_, payload| {
             let (table, sequence) = match Vec::from_iter(iter_cells(payload).take(2))[..] {
@@ -89,7 +89,7 @@ fn read_sequences(
                 [Some((_, table)), Some((9, _))] => (table, 1),
                 _ => return,
             };
-            sequences.insert(table.to_vec(), sequence);
+            sequences.insert(decode_text(table), sequence);
         })?;
     }
     Some(sequences)

@@ -29,6 +29,8 @@ pub(crate) struct Pages<'a> {
     taken_numbers: HashSet<usize>,
     pub page_bytes: usize,
     usable_bytes: usize,
+    /// 1 for UTF-8, 2 for UTF-16LE and 3 for UTF-16BE.
+    text_encoding: u8,
 }
 
 /// Implements [`RangeReader`] for a database in memory.
@@ -59,16 +61,33 @@ impl<'a> Pages<'a> {
             taken_numbers: HashSet::new(),
             page_bytes,
             usable_bytes,
+            text_encoding: header[59],
         })
+    }
+
+    /// Returns a function that converts a text value of this database to UTF-8.
+    pub fn create_text_decoder(&self) -> impl Fn(&[u8]) -> Vec<u8> + use<> {
+        let text_encoding = self.text_encoding;
+        move |text| {
+            let decode_unit = match text_encoding {
+                2 => u16::from_le_bytes,
+                3 => u16::from_be_bytes,
+                _ => return text.to_vec(),
+            };
+            let units = Vec::from_iter(text.as_chunks().0.iter().copied().map(decode_unit));
+            String::from_utf16_lossy(&units).into_bytes()
+        }
     }
 
     /// Returns the root page of each table, by its name.
     pub fn list_tables(&mut self) -> Option<BTreeMap<Vec<u8>, usize>> {
-        let mut tables = BTreeMap::new();
+        let (mut tables, decode_text) = (BTreeMap::new(), self.create_text_decoder());
         self.visit_tree(1, &mut |_, payload| {
             let columns = Vec::from_iter(iter_cells(payload).take(4));
-            if let [Some((_, b"table")), Some((_, name)), _, Some((1..=6, root))] = columns[..] {
-                tables.insert(name.to_vec(), parse_integer(root));
+            if let [Some((_, kind)), Some((_, name)), _, Some((1..=6, root))] = columns[..]
+                && decode_text(kind) == b"table"
+            {
+                tables.insert(decode_text(name), parse_integer(root));
             }
         })?;
         Some(tables)

@@ -460,7 +460,10 @@ impl Committer<'_> {
                     executable: file.executable,
                     stat,
                     database,
-                    earlier_bases: EarlierBases::default(),
+                    earlier_bases: (candidate.record.as_ref())
+                        .map_or_else(EarlierBases::default, |old| {
+                            old.inherit_earlier_bases(&digest)
+                        }),
                     stale_base,
                 });
                 batch.edits.push(Edit {
@@ -519,7 +522,7 @@ impl Committer<'_> {
             (self.report.skipped).extend(workdir.discard_cached_content(failures));
             reach_fault_point()?;
             self.report.operation_ids.extend(commit.operation_ids);
-            let mut bases = commit.bases;
+            let (mut bases, mut notices) = (commit.bases, Vec::new());
             for WrittenFile {
                 path,
                 content,
@@ -536,8 +539,7 @@ impl Committer<'_> {
                 if let Some(stale_base) =
                     stale_base.filter(|_| FileSet::find(&path).is_none_or(|set| set.is_main(&path)))
                 {
-                    // The versions are saved, so a notice that does not fit the disk fails nothing.
-                    let _ = workdir.add_notice(stale_base.into_notice(&path, &base.versions[0]));
+                    notices.push(stale_base.into_notice(&path, &base.versions[0]));
                 }
                 update.records.push((
                     path,
@@ -551,6 +553,8 @@ impl Committer<'_> {
                     }),
                 ));
             }
+            // The versions are saved, so a notice that does not fit the disk fails nothing.
+            let _ = workdir.add_notices(notices);
             update.variables.push((Variable::CommitJournal, None));
         }
         update.cover_records(

@@ -57,7 +57,13 @@ impl Locked<'_> {
                     }
                     match find_equal_entry(&entries, &fingerprint, true) {
                         Some(entry) if !old_base.is_some_and(|base| base.overlaps(&entry.base)) => {
-                            Some(Record::new(entry, stat))
+                            Some(Record {
+                                earlier_bases: (record.as_ref())
+                                    .map_or_else(EarlierBases::default, |old| {
+                                        old.inherit_earlier_bases(&fingerprint.digest)
+                                    }),
+                                ..Record::new(entry, stat)
+                            })
                         }
                         _ => continue,
                     }

@@ -191,25 +191,40 @@ impl Examiner<'_> {
         candidate: &Candidate,
         is_update_unread: bool,
     ) -> Result<ExaminationResult, Failure> {
-        if let ExaminationResult::Changed {
+        let ExaminationResult::Changed {
             digest,
             stat,
+            database,
             stale_base,
             ..
         } = &mut result
-            && let Some(record) = &candidate.record
-        {
+        else {
+            return Ok(result);
+        };
+        let removed_record = match candidate.record {
+            Some(_) => None,
+            None => (self.workdir.state.get_removed_record(&candidate.path))
+                .map_err(WorkdirError::from)?,
+        };
+        if let Some(record) = candidate.record.as_ref().or(removed_record.as_ref()) {
             let saved = SavedFile {
                 file,
                 size: stat.size,
                 digest,
                 record,
+                is_recreated: removed_record.is_some(),
                 is_update_unread,
                 has_missing_source: self.missing_digests.contains(digest),
             };
             *stale_base = self.workdir.find_stale_base(&saved)?.map(Box::new);
         }
-        Ok(result)
+        // A version of a half-written file would supersede the update before the save shows its base.
+        match stale_base.as_deref() {
+            Some(StaleBase::Ambiguous {
+                is_truncated: true, ..
+            }) if database.is_none() && has_writer(file) => Err(Failure::Unstable),
+            _ => Ok(result),
+        }
     }
 
     fn read_whole_file(

@@ -1,6 +1,7 @@
 //! Events that the user should learn of, also if a daemon handled them.
 
 use std::{
+    collections::HashMap,
     fmt,
     time::{Duration, SystemTime},
 };
@@ -12,7 +13,7 @@ use crate::Result;
 
 /// How long a notice is listed.
 const NOTICE_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
-/// The most notices of one kind. The oldest is dropped first.
+/// The most notices of one kind, and for those of saves, of one file. The oldest is dropped first.
 const MAX_NOTICES_PER_KIND: usize = 20;
 /// The fewest received deletions that are worth a notice.
 const MIN_REPORTED_DELETIONS: usize = 10;
@@ -43,6 +44,17 @@ pub enum Notice {
         /// The first of them.
         records: Vec<String>,
     },
+    /// A save counted as an edit of a received version and replaced it, but a stale save could give the same bytes.
+    UpdateReplaced {
+        /// The file.
+        path: String,
+        /// The id under which the history has the replaced version.
+        operation_id: String,
+        /// The number of received lines or rows that the save lacks, or 0 if they could not be compared.
+        record_count: usize,
+        /// The first of them.
+        records: Vec<String>,
+    },
     /// Tracked files that an ignore rule matches were removed here. They stay in the repository.
     IgnoredFilesKept {
         /// The number of files.
@@ -62,6 +74,25 @@ impl Notice {
                 ..
             }
         )
+    }
+
+    fn get_saved_path(&self) -> Option<&str> {
+        match self {
+            Self::StaleSave { path, .. } | Self::UpdateReplaced { path, .. } => Some(path),
+            _ => None,
+        }
+    }
+}
+
+fn write_records(
+    formatter: &mut fmt::Formatter<'_>,
+    record_count: usize,
+    records: &[String],
+) -> fmt::Result {
+    match record_count {
+        0 => Ok(()),
+        count if count == records.len() => write!(formatter, ": {records:?}"),
+        count => write!(formatter, ": {count} records, such as {records:?}"),
     }
 }
 
@@ -88,11 +119,29 @@ impl fmt::Display for Notice {
                     formatter,
                     "{path:?} was saved without a change that it had received, so that change was kept"
                 )?;
-                match *record_count {
-                    0 => Ok(()),
-                    count if count == records.len() => write!(formatter, ": {records:?}"),
-                    count => write!(formatter, ": {count} records, such as {records:?}"),
-                }
+                write_records(formatter, *record_count, records)
+            }
+            Self::UpdateReplaced {
+                path,
+                record_count: 0,
+                ..
+            } => {
+                write!(
+                    formatter,
+                    "The save of {path:?} replaced a received version, and may lack its changes"
+                )
+            }
+            Self::UpdateReplaced {
+                path,
+                record_count,
+                records,
+                ..
+            } => {
+                write!(
+                    formatter,
+                    "The save of {path:?} changed or removed records that it had just received"
+                )?;
+                write_records(formatter, *record_count, records)
             }
             Self::IgnoredFilesKept {
                 file_count: 1,
@@ -152,19 +201,31 @@ impl Workdir {
 
     /// Stores `notice`. The caller holds the lock.
     pub(super) fn add_notice(&self, notice: Notice) -> Result<()> {
-        let mut notices = self.read_notices()?;
-        let kind = std::mem::discriminant(&notice);
-        let is_same_kind = |stored: &StoredNotice| std::mem::discriminant(&stored.notice) == kind;
-        if notices.iter().filter(|stored| is_same_kind(stored)).count() >= MAX_NOTICES_PER_KIND
-            && let Some(index) = notices.iter().position(is_same_kind)
-        {
-            notices.remove(index);
+        self.add_notices(vec![notice])
+    }
+
+    /// Stores `new_notices`. The caller holds the lock.
+    pub(super) fn add_notices(&self, new_notices: Vec<Notice>) -> Result<()> {
+        if new_notices.is_empty() {
+            return Ok(());
         }
-        notices.push(StoredNotice {
+        let mut notices = self.read_notices()?;
+        notices.extend(new_notices.into_iter().map(|notice| StoredNotice {
             is_reported: !notice.is_significant(),
             notice,
             time: SystemTime::now().max(SystemTime::UNIX_EPOCH),
+        }));
+        let mut counts = HashMap::<_, usize>::new();
+        notices.reverse();
+        notices.retain(|StoredNotice { notice, .. }| {
+            let path = notice.get_saved_path().map(str::to_owned);
+            let count = counts
+                .entry((std::mem::discriminant(notice), path))
+                .or_default();
+            *count += 1;
+            *count <= MAX_NOTICES_PER_KIND
         });
+        notices.reverse();
         self.write_notices(&notices)
     }
 

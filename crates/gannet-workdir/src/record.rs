@@ -44,6 +44,15 @@ pub(super) struct Fingerprint {
 }
 
 impl Record {
+    /// Returns the earlier bases of a new version of this file with `digest`. One that changes only
+    /// metadata, or another part of its set, is no save: an editor may still have those bases.
+    pub fn inherit_earlier_bases(&self, digest: &Digest) -> EarlierBases {
+        match self.content.get_digest() == digest {
+            true => self.earlier_bases.clone(),
+            false => EarlierBases::default(),
+        }
+    }
+
     /// Returns the record of a file with metadata `stat` that has the content of `entry`.
     pub fn new(entry: &FileEntry, stat: FileStat) -> Self {
         Self {

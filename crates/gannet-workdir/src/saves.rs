@@ -6,10 +6,11 @@ use std::{
 };
 
 use gannet_content::{Digest, read_blocks};
+use gannet_core::OperationId;
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_workdir_rules::{
-    EarlierBases, MAX_COMPARED_BYTES, SaveEvidence, StaleSave, find_origin,
+    EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, find_origin,
 };
 
 use super::{
@@ -18,12 +19,21 @@ use super::{
 };
 use crate::{ManageFiles, Result};
 
-/// A save that was edited from an earlier base than its record's.
+/// A save that was, or may have been, edited from an earlier base than its record's.
 #[derive(Clone)]
-pub(super) struct StaleBase {
-    /// The versions that it supersedes.
-    pub versions: Vec<VersionRef>,
-    pub save: StaleSave,
+pub(super) enum StaleBase {
+    Earlier {
+        /// The versions that it supersedes.
+        versions: Vec<VersionRef>,
+        missing: MissingRecords,
+    },
+    /// It supersedes the record's base. See [`Origin::Ambiguous`].
+    Ambiguous {
+        /// The [`FileEntry::version`] of that base.
+        replaced_id: OperationId,
+        missing: MissingRecords,
+        is_truncated: bool,
+    },
 }
 
 /// The first `size` bytes of `file`, which are a new version of the file that has `record`.
@@ -32,6 +42,8 @@ pub(super) struct SavedFile<'a> {
     pub size: u64,
     pub digest: &'a Digest,
     pub record: &'a Record,
+    /// Whether `record` is that of a removed file, so that no version of it is left to keep.
+    pub is_recreated: bool,
     /// See [`Workdir::was_never_read`].
     pub is_update_unread: bool,
     /// Whether a tracked file with this content is missing, as after a rename.
@@ -53,7 +65,7 @@ struct BaseContent {
 }
 
 impl Workdir {
-    /// Returns the base of `saved` if it is not the record's.
+    /// Returns the base of `saved` unless it is certainly the record's.
     pub(super) fn find_stale_base(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
         let record = saved.record;
         if record.earlier_bases.is_empty() || record.content.get_digest() == saved.digest {
@@ -85,13 +97,12 @@ impl Workdir {
             earlier_bases =
                 EarlierBases::default().with_replaced(&Vec::from_iter(parents.copied()), false);
         }
+        let entry = find_entry(&record.base.versions)?;
+        let replaced_id = entry.as_ref().map(|entry| entry.version);
         let mut bases = vec![Some(BaseContent {
             content: record.content.clone(),
             size: record.stat.size,
-            entry: match record.content {
-                ContentRef::Inline { .. } => find_entry(&record.base.versions)?,
-                ContentRef::Blocks(_) => None,
-            },
+            entry,
         })];
         for versions in earlier_bases.iter() {
             bases.push(find_entry(versions)?.map(|entry| BaseContent {
@@ -102,15 +113,33 @@ impl Workdir {
         }
         drop(tree);
         let workdir = self;
-        Ok(find_origin(&Evidence {
+        let origin = find_origin(&Evidence {
             workdir,
             saved,
             bases,
+        });
+        let describe_ambiguity = |missing, is_truncated| {
+            replaced_id.map(|replaced_id| StaleBase::Ambiguous {
+                replaced_id,
+                missing,
+                is_truncated,
+            })
+        };
+        Ok(match (origin, saved.is_recreated) {
+            (Origin::Stale(save), false) => Some(StaleBase::Earlier {
+                versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
+                missing: save.missing,
+            }),
+            (Origin::Stale(save), true) => describe_ambiguity(save.missing, false),
+            (
+                Origin::Ambiguous {
+                    missing,
+                    is_truncated,
+                },
+                false,
+            ) => describe_ambiguity(missing, is_truncated),
+            _ => None,
         })
-        .map(|save| StaleBase {
-            versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
-            save,
-        }))
     }
 
     /// Returns the earlier bases of the file that `task` writes.
@@ -132,19 +161,34 @@ impl Workdir {
 impl StaleBase {
     /// Returns what the save of the file with the recorded `base` supersedes.
     pub fn to_base(&self, base: &Base) -> Base {
-        Base {
-            source_path: base.source_path.clone(),
-            versions: self.versions.clone(),
+        match self {
+            Self::Earlier { versions, .. } => Base {
+                source_path: base.source_path.clone(),
+                versions: versions.clone(),
+            },
+            Self::Ambiguous { .. } => base.clone(),
         }
     }
 
     /// Returns the notice of this save of `path`, which the operation of `version` records.
     pub fn into_notice(self, path: &TreePath, version: &VersionRef) -> Notice {
-        Notice::StaleSave {
-            path: path.to_string(),
-            operation_id: format!("{:032x}", u128::from_be_bytes(version.id_prefix)),
-            record_count: self.save.missing_count,
-            records: self.save.missing_records,
+        match self {
+            Self::Earlier { missing, .. } => Notice::StaleSave {
+                path: path.to_string(),
+                operation_id: format!("{:032x}", u128::from_be_bytes(version.id_prefix)),
+                record_count: missing.count,
+                records: missing.labels,
+            },
+            Self::Ambiguous {
+                replaced_id,
+                missing,
+                ..
+            } => Notice::UpdateReplaced {
+                path: path.to_string(),
+                operation_id: replaced_id.to_string(),
+                record_count: missing.count,
+                records: missing.labels,
+            },
         }
     }
 }

@@ -22,9 +22,29 @@ pub fn format_notice(notice: &Notice, root: &Path) -> String {
                 "{notice}; to undo it, run `gannet restore . --deleted-since {operation_id:.12}` in {root}"
             )
         }
-        Notice::StaleSave { path, .. } => {
-            format!("{notice}; to keep only the save, run `gannet resolve {path:?}` in {root}")
+        Notice::StaleSave {
+            path, operation_id, ..
+        } => {
+            let path = quote_path(path);
+            format!(
+                "{notice}; to keep only the save, run `gannet restore {path} --at {operation_id:.12}` in {root}, and if a conflict remains, run `gannet resolve {path}`"
+            )
+        }
+        Notice::UpdateReplaced {
+            path, operation_id, ..
+        } => {
+            let path = quote_path(path);
+            format!(
+                "{notice}; if that was not intended, `gannet restore {path} --at {operation_id:.12}` in {root} brings the received version back"
+            )
         }
         Notice::IgnoredFilesKept { .. } => format!("{notice}; `gannet restore PATH` undoes that"),
     }
+}
+
+/// Returns `path` as one argument of a shell command.
+fn quote_path(path: &str) -> String {
+    let prefix = if path.starts_with('-') { "./" } else { "" };
+    let path = shlex::try_quote(path).expect("a tree path has no NUL byte");
+    format!("{prefix}{path}")
 }

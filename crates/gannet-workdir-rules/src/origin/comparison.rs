@@ -6,13 +6,13 @@ use super::records::Records;
 #[derive(Debug, Default)]
 pub(super) struct Comparison {
     /// Added records that the save has, and that the older base has no equal of.
-    kept_additions: usize,
+    pub kept_additions: usize,
     /// Added records that the save lacks.
-    dropped_additions: usize,
+    pub dropped_additions: usize,
     /// Removed records that the save lacks too.
     kept_removals: usize,
     /// Removed records that the save has, and that the newer base has no equal of.
-    restored_removals: usize,
+    pub restored_removals: usize,
     /// Whether the save has at least half of the older base's records, or restores one and consists
     /// of them at least by half.
     pub resembles_older: bool,
@@ -35,12 +35,6 @@ impl Comparison {
             if newer_count < older_count {
                 comparison.kept_removals += change_count - present_count;
                 comparison.restored_removals += if newer_count == 0 { present_count } else { 0 };
-            } else if older_count == 0
-                && newer_count > saved_count
-                && saved.has_corrected_row(record)
-                && !older.has_key(record)
-            {
-                comparison.kept_additions += 1;
             } else {
                 comparison.dropped_additions += change_count - present_count;
                 comparison.kept_additions += if older_count == 0 { present_count } else { 0 };

@@ -1,13 +1,14 @@
 //! Finds the base that a save was edited from, when an editor may have loaded the file before an update.
 //!
 //! Content decides. Proof that nothing read the update also counts, but the lack of that proof never
-//! does. What remains undecidable is an ordinary edit.
+//! does. What remains undecidable is an ordinary edit, of which the user is told if it lacks received records.
 
 mod columns;
 mod comparison;
 mod image;
 mod office;
 mod records;
+mod rows;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -17,15 +18,16 @@ use flate2::bufread::{DeflateDecoder, MultiGzDecoder};
 use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive};
 
 use self::{
-    columns::compare_shared_columns,
+    columns::Tables,
     comparison::Comparison,
     image::Image,
-    records::{Format, Records},
+    records::{Format, Label, Records},
+    rows::RowComparison,
 };
 
 /// The largest content whose records are compared.
 pub const MAX_COMPARED_BYTES: u64 = 128 << 20;
-/// The most records that a [`StaleSave`] names.
+/// The most records that [`MissingRecords`] names.
 const MAX_NAMED_RECORDS: usize = 3;
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b, 8];
 
@@ -43,37 +45,84 @@ pub trait SaveEvidence {
     fn is_update_unread(&self) -> bool;
 }
 
+/// The base that a save was edited from, as far as its evidence shows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The checked-out base.
+    Current,
+    /// The checked-out base, although a save from an earlier one could give the same bytes.
+    Ambiguous {
+        /// The received records that the save lacks. There are none if the versions could not be compared by record.
+        missing: MissingRecords,
+        /// Whether the save is shorter than the checked-out base and lacks most records of the earlier
+        /// ones too, as a file does that is still being written.
+        is_truncated: bool,
+    },
+    /// An earlier base.
+    Stale(StaleSave),
+}
+
 /// A save that was edited from an earlier base than the checked-out one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StaleSave {
     /// The index of that base, which is at least 1.
     pub base_index: usize,
-    /// The number of lines or rows that the updates since then added, and that the save lacks.
-    pub missing_count: usize,
-    /// The first of them, for people.
-    pub missing_records: Vec<String>,
+    /// What the updates since then added, and the save lacks.
+    pub missing: MissingRecords,
 }
 
-/// Returns `None` if the save is an edit of the checked-out base, as far as `evidence` shows.
-pub fn find_origin(evidence: &impl SaveEvidence) -> Option<StaleSave> {
+/// Lines or rows that a save lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MissingRecords {
+    pub count: usize,
+    /// The first of them, for people.
+    pub labels: Vec<String>,
+}
+
+impl Origin {
+    /// Returns `None` if the save counts as an edit of the checked-out base.
+    pub fn into_stale_save(self) -> Option<StaleSave> {
+        match self {
+            Self::Stale(save) => Some(save),
+            _ => None,
+        }
+    }
+}
+
+impl MissingRecords {
+    fn add_record(&mut self, label: &Label) {
+        self.count += 1;
+        if self.labels.len() < MAX_NAMED_RECORDS {
+            self.labels.push(label.to_string());
+        }
+    }
+}
+
+/// Returns the base that the save in `evidence` was edited from.
+pub fn find_origin(evidence: &impl SaveEvidence) -> Origin {
     let sizes = evidence.list_base_sizes();
     let extends_base = |index: usize| sizes[index] > 0 && evidence.starts_with_base(index);
     // An update that only removed the end of a file is a prefix of a stale save too.
     if sizes.len() < 2 || sizes.iter().all(|size| *size <= sizes[0]) && extends_base(0) {
-        return None;
+        return Origin::Current;
     }
-    let mut saved_image = None;
-    let saved = evidence
-        .read_saved()
-        .map(decompress_content)
-        .and_then(|content| {
-            saved_image = Image::decode(&content);
-            let format = Format::detect(&content);
-            Some((format, Records::parse(format, &content)?))
-        });
+    let (mut saved_image, mut saved_size) = (None, u64::MAX);
+    let saved = evidence.read_saved().and_then(|content| {
+        saved_size = content.len() as u64;
+        let content = decompress_content(content);
+        saved_image = Image::decode(&content);
+        let format = Format::detect(&content);
+        Some((format, Records::parse(format, &content)?))
+    });
     let read_base = |index| evidence.read_base(index).map(decompress_content);
     let read_records = |index| Records::parse(saved.as_ref()?.0, &read_base(index)?);
+    let read_contents = |older_index, newer_index| {
+        let saved = decompress_content(evidence.read_saved()?);
+        Some([saved, read_base(older_index)?, read_base(newer_index)?])
+    };
     let (mut best_index, mut best) = (0, read_records(0));
+    // The oldest base from which the save lacks additions.
+    let (mut lacked_index, mut is_compared, mut resembles_any) = (None, true, false);
     for index in 1..sizes.len() {
         let older = read_records(index);
         let only_extends_older = || {
@@ -83,52 +132,111 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Option<StaleSave> {
             let read_image = |index| Image::decode(&read_base(index)?);
             (saved_image.as_ref()?).is_edit_of_older(&read_image(index)?, &read_image(best_index)?)
         };
-        let has_older_columns = || {
-            let saved = decompress_content(evidence.read_saved()?);
-            Some(
-                compare_shared_columns([&saved, &read_base(index)?, &read_base(best_index)?])?
-                    .has_older_records(),
-            )
-        };
         let is_unread = index == 1 && evidence.is_update_unread();
         let is_older = match (&saved, &older, &best) {
             (Some((format, saved)), Some(older), Some(newer)) => {
                 let comparison = Comparison::new(saved, older, newer);
+                resembles_any |= comparison.resembles_older && !older.as_slice().is_empty();
+                if comparison.dropped_additions > 0 {
+                    lacked_index = Some(index);
+                }
                 is_unread && !comparison.keeps_every_change()
                     || match format {
                         // Moving a new feature drops its geometry. The table shows a lost feature.
                         Format::Shapes => comparison.has_older_chunks(|| false),
                         Format::Chunks => has_older_pixels()
                             .unwrap_or_else(|| comparison.has_older_chunks(only_extends_older)),
-                        Format::Lines if !comparison.resembles_older => {
-                            has_older_columns() == Some(true)
-                        }
-                        _ => comparison.has_older_records(),
+                        _ => has_older_rows(*format, &comparison, || {
+                            read_contents(index, best_index)
+                        }),
                     }
             }
-            _ => is_unread && !extends_base(0) || only_extends_older(),
+            _ => {
+                is_compared = false;
+                is_unread && !extends_base(0) || only_extends_older()
+            }
         };
         if is_older {
             (best_index, best) = (index, older);
         }
     }
-    let mut stale = (best_index > 0).then(|| StaleSave {
-        base_index: best_index,
-        ..StaleSave::default()
-    })?;
-    if let (Some((format, saved)), Some(base), Some(update)) = (saved, best, read_base(0)) {
-        format.visit_records(&update, &mut |record, label| {
-            if let Some(label) =
-                label.filter(|_| !saved.contains(&record) && !base.contains(&record))
-            {
-                stale.missing_count += 1;
-                if stale.missing_records.len() < MAX_NAMED_RECORDS {
-                    stale.missing_records.push(label.to_string());
-                }
-            }
+    drop(best);
+    let format = saved.map(|(format, _)| format);
+    let compare_with_update = |index| {
+        // These formats have no records that people could recognize.
+        let format = format.filter(|format| !matches!(format, Format::Chunks | Format::Shapes))?;
+        compare_rows(format, &read_contents(index, 0)?)
+    };
+    if best_index > 0 {
+        return Origin::Stale(StaleSave {
+            base_index: best_index,
+            missing: compare_with_update(best_index).map_or_else(Default::default, |r| r.dropped),
         });
     }
-    Some(stale)
+    // An added record in the save shows that its corrections are of received rows.
+    let missing = (lacked_index.and_then(compare_with_update))
+        .map(|rows| match rows.comparison.kept_additions {
+            0 => rows.dropped,
+            _ => rows.uncorrected,
+        })
+        .unwrap_or_default();
+    let is_emptied = saved_size == 0 && sizes[0] > 0;
+    match missing.count == 0 && !is_emptied && (is_compared || extends_base(0)) {
+        true => Origin::Current,
+        false => Origin::Ambiguous {
+            missing,
+            is_truncated: is_emptied || is_compared && saved_size < sizes[0] && !resembles_any,
+        },
+    }
+}
+
+/// Returns whether lines or rows show that a save was edited from the older base of `comparison`.
+fn has_older_rows(
+    format: Format,
+    comparison: &Comparison,
+    read_contents: impl FnOnce() -> Option<[Vec<u8>; 3]>,
+) -> bool {
+    let is_older = comparison.has_older_records();
+    // A change of a table's columns leaves no equal line.
+    let may_have_other_columns =
+        format == Format::Lines && !comparison.resembles_older && comparison.kept_additions == 0;
+    let Some(contents) = (is_older || may_have_other_columns)
+        .then(read_contents)
+        .flatten()
+    else {
+        return is_older;
+    };
+    let tables = parse_tables(format, &contents);
+    let Some(rows) = compare_versions(format, &contents, tables.as_ref()) else {
+        return is_older;
+    };
+    let has_whole_rows = tables.is_none_or(|tables| tables.has_whole_rows);
+    if has_whole_rows && rows.has_only_corrections() && comparison.restored_removals == 0 {
+        return false;
+    }
+    let has_received_row = has_whole_rows && rows.comparison.kept_additions > 0;
+    rows.comparison.has_older_records() || is_older && !has_received_row
+}
+
+/// Compares the saved, the older and the newer version in `contents`, by column if that leaves rows whole.
+fn compare_rows(format: Format, contents: &[Vec<u8>; 3]) -> Option<RowComparison> {
+    let tables = parse_tables(format, contents).filter(|tables| tables.has_whole_rows);
+    compare_versions(format, contents, tables.as_ref())
+}
+
+fn parse_tables(format: Format, contents: &[Vec<u8>; 3]) -> Option<Tables<'_>> {
+    (format == Format::Lines).then(|| Tables::parse(contents.each_ref().map(Vec::as_slice)))?
+}
+
+fn compare_versions(
+    format: Format,
+    contents: &[Vec<u8>; 3],
+    tables: Option<&Tables>,
+) -> Option<RowComparison> {
+    RowComparison::new(&|side, visit| match tables {
+        Some(tables) => tables.visit_rows(side, visit),
+        None => format.visit_records(&contents[side], visit),
+    })
 }
 
 /// Returns the content of a gzip file, or the document in a `.qgz` or `.kmz` file, up to

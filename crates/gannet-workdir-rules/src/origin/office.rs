@@ -10,7 +10,7 @@ use quick_xml::{
 
 use super::{
     MAX_COMPARED_BYTES, open_archive, read_member,
-    records::{Label, Record, Visitor},
+    records::{Label, Record, Row, Visitor},
 };
 
 const SHARED_STRINGS_PATH: &str = "xl/sharedStrings.xml";
@@ -163,9 +163,11 @@ fn visit_row(row: &[(usize, String)], visit: &mut Visitor) {
     if let Some((_, key)) = row.first() {
         let cells = (row.iter()).map(|(column, value)| (*column, 0, value.as_bytes()));
         let values = Vec::from_iter(row.iter().map(|(_, value)| value.trim_end_matches(".0")));
+        let row = Row::new(&[], Some(key.as_bytes()), cells);
         visit(
-            Record::from_row(key.as_bytes(), 0, cells),
+            row.to_record(),
             Some(Label::Text(values.join(", ").as_bytes())),
+            Some(&row),
         );
     }
 }
@@ -174,6 +176,6 @@ fn visit_paragraph(text: &str, visit: &mut Visitor) {
     let words = Vec::from_iter(text.split_whitespace());
     let mut label = Some(Label::Text(text.as_bytes()));
     for phrase in words.windows(words.len().clamp(1, PHRASE_WORD_COUNT)) {
-        visit(Record::new(phrase.join(" ").as_bytes()), label.take());
+        visit(Record::new(phrase.join(" ").as_bytes()), label.take(), None);
     }
 }

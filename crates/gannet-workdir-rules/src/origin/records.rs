@@ -10,7 +10,9 @@ use super::office;
 use crate::sqlite;
 
 /// The most records of one version. A version with more is not compared.
-const MAX_RECORD_COUNT: usize = 2 << 20;
+const MAX_RECORD_COUNT: usize = 12 << 20;
+/// The most settings of one layer of a QGIS project.
+const MAX_LAYER_SETTING_COUNT: usize = 2 << 20;
 /// The leading bytes that tell text from other content.
 const TEXT_SAMPLE_BYTES: usize = 8192;
 /// The most lines of a document without line structure, such as minified JSON or XML.
@@ -41,14 +43,25 @@ pub(super) enum Format {
     Chunks,
 }
 
-/// The hashes of one record.
+/// The hash of one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Record {
-    /// Identifies a row within its file. It is the hash of the content of any other record.
-    key: u64,
-    content: u64,
-    /// A hash of each cell of a row, or 0 for an empty one. Further columns share these slots.
-    cells: [u32; 8],
+pub(super) struct Record(u64);
+
+/// A record that has cells.
+#[derive(Clone)]
+pub(super) struct Row {
+    /// The hash of what identifies the row within its file, if its format has that.
+    pub key: Option<u64>,
+    /// The cells that are not empty, in the order of their columns.
+    pub cells: Vec<Cell>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Cell {
+    /// The hash of its table, plus its index.
+    pub column: u64,
+    /// The hash of its column and value.
+    pub value: u64,
 }
 
 /// Describes a record to people.
@@ -58,7 +71,7 @@ pub(super) enum Label<'a> {
     Row { table: &'a [u8], number: i64 },
 }
 
-pub(super) type Visitor<'a> = dyn FnMut(Record, Option<Label>) + 'a;
+pub(super) type Visitor<'a> = dyn FnMut(Record, Option<Label>, Option<&Row>) + 'a;
 
 /// The records of one version, sorted.
 pub(super) struct Records(Vec<Record>);
@@ -100,7 +113,11 @@ impl Format {
             Self::Office => office::visit_records(content, visit)?,
             Self::QgisProject => visit_project_settings(content, visit)?,
             Self::Chunks => FastCDC::new(content, 64, 256, 1024).for_each(|chunk| {
-                visit(Record::new(&content[chunk.offset..][..chunk.length]), None);
+                visit(
+                    Record::new(&content[chunk.offset..][..chunk.length]),
+                    None,
+                    None,
+                );
             }),
         }
         Some(())
@@ -109,40 +126,50 @@ impl Format {
 
 impl Record {
     pub fn new(content: &[u8]) -> Self {
-        let content = xxh3_64(content);
+        Self(xxh3_64(content))
+    }
+}
+
+impl Row {
+    /// Returns a row of `table`, from the column, type and value of each cell that is not empty.
+    pub fn new<'a>(
+        table: &[u8],
+        key: Option<&[u8]>,
+        cells: impl Iterator<Item = (usize, u64, &'a [u8])>,
+    ) -> Self {
+        let table_hash = xxh3_64(table) >> 1;
         Self {
-            key: content,
-            content,
-            cells: [0; 8],
+            key: key.map(|key| xxh3_64_with_seed(key, !table_hash)),
+            cells: Vec::from_iter(cells.map(|(index, kind, bytes)| {
+                let column = table_hash + index as u64;
+                let value = xxh3_64_with_seed(bytes, column ^ (kind << 32));
+                Cell { column, value }
+            })),
         }
     }
 
-    /// Returns the record of row `number` of `table`, from the column, type and value of each cell that is not empty.
-    pub fn from_row<'a>(
-        table: &[u8],
-        number: i64,
-        cells: impl Iterator<Item = (usize, u64, &'a [u8])>,
-    ) -> Self {
-        let mut record = Self {
-            key: xxh3_64_with_seed(table, number as u64),
-            content: 0,
-            cells: [0; 8],
-        };
-        for (column, kind, bytes) in cells {
-            let hash = xxh3_64_with_seed(bytes, kind ^ ((column as u64) << 48));
-            record.content = record.content.wrapping_add(hash);
-            let slot = &mut record.cells[column % 8];
-            *slot = (*slot ^ hash as u32).max(1);
-        }
-        record
+    pub fn to_record(&self) -> Record {
+        let values = self.cells.iter().map(|cell| cell.value);
+        Record(values.fold(self.key.unwrap_or(0), u64::wrapping_add))
+    }
+
+    pub fn has_cell(&self, cell: &Cell) -> bool {
+        (self.cells)
+            .binary_search_by_key(&cell.column, |other| other.column)
+            .is_ok_and(|index| self.cells[index] == *cell)
     }
 }
 
 impl Records {
     /// Returns `None` if `content` is not valid in `format`, or has too many records.
     pub fn parse(format: Format, content: &[u8]) -> Option<Self> {
+        Self::collect(|visit| format.visit_records(content, visit))
+    }
+
+    /// Returns `None` if `visit_records` does, or visits too many records.
+    pub fn collect(visit_records: impl FnOnce(&mut Visitor) -> Option<()>) -> Option<Self> {
         let mut records = Vec::new();
-        format.visit_records(content, &mut |record, _| {
+        visit_records(&mut |record, _, _| {
             records.extend((records.len() <= MAX_RECORD_COUNT).then_some(record));
         })?;
         records.sort_unstable();
@@ -155,24 +182,6 @@ impl Records {
 
     pub fn contains(&self, record: &Record) -> bool {
         self.0.binary_search(record).is_ok()
-    }
-
-    pub fn has_key(&self, record: &Record) -> bool {
-        self.find_by_key(record).is_some()
-    }
-
-    /// Returns whether the row with the key of `row` still has at least half of its cells.
-    pub fn has_corrected_row(&self, row: &Record) -> bool {
-        self.find_by_key(row).is_some_and(|other| {
-            let cells = (row.cells.iter().zip(&other.cells)).filter(|(cell, _)| **cell != 0);
-            let equal_count = cells.clone().filter(|(cell, other)| cell == other).count();
-            equal_count > 0 && 2 * equal_count >= cells.count()
-        })
-    }
-
-    fn find_by_key(&self, record: &Record) -> Option<&Record> {
-        let index = self.0.binary_search_by_key(&record.key, |other| other.key);
-        Some(&self.0[index.ok()?])
     }
 }
 
@@ -206,6 +215,7 @@ fn visit_text(content: &[u8], separators: &[u8], visit: &mut Visitor) {
             visit(
                 Record::new(&normalized[..=last_index]),
                 Some(Label::Text(piece)),
+                None,
             );
         }
     }
@@ -242,7 +252,11 @@ fn visit_project_settings(content: &[u8], visit: &mut Visitor) -> Option<()> {
                 let id = settings.iter().skip_while(|text| *text != "id ").nth(1);
                 let id_hash = id.map_or(0, |id| xxh3_64(id.as_bytes()));
                 for text in &settings {
-                    visit(Record::new(format!("{id_hash} {text}").as_bytes()), None);
+                    visit(
+                        Record::new(format!("{id_hash} {text}").as_bytes()),
+                        None,
+                        None,
+                    );
                 }
                 continue;
             }
@@ -251,9 +265,9 @@ fn visit_project_settings(content: &[u8], visit: &mut Visitor) -> Option<()> {
             _ => continue,
         };
         match &mut layer_settings {
-            Some(settings) if settings.len() == MAX_RECORD_COUNT => return None,
+            Some(settings) if settings.len() == MAX_LAYER_SETTING_COUNT => return None,
             Some(settings) => settings.push(text),
-            None => visit(Record::new(text.as_bytes()), None),
+            None => visit(Record::new(text.as_bytes()), None, None),
         }
     }
 }
@@ -267,8 +281,12 @@ fn visit_database_rows(content: &[u8], visit: &mut Visitor) -> Option<()> {
         pages.visit_tree(*root, &mut |number, payload| {
             let cells = (sqlite::iter_cells(payload).enumerate())
                 .filter_map(|(column, cell)| cell.map(|(kind, bytes)| (column, kind, bytes)));
-            let record = Record::from_row(table, number, cells);
-            visit(record, Some(Label::Row { table, number }));
+            let row = Row::new(table, Some(&number.to_be_bytes()), cells);
+            visit(
+                row.to_record(),
+                Some(Label::Row { table, number }),
+                Some(&row),
+            );
         })?;
     }
     Some(())
@@ -281,6 +299,7 @@ fn visit_shapes(content: &[u8], visit: &mut Visitor) -> Option<()> {
         let word_count = u32::from_be_bytes(*header.last_chunk()?) as usize;
         visit(
             Record::new(remaining.split_off(..word_count.checked_mul(2)?)?),
+            None,
             None,
         );
     }
@@ -314,7 +333,8 @@ fn visit_dbase_rows(content: &[u8], visit: &mut Visitor) -> Option<()> {
                 (!cell.is_empty()).then_some((column, 0, cell))
             });
             let label = Label::Row { table: &[], number };
-            visit(Record::from_row(first_cell, 0, cells), Some(label));
+            let row = Row::new(&[], Some(first_cell), cells);
+            visit(row.to_record(), Some(label), Some(&row));
         }
     }
     Some(())

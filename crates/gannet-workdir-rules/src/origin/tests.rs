@@ -19,7 +19,7 @@ impl Save<'_> {
     }
 
     fn find_base_index(&self) -> usize {
-        find_origin(self).map_or(0, |stale| stale.base_index)
+        (find_origin(self).into_stale_save()).map_or(0, |stale| stale.base_index)
     }
 }
 
@@ -108,9 +108,9 @@ fn rows_show_the_base_of_a_workbook() {
         (&[north, south, ("east", "4")], &[]),
         (&[south, east], &[]),
     ] {
-        let stale = find_origin(&create_save(&versions, &build_workbook(rows)));
+        let stale = find_origin(&create_save(&versions, &build_workbook(rows))).into_stale_save();
         assert_eq!(stale.is_some(), !expected.is_empty(), "{rows:?}");
-        assert_eq!(stale.unwrap_or_default().missing_records, expected);
+        assert_eq!(stale.unwrap_or_default().missing.labels, expected);
     }
 }
 
@@ -323,13 +323,15 @@ fn stale_save_names_the_records_that_it_lacks() {
     let (update, saved) = (format!("{BASE}a\nb\nc\nd\n"), format!("{BASE}e\n"));
     let expected = StaleSave {
         base_index: 1,
-        missing_count: 4,
-        missing_records: vec!["a".into(), "b".into(), "c".into()],
+        missing: MissingRecords {
+            count: 4,
+            labels: vec!["a".into(), "b".into(), "c".into()],
+        },
     };
     let versions = [BASE, &update].map(str::as_bytes);
     assert_eq!(
         find_origin(&create_save(&versions, saved.as_bytes())),
-        Some(expected)
+        Origin::Stale(expected)
     );
 }
 
@@ -407,14 +409,21 @@ fn rows_show_the_base_of_a_database() {
     );
     let versions = [&base[..], &update];
     let stale = find_origin(&create_save(&versions, &build_database(&[schema, skua])));
-    assert_eq!(stale.unwrap().missing_records, ["row 901 of birds"]);
+    assert_eq!(
+        stale.into_stale_save().unwrap().missing.labels,
+        ["row 901 of birds"]
+    );
     for edit in [
         skua,
         "UPDATE birds SET count = 4 WHERE id = 901",
         "DELETE FROM birds WHERE id < 800",
     ] {
         let saved = build_database(&[schema, tern, edit]);
-        assert_eq!(find_origin(&create_save(&versions, &saved)), None, "{edit}");
+        assert_eq!(
+            find_origin(&create_save(&versions, &saved)).into_stale_save(),
+            None,
+            "{edit}"
+        );
     }
 }
 
@@ -435,5 +444,165 @@ fn damaged_database_or_workbook_is_parsed_or_refused() {
             }
         }
         assert!(refused_count > 100, "{format:?}: {refused_count}");
+    }
+}
+
+/// Returns "current", "ambiguous" or "stale", and the number of records that the notice would name.
+fn classify_save(versions: &[&[u8]], saved: &[u8]) -> (&'static str, usize) {
+    match find_origin(&create_save(versions, saved)) {
+        Origin::Current => ("current", 0),
+        Origin::Ambiguous { missing, .. } => ("ambiguous", missing.count),
+        Origin::Stale(save) => ("stale", save.missing.count),
+    }
+}
+
+#[test]
+fn a_table_that_lacks_received_rows_is_stale_unless_it_corrects_each() {
+    let base =
+        "tag|species|colony|mass\nA1|gannet|north|3#5\nA2|gannet|north|4#5\nA3|shag|east|5#5\n";
+    let (one, two) = (
+        "B1|shag|north|120#5\n",
+        "B1|shag|north|1\nB2|shag|north|1\n",
+    );
+    let cases = [
+        (one, "B1|shag|north|12#5\n", ("ambiguous", 1)),
+        (one, "B7|shag|north|120#5\n", ("ambiguous", 1)),
+        (
+            one,
+            "B1|shag|north|12\nC1|shag|north|120#5\n",
+            ("ambiguous", 1),
+        ),
+        ("B1|shag||\n", "B1|shag|north|7\n", ("ambiguous", 1)),
+        (two, "B1|shag|south|1\nB2|shag|south|1\n", ("ambiguous", 2)),
+        (
+            two,
+            "B1|shag|north|1#0\nB2|shag|north|1#00\n",
+            ("current", 0),
+        ),
+        (two, "B1|shag|north|1\nB2|shag|north|9\n", ("current", 0)),
+        (two, "B1|shag|north|1\nC1|tern|south|9\n", ("ambiguous", 1)),
+        (one, "", ("stale", 1)),
+        (one, "C1|shag|north|99\n", ("stale", 1)),
+        (
+            one,
+            "C1|shag|north|120#5\nC2|shag|north|120#5\n",
+            ("stale", 1),
+        ),
+        (two, "C1|shag|north|1\n", ("stale", 2)),
+        (two, "C1|shag|north|1\nC2|shag|north|1\n", ("stale", 2)),
+    ];
+    for (prefix, delimiter, decimal_mark, line_end) in [
+        ("", ",", ".", "\n"),
+        ("\u{feff}", ";", ",", "\r\n"),
+        ("Counts, June\n", "\t", ".", "\n"),
+        ("Counts|||\n", ",", ".", "\r\n"),
+    ] {
+        let format_table = |rows: &str| {
+            let text = format!("{prefix}{base}{rows}").replace('|', delimiter);
+            (text.replace('#', decimal_mark).replace('\n', line_end)).into_bytes()
+        };
+        for (received, saved, expected) in cases {
+            let versions = ["", received].map(format_table);
+            let actual = classify_save(&[&versions[0], &versions[1]], &format_table(saved));
+            assert_eq!(actual, expected, "{prefix:?}, {received:?}, {saved:?}");
+        }
+    }
+}
+
+#[test]
+fn a_change_of_columns_that_keeps_the_received_rows_is_an_ordinary_edit() {
+    let (reordered, widened) = (
+        "count,site\n1,north\n2,south\n3,east\n",
+        "site,count,note\nnorth,1,a\nsouth,2,b\neast,3,c\n",
+    );
+    for (update, saved, expected) in [
+        (reordered, format!("{BASE}east,3\nwest,5\n"), "current"),
+        (reordered, format!("{BASE}west,5\n"), "stale"),
+        (&format!("{BASE}east,3\n"), widened.into(), "current"),
+        (widened, widened.replace("east,3,c\n", ""), "ambiguous"),
+        (widened, format!("{BASE}east,3\n"), "stale"),
+        (widened, format!("{BASE}east,4\n"), "stale"),
+    ] {
+        let (actual, _) = classify_save(&[BASE.as_bytes(), update.as_bytes()], saved.as_bytes());
+        assert_eq!(actual, expected, "{update:?}, {saved:?}");
+    }
+}
+
+#[test]
+fn a_similar_line_of_prose_is_no_correction() {
+    let base = "Log\nLanded at noon.\nCalm sea.\n";
+    let [update, saved] = ["all fine", "two eggs"].map(|text| format!("{base}Plot 1, {text}\n"));
+    let actual = classify_save(&[base.as_bytes(), update.as_bytes()], saved.as_bytes());
+    assert_eq!(actual, ("stale", 1));
+}
+
+#[test]
+fn a_row_of_the_same_day_under_the_same_key_is_no_correction() {
+    for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
+        let schema = &format!(
+            "PRAGMA encoding = '{encoding}';
+            CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, tag, position, species, colony, day, a, b, c, d, e)"
+        );
+        let insert_rows = |name: &str, day: &str, count: usize| {
+            format!(
+                "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count})
+                INSERT INTO nests (tag, position, species, colony, day)
+                SELECT '{name}' || i, hex('{name}' || i), 'gannet', 'north', '{day}' FROM n"
+            )
+        };
+        let first = &insert_rows("base", "May", 30);
+        let base = build_database(&[schema, first]);
+        for count in [1, 5] {
+            let received = &insert_rows("bob", "June", count);
+            let versions = [&base[..], &build_database(&[schema, first, received])];
+            for own_count in [1, 5] {
+                let saved =
+                    build_database(&[schema, first, &insert_rows("alice", "June", own_count)]);
+                assert_eq!(
+                    classify_save(&versions, &saved),
+                    ("stale", count),
+                    "{encoding}"
+                );
+            }
+            for assignments in [
+                "a = 1, b = 2, c = 3, d = 4, e = 5",
+                "tag = upper(tag)",
+                "species = 'shag', colony = 'south'",
+            ] {
+                let edit = format!("UPDATE nests SET {assignments} WHERE fid > 30");
+                let actual = classify_save(
+                    &versions,
+                    &build_database(&[schema, first, received, &edit]),
+                );
+                assert_eq!(actual, ("ambiguous", count), "{encoding}, {assignments}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_correction_of_an_unread_update_is_stale() {
+    let (update, saved) = (format!("{BASE}east,3\n"), format!("{BASE}east,4\n"));
+    let versions = [BASE, &update].map(str::as_bytes);
+    let save = Save {
+        is_unread: true,
+        ..create_save(&versions, saved.as_bytes())
+    };
+    assert_eq!(save.find_base_index(), 1);
+}
+
+#[test]
+fn a_save_that_cannot_be_compared_is_ambiguous() {
+    let versions: [&[u8]; 2] = [b"a\nb\n", b"a\nb\nc\n"];
+    for (saved, expected) in [(&b"x\nb\n"[..], false), (b"", true)] {
+        let save = Save {
+            are_bases_absent: true,
+            ..create_save(&versions, saved)
+        };
+        let origin = find_origin(&save);
+        assert!(
+            matches!(origin, Origin::Ambiguous { is_truncated, .. } if is_truncated == expected),
+            "{origin:?}"
+        );
     }
 }

@@ -9,6 +9,7 @@ use crate::{
     Locked, Result, SkipReason, SkippedPath,
     examine::{Alternatives, ExaminationResult, Examiner},
     filesystem::{DirectoryCache, FileStat, Node, has_writer, split_path},
+    saves::StaleBase,
     scan::{Candidate, Scan},
 };
 
@@ -118,12 +119,15 @@ fn reconcile_set(
         return Ok(());
     }
     // One operation wrote all parts, so the base that one part shows is that of each.
-    let set_stale_base = (parts.iter().zip(&*results)).find_map(|(part, result)| match result {
+    let stale_bases = (parts.iter().zip(&*results)).filter_map(|(part, result)| match result {
         ExaminationResult::Changed { stale_base, .. } if set.holds_data(&part.path) => {
-            stale_base.clone()
+            stale_base.as_ref()
         }
         _ => None,
     });
+    let set_stale_base = stale_bases
+        .min_by_key(|base| matches!(***base, StaleBase::Ambiguous { .. }))
+        .cloned();
     let alternatives = Alternatives {
         adoptable: Vec::new(),
         needs_version: true,

@@ -340,3 +340,59 @@ fn a_version_that_is_opened_before_its_update_and_read_after_it_is_the_base_of_a
         std::io::read_to_string(file).unwrap()
     });
 }
+
+/// Returns Alice and Bob, who has loaded [`BASE`], and then received and read a row from her.
+fn create_replicas_with_update() -> [Replica; 2] {
+    let [alice, bob] = create_replicas();
+    for text in [BASE, &format!("{BASE}east,3\n")] {
+        alice.write_file("file.csv", text);
+        converge(&bob, &alice);
+        bob.read_files();
+    }
+    [alice, bob]
+}
+
+#[test]
+fn a_correction_of_a_received_row_replaces_it_and_has_a_notice() {
+    let [alice, bob] = create_replicas_with_update();
+    bob.write_file("file.csv", format!("{BASE}east,4\n"));
+    converge(&bob, &alice);
+    assert_eq!(alice.list_texts(), [format!("{BASE}east,4\n")]);
+    let notices = bob.workdir.list_notices().unwrap();
+    assert!(
+        matches!(&notices[..], [Notice::UpdateReplaced { records, .. }] if records == &["east,3"]),
+        "{notices:?}"
+    );
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it needs leases")]
+fn a_half_written_stale_save_does_not_replace_the_update() {
+    let [alice, bob] = create_replicas_with_update();
+    let mut file = File::create(bob.get_path("file.csv")).unwrap();
+    for text in ["", "site,count\n"] {
+        file.write_all(text.as_bytes()).unwrap();
+        // A file with a writer is deferred for 2 s in any case.
+        std::thread::sleep(Duration::from_millis(2200));
+        assert_eq!(Vec::from_iter(bob.commit().list_deferred()), ["file.csv"]);
+    }
+    file.write_all(b"north,1\nsouth,2\nwest,5\n").unwrap();
+    drop(file);
+    converge(&bob, &alice);
+    let text = alice.read_text("file.csv").unwrap();
+    assert!(text.contains("east,3") && text.contains("west,5"), "{text}");
+}
+
+#[test]
+fn a_stale_save_after_the_deletion_of_its_file_has_a_notice() {
+    let [_, bob] = create_replicas_with_update();
+    bob.remove_file("file.csv");
+    bob.commit();
+    bob.write_file("file.csv", format!("{BASE}west,5\n"));
+    bob.commit();
+    let notices = bob.workdir.list_notices().unwrap();
+    assert!(
+        matches!(&notices[..], [Notice::UpdateReplaced { records, .. }] if records == &["east,3"]),
+        "{notices:?}"
+    );
+}

@@ -237,7 +237,7 @@ impl Device {
             let root = entry.and_then(|entry| entry.content.get_root());
             bases.push(self.blobs[&root.expect("a base is a version in blocks")].clone());
         }
-        let stale = find_origin(&Evidence { file, bases });
+        let stale = find_origin(&Evidence { file, bases }).into_stale_save();
         Ok(stale.map(|stale| {
             record
                 .earlier_bases

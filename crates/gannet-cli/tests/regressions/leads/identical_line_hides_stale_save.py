@@ -1,8 +1,12 @@
 # Bug: leads-3
+# Variants: --require-rows
 """OF-8: a stale save that shares one appended line with the update drops all other lines of the update.
 
 The shared line is a CSV record, or the heading of the day in a Markdown log. --control appends no shared line.
+A notice suffices, except with --require-rows.
 """
+
+import sys
 
 from harness import *
 
@@ -26,7 +30,7 @@ for path, (base_text, shared_line, line_format) in CASES.items():
     alice.write_file(path, editor_buffer + ("" if IS_CONTROL else shared_line) + line_format.format("alice", 9))
     sync_devices(alice, bob, alice)
     missing_counts[path] = sum(not bob.has_text(line) for line in bob_lines)
-notices = alice.get_json("status")["notices"]
+notices = [] if "--require-rows" in sys.argv else alice.get_json("status")["notices"]
 report_result(
     all(count == 0 or path in str(notices) for path, count in missing_counts.items()),
     "Bob's 5 lines stay in each file or in a conflict copy, or a notice names the file",

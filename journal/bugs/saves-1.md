@@ -1,0 +1,16 @@
+# A stale save that looks like a correction replaces a received row (open)
+
+**Found by** the developer who fixed [merge-3](merge-3.md) and [files-19](files-19.md), as what those fixes leave.
+
+**Symptom.** A received row leaves the files. A notice names it and the command that returns it, and it stays in the history.
+
+| History | Bytes after the save |
+|---|---|
+| Alice opens Bob's update and corrects `B1,js,shag,7` to `A1,js,shag,7` | The base, then `A1,js,shag,7` |
+| Her editor loaded the file earlier, and she appends `A1,js,shag,7` | The same |
+
+A plain correction must need no command, so the second history loses the row unless the access time proves the update unread. No rule on content can separate them.
+
+The same notice results if a program deletes the file, a commit runs, and it then writes a stale buffer. That case is decidable. It needs a commit that writes the superseded update again beside the save, which was not built.
+
+**Test.** `leads/similar_row_in_stale_save_replaces_received_row.py`, an expected failure.

@@ -134,7 +134,7 @@ pub(super) fn remove_member(call: &Call) -> ApiResult {
         let name = repository.get_config()?.name;
         match result {
             Ok(removal) => {
-                repositories.insert(name);
+                repositories.extend((!removal.plan.revocations.is_empty()).then_some(name));
                 removed.extend(
                     removal
                         .removed

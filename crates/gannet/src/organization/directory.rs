@@ -24,6 +24,8 @@ pub struct Directory {
     pub(super) withdrawals: BTreeMap<(RepositoryId, PeerKey), BTreeSet<String>>,
     /// The devices that were removed other than through the directory. They get no grants.
     pub(super) blocked_keys: BTreeSet<PeerKey>,
+    /// Those of them that were removed from every repository, so that a concurrent grant ends too.
+    pub(super) removed_keys: BTreeSet<PeerKey>,
 }
 
 /// A person in a [`Directory`].
@@ -142,6 +144,9 @@ pub(crate) enum Entry {
         #[serde(with = "As::<DisplayFromStr>")]
         key: PeerKey,
         is_blocked: bool,
+        /// Whether the key was removed from every repository.
+        #[serde(default, skip_serializing_if = "is_default")]
+        is_removed: bool,
     },
 }
 
@@ -298,8 +303,11 @@ impl Directory {
             Entry::Block {
                 key,
                 is_blocked: true,
-            } => self.blocked_keys.insert(key),
-            Entry::Block { key, .. } => self.blocked_keys.remove(&key),
+                is_removed,
+            } => self.blocked_keys.insert(key) | (is_removed && self.removed_keys.insert(key)),
+            Entry::Block { key, .. } => {
+                self.blocked_keys.remove(&key) | self.removed_keys.remove(&key)
+            }
         }
     }
 

@@ -72,6 +72,7 @@ impl Organization {
                     update.add_entry(Entry::Block {
                         key,
                         is_blocked: false,
+                        is_removed: false,
                     });
                     for (id, plan) in &planner.plans {
                         if plan.state.get_membership().get_member_state(&key)
@@ -98,10 +99,7 @@ impl Organization {
         change: impl FnOnce(&mut Update, &mut Planner) -> Result<Vec<String>>,
     ) -> Result<ReconcileReport> {
         self.require_admin()?;
-        let layout = self.0.get_device().local.get_layout();
-        let _lock = gannet_local::home::acquire_lock(
-            &layout.get_repository_path(&self.0.get_id(), "import-lock"),
-        )?;
+        let _lock = self.lock_directory()?;
         let (tree, expiry_s) = (self.0.get_tree()?, compute_expiry_s(options.lifetime)?);
         let (directory, merged_entries) = self.read_entries(&tree)?;
         let key = directory.get_key()?.key;
@@ -132,8 +130,19 @@ impl Organization {
         })
     }
 
+    /// Waits until no other thread or process applies the directory.
+    pub(super) fn lock_directory(&self) -> Result<impl Sized + use<>> {
+        let layout = self.0.get_device().local.get_layout();
+        let path = layout.get_repository_path(&self.0.get_id(), "import-lock");
+        Ok(gannet_local::home::acquire_lock(&path)?)
+    }
+
     /// Adds the directory and those of its repositories that `planner` lacks.
-    fn load_repositories(&self, directory: &Directory, planner: &mut Planner) -> Result<()> {
+    pub(super) fn load_repositories(
+        &self,
+        directory: &Directory,
+        planner: &mut Planner,
+    ) -> Result<()> {
         let (device, own_id) = (self.0.get_device(), self.0.get_id());
         let configs = device.get_registry().load()?;
         for id in directory.repositories.keys().chain([&own_id]) {

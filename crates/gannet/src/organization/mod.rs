@@ -10,6 +10,7 @@ mod import;
 mod keys;
 mod planner;
 mod reconcile;
+mod removals;
 mod rows;
 mod spreadsheet;
 mod storage;
@@ -149,6 +150,7 @@ impl Device {
         let entries = Vec::from_iter(keys.iter().map(|key| Entry::Block {
             key: key.signing,
             is_blocked: true,
+            is_removed: true,
         }));
         for (id, config) in self.get_registry().load()?.iter() {
             let organization = Organization(Repository::new(self.clone(), *id));
@@ -204,6 +206,13 @@ impl Device {
             Ok(())
         })?;
         Ok(repositories)
+    }
+}
+
+impl Repository {
+    /// Returns whether this device has registered the repository as the directory of an organization.
+    pub(crate) fn is_organization_directory(&self) -> bool {
+        (self.get_config()).is_ok_and(|config| config.name.starts_with(NAME_PREFIX))
     }
 }
 

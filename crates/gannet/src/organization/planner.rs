@@ -21,7 +21,7 @@ use crate::{
     DeviceSecret, Member, Repository, Result,
     invitation::{Invitation, Target},
     keys::Zeroizing,
-    member::{OverriddenGrants, iter_grants, list_redemptions},
+    member::{OverriddenGrants, iter_grants, list_redemptions, list_revocations},
 };
 
 /// The names of a person and of its device.
@@ -125,6 +125,27 @@ impl Planner {
         device.iter_credentials().flat_map(list_keys).collect()
     }
 
+    /// Returns the keys of the devices that were removed by name or from every repository, and of their invitations.
+    pub fn list_removed_keys(&self, directory: &Directory) -> HashSet<PeerKey> {
+        let mut removed_keys = HashSet::new();
+        for person in directory.people.values() {
+            for device in person.devices.values() {
+                let is_removed = person.get_presence().max(device.presence) == Presence::Removed;
+                let mut keys = self.list_device_keys(device);
+                keys.retain(|key| is_removed || directory.removed_keys.contains(&key.signing));
+                if is_removed || !keys.is_empty() {
+                    keys.extend(
+                        device
+                            .iter_credentials()
+                            .map(|credential| self.get_key(credential)),
+                    );
+                }
+                removed_keys.extend(keys.iter().map(|key| key.signing));
+            }
+        }
+        removed_keys
+    }
+
     /// Returns the names of the devices of `person` that `row` selects, by its key or else by their names.
     pub fn select_devices(&self, person: &Person, row: &Row) -> Result<Vec<String>, String> {
         let report_unknown = |name: String| {
@@ -179,6 +200,7 @@ impl Planner {
                     entries.push(Entry::Block {
                         key: key.signing,
                         is_blocked: true,
+                        is_removed: false,
                     });
                 }
             }
@@ -407,7 +429,14 @@ impl Planner {
             terms,
             is_blocked,
         });
-        for (id, role) in roles {
+        // A grant in a repository that has never revoked the key was concurrent with its removal from all.
+        let mut roles = std::borrow::Cow::Borrowed(roles);
+        if directory.removed_keys.contains(&key.signing) {
+            let ids = (self.plans.iter())
+                .filter(|(_, plan)| plan.has_only_unrevoked_grants(&key.signing));
+            roles.to_mut().extend(ids.map(|(id, _)| (*id, None)));
+        }
+        for (id, role) in roles.iter() {
             if let Some(plan) = self.plans.get_mut(id)
                 && (role.is_some()
                     || plan.get_role(&key.signing).is_some()
@@ -464,6 +493,13 @@ impl Plan {
             MemberState::Member { role, .. } => Some(role),
             _ => None,
         }
+    }
+
+    fn has_only_unrevoked_grants(&self, key: &PeerKey) -> bool {
+        self.get_role(key).is_some()
+            && iter_grants(&self.state).all(|grant| {
+                grant.key.signing != *key || list_revocations(&self.state, &grant.id).is_empty()
+            })
     }
 
     /// Returns whether `key` lost its access here other than by an entry of `directory`.

@@ -168,7 +168,7 @@ impl Organization {
 impl Plan {
     /// Writes the changes, and returns the unlisted members that the removed devices added.
     /// A removal that the signer may not make leaves the others in place, and is the error.
-    fn apply(
+    pub(super) fn apply(
         mut self,
         organization_secret: Option<&DeviceSecret>,
         withdrawals: &mut Vec<Entry>,

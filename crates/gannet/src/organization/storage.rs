@@ -139,7 +139,11 @@ fn compute_access_level(entry: &Entry) -> (bool, Option<Role>, bool) {
         Entry::Role {
             role, is_omitted, ..
         } => (false, role, is_omitted),
-        Entry::Block { is_blocked, .. } => (!is_blocked, None, false),
+        Entry::Block {
+            is_blocked,
+            is_removed,
+            ..
+        } => (!is_blocked, None, !is_removed),
         _ => (false, None, false),
     }
 }

@@ -240,10 +240,13 @@ impl Pass<'_> {
             != self.worker.updated.map(|size| size.membership_record_count);
         if has_new_members {
             self.engine.members_changed.notify_one();
-            // A single sync does this in `SyncReport::add_notices`.
-            if self.engine.is_live() {
-                self.settle_concurrent_changes();
-            }
+        }
+        // A single sync does this in `SyncReport::add_notices`.
+        if self.engine.is_live()
+            && (has_new_members
+                || (has_changed && self.open.repository.is_organization_directory()))
+        {
+            self.settle_concurrent_changes();
         }
         let has_failed_commit = (self.report.commit.as_ref())
             .is_some_and(|commit| !commit.as_ref().is_ok_and(|commit| commit.check().is_ok()));

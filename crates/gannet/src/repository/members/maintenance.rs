@@ -25,13 +25,14 @@ impl Repository {
     /// Revokes the grants that a concurrent removal overrides, and admits the devices that used an invitation
     /// concurrently with its replacement. Returns a description of each change that it wrote.
     pub fn settle_concurrent_changes(&self) -> Result<Vec<String>> {
+        let mut descriptions = self.apply_directory_removals()?;
         let repeated_keys = self.repeat_excluded_revocations()?;
         let mut removed_keys = self.local.revoke_overridden_grants()?;
         removed_keys.sort_unstable();
         removed_keys.dedup();
         let admitted_keys = self.admit_late_redeemers()?;
         if repeated_keys.is_empty() && removed_keys.is_empty() && admitted_keys.is_empty() {
-            return Ok(Vec::new());
+            return Ok(descriptions);
         }
         let names = self.local.load_member_names()?;
         let removals = removed_keys.iter().map(|key| {
@@ -47,11 +48,13 @@ impl Repository {
             let description = format!("{} ({key:.12}) {text}", names.get_name(key));
             description.trim_start().to_owned()
         };
-        Ok(removals
-            .chain(admissions)
-            .chain(repetitions)
-            .map(describe_change)
-            .collect())
+        descriptions.extend(
+            removals
+                .chain(admissions)
+                .chain(repetitions)
+                .map(describe_change),
+        );
+        Ok(descriptions)
     }
 
     /// Returns the grant that an admin gave `key` directly in place of `invitation`. It has the invitation's name.

@@ -304,6 +304,10 @@ impl Device {
         if !request.is_dry_run && !request.options.widen {
             self.block_keys(&keys)?;
         }
+        let states = repositories.iter().flat_map(Repository::get_state);
+        let mut unconfirmed_keys =
+            Vec::from_iter(states.flat_map(|state| list_linked_keys(&state, &keys)));
+        unconfirmed_keys.retain(|key| request.includes_linked && Some(*key) != self.get_key().ok());
         let remove_from = |(repository, members): (Repository, Result<Vec<Member>>)| {
             let result = members.and_then(|members| {
                 let is_selected =
@@ -316,9 +320,27 @@ impl Device {
                 let has_invitation = !request.options.widen
                     && (used_invitations.iter())
                         .any(|key| state.get_membership().is_invitation(&key.signing));
-                (!present.is_empty() || has_invitation)
-                    .then(|| repository.remove_keys(members, present, &used_invitations, request))
-                    .transpose()
+                let mut linked = members.clone();
+                linked
+                    .retain(|member| !member.is_revoked && unconfirmed_keys.contains(&member.key));
+                let mut removal = match !present.is_empty() || has_invitation {
+                    true => repository.remove_keys(members, present, &used_invitations, request)?,
+                    false if linked.is_empty() => return Ok(None),
+                    false => Removal::default(),
+                };
+                let listed = Vec::from_iter(
+                    removal
+                        .removed
+                        .iter()
+                        .chain(&removal.remaining)
+                        .map(|member| member.key),
+                );
+                removal.remaining.extend(
+                    linked
+                        .into_iter()
+                        .filter(|member| !listed.contains(&member.key)),
+                );
+                Ok(Some(removal))
             });
             match result {
                 Err(crate::Error::Model(

@@ -139,7 +139,8 @@ impl Target {
         Ok(match operation {
             Some(operation) => self
                 .repository
-                .get_tree_at(&self.repository.find_operation(operation)?, prefix)?,
+                .manage_files()
+                .find_tree_at(operation, prefix)?,
             None => self.repository.get_tree()?,
         })
     }

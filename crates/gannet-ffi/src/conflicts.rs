@@ -62,7 +62,7 @@ impl Repository {
                 rows: convert_rows(details.rows),
             })
         };
-        tree.list_conflicts()?
+        (self.0.manage_files().list_conflicts(&tree)?)
             .into_iter()
             .map(describe_conflict)
             .collect()

@@ -1,11 +1,14 @@
 //! Makes a working directory of an existing copy of a repository's files.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
 
 use gannet_content::{Digest, MAX_UNCHUNKED_BYTES, PreviousVersion, get_thread_pool};
 use gannet_core::scan_segments;
 use gannet_local::{FileEntry, Importer, LogOptions, Tree};
-use gannet_model::{EpochKey, LogEvent, TreePath, history::OperationView};
+use gannet_model::{EpochKey, FileSet, LogEvent, TreePath, history::OperationView};
 use rayon::prelude::*;
 
 use super::{
@@ -14,6 +17,7 @@ use super::{
     durability::issue_stat,
     error::CheckoutError,
     examine::compute_prefix_digest,
+    file_sets::sort_keeping_sets,
     filesystem::{Directory, DirectoryCache, FileStat, Node},
     ignore::{IgnoreRules, MissingPathMatcher, is_version_control_path},
     record::Record,
@@ -138,16 +142,23 @@ impl Workdir {
         self.lock()?.adopt_files()
     }
 
-    /// Calls `visit` with each current file within `prefix`, and then with each version in the history unless its last
-    /// result was `true`.
+    /// Calls `visit` with each current file or set within `prefix`, and then with the versions of each
+    /// operation in the history unless its last result was `true`.
     fn visit_versions(
         &self,
         prefix: Option<&TreePath>,
-        mut visit: impl FnMut(FileEntry) -> bool,
+        mut visit: impl FnMut(&[FileEntry]) -> bool,
     ) -> Result<()> {
-        let mut is_done = false;
+        let (mut is_done, mut parts) = (false, Vec::new());
         for entry in self.repository.get_tree()?.iter_files(prefix)? {
-            is_done = visit(entry?);
+            match entry? {
+                entry if FileSet::find(&entry.path).is_some() => parts.push(entry),
+                entry => is_done = visit(&[entry]),
+            }
+        }
+        sort_keeping_sets(&mut parts, |part| &part.path, |_| ());
+        for set in parts.chunk_by(|left, right| FileSet::is_shared(&left.path, &right.path)) {
+            is_done = visit(set);
         }
         if !is_done {
             let options = LogOptions {
@@ -160,7 +171,7 @@ impl Workdir {
                 {
                     let entries = (payload.changes.iter())
                         .filter_map(|change| FileEntry::from_change(&operation, change));
-                    entries.for_each(|entry| _ = visit(entry));
+                    visit(&Vec::from_iter(entries));
                 }
                 Ok(())
             })?;
@@ -252,12 +263,18 @@ impl Locked<'_> {
         let mut sizes: HashMap<_, _> = (candidates.iter())
             .map(|candidate| (&candidate.path, candidate.stat.size))
             .collect();
-        workdir.visit_versions(prefix, |entry| {
-            if sizes.get(&entry.path) == Some(&entry.size) {
-                sizes.remove(&entry.path);
+        workdir.visit_versions(prefix, |entries| {
+            for entry in entries {
+                if sizes.get(&entry.path) == Some(&entry.size) {
+                    sizes.remove(&entry.path);
+                }
             }
             sizes.is_empty()
         })?;
+        let paths = HashSet::<_>::from_iter(candidates.iter().map(|candidate| &candidate.path));
+        let sets = HashSet::<_>::from_iter(
+            (paths.iter()).filter_map(|path| FileSet::find(path).filter(|set| set.is_main(path))),
+        );
         let candidates: Vec<_> = (candidates.iter())
             .filter(|candidate| !sizes.contains_key(&candidate.path))
             .collect();
@@ -272,14 +289,31 @@ impl Locked<'_> {
         );
         let mut files: HashMap<_, _> = get_thread_pool().install(|| files.flatten().collect());
         let mut update = StateUpdate::default();
-        workdir.visit_versions(prefix, |entry| {
-            if (files.get(&entry.path))
-                .is_some_and(|(digest, ..)| digest == entry.content.get_digest())
-                && let Some((_, stat, header)) = files.remove(&entry.path)
+        workdir.visit_versions(prefix, |entries| {
+            let (equal, different): (Vec<_>, Vec<_>) =
+                (entries.iter().filter(|entry| paths.contains(&entry.path))).partition(|entry| {
+                    (files.get(&entry.path))
+                        .is_some_and(|(digest, ..)| digest == entry.content.get_digest())
+                });
+            // A set is adopted whole: the commit of an edited one would supersede only its adopted parts.
+            let mut equal_sets = HashSet::<_>::from_iter((equal.iter()).filter_map(|entry| {
+                FileSet::find(&entry.path).filter(|set| set.is_main(&entry.path))
+            }));
+            for set in different
+                .iter()
+                .filter_map(|entry| FileSet::find(&entry.path))
             {
-                let mut record = Record::new(&entry, stat);
-                record.database = header.map(|header| header.get_volatile_fields());
-                update.records.push((entry.path, Some(record)));
+                equal_sets.remove(&set);
+            }
+            for entry in equal {
+                if FileSet::find(&entry.path)
+                    .is_none_or(|set| !sets.contains(&set) || equal_sets.contains(&set))
+                    && let Some((_, stat, header)) = files.remove(&entry.path)
+                {
+                    let mut record = Record::new(entry, stat);
+                    record.database = header.map(|header| header.get_volatile_fields());
+                    update.records.push((entry.path.clone(), Some(record)));
+                }
             }
             files.is_empty()
         })?;

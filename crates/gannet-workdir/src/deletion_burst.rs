@@ -53,7 +53,9 @@ impl DeletionBurst {
         let confirmed_id = options.confirmed_deletion;
         // A file that the user was not shown needs an answer of its own, however few there are.
         let is_question_open = !self.held.is_empty() || confirmed_id.is_some();
-        if let Some(count) = confirmed_id.and_then(|id| self.find_prefix_length(id)) {
+        if let Some(id) = confirmed_id
+            && let Some(count) = self.find_prefix_length(workdir, id)?
+        {
             let confirmed: HashSet<_> = self.held.drain(..count).collect();
             paths.retain(|path| !confirmed.contains(path.as_str()));
             self.committed.clear();
@@ -79,15 +81,25 @@ impl DeletionBurst {
         serde_json::to_vec(self).expect("strings and numbers always serialize")
     }
 
-    fn format_id(&self, length: usize) -> String {
-        let digest = blake3::hash(self.held[..length].join("\0").as_bytes());
-        format!("{length}-{:.8}", digest.to_hex())
+    /// Returns the number of `held` paths that `id` covers, if it lists each of them that is missing now.
+    fn find_prefix_length(&self, workdir: &Workdir, id: &str) -> Result<Option<usize>> {
+        let length = id
+            .split_once('-')
+            .and_then(|(length, _)| length.parse().ok());
+        let Some(prefix) = length.and_then(|length: usize| self.held.get(..length)) else {
+            return Ok(None);
+        };
+        let missing = workdir.select_missing(prefix)?;
+        let is_listed = id == format_id(prefix.len(), prefix.iter().map(String::as_str))
+            || id == format_id(prefix.len(), missing.iter().map(TreePath::as_str));
+        Ok(is_listed.then_some(prefix.len()))
     }
+}
 
-    fn find_prefix_length(&self, id: &str) -> Option<usize> {
-        let length = id.split_once('-')?.0.parse().ok()?;
-        (length <= self.held.len() && self.format_id(length) == id).then_some(length)
-    }
+/// Returns the id of the `listed` paths among the first `length` held ones.
+fn format_id<'a>(length: usize, listed: impl Iterator<Item = &'a str>) -> String {
+    let digest = blake3::hash(Vec::from_iter(listed).join("\0").as_bytes());
+    format!("{length}-{:.8}", digest.to_hex())
 }
 
 impl Workdir {
@@ -96,7 +108,7 @@ impl Workdir {
         let burst = self.read_deletion_burst()?;
         let paths = self.select_missing(&burst.held)?;
         Ok((!paths.is_empty()).then(|| HeldDeletion {
-            id: burst.format_id(burst.held.len()),
+            id: format_id(burst.held.len(), paths.iter().map(TreePath::as_str)),
             paths,
         }))
     }

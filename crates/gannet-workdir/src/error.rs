@@ -72,6 +72,9 @@ pub enum WorkdirError {
     /// A path has no conflict copy.
     #[error("{path:?} has no conflict")]
     NoConflict { path: TreePath },
+    /// A file in conflict is no longer the one that the user compared.
+    #[error("the versions of {path:?} have changed; compare them again")]
+    ConflictChanged { path: TreePath },
     /// The versions of a file in conflict were left as they are.
     #[error("cannot merge {path:?}: {reason}")]
     NotMerged {

@@ -277,10 +277,19 @@ impl FileManager<'_> {
         // After a compaction, or while a newer version is pending, the working file is a copy of its own.
         let files = (tasks.iter())
             .filter_map(|task| Some((&task.path, task.record.as_ref()?.content.get_root()?)));
-        let complete_roots = self.list_complete_roots(entries)?;
-        let blocks = (entries.iter())
-            .filter_map(|entry| Some((&entry.path, entry.content.get_root()?)))
-            .filter(|(_, root)| complete_roots.contains(root));
+        // A merged file is a copy of each of its versions.
+        let (tree, mut paths, mut versions) = (self.repository.get_tree()?, Vec::new(), Vec::new());
+        for entry in entries {
+            versions.extend(tree.list_members(entry.clone())?);
+            paths.resize(versions.len(), (&entry.path, entry.is_view()));
+        }
+        let complete_roots = self.list_complete_roots(&versions)?;
+        let working_paths = HashSet::<_>::from_iter(tasks.iter().map(|task| &task.path));
+        let blocks = (paths.into_iter().zip(&versions)).filter_map(|((path, is_view), version)| {
+            let root = version.content.get_root()?;
+            (complete_roots.contains(&root) || is_view && working_paths.contains(path))
+                .then_some((path, root))
+        });
         Ok(files.chain(blocks).collect())
     }
 

@@ -271,6 +271,20 @@ impl Locked<'_> {
                 paths.insert(file.path);
             }
         }
+        // A merged file has no root, and may be the only copy of a lost member's rows.
+        for entries in tree.list_concurrent_versions()? {
+            if let Some(view) = tree.get_file(&entries[0].path)?.filter(FileEntry::is_view)
+                && workdir.has_file(&view)?
+                && (tree.list_members(view)?.iter()).any(|member| {
+                    member
+                        .content
+                        .get_root()
+                        .is_some_and(|root| lost.contains(&root))
+                })
+            {
+                paths.insert(entries[0].path.clone());
+            }
+        }
         drop(tree);
         if paths.is_empty() {
             return Ok(CommitReport::default());

@@ -68,8 +68,7 @@ impl FileManager<'_> {
                 && entry.version != operation
                 && Some(&entry.path) == path
             {
-                let conflicts = tree.list_conflicts()?.into_iter();
-                let copies = conflicts.flat_map(|conflict| conflict.copies);
+                let copies = tree.iter_conflict_copies()?.cloned();
                 entries.extend(copies.filter(|copy| {
                     path.is_some_and(|path| {
                         let source_path = &copy.base.source_path;
@@ -294,7 +293,7 @@ impl FileManager<'_> {
         path: &TreePath,
         kept_copy: Option<&TreePath>,
     ) -> Result<RestoreReport> {
-        self.end_conflict(workdir, path, Resolution::Keep(kept_copy))
+        self.end_conflict(workdir, path, Resolution::Keep(kept_copy), None)
     }
 
     /// Ends the conflict at `path`, with a merge of its versions: by row for databases, CSV and TSV
@@ -314,7 +313,7 @@ impl FileManager<'_> {
         path: &TreePath,
         choices: &MergeChoices,
     ) -> Result<RestoreReport> {
-        self.end_conflict(workdir, path, Resolution::Merge(choices))
+        self.end_conflict(workdir, path, Resolution::Merge(choices), None)
     }
 
     /// Ends the conflict at `path` with what `run_tool` leaves in [`ToolFiles::merged`]. It is called once
@@ -325,7 +324,55 @@ impl FileManager<'_> {
         path: &TreePath,
         run_tool: &dyn Fn(&ToolFiles) -> std::io::Result<()>,
     ) -> Result<RestoreReport> {
-        self.end_conflict(workdir, path, Resolution::Tool(run_tool))
+        self.end_conflict(workdir, path, Resolution::Tool(run_tool), None)
+    }
+
+    /// Like [`Self::resolve_conflict`], but it fails and writes nothing unless the files in conflict are
+    /// still the `compared` ones, with no uncommitted change.
+    pub fn resolve_compared_conflict(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        kept_copy: &TreePath,
+        compared: &[FileEntry],
+    ) -> Result<RestoreReport> {
+        self.end_conflict(
+            workdir,
+            path,
+            Resolution::Keep(Some(kept_copy)),
+            Some(compared),
+        )
+    }
+
+    /// Like [`Self::merge_conflict_with_choices`], with the check of [`Self::resolve_compared_conflict`].
+    pub fn merge_compared_conflict(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        choices: &MergeChoices,
+        compared: &[FileEntry],
+    ) -> Result<RestoreReport> {
+        self.end_conflict(workdir, path, Resolution::Merge(choices), Some(compared))
+    }
+
+    /// Commits each of `copies` as the successor of its original, which is then in conflict again.
+    fn reopen_conflict(&self, path: &TreePath, copies: &[EditedCopy]) -> Result<()> {
+        for EditedCopy { original, edited } in copies {
+            let mut edits = self.copy_entries([(*edited, path, Some(original.base.clone()))])?;
+            // The commit that created the edited file also deleted the original.
+            let deletion = Base {
+                source_path: path.clone(),
+                versions: edited.base.versions.clone(),
+            };
+            edits.extend([deletion, edited.base.clone()].map(|base| Edit {
+                path: base.source_path.clone(),
+                file: None,
+                base: Some(base),
+            }));
+            let message = format!("Edit a conflict copy of {path:.200}");
+            self.repository.lock()?.commit(edits, &message)?;
+        }
+        Ok(())
     }
 
     fn end_conflict(
@@ -333,6 +380,7 @@ impl FileManager<'_> {
         workdir: Option<&Workdir>,
         path: &TreePath,
         resolution: Resolution,
+        compared: Option<&[FileEntry]>,
     ) -> Result<RestoreReport> {
         let locked = workdir.map(Workdir::lock).transpose()?;
         let versions = LiveVersions::new(self.repository.get_tree()?)?;
@@ -398,7 +446,14 @@ impl FileManager<'_> {
             ..RestoreReport::default()
         };
         let mut shown_base = None;
-        if let Some(locked) = &locked {
+        let create_changed_error = || WorkdirError::ConflictChanged { path: path.clone() };
+        if let Some(workdir) = workdir.filter(|_| compared.is_some()) {
+            // A save after this check is not committed, and so becomes a concurrent version.
+            let scope = Scope::from_paths(paths.iter().map(|path| path.as_str()));
+            if !workdir.list_changes(&scope)?.changes.is_empty() {
+                return Err(create_changed_error());
+            }
+        } else if let Some(locked) = &locked {
             // One operation with edits of several copies would not tell what each was edited from.
             let group_length = match resolution {
                 Resolution::Keep(_) => paths.len(),
@@ -429,6 +484,18 @@ impl FileManager<'_> {
             entries.extend(copy?.filter(|copy| !copy.is_conflict()));
         }
         drop(versions);
+        if compared.is_some_and(|compared| {
+            // The parts of a copy without a main part are in no compared version.
+            let is_listed =
+                |entry: &&FileEntry| entry.base.source_path == *path || !entry.is_conflict();
+            compared.iter().any(|entry| !entries.contains(entry))
+                || entries
+                    .iter()
+                    .filter(is_listed)
+                    .any(|entry| !compared.contains(entry))
+        }) {
+            return Err(create_changed_error());
+        }
         let find_entry = |path: &TreePath| entries.iter().find(|entry| entry.path == *path);
         let is_shown = |entry: &&FileEntry| {
             shown_base
@@ -448,19 +515,27 @@ impl FileManager<'_> {
         let merged = match (resolution, kept) {
             _ if entries.is_empty() => None,
             (Resolution::Merge(choices), _) => {
-                Some(self.merge_entries(path, &entries, &edited_copies, choices)?)
+                Some(self.merge_entries(path, &entries, &edited_copies, choices))
             }
             (Resolution::Tool(run_tool), _) => {
-                Some(self.merge_entries_with_tool(path, &entries, &edited_copies, run_tool)?)
+                Some(self.merge_entries_with_tool(path, &entries, &edited_copies, run_tool))
             }
             (_, Some(view)) if view.is_view() => Some(self.merge_entries(
                 path,
                 std::slice::from_ref(view),
                 &[],
                 &MergeChoices::default(),
-            )?),
+            )),
             _ => None,
         };
+        if matches!(merged, Some(Err(_))) && !edited_copies.is_empty() {
+            self.reopen_conflict(path, &edited_copies)?;
+            locked
+                .as_ref()
+                .map(|locked| locked.checkout(None))
+                .transpose()?;
+        }
+        let merged = merged.transpose()?;
         let (mut writer, mut edits) = match merged {
             Some((writer, file)) => (
                 Some(writer),

@@ -177,9 +177,26 @@ pub fn restore_files(context: &mut Context, arguments: &RestoreArguments) -> Res
             &repository.find_operation(operation)?,
         )?,
         None => {
-            repository
-                .manage_files()
-                .restore(workdir.as_ref(), prefix.as_ref(), source.as_ref())?
+            let result = (repository.manage_files()).restore(
+                workdir.as_ref(),
+                prefix.as_ref(),
+                source.as_ref(),
+            );
+            let operation = source
+                .as_ref()
+                .and_then(gannet::Tree::get_rewound_operation);
+            if let Err(error @ gannet::workdir::WorkdirError::ContentPending { .. }) = &result
+                && (repository
+                    .list_excluded_changes(&repository.get_tree()?)?
+                    .iter())
+                .any(|change| Some(change.operation.id) == operation)
+            {
+                let hint = "run `gannet sync` once. If it is still absent, only the removed device has it, and relays refuse that device's content: an admin can accept its work with `gannet member remove KEY --widen-cutoff`, or copy the file from that device";
+                anyhow::bail!(
+                    crate::error::CommandError::new(error.to_string(), hint).with_retryable(true)
+                );
+            }
+            result?
         }
     };
     drop(progress);

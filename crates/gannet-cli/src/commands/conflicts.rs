@@ -14,7 +14,7 @@ pub fn list_conflicts(context: &mut Context) -> Result<()> {
     repository.manage_files().update_views()?;
     let tree = repository.get_tree()?;
     let mut authors = repository.manage_members().create_author_index()?;
-    let conflicts = tree.list_conflicts()?;
+    let conflicts = repository.manage_files().list_conflicts(&tree)?;
     let mut list = context.ui.start_list("conflicts");
     for conflict in &conflicts {
         let named_entry = tree.get_file(&conflict.path)?;

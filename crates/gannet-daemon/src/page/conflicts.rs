@@ -39,7 +39,7 @@ pub(super) fn list_conflicts(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
     let tree = repository.get_tree()?;
     let (mut units, mut authors) = (
-        list_units(&tree)?,
+        list_units(&repository, &tree)?,
         repository.manage_members().create_author_index()?,
     );
     units.sort_by_cached_key(|parts| gannet::status::to_sort_key(&parts[0].path));
@@ -130,17 +130,19 @@ pub(super) fn read_image(call: &Call) -> ApiResult<(&'static str, Vec<u8>)> {
 /// `choices` as `ID=INDEX,...`, and returns the row conflicts that it lacks a choice for.
 pub(super) fn resolve_conflict(call: &Call) -> ApiResult {
     let (repository, path) = (call.get_repository()?, call.parse("path")?);
-    if compute_digest(&list_versions(&repository, &path)?) != call.get_text("digest") {
+    let versions = list_versions(&repository, &path)?;
+    if compute_digest(&versions) != call.get_text("digest") {
         return Err(ApiError::Refused(format!(
             "The versions of {path:?} have changed. Compare them again."
         )));
     }
     let workdir = Workdir::open_configured(&repository)?;
     let report = match call.get_text("method") {
-        "merge" => match repository.manage_files().merge_conflict_with_choices(
+        "merge" => match repository.manage_files().merge_compared_conflict(
             workdir.as_ref(),
             &path,
             &parse_choices(call),
+            &versions.concat(),
         ) {
             Err(WorkdirError::NotMerged {
                 reason: MergeError::Conflicts(rows),
@@ -151,10 +153,11 @@ pub(super) fn resolve_conflict(call: &Call) -> ApiResult {
         "keep_all" => repository
             .manage_files()
             .keep_all_versions(workdir.as_ref(), &path)?,
-        _ => repository.manage_files().resolve_conflict(
+        _ => repository.manage_files().resolve_compared_conflict(
             workdir.as_ref(),
             &path,
-            Some(&call.parse("kept_path")?),
+            &call.parse("kept_path")?,
+            &versions.concat(),
         )?,
     };
     check_checkout(&report.checkout)
@@ -172,8 +175,8 @@ fn parse_choices(call: &Call) -> MergeChoices {
 }
 
 /// Returns the conflicts that are resolved together: one file's, or a file set's with the main part first.
-fn list_units(tree: &Tree) -> ApiResult<Vec<Vec<Conflict>>> {
-    let conflicts = tree.list_conflicts()?;
+fn list_units(repository: &Repository, tree: &Tree) -> ApiResult<Vec<Vec<Conflict>>> {
+    let conflicts = repository.manage_files().list_conflicts(tree)?;
     let is_main = |path: &TreePath| FileSet::find(path).is_some_and(|set| set.is_main(path));
     let (main, others): (Vec<_>, Vec<_>) = conflicts
         .iter()
@@ -194,7 +197,7 @@ fn list_units(tree: &Tree) -> ApiResult<Vec<Vec<Conflict>>> {
 /// Returns the version that has the name `path`, then the copies. It is empty without a conflict.
 fn list_versions(repository: &Repository, path: &TreePath) -> ApiResult<Vec<Version>> {
     let tree = repository.get_tree()?;
-    let Some(unit) = list_units(&tree)?
+    let Some(unit) = list_units(repository, &tree)?
         .into_iter()
         .find(|parts| parts[0].path == *path)
     else {

@@ -1,14 +1,21 @@
 //! The latest deletion of each path, which tells whether an edit was concurrent with it.
 
-use std::cmp::Ordering;
+use std::{
+    cmp::Ordering,
+    collections::{HashMap, HashSet},
+    ops::ControlFlow,
+};
 
-use gannet_core::codec::{DecodeError, Reader};
-use gannet_model::{TreePath, VersionRef};
+use gannet_core::{
+    Locator,
+    codec::{DecodeError, Reader},
+};
+use gannet_model::{Change, Content, TreePath, VersionRef, history::Ancestry};
 
 use super::{
     Tree,
     pages::Filter,
-    state::{PathState, read_versions, write_versions},
+    state::{PathState, Version, read_versions, write_versions},
 };
 use crate::Result;
 
@@ -59,6 +66,16 @@ impl PathState {
         });
     }
 
+    /// Returns the latest deletion if it may be concurrent with an edit: the file is live, some version
+    /// was superseded twice, and no change has superseded the deletion.
+    pub fn get_contested_deletion(&self) -> Option<VersionRef> {
+        let deletion = self.deletion.as_ref().filter(|_| !self.live.is_empty())?;
+        let has_fork = !self.tombstones.is_empty() || self.archived_depth_bound > 0;
+        (has_fork && !self.tombstones.contains(&deletion.version)).then_some(deletion.version)
+    }
+
+    /// Estimates [`Tree::find_conflicting_deletion`] without the history. It finds only direct edits of a target.
+    ///
     /// Returns the latest deletion, if the file survived it because of a concurrent edit, and no change
     /// has superseded the deletion since.
     ///
@@ -75,7 +92,102 @@ impl PathState {
     }
 }
 
+/// Returns `versions` and all that they supersede in `changes`.
+fn collect_ancestors(
+    changes: &HashMap<VersionRef, (Locator, Change)>,
+    versions: impl IntoIterator<Item = VersionRef>,
+) -> HashSet<VersionRef> {
+    let (mut ancestors, mut unvisited) = (HashSet::new(), Vec::from_iter(versions));
+    while let Some(version) = unvisited.pop() {
+        // A file that supersedes a deletion does not continue what that deleted.
+        if let Some((_, change)) = changes.get(&version)
+            && change.file.is_some()
+            && ancestors.insert(version)
+        {
+            unvisited.extend(&change.supersedes);
+        }
+    }
+    ancestors
+}
+
 impl Tree {
+    /// Returns the latest deletion of `path`, whose state is `path_state`, if a live version continues the
+    /// deleted file by an edit that the deleting device did not show as another version.
+    pub(super) fn find_conflicting_deletion(
+        &self,
+        path: &TreePath,
+        path_state: &PathState,
+    ) -> Result<Option<VersionRef>> {
+        let (Some(deletion), Some(owner)) = (path_state.get_contested_deletion(), &self.owner)
+        else {
+            return Ok(path_state.get_conflicting_deletion());
+        };
+        let (history, state) = (owner.get_history()?, owner.get_state()?);
+        let mut changes = HashMap::new();
+        owner.use_keyring(|keyring| {
+            self.visit_changes(
+                history,
+                &state,
+                keyring,
+                path,
+                0..=u64::MAX,
+                |operation, mut change| {
+                    let version = VersionRef::new(operation.get_depth(), &operation.get_id());
+                    if let Some(file) = &mut change.file {
+                        file.content = Content::Inline(Default::default());
+                    }
+                    changes.insert(version, (operation.get_locator(), change));
+                    ControlFlow::Continue(())
+                },
+            )
+        })?;
+        let Some((
+            locator,
+            Change {
+                supersedes: targets,
+                ..
+            },
+        )) = changes.get(&deletion)
+        else {
+            return Ok(None);
+        };
+        let deleted = collect_ancestors(&changes, targets.iter().copied());
+        let surviving = collect_ancestors(&changes, path_state.live.iter().map(Version::to_ref));
+        let mut earlier_edits = Vec::new();
+        for (locator, edit) in surviving
+            .difference(&deleted)
+            .map(|version| &changes[version])
+        {
+            if edit
+                .supersedes
+                .iter()
+                .any(|parent| targets.contains(parent))
+            {
+                return Ok(Some(deletion));
+            }
+            if edit
+                .supersedes
+                .iter()
+                .any(|parent| deleted.contains(parent))
+            {
+                earlier_edits.push(locator);
+            }
+        }
+        if earlier_edits.is_empty() {
+            return Ok(None);
+        }
+        // An edit of an earlier version that the deleting device had was a conflict copy there.
+        let known = Ancestry::find(history, &state, locator)?.coverage;
+        for edit in earlier_edits {
+            if (state.locate(history, edit)?)
+                .is_some_and(|(point, _)| point.sequence >= known.get_limit(point.branch))
+            {
+                return Ok(Some(deletion));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the operation that deleted `path` last.
     pub fn find_deletion(&self, path: &TreePath) -> Result<Option<VersionRef>> {
         Ok(self

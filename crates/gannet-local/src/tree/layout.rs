@@ -87,6 +87,29 @@ impl Tree {
         Ok(())
     }
 
+    /// Shows `view` at its path in place of all versions there. The tree must be rewound to one of its members.
+    pub fn show_view(&mut self, view: FileEntry) -> Result<()> {
+        let mut layout = self.compute_layout(None)?;
+        (layout.copies).retain(|_, copy| copy.base.source_path != view.path);
+        layout.named.insert(view.path.clone(), Some(view));
+        self.layout = layout.into();
+        Ok(())
+    }
+
+    /// Returns the live versions that `entry` merges if it is a view, and otherwise `entry` itself.
+    pub fn list_members(&self, entry: FileEntry) -> Result<Vec<FileEntry>> {
+        if !entry.is_view() {
+            return Ok(vec![entry]);
+        }
+        let mut members = self.list_live_entries(&entry.path)?;
+        members.retain(|member| member.base.overlaps(&entry.base));
+        Ok(if members.is_empty() {
+            vec![entry]
+        } else {
+            members
+        })
+    }
+
     pub(super) fn get_layout(&self) -> Result<&Layout> {
         if let Some(layout) = self.layout.get() {
             return Ok(layout);

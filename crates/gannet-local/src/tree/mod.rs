@@ -141,11 +141,11 @@ impl Tree {
         let mut conflicts = BTreeMap::<TreePath, (Vec<FileEntry>, _)>::new();
         for state in self.scan(Filter::Conflicts)? {
             let (path, state) = state?;
-            if let Some(deletion) = state.get_conflicting_deletion() {
+            if let Some(deletion) = self.find_conflicting_deletion(&path, &state)? {
                 conflicts.insert(path, (Vec::new(), Some(deletion)));
             }
         }
-        for copy in self.get_conflict_copies()?.values() {
+        for copy in self.iter_conflict_copies()? {
             let (copies, _) = conflicts.entry(copy.base.source_path.clone()).or_default();
             copies.push(copy.clone());
         }
@@ -155,6 +155,11 @@ impl Tree {
             deletion,
         });
         Ok(conflicts.collect())
+    }
+
+    /// Iterates over the conflict copies in path order. Unlike [`Tree::list_conflicts`], it examines no deletion.
+    pub fn iter_conflict_copies(&self) -> Result<impl Iterator<Item = &FileEntry>> {
+        Ok(self.get_conflict_copies()?.values())
     }
 
     /// Returns the number of effective operations that this device cannot decrypt yet.
@@ -274,7 +279,9 @@ impl Tree {
         if state.live.is_empty() || state.descendant_count > 0 || path.is_directory_marker() {
             return Ok(None);
         }
-        if (state.live.len() > 1 || FileSet::find(path).is_some())
+        if (state.live.len() > 1
+            || FileSet::find(path).is_some()
+            || self.rewound_operation.is_some())
             && let Some(entry) = self.get_layout()?.named.get(path)
         {
             return Ok(entry.clone());

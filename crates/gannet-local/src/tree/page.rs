@@ -134,7 +134,7 @@ pub(super) fn decode_entry_state(mut data: Bytes) -> Result<PathState> {
 
 pub(super) fn compute_flags(path: &str, state: &PathState) -> u8 {
     let affects_conflicts = state.has_conflict()
-        || state.get_conflicting_deletion().is_some()
+        || state.get_contested_deletion().is_some()
         || (state.is_occupied() && path.contains(CONFLICT_MARKER));
     let has_blocks =
         (state.live.iter()).any(|version| matches!(version.content, ContentRef::Blocks(_)));

@@ -24,7 +24,7 @@ use crate::Result;
 /// The index is derived from the history, so a commit that power loss undoes is simply repeated, and
 /// an index of another version is rebuilt. Raise the version when the tree's rules or the pages change.
 pub(super) const SCHEMA: Schema = Schema {
-    first_version: 5,
+    first_version: 6,
     migrations: &[],
     is_durable: false,
     statements: &["

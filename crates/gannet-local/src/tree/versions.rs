@@ -84,7 +84,7 @@ impl Tree {
     }
 
     /// Visits the changes of `path` by operations at `depths`, each before those that it supersedes.
-    fn visit_changes(
+    pub(super) fn visit_changes(
         &self,
         history: &dyn History,
         state: &RepositoryState,

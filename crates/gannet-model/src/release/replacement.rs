@@ -9,7 +9,7 @@ use gannet_core::{
 };
 
 use super::{FileVersion, list_conflict_paths};
-use crate::{Change, CommitSequence, Error, FileData, Transaction, VersionRef};
+use crate::{Change, CommitSequence, Error, FileData, FileSet, Transaction, VersionRef};
 
 const COPY_MESSAGE: &str = "Store without purged content";
 
@@ -312,29 +312,48 @@ pub fn commit_copies(
     time_s: i64,
 ) -> Result<(), Error> {
     let mut sequence = CommitSequence::default();
-    let mut commit_change = |path, file, supersedes| {
-        let changes = vec![Change {
-            path,
-            file,
-            supersedes,
-        }];
-        sequence.commit_changes(transaction, changes, COPY_MESSAGE, time_s)
-    };
+    let mut commit_changes =
+        |changes| sequence.commit_changes(transaction, changes, COPY_MESSAGE, time_s);
+    // The current parts of a set that one operation wrote stay in one operation.
+    let (mut groups, mut group_indexes) = (Vec::<Vec<_>>::new(), HashMap::new());
+    for (original, file) in copies {
+        let index = match FileSet::find(&original.path).filter(|_| original.is_current()) {
+            Some(set) => {
+                *(group_indexes.entry((set, original.operation.id))).or_insert(groups.len())
+            }
+            None => groups.len(),
+        };
+        groups.resize_with(groups.len().max(index + 1), Vec::new);
+        groups[index].push((original, file));
+    }
     // Per path, the copy that the next change must supersede.
     let mut outdated_copies = BTreeMap::new();
-    for (original, file) in copies {
-        let mut supersedes = Vec::from_iter(
-            (original.is_current())
-                .then(|| VersionRef::new(original.depth, &original.operation.id)),
-        );
-        supersedes.extend(outdated_copies.remove(&original.path));
-        let copy = commit_change(original.path.clone(), Some(file), supersedes)?;
-        if !original.is_current() {
-            outdated_copies.extend(copy.map(|copy| (&original.path, copy)));
+    for mut group in groups {
+        group.sort_by_key(|(original, _)| &original.path);
+        let first = group[0].0;
+        let changes = group.into_iter().map(|(original, file)| {
+            let mut supersedes = Vec::from_iter(
+                (original.is_current())
+                    .then(|| VersionRef::new(original.depth, &original.operation.id)),
+            );
+            supersedes.extend(outdated_copies.remove(&original.path));
+            Change {
+                path: original.path.clone(),
+                file: Some(file),
+                supersedes,
+            }
+        });
+        let copy = commit_changes(changes.collect())?;
+        if !first.is_current() {
+            outdated_copies.extend(copy.map(|copy| (&first.path, copy)));
         }
     }
     for (path, copy) in outdated_copies {
-        commit_change(path.clone(), None, vec![copy])?;
+        commit_changes(vec![Change {
+            path: path.clone(),
+            file: None,
+            supersedes: vec![copy],
+        }])?;
     }
     sequence.finish(transaction).map(drop)
 }

@@ -56,6 +56,15 @@ impl Committer<'_> {
                 deletions.push((path, record));
                 continue;
             }
+            // An edit that has arrived and is not checked out survives, and conflicts with the deletion.
+            if record.base.source_path == path
+                && (self.versions.tree.get_file(&path)?)
+                    .is_some_and(|entry| entry.content.get_digest() != record.content.get_digest())
+            {
+                self.batch.update.pending.push((path.clone(), None));
+                deletions.push((path, record));
+                continue;
+            }
             if let Some(count) = self
                 .unmatched_deletions
                 .get_mut(record.content.get_digest())

@@ -2,6 +2,7 @@
 
 mod automatic;
 mod difference;
+mod listing;
 mod past;
 mod resolution;
 mod store;

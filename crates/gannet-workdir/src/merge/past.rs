@@ -4,10 +4,13 @@ use std::collections::HashMap;
 
 use gannet_core::Locator;
 use gannet_local::{BaseSource, FileEntry, HeldFile, LocalError, Tree, tree::compute_view_token};
-use gannet_model::{Base, ContentRef, TreePath, VersionRef};
+use gannet_model::{Base, ContentRef, MIN_ID_PREFIX_DIGITS, TreePath, VersionRef};
 use gannet_workdir_rules::VersionGraph;
 
-use super::{MERGE_FILE_NAME, automatic::MergeSetting, versions::to_version_ids, views::to_base};
+use super::{
+    MERGE_FILE_NAME, automatic::MergeSetting, store::ViewDirectory, versions::to_version_ids,
+    views::to_base,
+};
 use crate::{FileManager, Result, WorkdirError};
 
 /// The views of an earlier tree, which has no working files.
@@ -32,6 +35,39 @@ impl BaseSource for PastViews {
 }
 
 impl FileManager<'_> {
+    /// Like [`Self::get_tree_at`] for the operation whose id starts with `digits`. If `prefix` is a
+    /// merged file, they may also be those of its [`FileEntry::version`].
+    pub fn find_tree_at(&self, digits: &str, prefix: Option<&TreePath>) -> Result<Tree> {
+        match (self.repository.find_operation(digits), prefix) {
+            (Ok(operation), _) => self.get_tree_at(&operation, prefix),
+            (Err(error), Some(path)) => self.find_view_tree(path, digits)?.ok_or(error.into()),
+            (Err(error), None) => Err(error.into()),
+        }
+    }
+
+    /// Returns a tree in which `path` has the view whose [`FileEntry::version`] starts with `digits`, if
+    /// this device has shown that view. No other path of it is meaningful.
+    fn find_view_tree(&self, path: &TreePath, digits: &str) -> Result<Option<Tree>> {
+        let tokens = ViewDirectory::new(self.repository).find_tokens(&digits.to_ascii_lowercase());
+        let bases =
+            Vec::from_iter((tokens.iter()).filter_map(|token| self.find_view_base(path, token)));
+        let ([base], true) = (&bases[..], digits.len() >= MIN_ID_PREFIX_DIGITS) else {
+            return Ok(None);
+        };
+        let tree = self.repository.get_tree()?;
+        let highest = self
+            .repository
+            .find_version(&tree, path, &base.versions[0])?;
+        drop(tree);
+        let Some((highest, view)) = highest.zip(self.find_view(base)) else {
+            return Ok(None);
+        };
+        let operation = (self.repository).find_operation(&highest.version.to_string())?;
+        let mut tree = self.repository.get_tree_at(&operation, Some(path))?;
+        tree.show_view(view.into_view_entry(highest))?;
+        Ok(Some(tree))
+    }
+
     /// Returns the files as of `operation`. A path that it wrote has that version, and any other whose
     /// concurrent versions merge automatically has their view.
     ///

@@ -66,6 +66,15 @@ impl ViewDirectory {
             .collect()
     }
 
+    /// Returns the tokens that start with `digits`, of the views that were computed on this device.
+    pub fn find_tokens(&self, digits: &str) -> Vec<OperationId> {
+        let names = (self.iter_entries(CACHE_DIRECTORY))
+            .filter_map(|entry| entry.file_name().into_string().ok());
+        (names.filter(|name| name.starts_with(digits)))
+            .filter_map(|name| name.parse().ok())
+            .collect()
+    }
+
     /// Returns `None` if the value `name` is absent or damaged.
     pub fn read_cached<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         read_json_file(&self.0.join(CACHE_DIRECTORY).join(name)).ok()?

@@ -89,6 +89,7 @@ impl<'a> PathVersions<'a> {
             }
             Ok(())
         })?;
+        substitute_equal_contents(repository, &mut files)?;
         Ok(Self {
             repository,
             path,
@@ -305,6 +306,32 @@ impl<'a> PathVersions<'a> {
             }
         }
     }
+}
+
+/// Gives each of `files` whose blocks are absent those of a version with its digest: one that is on this
+/// device, or else the latest. A purge erases a version after it has committed such a copy.
+fn substitute_equal_contents(
+    repository: &LocalRepository,
+    files: &mut BTreeMap<VersionId, (OperationId, FileData)>,
+) -> Result<(), LocalError> {
+    let mut equal_files = BTreeMap::<_, Vec<_>>::new();
+    for (_, file) in files.values_mut() {
+        if let Content::Blocks(content) = &file.content {
+            equal_files.entry(content.digest).or_default().push(file);
+        }
+    }
+    for equal in equal_files.into_values().filter(|equal| equal.len() > 1) {
+        let contents = Vec::from_iter(equal.iter().map(|file| file.content.to_ref()));
+        let is_complete = repository.check_contents(&contents)?;
+        let index = is_complete.iter().rposition(|is_complete| *is_complete);
+        let content = equal[index.unwrap_or(equal.len() - 1)].content.clone();
+        for (file, _) in
+            (equal.into_iter().zip(is_complete)).filter(|(_, is_complete)| !is_complete)
+        {
+            file.content = content.clone();
+        }
+    }
+    Ok(())
 }
 
 /// Writes at most [`MAX_WRITE_BYTES`] in each system call.

@@ -12,7 +12,7 @@ use gannet_model::release::{ContentSource, FileVersion, VersionCopy, commit_copi
 
 use super::ReleaseManager;
 use crate::{
-    ContentRef, Error, FileData, Repository, Result,
+    ContentRef, Error, FileData, FileSet, Repository, Result, VersionRef,
     content::{ContentError, Importer},
 };
 
@@ -66,6 +66,7 @@ impl ReleaseManager<'_> {
         if copies.is_empty() {
             return Ok(());
         }
+        let other_parts = self.list_other_set_parts(copies)?;
         let mut writer = self.repository.lock()?;
         let importer = Importer::new(self.repository, &writer.get_epoch_key()?)?;
         let (mut files, mut latest_files) = (Vec::new(), HashMap::new());
@@ -78,10 +79,49 @@ impl ReleaseManager<'_> {
             latest_files.insert(&original.path, file.clone());
             files.push((original, file));
         }
+        files.extend(other_parts.iter().map(|(part, file)| (part, file.clone())));
         importer.flush()?;
         Ok(writer.run_transaction(|transaction| {
             Ok(commit_copies(transaction, files, get_unix_time_s())?)
         })?)
+    }
+
+    /// Returns the current parts that were written along with one of `copies`, and need no copy themselves.
+    /// A conflict shows the parts of one operation as one set, so they are committed again too.
+    fn list_other_set_parts(&self, copies: &[VersionCopy]) -> Result<Vec<(FileVersion, FileData)>> {
+        let originals =
+            (copies.iter().map(|copy| copy.original)).filter(|original| original.is_current());
+        let sets = HashSet::<_>::from_iter(
+            (originals.clone())
+                .filter_map(|part| Some((FileSet::find(&part.path)?, part.operation.id))),
+        );
+        if sets.is_empty() {
+            return Ok(Vec::new());
+        }
+        let copied = HashSet::<_>::from_iter(originals.map(|part| (&part.path, part.operation.id)));
+        let mut versions = self.list_all_versions()?;
+        versions.retain(|part| {
+            part.is_current()
+                && FileSet::find(&part.path)
+                    .is_some_and(|set| sets.contains(&(set, part.operation.id)))
+                && !copied.contains(&(&part.path, part.operation.id))
+        });
+        let (tree, mut parts) = (self.repository.get_tree()?, Vec::new());
+        for part in versions {
+            let version = VersionRef::new(part.depth, &part.operation.id);
+            if let Some(entry) =
+                (self.repository.local).find_version(&tree, &part.path, &version)?
+            {
+                let file = FileData {
+                    content: self.repository.manage_files().read_content(&entry)?,
+                    size: part.size,
+                    mtime_ns: part.mtime_ns,
+                    executable: part.executable,
+                };
+                parts.push((part, file));
+            }
+        }
+        Ok(parts)
     }
 
     /// Stores the content of `version` whole, or as a delta of `previous`.

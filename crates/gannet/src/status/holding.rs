@@ -156,10 +156,15 @@ impl Repository {
                 .unheld_depths
                 .insert(entry.position, entry.first_depth + held_count);
         }
-        let is_inline = |entry: &Result<FileEntry, _>| !matches!(entry, Ok(entry) if entry.content.get_root().is_some());
-        let mut files = tree
-            .iter_files_after(position)?
-            .filter(is_inline)
+        // A view is held if all its members are. Those in blocks are among the block files.
+        let mut files = (tree.iter_files_after(position)?)
+            .flat_map(
+                |entry| match entry.and_then(|entry| tree.list_members(entry)) {
+                    Ok(members) => Vec::from_iter(members.into_iter().map(Ok)),
+                    Err(error) => vec![Err(error)],
+                },
+            )
+            .filter(|entry| !matches!(entry, Ok(entry) if entry.content.get_root().is_some()))
             .chain(tree.iter_block_files()?);
         loop {
             let page = files

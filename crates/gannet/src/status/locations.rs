@@ -89,7 +89,7 @@ impl Repository {
             self.list_device_details()?,
             self.create_inquiry_check()?,
         );
-        Ok(move |entry: FileEntry| {
+        let mut locate_version = move |entry: FileEntry| -> Result<FileLocation> {
             let holders: Vec<Holder> = match entry.content.get_root() {
                 Some(root) => (store
                     .list_holders(&self.get_id(), &root)
@@ -125,6 +125,24 @@ impl Repository {
                     && !is_asked(&entry),
                 holders,
                 path: entry.path,
+            })
+        };
+        Ok(move |entry: FileEntry| {
+            if !entry.is_view() {
+                return locate_version(entry);
+            }
+            // A merged file has as few copies as the rarest of its versions.
+            let has_file = workdir.map_or(Ok(false), |workdir| workdir.has_file(&entry))?;
+            let members = self.get_tree()?.list_members(entry.clone())?;
+            let mut locations =
+                (members.into_iter().map(&mut locate_version)).collect::<Result<Vec<_>>>()?;
+            let is_here = has_file || locations.iter().all(|location| location.is_here);
+            locations
+                .sort_by_key(|location| location.count_copies() - usize::from(location.is_here));
+            Ok(FileLocation {
+                size: entry.size,
+                is_here,
+                ..locations.swap_remove(0)
             })
         })
     }

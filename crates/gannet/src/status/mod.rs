@@ -286,7 +286,7 @@ impl Repository {
             });
         }
 
-        let conflicts = tree.list_conflicts()?;
+        let conflicts = self.manage_files().list_conflicts(&tree)?;
         let mut authors = self.local.create_author_index()?;
         for conflict in &conflicts {
             let (mut names, mut size) = (Vec::new(), 0);

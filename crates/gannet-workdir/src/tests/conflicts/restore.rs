@@ -169,3 +169,85 @@ fn set_that_is_replaced_in_one_commit_returns_with_its_equal_parts() {
     replica.commit();
     assert_eq!(restore_deleted_path(&replica, "roads.shp").file_count, 4);
 }
+
+#[test]
+fn token_of_a_view_restores_it() {
+    let (left, _right, text) = create_view();
+    let (files, path) = (left.get_repository().manage_files(), parse_path(TABLE));
+    let view = left.get_repository().get_tree().unwrap().get_file(&path);
+    let digits = format!("{:.12}", view.unwrap().unwrap().version);
+    left.write_file(TABLE, "id,species\n");
+    left.commit();
+    let source = files.find_tree_at(&digits, Some(&path)).unwrap();
+    (files.restore(Some(&left.workdir), Some(&path), Some(&source))).unwrap();
+    assert_eq!(left.list_texts(), [text]);
+}
+
+#[test]
+fn failed_merge_tool_leaves_an_edited_copy_in_conflict() {
+    let (left, right, copy) = create_conflict();
+    left.write_file(&copy, "right, corrected");
+    let result = (left.get_repository().manage_files()).merge_conflict_with_tool(
+        Some(&left.workdir),
+        &parse_path("a.txt"),
+        &|_| Err(io::ErrorKind::Other.into()),
+    );
+    assert!(result.is_err());
+    assert_eq!(left.read_text("a.txt").unwrap(), "left");
+    converge(&left, &right);
+    assert_eq!(right.list_texts(), ["left", "right, corrected"]);
+    assert_eq!(list_conflict_paths(&right), ["a.txt"]);
+}
+
+#[test]
+fn compared_conflict_with_an_uncommitted_edit_is_refused_without_a_commit() {
+    let (left, _right, copy) = create_conflict();
+    let repository = left.get_repository();
+    let compared = repository.get_tree().unwrap().list_files(None).unwrap();
+    let position = repository.get_state().unwrap().get_position();
+    left.write_file(&copy, "right, corrected");
+    let path = parse_path("a.txt");
+    let result = (repository.manage_files()).resolve_compared_conflict(
+        Some(&left.workdir),
+        &path,
+        &path,
+        &compared,
+    );
+    assert!(matches!(result, Err(WorkdirError::ConflictChanged { .. })));
+    assert_eq!(repository.get_state().unwrap().get_position(), position);
+}
+
+#[test]
+fn deletion_of_one_version_in_conflict_does_not_conflict_with_edits_of_the_other() {
+    let (left, right, _) = create_conflict();
+    left.remove_file("a.txt");
+    right.write_file("a.txt", "right again");
+    converge(&left, &right);
+    assert_eq!(left.list_texts(), ["right again"]);
+    assert!(list_conflict_paths(&left).is_empty() && list_conflict_paths(&right).is_empty());
+}
+
+#[test]
+fn deletion_of_a_view_conflicts_with_an_edit_of_its_ancestor_until_it_is_resolved() {
+    let [left, right, third] = create_replicas();
+    left.write_file(TABLE, "id,species\n1,gannet\n");
+    converge(&left, &right);
+    converge(&left, &third);
+    for (replica, row) in [
+        (&left, "2,tern\n"),
+        (&right, "3,shag\n"),
+        (&third, "4,skua\n"),
+    ] {
+        append_text(replica, TABLE, row);
+    }
+    converge(&left, &right);
+    left.remove_file(TABLE);
+    converge(&left, &third);
+    assert_eq!(list_conflict_paths(&left), [TABLE]);
+    assert_eq!(list_conflict_paths(&third), [TABLE]);
+    (third.get_repository().manage_files())
+        .resolve_conflict(Some(&third.workdir), &parse_path(TABLE), None)
+        .unwrap();
+    converge(&left, &third);
+    assert!(list_conflict_paths(&left).is_empty());
+}

@@ -1,0 +1,11 @@
+# access-19: the advised `restore --at` never completed for a removed device's file
+
+**Found by** the independent tester of access and purges.
+
+**Symptom.** It exited 3 and advised a sync, every time.
+
+**Cause.** Relays take a removed device's operations and refuse its content, so that it cannot fill them. The hint did not know that.
+
+**Fix.** The error and the manual name what works: `--widen-cutoff`, or a copy from that device. Relays still refuse the content.
+
+**Tests.** `crates/gannet-cli/tests/regressions/access/excluded_offline_file_cannot_be_restored.py`.

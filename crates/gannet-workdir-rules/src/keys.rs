@@ -3,7 +3,10 @@
 //! An application that has a database open may hold the key of a row, and later write to that key. The
 //! version graph cannot show that a user replaced a database or one of its tables, so the rows decide.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    num::NonZeroU64,
+};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -12,10 +15,27 @@ use crate::sqlite::{Pages, RangeReader, is_derived_table, iter_cells, parse_inte
 /// The most rows of one table that are held in memory for the comparison.
 const MAX_ROW_COUNT: usize = 2 << 20;
 
+/// The hash of a value, or `None` for NULL. The lowest bit is set for a text or a blob.
+type CellHash = Option<NonZeroU64>;
+
+/// A row in a changed page of the old database.
+struct OldRow {
+    cells: Vec<CellHash>,
+    change: RowChange,
+}
+
+/// What the new database has under the key of an [`OldRow`].
+enum RowChange {
+    Removed,
+    Unchanged,
+    Updated(Vec<CellHash>),
+}
+
 /// Returns whether updating the database `old` to `new` may give a key to another row, now or at a later
 /// insert. It also returns true if either cannot be read. That is the case if:
 ///
 /// - several cells of a row with an `INTEGER PRIMARY KEY` differ, and they are more than half of its cells;
+/// - a row moves to the key of another one, as [`has_moved_row`] decides;
 /// - a table with `AUTOINCREMENT` gets a row with a key that it has used before, or its sequence decreases.
 ///
 /// `is_page_changed` returns whether the page at an offset may differ. No other leaf page is read.
@@ -53,7 +73,8 @@ fn find_reused_key(
         let mut old_rows = HashMap::new();
         for leaf in (old_leaves.difference(&new_leaves)).chain(changed_leaves.iter().copied()) {
             old.visit_tree(*leaf, &mut |key, payload| {
-                old_rows.insert(key, hash_cells(payload));
+                let (cells, change) = (hash_cells(payload), RowChange::Removed);
+                old_rows.insert(key, OldRow { cells, change });
             })?;
             if old_rows.len() > MAX_ROW_COUNT {
                 return None;
@@ -61,16 +82,24 @@ fn find_reused_key(
         }
         for leaf in new_leaves.difference(&old_leaves).chain(changed_leaves) {
             new.visit_tree(*leaf, &mut |key, payload| {
-                has_reused_key |= match old_rows.get(&key) {
-                    // An `INTEGER PRIMARY KEY` is stored as NULL. SQLite keeps no other rowid stable.
-                    Some(old_cells) => {
-                        (old_sequence.is_some() || old_cells.first() == Some(&None))
-                            && is_other_row(old_cells, &hash_cells(payload))
-                    }
-                    None => old_sequence.is_some_and(|sequence| key <= sequence),
+                let Some(row) = old_rows.get_mut(&key) else {
+                    has_reused_key |= old_sequence.is_some_and(|sequence| key <= sequence);
+                    return;
+                };
+                // An `INTEGER PRIMARY KEY` is stored as NULL. SQLite keeps no other rowid stable.
+                let has_key = old_sequence.is_some() || row.cells.first() == Some(&None);
+                let cells = hash_cells(payload);
+                has_reused_key |= has_key && is_other_row(&row.cells, &cells);
+                // Rewriting a row stores a NULL for each column that was added since.
+                let is_equal =
+                    iter_identifiers(&cells).last() == iter_identifiers(&row.cells).last();
+                row.change = match has_key && !is_equal {
+                    true => RowChange::Updated(cells),
+                    false => RowChange::Unchanged,
                 };
             })?;
         }
+        has_reused_key = has_reused_key || has_moved_row(&old_rows);
     }
     Some(has_reused_key)
 }
@@ -95,15 +124,68 @@ fn read_sequences(
     Some(sequences)
 }
 
-/// Returns a hash of each cell of the row `payload`. NULL is `None`.
-fn hash_cells(payload: &[u8]) -> Vec<Option<u32>> {
-    let hash_cell = |(serial_type, bytes)| xxh3_64_with_seed(bytes, serial_type) as u32;
+/// Returns whether one of `rows` has moved to the key of another, as after an import that added or removed a row.
+///
+/// Either a whole row has moved, or two texts or blobs of one column have, which allows for a column that
+/// changed in every row. Only a value that a single old row had identifies that row.
+fn has_moved_row(rows: &HashMap<i64, OldRow>) -> bool {
+    // By column and value, the number of old rows that had it, and whether one has lost it.
+    let mut written_values = HashMap::new();
+    for row in rows.values() {
+        if let RowChange::Updated(cells) = &row.change {
+            let values = iter_identifiers(cells).filter(|value| !has_identifier(&row.cells, value));
+            written_values.extend(values.map(|value| (value, (0_u32, false))));
+        }
+    }
+    for row in rows.values() {
+        for value in iter_identifiers(&row.cells) {
+            if let Some((row_count, is_lost)) = written_values.get_mut(&value) {
+                *row_count += 1;
+                *is_lost = match &row.change {
+                    RowChange::Removed => true,
+                    RowChange::Unchanged => false,
+                    RowChange::Updated(cells) => !has_identifier(cells, &value),
+                };
+            }
+        }
+    }
+    let mut columns = HashSet::new();
+    (written_values
+        .into_iter()
+        .filter(|(_, state)| *state == (1, true)))
+    .any(|((column, _), _)| column.is_none() || !columns.insert(column))
+}
+
+/// Iterates over each text or blob of `cells` with its column, and over the hash of all cells with none.
+fn iter_identifiers(cells: &[CellHash]) -> impl Iterator<Item = (Option<usize>, u64)> {
+    let values =
+        (cells.iter().enumerate()).filter_map(|(column, cell)| Some((column, (*cell)?.get())));
+    let row_hash = (values.clone()).fold(0, |hash: u64, (column, value)| {
+        hash.wrapping_add(xxh3_64_with_seed(&value.to_le_bytes(), column as u64))
+    });
+    let texts = values.filter(|(_, value)| value & 1 == 1);
+    (texts.map(|(column, value)| (Some(column), value))).chain([(None, row_hash)])
+}
+
+/// Returns whether the text or blob `identifier` is in its column of `cells`. The cells of an update never have
+/// the hash of all cells of the other side.
+fn has_identifier(cells: &[CellHash], (column, value): &(Option<usize>, u64)) -> bool {
+    column.is_some_and(|column| cells.get(column) == Some(&NonZeroU64::new(*value)))
+}
+
+/// Returns a hash of each cell of the row `payload`.
+fn hash_cells(payload: &[u8]) -> Vec<CellHash> {
+    let hash_cell = |(serial_type, bytes)| {
+        NonZeroU64::new(
+            xxh3_64_with_seed(bytes, serial_type) << 2 | 2 | u64::from(serial_type >= 12),
+        )
+    };
     iter_cells(payload)
-        .map(|cell| cell.map(hash_cell))
+        .map(|cell| cell.and_then(hash_cell))
         .collect()
 }
 
-fn is_other_row(old_cells: &[Option<u32>], new_cells: &[Option<u32>]) -> bool {
+fn is_other_row(old_cells: &[CellHash], new_cells: &[CellHash]) -> bool {
     let cells = (old_cells.iter().enumerate()).filter(|(_, cell)| cell.is_some());
     let changed_cells =
         (cells.clone()).filter(|(column, cell)| new_cells.get(*column) != Some(cell));
@@ -128,6 +210,9 @@ mod tests {
         DELETE FROM birds WHERE id IN (7, 900);
         INSERT INTO sites VALUES (1, 'north', 5), (2, 'south', 6);
         INSERT INTO counters VALUES (1, 5);
+        CREATE TABLE rings (id INTEGER PRIMARY KEY, ring, species, colony, state, day, count);
+        INSERT INTO rings SELECT id, 'R' || id, 'gannet', 'Ailsa', iif(id = 1, 'nesting', 'alive'), 1, 1
+        FROM birds LIMIT 4;
         INSERT INTO sensors VALUES ('wind', 5, 6);
         INSERT INTO codes VALUES ('a', 5)";
 
@@ -174,6 +259,28 @@ mod tests {
             ("INSERT INTO birds VALUES (900, 'tern', 3, '')", true),
             ("UPDATE sqlite_sequence SET seq = 899", true),
             ("DROP TABLE birds", true),
+            (
+                "UPDATE rings SET state = 'dead', day = 2 WHERE id = 3",
+                false,
+            ),
+            (
+                "UPDATE rings SET day = id; DELETE FROM rings WHERE id = 2",
+                false,
+            ),
+            (
+                "UPDATE rings SET state = iif(id = 2, 'nesting', 'alive')",
+                false,
+            ),
+            ("UPDATE rings SET ring = 'R4' WHERE id = 3", false),
+            (
+                "DELETE FROM rings WHERE id = 3; UPDATE rings SET id = 3 WHERE id = 4",
+                true,
+            ),
+            (
+                "UPDATE rings SET ring = 'R' || (id - 1), state = 'alive'",
+                true,
+            ),
+            ("UPDATE rings SET ring = 'R' || (id + 1), day = 2", true),
             (
                 "DELETE FROM sites; INSERT INTO sites VALUES (NULL, 'east', 7)",
                 true,

@@ -11,8 +11,8 @@ use gannet_platform::{
 };
 use rusqlite::{Connection, OpenFlags, config::DbConfig};
 
-use super::{Database, SideFile, convert_error, open_connection, wait_for_lock};
-use crate::filesystem::has_writer;
+use super::{Database, SideFile, convert_absence, convert_error, open_connection, wait_for_lock};
+use crate::filesystem::{Node, has_writer};
 
 /// The byte of a database that a connection locks throughout a write transaction in rollback mode.
 const RESERVED_LOCK_OFFSET: u64 = (1 << 30) + 1;
@@ -94,6 +94,12 @@ impl Database<'_> {
     pub(super) fn has_idle_journal(&self) -> io::Result<bool> {
         Ok(self.has_side_writer(SideFile::Journal)?
             && self.get_side_files().open_journal()?.is_none())
+    }
+
+    /// Returns whether a connection holds the lock of the `unix-dotfile` VFS, which is a directory.
+    pub(super) fn has_dotfile_lock(&self) -> io::Result<bool> {
+        let node = convert_absence(self.directory.get_node(&format!("{}.lock", self.name)))?;
+        Ok(node.flatten() == Some(Node::Directory) && has_writer(&self.file))
     }
 
     /// Returns the kind of the descriptor that writes the main file without SQLite's locks, if there is one.

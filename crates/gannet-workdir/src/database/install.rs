@@ -187,6 +187,9 @@ impl Database<'_> {
         if self.has_unlocked_wal()? {
             return Err(CheckoutError::DatabaseOpen);
         }
+        if self.has_dotfile_lock()? {
+            return Err(CheckoutError::DatabaseBusy);
+        }
         self.find_foreign_writer()
             .map_or(Ok(()), |_| Err(CheckoutError::OpenForWriting))
     }

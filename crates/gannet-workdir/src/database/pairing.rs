@@ -305,7 +305,8 @@ fn can_precede(header: &Header, size: u64, frames: &[Frame]) -> bool {
     let (frames, new_count) = (&frames[..=last_index], frames[last_index].page_count);
     // The first page has the page count. Without auto-vacuum, only rewriting every page lowers it.
     let can_shrink = header.has_auto_vacuum() || frames.len() + 1 >= new_count as usize;
-    new_count == old_count
+    // With `SQLITE_FCNTL_CHUNK_SIZE`, a commit may record the page count of the padded file.
+    [old_count, file_page_count].contains(&new_count)
         || frames.iter().any(|frame| frame.page_number == 1)
             && (new_count > old_count || can_shrink)
 }

@@ -1,15 +1,14 @@
 //! Databases beside writers that hold no lock, and after crashes.
 
+#[cfg(target_os = "linux")]
 use rusqlite::{Connection, OpenFlags};
 
 use super::{databases::*, *};
 
-/// Opens the database of `replica` through a VFS that takes no lock.
-fn open_without_locks(replica: &Replica, sql: &str) -> Connection {
-    let (path, vfs) = (
-        replica.get_path(NAME),
-        gannet_platform::SQLITE_VFS_WITHOUT_LOCKS,
-    );
+/// Opens the database of `replica` through the SQLite VFS `vfs`, and executes `sql`.
+#[cfg(target_os = "linux")]
+fn open_with_vfs(replica: &Replica, vfs: &str, sql: &str) -> Connection {
+    let path = replica.get_path(NAME);
     let connection = Connection::open_with_flags_and_vfs(path, OpenFlags::default(), vfs).unwrap();
     connection.execute_batch(sql).unwrap();
     connection
@@ -37,7 +36,7 @@ fn transaction_without_locks_is_neither_rolled_back_nor_overwritten() {
             bob.pull(&alice);
             let sql =
                 format!("PRAGMA journal_mode = {journal_mode}; PRAGMA cache_size = 50; BEGIN");
-            let connection = open_without_locks(&bob, &sql);
+            let connection = open_with_vfs(&bob, "unix-none", &sql);
             insert_rows(&connection, "b", row_count);
             bob.workdir.list_changes(&Scope::all()).unwrap();
             assert_eq!(bob.commit().operation_ids, []);
@@ -136,7 +135,7 @@ fn database_is_neither_committed_nor_updated_while_a_copy_overwrites_it() {
 
 #[test]
 fn hot_journal_is_rolled_back_only_if_that_restores_the_recorded_version() {
-    // The insertion journals the first page, and the update does not.
+    // Creating a table journals the first page, and the update does not.
     for sql in ["", "CREATE TABLE other (value);"] {
         for is_replaced in [false, true] {
             let [alice, bob] = create_shared_database("delete");
@@ -202,6 +201,49 @@ fn shrinking_update_truncates_the_file_and_is_detected_after_a_crash() {
             run_case(crash_index);
         }
     }
+}
+
+#[test]
+fn database_with_free_pages_and_incremental_vacuum_is_updated_while_it_is_open() {
+    for journal_mode in ["wal", "delete"] {
+        let [alice, bob] = create_shared_database(journal_mode);
+        let [writer, reader] = [&alice, &bob].map(|replica| open_database(replica, journal_mode));
+        (writer.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM")).unwrap();
+        exchange(&alice, &bob);
+        (writer.execute_batch("DELETE FROM points WHERE rowid > 100")).unwrap();
+        exchange(&alice, &bob);
+        assert_eq!(summarize_rows(&reader), "base=100");
+        assert_eq!(bob.commit().operation_ids, []);
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn dotfile_lock_blocks_the_update_and_is_not_committed() {
+    let [alice, bob] = create_shared_database("delete");
+    insert_rows(&open_database(&alice, "delete"), "a", 10);
+    bob.pull(&alice);
+    let connection = open_with_vfs(&bob, "unix-dotfile", "BEGIN");
+    assert_eq!(summarize_rows(&connection), "base=500");
+    assert_eq!(bob.commit().operation_ids, []);
+    assert_eq!(bob.checkout().blocked.len(), 1);
+    connection.execute_batch("COMMIT").unwrap();
+    exchange(&alice, &bob);
+    assert_eq!(summarize_rows(&connection), "a=10,base=500");
+}
+
+#[test]
+fn lock_file_counts_only_on_the_device_that_wrote_it() {
+    let [alice, bob] = create_replicas();
+    alice.write_file("Gemfile", "first");
+    alice.write_file("Gemfile.lock", "lock");
+    converge(&bob, &alice);
+    alice.write_file("Gemfile", "second");
+    converge(&bob, &alice);
+    bob.write_file("Gemfile", "the third");
+    alice.pull(&bob);
+    assert_eq!(alice.checkout().blocked.len(), 1);
+    assert_eq!(alice.read_files()["Gemfile"], b"second");
 }
 
 #[test]

@@ -245,6 +245,20 @@ fn checkpoints_of_an_open_database_keep_its_log_paired() {
 }
 
 #[test]
+fn database_that_grows_in_chunks_keeps_its_log_paired() {
+    run_with_team("sqlite3", |_, alice, bob| {
+        let path = alice.directory.join("a.db");
+        create_database(&path, "", "wal", 1);
+        let mut application = Application::open(&path, "");
+        application.run_sql(".filectrl chunk_size 1048576");
+        application.insert_rows(500);
+        application.run_sql("PRAGMA wal_checkpoint; DELETE FROM t WHERE rowid = 1;");
+        sync_all(&[alice, bob]);
+        assert_row_count(bob, "a.db", "", 500);
+    });
+}
+
+#[test]
 fn encrypted_database_with_a_side_file_is_neither_committed_nor_replaced() {
     let cases = [(KEY, "wal"), (KEY, "delete"), (PLAINTEXT_HEADER_KEY, "wal")];
     for (key, journal_mode) in cases {

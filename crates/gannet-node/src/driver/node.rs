@@ -27,6 +27,8 @@ pub struct Node {
     pub(super) identity: Identity,
     pub(super) replica: Arc<dyn Replica>,
     pub(super) blocks: Option<BlockService>,
+    /// Checks the stored acknowledgements of relays, if there is no `blocks`.
+    pub(super) acknowledgement_checks: Option<BlockService>,
     pub(super) monitor: Arc<dyn Fn(Measurement<'_>) + Send + Sync>,
     pub(super) link_records: Option<super::LinkRecords>,
     pub(super) accepts_streams: Box<dyn Fn(&RepositoryId) -> bool + Send + Sync>,
@@ -63,6 +65,7 @@ impl Node {
             identity,
             replica,
             blocks: None,
+            acknowledgement_checks: None,
             monitor: Arc::new(|_| {}),
             link_records: None,
             accepts_streams: Box::new(move |_| kind == PartyKind::Relay),
@@ -78,6 +81,12 @@ impl Node {
     /// Makes the node transfer blocks through `service`.
     pub fn with_blocks(mut self, service: BlockService) -> Self {
         self.blocks = Some(service);
+        self
+    }
+
+    /// Makes a node that transfers no blocks check through `service` that relays still hold what they acknowledged.
+    pub fn with_acknowledgement_checks(mut self, service: BlockService) -> Self {
+        self.acknowledgement_checks = Some(service);
         self
     }
 

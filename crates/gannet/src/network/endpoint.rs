@@ -71,7 +71,8 @@ pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Node> {
     )
     .with_link_records(device.get_link_records());
     if !has_blocks {
-        return Ok(node);
+        let storage = Arc::new(LazyBlockStorage(device.clone()));
+        return Ok(node.with_acknowledgement_checks(BlockService::new(storage, PartyKind::Device)));
     }
     let reader = device.clone();
     let node =

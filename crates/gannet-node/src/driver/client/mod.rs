@@ -49,6 +49,9 @@ struct Client<'a> {
     /// The block lane, until the remote's kind is known.
     lane: Option<BlockLane>,
     link: Option<Arc<LinkHandle>>,
+    /// Replaces `link` to a relay with which no blocks are transferred. It is granted no repository,
+    /// so it only expires the acknowledgements of what the relay has lost.
+    check_link: Option<Arc<LinkHandle>>,
     /// Plans the exchanges, if the remote is a neighbor or a relay behind a shared uplink.
     site: Option<SiteLink>,
     /// The site lane, until `site` is started.
@@ -195,6 +198,7 @@ async fn run_initiator(
             receiver: endpoints.block_receiver,
         }),
         link: None,
+        check_link: None,
         site: None,
         site_sender: Some(endpoints.site_sender),
         path: Path {
@@ -262,7 +266,7 @@ async fn run_initiator(
             result = client.runner.wait_for_work(expectation) => result?,
             () = client.subscription.wait_for_change() => {}
             () = context.sync_request.notified() => client.request_all().await?,
-            error = wait_for_link_error(client.link.as_deref()) => return Err(error),
+            error = wait_for_link_error(client.link.as_deref().or(client.check_link.as_deref())) => return Err(error),
             () = client.turns.wait_for_any(&client.waiting), if client.turns.has_answer() && !client.waiting.is_empty() => {}
             Some(()) = async { client.site.as_ref()?.wait_for_decision().await; Some(()) } => {}
             () = wait_until(client.retry_time) => {}
@@ -465,7 +469,7 @@ impl Client<'_> {
             status.kind = self.kind;
             status.lacks_follow = !can_follow;
             status.error = None;
-            status.link = self.link.clone();
+            status.link = self.link.clone().or(self.check_link.clone());
         });
         Ok(())
     }
@@ -482,10 +486,11 @@ impl Client<'_> {
         let has_blocks = (plan.is_full_mirror
             || !plan.repositories.is_subset(&plan.operations_only))
             && !self.context.status.borrow().is_over_budget;
-        if let Some(kind) = kind
-            && let Some(lane) = self.lane.take()
-            && let Some(service) = self.context.node.blocks.as_ref().filter(|_| has_blocks)
-        {
+        let node = &self.context.node;
+        let Some((kind, lane)) = kind.and_then(|kind| Some((kind, self.lane.take()?))) else {
+            return;
+        };
+        if let Some(service) = node.blocks.as_ref().filter(|_| has_blocks) {
             let peer_kind = match kind {
                 PartyKind::Relay => LinkKind::Relay,
                 PartyKind::Device => LinkKind::Device,
@@ -493,6 +498,10 @@ impl Client<'_> {
             let link = Arc::new(service.attach(lane, peer_kind));
             self.runner.set_link(link.clone());
             self.link = Some(link);
+        } else if self.is_device_at_relay()
+            && let Some(service) = (node.blocks.as_ref()).or(node.acknowledgement_checks.as_ref())
+        {
+            self.check_link = Some(Arc::new(service.attach(lane, LinkKind::Relay)));
         }
     }
 }

@@ -292,10 +292,12 @@ impl RemoteContext {
     }
 
     /// Returns the options of the next connection, whose budget is what remains of today's.
+    /// One that starts over budget transfers no blocks, and needs their lane to check acknowledgements.
     pub(super) fn build_connection_options(&self) -> ConnectionOptions {
         let remaining_bytes = self
             .get_meter()
-            .and_then(|meter| meter.count_remaining_bytes());
+            .and_then(|meter| meter.count_remaining_bytes())
+            .filter(|_| !self.status.borrow().is_over_budget);
         ConnectionOptions {
             daily_budget: remaining_bytes.map(|bytes| bytes.try_into().unwrap_or(NonZeroU64::MIN)),
             ..self.plan.options.clone()

@@ -4,7 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gannet_core::{Body, GrantId, GrantRecord, History, PeerKey, RepositoryState};
+use gannet_core::{Body, GrantId, GrantRecord, History, PeerKey, RepositoryState, Role};
 
 use super::{RoleChanges, is_grant_active, is_grant_issued, iter_grants};
 use crate::{Result, history::Ancestry};
@@ -64,9 +64,13 @@ impl<'a> OverriddenGrants<'a> {
             for &(removal, revoker, target) in
                 removals.get(&grant.key.signing).into_iter().flatten()
             {
+                // Any member can grant a key and revoke that on a fork, so a non-admin overrides only its own links.
+                // A promotion that an admin wrote long ago, offline, can outrank the revoker.
+                let has_authority = (revoker.role == Role::Admin && grant.issuer.is_some())
+                    || membership.can_revoke(state, revoker, grant)
+                    || link.is_some_and(|link| link.id == target.id);
                 is_overridden = is_overridden
-                    || ((membership.can_revoke(state, revoker, grant)
-                        || link.is_some_and(|link| link.id == target.id))
+                    || (has_authority
                         && !Ancestry::is_ancestor(history, state, removal, record)?
                         && !Ancestry::is_ancestor(history, state, record, removal)?);
             }

@@ -1,10 +1,11 @@
 # Bug: access-6
-# Variants: --daemon --late-link --readd --two-lowerings --work
+# Variants: --daemon --late-link --readd --two-lowerings --work --junior-admin
 """MB-11: a removal wins over a concurrent role change, and only over that.
 
 By default, Ann promotes Bob and his tablet while Alice removes both. --daemon leaves the revocation to Alice's daemon.
 --late-link lowers a tablet that Alice has never seen. --readd adds Bob again after the removal. --work has Bob write
-under the concurrent grant. --two-lowerings lowers Bob twice concurrently, which removes nobody. --control omits Ann's change.
+under the concurrent grant. --two-lowerings lowers Bob twice concurrently, which removes nobody.
+--junior-admin has the removal written by an admin that the concurrent grant outranks. --control omits Ann's change.
 """
 
 import time
@@ -23,6 +24,16 @@ if not IS_CONTROL:
     ann.run("member", "role", "bob", "reader" if has_late_link or "--two-lowerings" in sys.argv else "admin")
 if "--two-lowerings" in sys.argv:
     alice.run("member", "role", "bob", "reader")
+elif "--junior-admin" in sys.argv:
+    for index in range(10):
+        alice.write("notes.txt", b"%d" % index)
+        alice.run("commit")
+    dave = Device(root, "dave")
+    alice.run("member", "add", dave.key, "--role", "admin")
+    sync_devices(alice)
+    dave.run("clone", url, dave.directory)
+    dave.run("member", "remove", "bob", "--all")
+    sync_devices(dave, alice)
 else:
     alice.run("member", "remove", "bob", "--all")
 alice.write("later.txt", b"written after the change")

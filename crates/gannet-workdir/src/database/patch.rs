@@ -100,16 +100,15 @@ impl Workdir {
             .manage_files()
             .open_view(entry)
             .map_err(io::Error::other)?;
-        if let Some(replaced) = replaced {
-            if let Some((page_bytes, indexes)) = self.compare_view(entry, view.get_ref(), &replaced)
-            {
-                let mut page = vec![0; page_bytes as usize];
-                for index in &indexes {
-                    (view.get_ref()).read_exact_at(&mut page, index * page_bytes)?;
-                    output.write_all(&page)?;
-                }
-                return self.write_indexes(slot, &indexes);
+        if let Some(replaced) = replaced
+            && let Some((page_bytes, indexes)) = self.compare_view(entry, view.get_ref(), &replaced)
+        {
+            let mut page = vec![0; page_bytes as usize];
+            for index in &indexes {
+                (view.get_ref()).read_exact_at(&mut page, index * page_bytes)?;
+                output.write_all(&page)?;
             }
+            return self.write_indexes(slot, &indexes);
         }
         view.rewind()?;
         io::copy(&mut view, output).map(drop)

@@ -165,7 +165,8 @@ impl Replica {
             ));
             Ok::<_, Violation>(ControlFlow::Continue(()))
         })?;
-        Ok(collector.versions)
+        let conflicts = self.tree.list_conflicts()?.into_iter();
+        Ok(collector.finish(conflicts.map(|conflict| conflict.path).collect()))
     }
 
     pub fn get_state(&self) -> Arc<RepositoryState> {

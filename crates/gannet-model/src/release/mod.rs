@@ -1,6 +1,7 @@
 //! The rules of purge and retention that need the content key: which versions may be released,
 //! approved and erased. `docs/purge.md` has the threat model.
 
+mod collector;
 mod replacement;
 
 use std::{
@@ -13,10 +14,11 @@ use gannet_core::{
     RepositoryState, RootReference, StorageError,
 };
 
-pub use self::replacement::{
-    ContentSource, ErasurePlan, VersionCopy, commit_copies, list_derived_versions,
+pub use self::{
+    collector::VersionCollector,
+    replacement::{ContentSource, ErasurePlan, VersionCopy, commit_copies, list_derived_versions},
 };
-use crate::{ContentRef, LogEntry, LogEvent, TreePath, VersionRef};
+use crate::{ContentRef, TreePath};
 
 /// The content that one operation gave one path.
 pub struct FileVersion {
@@ -31,18 +33,13 @@ pub struct FileVersion {
     pub executable: bool,
     /// Whether a removal excludes its operation.
     pub is_excluded: bool,
-    /// The earliest effective operation that superseded it, and that operation's Unix time.
+    /// The earliest effective operation that superseded it, directly or through excluded changes,
+    /// and the Unix time that its author states.
     pub superseded: Option<(Locator, i64)>,
+    /// Whether its path is in conflict or has concurrent versions, whose common ancestors a merge needs.
+    pub is_in_conflict: bool,
     /// If it is the first version of its path, the paths that its operation deletes.
     pub rename_sources: Option<Arc<[TreePath]>>,
-}
-
-/// Collects the file versions of a log that is read newest first.
-#[derive(Default)]
-pub struct VersionCollector {
-    /// Newest first.
-    pub versions: Vec<FileVersion>,
-    superseded: HashMap<(TreePath, VersionRef), (Locator, i64)>,
 }
 
 impl FileVersion {
@@ -75,59 +72,22 @@ impl FileVersion {
     }
 }
 
-impl VersionCollector {
-    /// Adds the versions of `entry`, which precedes the earlier ones in the canonical order.
-    pub fn add_entry(&mut self, entry: LogEntry) {
-        let LogEvent::Changed(payload) = entry.event else {
-            return;
-        };
-        let own_version = VersionRef::new(entry.depth, &entry.locator.id);
-        let deletions = (payload.changes.iter()).filter(|change| change.file.is_none());
-        let deleted_paths = Vec::from_iter(deletions.map(|change| change.path.clone()));
-        let deleted_paths = (!deleted_paths.is_empty()).then(|| Arc::from(deleted_paths));
-        for change in payload.changes {
-            for version in change.supersedes.iter().filter(|_| !entry.is_revoked) {
-                let key = (change.path.clone(), *version);
-                self.superseded.insert(key, (entry.locator, payload.time_s));
-            }
-            self.versions.extend(change.file.map(|file| {
-                FileVersion {
-                    superseded: self.superseded.remove(&(change.path.clone(), own_version)),
-                    rename_sources: deleted_paths
-                        .clone()
-                        .filter(|_| change.supersedes.is_empty()),
-                    path: change.path,
-                    operation: entry.locator,
-                    depth: entry.depth,
-                    author: entry.author.signing,
-                    content: file.content.to_ref(),
-                    size: file.size,
-                    mtime_ns: file.mtime_ns,
-                    executable: file.executable,
-                    is_excluded: entry.is_revoked,
-                }
-            }));
-        }
-    }
-}
-
 /// Returns those of `versions`, which are newest first, that retention releases. It keeps the `kept_count`
-/// latest earlier versions of each path, those superseded after the Unix time `cutoff_s`, and paths in conflict.
+/// latest earlier versions of each path, those whose superseding operation satisfies `is_recent`, and paths in conflict.
 pub fn select_expired(
     versions: &[FileVersion],
     kept_count: u32,
-    cutoff_s: i64,
+    is_recent: impl Fn(&Locator) -> bool,
 ) -> Vec<&FileVersion> {
-    let conflict_paths = list_conflict_paths(versions);
     let (mut earlier_counts, mut kept_roots) = (HashMap::<_, u64>::new(), HashSet::new());
     for version in versions {
         let superseded = version.superseded.filter(|_| !version.is_excluded);
-        let is_expired = superseded.is_some_and(|(_, time_s)| {
+        let is_expired = superseded.is_some_and(|(operation, _)| {
             let count = earlier_counts.entry(&version.path).or_default();
             *count += 1;
-            *count > kept_count.into() && time_s <= cutoff_s
+            *count > kept_count.into() && !is_recent(&operation)
         });
-        if !is_expired || conflict_paths.contains(&version.path) {
+        if !is_expired || version.is_in_conflict {
             kept_roots.extend(version.get_root());
         }
     }
@@ -165,16 +125,4 @@ pub fn create_releases(
         release.references.extend(version.get_reference());
     }
     Ok(releases.into_values().collect())
-}
-
-/// Returns the paths with concurrent versions, whose common ancestors a merge needs.
-fn list_conflict_paths(versions: &[FileVersion]) -> HashSet<&TreePath> {
-    let (mut digests, mut paths) = (HashMap::new(), HashSet::new());
-    for version in versions.iter().filter(|version| version.is_current()) {
-        let digest = version.content.get_digest();
-        if *digests.entry(&version.path).or_insert(digest) != digest {
-            paths.insert(&version.path);
-        }
-    }
-    paths
 }

@@ -8,7 +8,7 @@ use gannet_core::{
     RootReference,
 };
 
-use super::{FileVersion, list_conflict_paths};
+use super::FileVersion;
 use crate::{Change, CommitSequence, Error, FileData, FileSet, Transaction, VersionRef};
 
 const COPY_MESSAGE: &str = "Store without purged content";
@@ -161,7 +161,6 @@ impl<'a> ErasurePlan<'a> {
         visible_roots: Vec<BlockId>,
         working_roots: Vec<BlockId>,
     ) -> (Vec<BlockId>, bool) {
-        let conflict_paths = list_conflict_paths(versions);
         let blocking_roots = HashSet::<_>::from_iter(
             self.blockers
                 .iter()
@@ -176,7 +175,7 @@ impl<'a> ErasurePlan<'a> {
                 || self.roots.get(&root).is_some_and(|state| state.is_purged);
             if version.is_current() {
                 current_roots.push(root);
-            } else if conflict_paths.contains(&version.path) && !is_purged {
+            } else if version.is_in_conflict && !is_purged {
                 protected_roots.push(root);
             }
         }

@@ -3,6 +3,7 @@
 mod concurrent;
 mod progress;
 mod purge;
+mod receipts;
 mod replacement;
 mod retention;
 mod versions;

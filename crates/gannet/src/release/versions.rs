@@ -17,7 +17,8 @@ impl ReleaseManager<'_> {
                 collector.add_entry(entry);
                 Ok(())
             })?;
-        Ok(collector.versions)
+        let conflicts = self.repository.get_tree()?.list_conflicts()?.into_iter();
+        Ok(collector.finish(conflicts.map(|conflict| conflict.path).collect()))
     }
 
     /// Returns the references of all releases that no removal has cancelled.

@@ -15,7 +15,7 @@ impl World {
     /// Has the honest admin `index` release what its retention policy selects.
     pub(super) fn apply_retention(&mut self, index: usize) -> Result<(), Violation> {
         let versions = self.devices[index].replica.list_versions()?;
-        let expired = select_expired(&versions, self.rng.random_range(0..2), i64::MAX);
+        let expired = select_expired(&versions, self.rng.random_range(0..2), |_| false);
         if !self.devices[index]
             .write_releases(RELEASE, &expired)?
             .is_empty()

@@ -1,0 +1,152 @@
+//! Measures how long this device has held an operation, so that no author's clock shortens retention.
+
+use std::collections::{HashMap, HashSet};
+
+use gannet_core::{Cursor, Locator, OperationId};
+use gannet_local::get_unix_time_s;
+use gannet_model::release::FileVersion;
+use serde::{Deserialize, Serialize};
+
+use super::{ReleaseManager, retention::SECONDS_PER_DAY};
+use crate::Result;
+
+const RECEIPTS_EXTENSION: &str = "receipts";
+
+/// A Unix time by this device's clock, then the position and digest of its history's cursor at that time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Receipt(i64, u64, [u8; 8]);
+
+/// At most one receipt per day, ascending in time and position.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct ReceiptLog(Vec<Receipt>);
+
+impl ReceiptLog {
+    /// Returns whether the last receipt is a day before `now_s`, or after it.
+    fn is_due(&self, now_s: i64) -> bool {
+        (self.0.last())
+            .is_none_or(|Receipt(time_s, ..)| !(0..SECONDS_PER_DAY).contains(&(now_s - time_s)))
+    }
+
+    /// Adds `receipt` if it is due. After the clock was set back, it replaces those with later times.
+    fn add_receipt(&mut self, receipt: Receipt) {
+        self.0.retain(|Receipt(time_s, ..)| *time_s <= receipt.0);
+        self.0.extend(self.is_due(receipt.0).then_some(receipt));
+    }
+
+    /// Returns the last position that has been held for `duration_s` at `now_s`, or 0.
+    ///
+    /// The longest interval between two readings of the clock does not count, because a clock that was
+    /// set forward cannot be told from a device that was not used.
+    fn find_held_position(&self, now_s: i64, duration_s: i64) -> u64 {
+        let (mut next_time_s, mut longest_interval_s) = (now_s, 0);
+        for &Receipt(time_s, position, _) in self.0.iter().rev() {
+            longest_interval_s = longest_interval_s.max(next_time_s - time_s);
+            next_time_s = time_s;
+            if now_s - time_s - longest_interval_s >= duration_s {
+                return position;
+            }
+        }
+        0
+    }
+}
+
+impl ReleaseManager<'_> {
+    /// Records the end of the history with the present time, at most once a day.
+    pub(super) fn record_receipt(&self) -> Result<()> {
+        let local = &self.repository.local;
+        if !(local.read_json::<ReceiptLog>(RECEIPTS_EXTENSION)?).is_due(get_unix_time_s()) {
+            return Ok(());
+        }
+        local.try_update_json(RECEIPTS_EXTENSION, |log: &mut ReceiptLog| {
+            self.remove_invalid_receipts(log)?;
+            let cursor = self.repository.get_state()?.get_totals().cursor;
+            log.add_receipt(Receipt(get_unix_time_s(), cursor.position, cursor.digest));
+            Ok(())
+        })
+    }
+
+    /// Returns the operations that superseded `versions` within `duration_s`, by their authors' clocks
+    /// or by the time for which this device has held them.
+    pub(super) fn find_recent_successors(
+        &self,
+        versions: &[FileVersion],
+        duration_s: i64,
+    ) -> Result<HashSet<OperationId>> {
+        let mut log: ReceiptLog = self.repository.local.read_json(RECEIPTS_EXTENSION)?;
+        self.remove_invalid_receipts(&mut log)?;
+        let now_s = get_unix_time_s();
+        let held_position = log.find_held_position(now_s, duration_s);
+        let successors = versions.iter().filter_map(|version| version.superseded);
+        let successors =
+            HashMap::<_, _>::from_iter(successors.map(|successor| (successor.0.id, successor)));
+        let mut recent_ids = HashSet::new();
+        for (locator, time_s) in successors.into_values() {
+            if time_s > now_s - duration_s || !self.is_within_position(&locator, held_position)? {
+                recent_ids.insert(locator.id);
+            }
+        }
+        Ok(recent_ids)
+    }
+
+    /// Returns whether the segment of `operation` is at or before `position`.
+    fn is_within_position(&self, operation: &Locator, position: u64) -> Result<bool> {
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
+        let Some((point, _)) = state.locate(history, operation)? else {
+            return Ok(false);
+        };
+        let entry = history.find_entry(&state.get_repository(), point.branch, point.sequence)?;
+        Ok(entry.is_some_and(|entry| entry.position <= position))
+    }
+
+    /// Removes the receipts of positions that a repair or a restored history has given to other segments.
+    fn remove_invalid_receipts(&self, log: &mut ReceiptLog) -> Result<()> {
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
+        while let Some(&Receipt(_, position, digest)) = log.0.last()
+            && !state.has_cursor(history, &Cursor { position, digest })?
+        {
+            log.0.pop();
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the position that is 90 days old after syncs on `days`. The position of a sync is its index from 1.
+    fn find_position_after(days: impl IntoIterator<Item = i64>) -> u64 {
+        let (mut log, mut now_s) = (ReceiptLog::default(), 0);
+        for (position, day) in (1..).zip(days) {
+            now_s = day * SECONDS_PER_DAY;
+            log.add_receipt(Receipt(now_s, position, [0; 8]));
+        }
+        log.find_held_position(now_s, 90 * SECONDS_PER_DAY)
+    }
+
+    #[test]
+    fn regular_syncs_delay_expiry_by_one_interval() {
+        assert_eq!(find_position_after(0..=90), 0);
+        assert_eq!(find_position_after(0..=91), 1);
+        assert_eq!(find_position_after(0..=100), 10);
+        assert_eq!(find_position_after((0..=98).step_by(7)), 1);
+    }
+
+    #[test]
+    fn clock_that_is_set_forward_expires_nothing() {
+        assert_eq!(find_position_after([0, 2000]), 0);
+        assert_eq!(find_position_after((0..50).chain(2000..2040)), 0);
+        assert_eq!(find_position_after((0..50).chain(2000..2042)), 1);
+    }
+
+    #[test]
+    fn repeated_clock_resets_expire_nothing() {
+        assert_eq!(find_position_after([9000, 0, 9001, 0, 9002, 3, 9003]), 0);
+        assert_eq!(find_position_after([0, 2000, 1, 3000, 2, 4000]), 0);
+    }
+
+    #[test]
+    fn corrected_clock_keeps_earlier_receipts() {
+        assert_eq!(find_position_after((0..50).chain([2000]).chain(50..=91)), 1);
+    }
+}

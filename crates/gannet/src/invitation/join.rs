@@ -335,7 +335,11 @@ fn create_workdir(repository: &Repository, parent: &Path) -> Result<PathBuf> {
     let name = network::choose_directory_name(repository)?;
     let is_available = |path: &PathBuf| {
         fs::symlink_metadata(path).is_err()
-            || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
+            // An interrupted call may have left the state directory without its marker.
+            || matches!(Workdir::read_marker(path), Ok(None))
+                && fs::read_dir(path).is_ok_and(|mut entries| {
+                    entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == gannet_model::STATE_DIRECTORY_NAME))
+                })
             || Workdir::read_marker(path).is_ok_and(|marker| marker == Some(repository.get_id()))
     };
     let names = [name.clone()]

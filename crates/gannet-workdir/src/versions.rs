@@ -6,8 +6,8 @@ use std::{
     collections::{BTreeSet, HashMap},
 };
 
-use gannet_local::{FileEntry, Tree, TreeCursor};
-use gannet_model::{Base, TreePath};
+use gannet_local::{FileEntry, LogOptions, Tree, TreeCursor};
+use gannet_model::{Base, LogEvent, TreePath, VersionRef};
 
 use super::{
     Workdir,
@@ -135,12 +135,30 @@ impl Workdir {
         base: &Base,
     ) -> Result<Vec<FileEntry>> {
         let mut entries = Vec::new();
-        if base.source_path == *path {
-            let graph = self.repository.load_version_graph(tree, base)?;
-            for version in graph.list_intermediate_versions(&base.versions, &graph.list_heads()) {
-                entries.extend(self.repository.find_version(tree, path, &version)?);
-            }
+        if base.source_path != *path {
+            return Ok(entries);
         }
+        let graph = self.repository.load_version_graph(tree, base)?;
+        let successors = graph.list_intermediate_versions(&base.versions, &graph.list_heads());
+        let successors = BTreeSet::from_iter(successors);
+        if successors.is_empty() {
+            return Ok(entries);
+        }
+        let options = LogOptions {
+            path: Some(path.clone()),
+            ..LogOptions::default()
+        };
+        self.repository.for_each_log_entry(&options, |operation| {
+            if let LogEvent::Changed(payload) = &operation.event
+                && successors.contains(&VersionRef::new(operation.depth, &operation.locator.id))
+            {
+                let changes = payload.changes.iter().filter(|change| change.path == *path);
+                entries.extend(
+                    changes.filter_map(|change| FileEntry::from_change(&operation, change)),
+                );
+            }
+            Ok(())
+        })?;
         Ok(entries)
     }
 

@@ -9,6 +9,7 @@ use std::{
 
 use gannet_content::Digest;
 use gannet_local::FileEntry;
+use gannet_model::{ContentRef, TreePath};
 use gannet_platform::{get_denied_permissions, remove_permissions};
 use parking_lot::Mutex;
 
@@ -18,7 +19,7 @@ use super::{
     plan::{PlannedTask, Task},
 };
 
-/// The most directories that are told apart for one content, which bounds the cost of equal files.
+/// The most directories that are told apart for one [`SourceKey`], which bounds the cost of equal files.
 const MAX_SOURCE_DIRECTORIES: usize = 16;
 
 /// What the later batches of the running checkout need from the earlier ones.
@@ -26,8 +27,15 @@ const MAX_SOURCE_DIRECTORIES: usize = 16;
 pub(super) struct RunningCheckout {
     /// The directories that are about to get a file, and that no removal may therefore prune.
     awaited_directories: Mutex<HashSet<String>>,
-    /// By content and directory, the permission bits that the removed files were denied.
-    denied_permissions: Mutex<HashMap<Digest, HashMap<String, u32>>>,
+    /// By file and directory, the permission bits that the removed files were denied.
+    denied_permissions: Mutex<HashMap<SourceKey, HashMap<String, u32>>>,
+}
+
+/// What a file keeps in a rename, or in an edit and a move to another directory.
+#[derive(PartialEq, Eq, Hash)]
+enum SourceKey {
+    Content(Digest),
+    Name(String),
 }
 
 /// Ends a [`RunningCheckout`] when it is dropped.
@@ -66,30 +74,36 @@ impl Workdir {
             let metadata = self.root_path.join(path).symlink_metadata().ok()?;
             Some((path.to_owned(), get_denied_permissions(&metadata)))
         };
-        let denied = list_ancestors(&task.path).filter_map(read_denied);
+        let denied = Vec::from_iter(list_ancestors(&task.path).filter_map(read_denied));
         let mut known = self.running_checkout.denied_permissions.lock();
-        let sources = known.entry(*record.content.get_digest()).or_default();
-        for (path, bits) in denied.filter(|(_, bits)| *bits != 0) {
-            // The empty path is no directory of any file, so its bits always apply.
-            let is_unconditional = path == *task.path || sources.len() >= MAX_SOURCE_DIRECTORIES;
-            let key = if is_unconditional {
-                String::new()
-            } else {
-                path
-            };
-            *sources.entry(key).or_default() |= bits;
+        for key in list_source_keys(&task.path, &record.content) {
+            let sources = known.entry(key).or_default();
+            for (path, bits) in denied.iter().filter(|(_, bits)| *bits != 0) {
+                // The empty path is no directory of any file, so its bits always apply.
+                let is_unconditional =
+                    *path == *task.path || sources.len() >= MAX_SOURCE_DIRECTORIES;
+                let path = if is_unconditional { "" } else { path };
+                *sources.entry(path.to_owned()).or_default() |= bits;
+            }
         }
     }
 
-    /// Denies to the staged `file` what was denied to a removed file with the content of `entry`.
+    /// Denies to the staged `file` what was denied to a removed file with the content or the name of `entry`.
     pub(super) fn restrict_permissions(&self, entry: &FileEntry, file: &File) -> io::Result<()> {
         let known = self.running_checkout.denied_permissions.lock();
-        let sources = known.get(entry.content.get_digest()).into_iter().flatten();
+        let keys = list_source_keys(&entry.path, &entry.content);
         // A directory that still contains the file still protects it.
-        let bits = (sources
-            .filter(|(path, _)| !list_ancestors(&entry.path).any(|other| other == *path)))
-        .fold(0, |all, (_, bits)| all | bits);
+        let bits = (keys.iter().filter_map(|key| known.get(key)).flatten())
+            .filter(|(path, _)| !list_ancestors(&entry.path).any(|other| other == *path))
+            .fold(0, |all, (_, bits)| all | bits);
         drop(known);
         remove_permissions(file, bits)
     }
+}
+
+fn list_source_keys(path: &TreePath, content: &ContentRef) -> [SourceKey; 2] {
+    [
+        SourceKey::Content(*content.get_digest()),
+        SourceKey::Name(path.get_name().to_owned()),
+    ]
 }

@@ -9,6 +9,7 @@ fn received_rename_widens_no_permissions() {
     let [left, right] = create_replicas();
     left.write_file("private/renamed", "first");
     left.write_file("hidden/moved", "second");
+    left.write_file("hidden/edited", "third");
     converge(&left, &right);
     for (path, mode) in [
         ("private", 0o700),
@@ -20,8 +21,9 @@ fn received_rename_widens_no_permissions() {
     for (source, target) in [("private/renamed", "private/new"), ("hidden", "other")] {
         fs::rename(left.get_path(source), left.get_path(target)).unwrap();
     }
+    left.write_file("other/edited", "fourth");
     converge(&left, &right);
-    for path in ["private", "private/new", "other/moved"] {
+    for path in ["private", "private/new", "other/moved", "other/edited"] {
         let mode = fs::metadata(right.get_path(path))
             .unwrap()
             .permissions()

@@ -72,6 +72,11 @@ pub enum WorkdirError {
     /// A path has no conflict copy.
     #[error("{path:?} has no conflict")]
     NoConflict { path: TreePath },
+    /// The base of an edit is an operation at which its path had several versions.
+    #[error(
+        "{path:?} had concurrent versions at that base operation; give the `operation_id` that `gannet ls --json` printed for the file that was read"
+    )]
+    AmbiguousBase { path: TreePath },
     /// A file in conflict is no longer the one that the user compared.
     #[error("the versions of {path:?} have changed; compare them again")]
     ConflictChanged { path: TreePath },

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use gannet_core::{OperationId, Role};
 use gannet_local::{convert_to_unix_ns, get_unix_time_s};
 use gannet_model::{CommitSequence, payload::NANOSECONDS_PER_SECOND};
-use gannet_workdir::SourceFile;
+use gannet_workdir::{SourceFile, WorkdirError};
 
 use super::Repository;
 use crate::{
-    Base, Content, ContentRef, Edit, Error, FileData, MAX_INLINE_BYTES, Result, Transaction, Tree,
-    TreePath, content::Importer, derive_changes,
+    Base, Content, ContentRef, Edit, Error, FileData, FileEntry, FileSet, MAX_INLINE_BYTES, Result,
+    Transaction, Tree, TreePath, VersionRef, content::Importer, derive_changes,
 };
 
 /// One operation of [`Repository::apply`].
@@ -52,7 +52,8 @@ impl Repository {
     }
 
     /// Returns the versions that `path` showed as of the operation whose id starts with `operation_prefix`.
-    /// There are none if the file did not exist then.
+    /// There are none if the file did not exist then. It fails if it had concurrent versions then, and which
+    /// of them this device showed is unknown.
     pub fn find_base(&self, path: &TreePath, operation_prefix: &str) -> Result<Base> {
         if let Some(base) = (operation_prefix.parse().ok())
             .and_then(|token| self.manage_files().find_view_base(path, &token))
@@ -60,12 +61,28 @@ impl Repository {
             return Ok(base);
         }
         let current = self.get_tree()?.get_file(path)?;
-        let entry = match current {
-            // The usual case needs no search of the history.
-            Some(entry) if operation_prefix.parse().ok() == Some(entry.version) => Some(entry),
-            _ => self
-                .get_tree_at(&self.find_operation(operation_prefix)?, Some(path))?
-                .get_file(path)?,
+        // The usual case needs no search of the history.
+        if let Some(entry) = &current
+            && operation_prefix.parse().ok() == Some(entry.version)
+        {
+            return Ok(entry.base.clone());
+        }
+        let operation = self.find_operation(operation_prefix)?;
+        let past = self.local.get_tree_at(&operation, Some(path))?;
+        let mut live = past.list_live_entries(path)?;
+        let entry = if live.len() < 2 {
+            past.get_file(path)?
+        } else {
+            // The history does not record which concurrent versions this device showed at `operation`.
+            // One that has the name now had it then, whereas a view may have appeared since.
+            let is_shown = |entry: &FileEntry| {
+                (current.as_ref())
+                    .is_some_and(|shown| !shown.is_view() && shown.base.overlaps(&entry.base))
+            };
+            let index = (live.iter().position(|entry| entry.version == operation.id))
+                .or_else(|| live.iter().position(is_shown))
+                .ok_or_else(|| WorkdirError::AmbiguousBase { path: path.clone() })?;
+            Some(live.swap_remove(index))
         };
         let absent = Base {
             source_path: path.clone(),
@@ -238,7 +255,48 @@ fn import_file(
     })
 }
 
+/// Returns the entries of the other parts of `set` that belong with a new version of `path`, and the
+/// base of that version. `base` is that of its item.
+fn list_other_parts(
+    repository: &Repository,
+    tree: &Tree,
+    (set, path): (FileSet, &TreePath),
+    mut base: Option<Base>,
+) -> Result<(Vec<FileEntry>, Option<Base>)> {
+    let visible = tree.get_file(path)?;
+    let find_version =
+        |path: &TreePath, version: &VersionRef| repository.local.find_version(tree, path, version);
+    // An earlier call that wrote another part has committed this one again, unchanged.
+    if let (Some(visible), Some(version)) = (
+        &visible,
+        base.as_ref().and_then(|base| base.versions.first()),
+    ) {
+        let mut authors = repository.local.create_author_index()?;
+        if authors.get_author(visible)? == authors.get_own_key()
+            && find_version(path, version)?
+                .is_some_and(|old| old.content.get_digest() == visible.content.get_digest())
+        {
+            base = None;
+        }
+    }
+    let outdated_base = base.as_ref().filter(|base| match &visible {
+        Some(visible) => !visible.base.overlaps(base),
+        None => !base.versions.is_empty(),
+    });
+    let (other_paths, mut parts) = (set.list_paths(), Vec::new());
+    for other_path in other_paths.iter().filter(|other| *other != path) {
+        parts.extend(match outdated_base.map(|base| base.versions.first()) {
+            None => tree.get_file(other_path)?,
+            Some(Some(version)) => find_version(other_path, version)?,
+            Some(None) => None,
+        });
+    }
+    parts.retain(|part| !part.is_conflict());
+    Ok((parts, base))
+}
+
 /// Adds one operation per file to `transaction`, on top of `tree`. An edit with no base replaces what is visible.
+/// The operation of a part of a file set also writes the other parts, so that a conflict keeps the set whole.
 fn overwrite_files(
     transaction: &mut Transaction,
     repository: &Repository,
@@ -248,27 +306,77 @@ fn overwrite_files(
 ) -> Result<Vec<OperationId>> {
     let time_s = get_unix_time_s();
     let mut written_bases = HashMap::<TreePath, Option<Base>>::new();
+    // The content that this call gave each part of a set, and whether that had an item of its own.
+    let mut written_parts = HashMap::<TreePath, (FileData, bool)>::new();
     let mut sequence = CommitSequence::default();
     for item in files {
-        let Edit { path, file, base } = item?;
+        let Edit {
+            path,
+            file,
+            mut base,
+        } = item?;
+        let mut edits = Vec::new();
+        if let Some((_, false)) = written_parts.remove(&path) {
+            base = None;
+        }
+        if let (Some(set), Some(file)) = (FileSet::find(&path), &file) {
+            let parts;
+            (parts, base) = list_other_parts(repository, tree, (set, &path), base)?;
+            // Once this call has written the main part, it has written the whole set.
+            let is_set_written =
+                (set.list_main_paths().iter()).any(|main| written_bases.contains_key(main));
+            for part in parts
+                .iter()
+                .filter(|part| !is_set_written && !written_bases.contains_key(&part.path))
+            {
+                let file = FileData {
+                    content: repository.manage_files().read_content(part)?,
+                    size: part.size,
+                    mtime_ns: part.mtime_ns,
+                    executable: part.executable,
+                };
+                edits.push(Edit {
+                    path: part.path.clone(),
+                    file: Some(file),
+                    base: Some(part.base.clone()),
+                });
+            }
+            for path in set.list_paths() {
+                if let Some((file, _)) = written_parts.get(&path) {
+                    let (file, base) = (Some(file.clone()), written_bases[&path].clone());
+                    edits.push(Edit { path, file, base });
+                }
+            }
+            if !set.is_main(&path) && !edits.iter().any(|edit| set.is_main(&edit.path)) {
+                edits.clear();
+            }
+            for edit in &edits {
+                if let Some(file) = &edit.file {
+                    (written_parts.entry(edit.path.clone())).or_insert((file.clone(), false));
+                }
+            }
+            written_parts.insert(path.clone(), (file.clone(), true));
+        }
         let base = match written_bases.insert(path.clone(), None) {
             _ if base.is_some() => base,
             Some(base) => base,
             None => tree.get_file(&path)?.map(|entry| entry.base),
         };
-        let source_path = path.clone();
-        let edits = [Edit { path, file, base }];
+        edits.push(Edit { path, file, base });
+        let paths = Vec::from_iter(edits.iter().map(|edit| edit.path.clone()));
         transaction.lineages = repository.manage_files().derive_lineages(&edits)?;
         let changes = derive_changes(edits)?;
         if let Some(version) = sequence.commit_changes(transaction, changes, message, time_s)? {
-            let versions = vec![version];
-            written_bases.insert(
-                source_path.clone(),
-                Some(Base {
-                    source_path,
-                    versions,
-                }),
-            );
+            for source_path in paths {
+                let versions = vec![version];
+                written_bases.insert(
+                    source_path.clone(),
+                    Some(Base {
+                        source_path,
+                        versions,
+                    }),
+                );
+            }
         }
     }
     Ok(sequence.finish(transaction)?)

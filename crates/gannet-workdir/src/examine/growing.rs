@@ -22,10 +22,13 @@ use crate::{
 };
 
 /// The extensions of formats with a trailer or a length in the header, of which a prefix cannot be opened.
-const WHOLE_FILE_EXTENSIONS: [&str; 34] = [
-    "7z", "docx", "geojson", "gml", "gpkg", "gpx", "h5", "heic", "html", "ipynb", "jpeg", "jpg",
-    "json", "kml", "kmz", "las", "laz", "m4a", "mov", "mp4", "nc", "ods", "odt", "parquet", "pdf",
-    "png", "pptx", "qgz", "svg", "tif", "tiff", "xlsx", "xml", "zip",
+const WHOLE_FILE_EXTENSIONS: [&str; 66] = [
+    "7z", "aif", "aiff", "avi", "bmp", "bz2", "doc", "docm", "docx", "flac", "geojson", "gif",
+    "gml", "gpkg", "gpx", "gz", "h5", "hdf", "hdf5", "heic", "html", "ipynb", "jp2", "jpeg", "jpg",
+    "json", "kml", "kmz", "las", "laz", "m4a", "mat", "mov", "mp4", "nc", "nc4", "npy", "npz",
+    "odg", "odp", "ods", "odt", "parquet", "pdf", "png", "ppt", "pptm", "pptx", "qgz", "rar",
+    "rds", "svg", "tar", "tgz", "tif", "tiff", "wav", "webp", "xls", "xlsb", "xlsm", "xlsx", "xml",
+    "xz", "zip", "zst",
 ];
 /// How far from the end of a text the last line break is looked for.
 const MAX_LINE_BYTES: u64 = 1 << 20;
@@ -72,14 +75,14 @@ impl Examiner<'_> {
         {
             return Err(Failure::Unstable);
         }
-        let stat = match candidate.record.is_some() && is_text_file(file)? {
+        let stat = match candidate.record.is_some() && find_line_breaks(file)?.is_some() {
             true => FileStat::read(file)?,
             false => read_stat_when_closed(file)?,
         };
         // Decided after `stat`, because a binary file counts as text while it is empty.
-        let line_end = match is_text_file(file)? {
-            true => find_last_line_end(file, stat.size)?,
-            false => None,
+        let line_end = match find_line_breaks(file)? {
+            Some(line_breaks) => find_last_line_end(file, stat.size, line_breaks)?,
+            None => None,
         };
         let size = line_end.unwrap_or(stat.size);
         let is_appended = match candidate
@@ -183,12 +186,53 @@ fn read_stat_when_closed(file: &File) -> io::Result<FileStat> {
     }
 }
 
+/// Returns the encodings of a line feed and of a carriage return in `file`, if it is text.
+fn find_line_breaks(mut file: &File) -> io::Result<Option<[&'static [u8]; 2]>> {
+    let mut byte_order_mark = Vec::new();
+    file.rewind()?;
+    file.take(2).read_to_end(&mut byte_order_mark)?;
+    Ok(match byte_order_mark[..] {
+        [0xff, 0xfe] => Some([b"\n\0", b"\r\0"]),
+        [0xfe, 0xff] => Some([b"\0\n", b"\0\r"]),
+        _ => is_text_file(file)?.then_some([b"\n", b"\r"]),
+    })
+}
+
 /// Returns the offset after the last line break in the first `size` bytes of `file`.
-fn find_last_line_end(mut file: &File, size: u64) -> io::Result<Option<u64>> {
-    let start = file.seek(SeekFrom::Start(size.saturating_sub(MAX_LINE_BYTES)))?;
+fn find_last_line_end(
+    mut file: &File,
+    size: u64,
+    [line_feed, carriage_return]: [&[u8]; 2],
+) -> io::Result<Option<u64>> {
+    let unit_bytes = line_feed.len();
+    let start = (size.saturating_sub(MAX_LINE_BYTES)).next_multiple_of(unit_bytes as u64);
+    file.seek(SeekFrom::Start(start))?;
     let mut tail = Vec::new();
     file.take(size - start).read_to_end(&mut tail)?;
-    let find_last = |expected| tail.iter().rposition(|byte| *byte == expected);
-    let index = find_last(b'\n').or_else(|| find_last(b'\r'));
-    Ok(index.map(|index| start + index as u64 + 1))
+    let find_last = |expected| (tail.chunks_exact(unit_bytes)).rposition(|unit| unit == expected);
+    let index = find_last(line_feed).or_else(|| find_last(carriage_return));
+    Ok(index.map(|index| start + ((index + 1) * unit_bytes) as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn prefix_of_utf16_text_ends_at_its_last_complete_line() {
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            let encode = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(encode_unit));
+            let complete_lines = encode("\u{feff}first\r\nsecond\r\n");
+            // It has the bytes of a line feed at an odd offset, and ends within a code unit.
+            let last_line = [encode("\u{a05}\u{100}\u{a05}"), vec![b'\n']].concat();
+            let mut file = tempfile::tempfile().unwrap();
+            file.write_all(&[&complete_lines[..], &last_line].concat())
+                .unwrap();
+            let line_breaks = find_line_breaks(&file).unwrap().unwrap();
+            let end = find_last_line_end(&file, file.metadata().unwrap().len(), line_breaks);
+            assert_eq!(end.unwrap(), Some(complete_lines.len() as u64));
+        }
+    }
 }

@@ -268,6 +268,7 @@ fn a_binary_or_restarted_log_is_committed_once_it_has_only_grown() {
         ("sonar.raw", "\0ping"),
         ("rewritten.raw", "\0ping"),
         ("video.mp4", "\0frame"),
+        ("waves.wav", "\0sample"),
     ];
     let files = lines.map(|(name, _)| File::create(alice.get_path(name)).unwrap());
     let append_and_commit = || {
@@ -276,10 +277,13 @@ fn a_binary_or_restarted_log_is_committed_once_it_has_only_grown() {
         }
         Vec::from_iter(alice.commit().list_deferred().map(String::from))
     };
-    assert_eq!(append_and_commit().len(), 4);
+    assert_eq!(append_and_commit().len(), 5);
     std::thread::sleep(Duration::from_millis(5100));
     gannet_platform::FileExt::write_all_at(&files[2], b"x", 1).unwrap();
-    assert_eq!(append_and_commit(), ["rewritten.raw", "video.mp4"]);
+    assert_eq!(
+        append_and_commit(),
+        ["rewritten.raw", "video.mp4", "waves.wav"]
+    );
     assert_eq!(alice.list_tree_paths(), ["restarted.csv", "sonar.raw"]);
 }
 

@@ -12,7 +12,7 @@ import os
 from harness import *
 
 root = set_up()
-old_binary = pathlib.Path(os.environ.get("GANNET_0_2_0", "/work/bin/gannet-0.2.0"))
+old_binary = pathlib.Path(os.environ["GANNET_0_2_0"])
 require(old_binary.exists(), f"GANNET_0_2_0={old_binary} does not exist")
 relay, recovery = Relay(root), Device(root, "recovery")
 url, (admin,) = create_team(root, relay.url, ["admin"], "--recovery-key", recovery.key)

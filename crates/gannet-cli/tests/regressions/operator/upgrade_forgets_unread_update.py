@@ -12,7 +12,7 @@ import os
 from harness import *
 
 root = set_up()
-old_binary = pathlib.Path(os.environ.get("GANNET_0_2_0", "/work/bin/gannet-0.2.0"))
+old_binary = pathlib.Path(os.environ["GANNET_0_2_0"])
 require(old_binary.exists(), f"GANNET_0_2_0={old_binary} does not exist")
 # A tmpfs records access times, whatever the mount options of the temporary directory.
 mount_tmpfs(root / "devices", "100m")

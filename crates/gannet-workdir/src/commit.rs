@@ -281,7 +281,9 @@ impl Locked<'_> {
                 includes_late_timestamps: options.includes_late_timestamps,
                 writer: Mutex::new(None),
                 importer: OnceLock::new(),
-                missing_digests: unmatched_deletions.keys().copied().collect(),
+                missing_files: (scan.missing.iter())
+                    .map(|(_, record)| (*record.content.get_digest(), record.stat.mtime_ns))
+                    .collect(),
                 rename_sources: RenameSources::new(if scan.candidates.is_empty() {
                     &[]
                 } else {
@@ -368,20 +370,27 @@ impl Committer<'_> {
             .iter()
             .map(|candidate| Ok((candidate, self.list_alternatives(candidate)?)))
             .collect::<Result<Vec<_>>>()?;
-        let (small, large) = jobs.split_at(
-            jobs.iter()
-                .take_while(|(candidate, _)| candidate.stat.size <= MAX_PARALLEL_FILE_BYTES)
-                .count(),
-        );
+        // The comparison with earlier bases decompresses a file, so its size does not bound the memory.
+        let is_parallel = |candidate: &Candidate| {
+            candidate.stat.size <= MAX_PARALLEL_FILE_BYTES
+                && (candidate.record.as_ref()).is_none_or(|old| old.earlier_bases.is_empty())
+        };
         let create_cache = || DirectoryCache::new(&examiner.workdir.root);
         let results =
-            (small.par_iter()).map_init(create_cache, |directories, (candidate, alternatives)| {
-                examiner.examine(directories, candidate, alternatives)
+            (jobs.par_iter()).map_init(create_cache, |directories, (candidate, alternatives)| {
+                (is_parallel(candidate)
+                    .then(|| examiner.examine(directories, candidate, alternatives)))
+                .transpose()
             });
-        let mut results = get_thread_pool().install(|| results.collect::<Result<Vec<_>>>())?;
-        for (candidate, alternatives) in large {
-            results.push(examiner.examine(&mut create_cache(), candidate, alternatives)?);
-        }
+        let results = get_thread_pool().install(|| results.collect::<Result<Vec<_>>>())?;
+        let mut results = (jobs.iter().zip(results))
+            .map(|((candidate, alternatives), result)| {
+                result.map_or_else(
+                    || examiner.examine(&mut create_cache(), candidate, alternatives),
+                    Ok,
+                )
+            })
+            .collect::<Result<Vec<_>>>()?;
         reconcile_results(examiner, candidates, &mut results)?;
         for (candidate, result) in candidates.iter().zip(results) {
             self.add_result(candidate, result)?;

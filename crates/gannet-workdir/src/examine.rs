@@ -74,8 +74,8 @@ pub(super) struct Examiner<'a> {
     pub writer: Mutex<Option<RepositoryWriter>>,
     pub importer: OnceLock<Importer>,
     pub rename_sources: RenameSources,
-    /// The contents of the tracked files that are missing.
-    pub missing_digests: HashSet<Digest>,
+    /// The content and modification time of each tracked file that is missing. A rename keeps both.
+    pub missing_files: HashSet<(Digest, i64)>,
 }
 
 /// The bytes of one version: the first `stat.size` of `file`.
@@ -214,7 +214,9 @@ impl Examiner<'_> {
                 record,
                 is_recreated: removed_record.is_some(),
                 is_update_unread,
-                has_missing_source: self.missing_digests.contains(digest),
+                has_missing_source: self
+                    .missing_files
+                    .contains(&(*digest, candidate.stat.mtime_ns)),
             };
             *stale_base = self.workdir.find_stale_base(&saved)?.map(Box::new);
         }

@@ -46,7 +46,7 @@ pub(super) struct SavedFile<'a> {
     pub is_recreated: bool,
     /// See [`Workdir::was_never_read`].
     pub is_update_unread: bool,
-    /// Whether a tracked file with this content is missing, as after a rename.
+    /// Whether a tracked file with this content and modification time is missing, as after a rename.
     pub has_missing_source: bool,
 }
 

@@ -225,7 +225,8 @@ impl Device {
             record.blob.root == file.blob.root && !self.files.contains_key(path)
         });
         if record.blob.root == file.blob.root
-            || has_missing_source
+            || file.is_moved
+                && has_missing_source
                 && (live_entries.iter())
                     .any(|entry| entry.content.get_root() == Some(file.blob.root))
         {

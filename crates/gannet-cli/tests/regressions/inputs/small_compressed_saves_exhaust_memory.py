@@ -1,8 +1,9 @@
 # Bug: inputs-7
 # Requires: prlimit
-"""Committing edits of eight received gzip logs of 0.4 MB each takes about 3 GB, so under a cap of 1.5 GB no sync succeeds (LM-1).
+"""Committing edits of eight received gzip logs of 0.4 MB each takes about 3 GB, so under a cap of 800 MB no sync succeeds (LM-1).
 
-Each file is within the stated limits, and an unrelated note is not committed either. With --control one log is edited.
+Each file is within the stated limits, and an unrelated note is not committed either. The bug needs several cores.
+With --control one log is edited.
 """
 
 import gzip
@@ -10,7 +11,6 @@ import gzip
 from harness import *
 
 root, alice, bob = create_pair()
-require(len(os.sched_getaffinity(0)) >= 8, "the script needs 8 cores")
 names = [f"logger-{index}.csv.gz" for index in range(8)]
 log = gzip.compress(
     b"".join(
@@ -32,7 +32,7 @@ for version in range(2):
     bob.get_tree()
 write_logs(bob, names[:1] if IS_CONTROL else names, 2)
 bob.write("note.txt", b"12 gannets\n")
-results = [bob.run("sync", expected=None, prefix=("prlimit", "--core=0", f"--data={1500 << 20}")) for _ in range(3)]
+results = [bob.run("sync", expected=None, prefix=("prlimit", "--core=0", f"--data={800 << 20}")) for _ in range(3)]
 alice.run("sync")
 statuses, has_note = [result.returncode for result in results], (alice.directory / "note.txt").exists()
 report_result(

@@ -192,7 +192,7 @@ class Device:
                 **{**self.get_options(), "cwd": self.root},
             )
 
-    def call_page(self, method, resource, **parameters):
+    def call_page(self, method, resource, /, **parameters):
         """Calls the HTTP API of this device's running daemon. Returns the status code and the decoded body."""
         if self.page_url is None:
             require_condition(

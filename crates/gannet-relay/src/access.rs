@@ -41,6 +41,9 @@ impl Authorizer for TokenAuthorizer {
             (true, PartyKind::Device) => Access::Create,
             (true, PartyKind::Relay) => Access::Replicate,
         };
+        if access == Access::Replicate {
+            block_in_place(|| self.catch_up.record_follower());
+        }
         (
             RelayPolicy {
                 relay: self.clone(),

@@ -4,12 +4,14 @@
 
 use std::{
     collections::HashSet,
+    path::PathBuf,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use gannet_core::{RepositoryId, RepositoryPrefix};
 use gannet_node::driver::{ConnectionState, Remote};
+use gannet_store::filesystem::replace_file;
 use gannet_sync::session::ResponderEvent;
 use parking_lot::Mutex;
 
@@ -22,6 +24,8 @@ pub struct CatchUp {
     followed: Weak<Vec<Remote>>,
     start_time: Instant,
     refill: Mutex<Refill>,
+    /// The files that record that a relay follows this one. It is emptied once they are written.
+    marker_paths: Mutex<Vec<PathBuf>>,
 }
 
 /// What the relays that follow this one have done since its start.
@@ -30,16 +34,37 @@ struct Refill {
     completed: HashSet<RepositoryId>,
     /// The repositories in which one of them had a cursor that this relay has lost.
     reset: HashSet<RepositoryPrefix>,
-    /// Absent until the first lost cursor.
+    /// Absent until the first lost cursor, unless a relay followed this one before its start.
     progress_time: Option<Instant>,
 }
 
 impl CatchUp {
-    pub fn new(followed: &Arc<Vec<Remote>>) -> Self {
+    /// If any of `marker_paths` exists, a following relay has [`MIRROR_TIMEOUT`] to reconnect.
+    pub fn new(followed: &Arc<Vec<Remote>>, marker_paths: Vec<PathBuf>) -> Self {
+        let has_follower = marker_paths.iter().any(|path| path.exists());
         Self {
             followed: Arc::downgrade(followed),
             start_time: Instant::now(),
-            refill: Mutex::default(),
+            refill: Mutex::new(Refill {
+                progress_time: has_follower.then(Instant::now),
+                ..Refill::default()
+            }),
+            marker_paths: Mutex::new(marker_paths),
+        }
+    }
+
+    /// Records that a following relay has connected, so that the next start waits for it. It may block.
+    pub fn record_follower(&self) {
+        for path in std::mem::take(&mut *self.marker_paths.lock()) {
+            if !path.exists()
+                && let Err(error) = replace_file(&path, b"", 0o666)
+            {
+                tracing::warn!(%error, path = %path.display(), "cannot record that a mirror follows this relay");
+            }
+        }
+        let mut refill = self.refill.lock();
+        if self.start_time.elapsed() < MIRROR_TIMEOUT && refill.progress_time.is_some() {
+            refill.progress_time = Some(Instant::now());
         }
     }
 
@@ -86,7 +111,9 @@ impl CatchUp {
 
 fn awaits_first_exchange(mirror: &Remote, repository: &RepositoryId, is_starting: bool) -> bool {
     let (plan, status) = (mirror.get_plan(), mirror.get_status());
-    let is_syncing = status.state == ConnectionState::Connected && !status.pending.is_empty();
+    // Later exchanges of repositories that were compared already say nothing about this one.
+    let is_syncing = status.state == ConnectionState::Connected
+        && (status.pending.iter()).any(|pending| !status.results.contains_key(pending));
     (is_syncing || (is_starting && status.error.is_none()))
         && (plan.is_full_mirror || plan.repositories.contains(repository))
         && !status.results.contains_key(repository)
@@ -98,7 +125,7 @@ mod tests {
 
     #[test]
     fn lost_cursor_of_a_following_relay_marks_every_repository_that_it_has_not_completed() {
-        let catch_up = CatchUp::new(&Arc::default());
+        let catch_up = CatchUp::new(&Arc::default(), Vec::new());
         let ids = [1, 2, 3].map(|byte| RepositoryId([byte; 32]));
         let list_states = || ids.map(|id| catch_up.is_catching_up(&id));
         catch_up.handle_mirror_events(&[ResponderEvent::Completed(ids[0])]);

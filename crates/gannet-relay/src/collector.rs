@@ -77,11 +77,7 @@ impl Worker {
         let changed = Arc::new(Mutex::new(BTreeSet::new()));
         let _subscription = self.history.subscribe({
             let changed = changed.clone();
-            move |state| {
-                changed
-                    .lock()
-                    .extend(state.has_releases().then(|| state.get_repository()))
-            }
+            move |state| _ = changed.lock().insert(state.get_repository())
         });
         let clock_interval =
             Duration::from_millis(self.grace_period_ms / 8).min(MAX_CLOCK_INTERVAL);

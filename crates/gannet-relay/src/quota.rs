@@ -21,7 +21,6 @@ use parking_lot::Mutex;
 const REVOCATION_ALLOWANCE_BYTES: i64 = 1 << 30;
 /// What a stored segment is counted as beyond its bodies: its header, signature and index row.
 const SEGMENT_OVERHEAD_BYTES: u64 = 200;
-const BLOCK_PAGE_LENGTH: usize = 4096;
 
 /// The stores of a relay, with the usage of each repository.
 pub struct Accounting {
@@ -85,32 +84,6 @@ impl Accounting {
         })
     }
 
-    /// Deletes the blocks of `repository` that are not in `kept`, and returns their bytes.
-    fn delete_blocks_except(
-        &self,
-        repository: &RepositoryId,
-        kept: &HashSet<BlockId>,
-    ) -> Result<u64, StoreError> {
-        let (mut last_block, mut freed_bytes) = (None, 0);
-        loop {
-            let page =
-                self.blocks
-                    .list_blocks(repository, last_block.as_ref(), BLOCK_PAGE_LENGTH)?;
-            let Some((last, _)) = page.last() else {
-                return Ok(freed_bytes);
-            };
-            last_block = Some(*last);
-            let unused: Vec<_> = page
-                .into_iter()
-                .map(|(id, _)| id)
-                .filter(|id| !kept.contains(id))
-                .collect();
-            if !unused.is_empty() {
-                freed_bytes += self.blocks.delete_blocks(repository, &unused)?.byte_count;
-            }
-        }
-    }
-
     /// Deletes the unfinished uploads in each repository that has no room to finish them. No upload may be running.
     pub fn collect_garbage(&self) -> Result<(), StoreError> {
         for repository in self.blocks.list_repositories()? {
@@ -140,11 +113,20 @@ impl Accounting {
             }
             Ok(())
         })?;
-        if is_whole
-            && usage.block_count > kept.len() as u64
-            && self.blocks.list_damaged_roots(repository)?.is_empty()
-        {
-            let freed_bytes = self.delete_blocks_except(repository, &kept)?;
+        if !is_whole || usage.block_count <= kept.len() as u64 {
+            return Ok(());
+        }
+        // Any other block may belong to an operation that a restored history still lacks.
+        let mut named = HashSet::new();
+        for (_, root) in self.store.list_roots(repository, 0, usize::MAX)? {
+            if !kept.contains(&root) {
+                self.blocks
+                    .collect_reachable(repository, root, &mut named)?;
+            }
+        }
+        if self.blocks.list_damaged_roots(repository)?.is_empty() {
+            let unused = Vec::from_iter(named.difference(&kept).copied());
+            let freed_bytes = self.blocks.delete_blocks(repository, &unused)?.byte_count;
             tracing::info!(%repository, freed_bytes, "deleted unfinished uploads at the quota");
         }
         Ok(())

@@ -33,6 +33,8 @@ use crate::{
 };
 
 pub(crate) const LOCK_FILE_NAME: &str = "relay.lock";
+/// An empty file that exists once another relay has followed this one.
+const FOLLOWER_FILE_NAME: &str = "followed";
 /// The time for which a start waits for a relay that is still exiting.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most file descriptors that are kept from connections, for the stores and for handshakes.
@@ -178,13 +180,18 @@ impl Relay {
         };
         let counters = options.counters.clone();
         let mirrors = Arc::new(start_mirrors(&node, mirror_plans));
+        // The one beside the identity outlasts the data, and the other a read-only or restored identity.
+        let follower_paths = vec![
+            identity_path.with_added_extension(FOLLOWER_FILE_NAME),
+            directory.join(FOLLOWER_FILE_NAME),
+        ];
         let server = Server::new(
             node.clone(),
             TokenAuthorizer {
                 identity,
                 administration,
                 members: Arc::new(MemberIndex::new(store.clone())),
-                catch_up: Arc::new(CatchUp::new(&mirrors)),
+                catch_up: Arc::new(CatchUp::new(&mirrors, follower_paths)),
             },
             options,
             max_connection_count,

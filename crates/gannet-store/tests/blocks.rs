@@ -257,6 +257,22 @@ fn scrub_resumes_across_restarts_and_finds_damage() {
 }
 
 #[test]
+fn scrub_continues_past_an_unreadable_pack() {
+    let directory = tempdir().unwrap();
+    let store = open_store(directory.path());
+    store.put_blocks(&FIRST, &create_blocks(1, 3, 100)).unwrap();
+    let path = &list_files(directory.path(), ".pack")[0];
+    fs::remove_file(path).unwrap();
+    fs::create_dir(path).unwrap();
+    assert!(store.verify().is_err());
+    let report = store.scrub(u64::MAX).unwrap();
+    assert_eq!(
+        (report.is_pass_complete, report.damaged_blocks),
+        (true, vec![])
+    );
+}
+
+#[test]
 fn repair_rebuilds_a_destroyed_index_from_the_packs() {
     let directory = tempdir().unwrap();
     let blocks = create_blocks(1, 50, 3000);

@@ -2,6 +2,7 @@
 
 use std::{fs, io};
 
+use gannet_core::BlockId;
 use gannet_local::LocalError;
 use gannet_model::STATE_DIRECTORY_NAME;
 
@@ -33,8 +34,8 @@ impl FileManager<'_> {
             self.repository.check_not_suspended()?;
             check_shared()?;
             self.check_no_custody(workdir.as_ref(), options)?;
-            let (mut release, roots) = (Release::default(), self.list_version_roots(&|_| true)?);
-            release.add_removable(self.repository, &Vec::from_iter(roots), options.get_trust())?;
+            let (mut release, roots) = (Release::default(), self.list_named_roots()?);
+            release.add_removable(self.repository, &roots, options.get_trust())?;
             release.apply(self.repository, None, options.dry_run, &mut report)?;
         }
         if options.dry_run {
@@ -76,6 +77,13 @@ impl FileManager<'_> {
             fs::remove_dir_all(&path).map_err(WorkdirError::from_io("remove", &path))?;
         }
         Ok(report)
+    }
+
+    /// Returns every root in the history, also those of operations that this device cannot decrypt.
+    fn list_named_roots(&self) -> Result<Vec<BlockId>> {
+        let store = self.repository.get_device().get_store()?;
+        let roots = store.list_roots(&self.repository.get_id(), 0, usize::MAX)?;
+        Ok(roots.into_iter().map(|(_, root)| root).collect())
     }
 
     fn check_no_custody(&self, workdir: Option<&Workdir>, options: &EvictOptions) -> Result<()> {

@@ -84,7 +84,12 @@ impl BlockStore {
                 });
             Ok::<_, StoreError>(position.optional()?)
         })?;
-        let report = self.check_blocks(&mut position, byte_budget)?;
+        // One unreadable pack must not keep the later blocks from being checked.
+        let log_error = |error| {
+            tracing::warn!(%error, "the scrub skips a block");
+            Ok(())
+        };
+        let report = self.check_blocks(&mut position, byte_budget, log_error)?;
         self.get_index().write(|connection| {
             match position {
                 Some((repository, block)) => connection.execute(
@@ -100,7 +105,7 @@ impl BlockStore {
     /// Checks the index and every block, and drops the damaged blocks. A corrupt index is a [`StoreError::Damaged`].
     pub fn verify(&self) -> Result<ScrubReport, StoreError> {
         self.get_index().check_integrity()?;
-        self.check_blocks(&mut None, u64::MAX)
+        self.check_blocks(&mut None, u64::MAX, Err)
     }
 
     /// Drops every damaged block, indexes every intact block in the packs, and rebuilds the index if it is corrupt.
@@ -204,6 +209,7 @@ impl BlockStore {
         &self,
         position: &mut Option<(RepositoryId, BlockId)>,
         byte_budget: u64,
+        handle_error: fn(StoreError) -> Result<(), StoreError>,
     ) -> Result<ScrubReport, StoreError> {
         self.check_volumes()?;
         let mut report = ScrubReport::default();
@@ -224,10 +230,10 @@ impl BlockStore {
                         Err(StoreError::DamagedBlock { .. }) => {
                             report.damaged_blocks.push((repository, block))
                         }
-                        Err(error) => return Err(error),
-                        Ok(_) => {
-                            (self.check_header(&repository, &block)).or_else(skip_read_only)?
-                        }
+                        Err(error) => handle_error(error)?,
+                        Ok(_) => (self.check_header(&repository, &block))
+                            .or_else(skip_read_only)
+                            .or_else(handle_error)?,
                     }
                     report.checked.block_count += 1;
                     report.checked.byte_count += length;

@@ -23,6 +23,7 @@ use super::{
     BlockStore,
     compaction::mark_sparse,
     index::{self, BlockLocation, BlockRecord},
+    replacement::get_final_name,
     volume::Volume,
     writer::MAX_UNCOMMITTED_BYTES,
 };
@@ -163,9 +164,25 @@ impl BlockStore {
         }))
     }
 
-    /// Returns the pack of `volume` with the file name `name`, and adds its row if there is none.
+    /// Returns the pack of `volume` with the file name `name`, or the one that is replacing that file.
+    /// It adds a row if there is neither.
     pub(super) fn register_pack(&self, volume: &Volume, name: &str) -> Result<Pack, StoreError> {
-        (self.get_index()).write(|connection| insert_pack(connection, volume, name))
+        let find_pack = |connection: &Connection| {
+            let mut select = connection.prepare_cached(
+                "SELECT number, volume, ?2, name FROM packs WHERE volume = ?1 AND name BETWEEN ?3 AND ?3 || '/'",
+            )?;
+            let parameters = (volume.number, &volume.stored_path, name);
+            let packs = select.query_map(parameters, Pack::from_row)?;
+            let packs: Vec<_> = packs.collect::<Result<_, _>>()?;
+            let is_match = |pack: &Pack| get_final_name(&pack.name).unwrap_or(&pack.name) == name;
+            Ok::<_, StoreError>(packs.into_iter().find(is_match))
+        };
+        if let Some(pack) = self.get_index().read(find_pack)? {
+            return Ok(pack);
+        }
+        self.get_index().write(|connection| {
+            find_pack(connection)?.map_or_else(|| insert_pack(connection, volume, name), Ok)
+        })
     }
 
     /// Indexes the intact blocks in `range` of the leased pack that the store lacks, in the repositories
@@ -339,7 +356,7 @@ pub(super) fn insert_pack(
     name: &str,
 ) -> Result<Pack, StoreError> {
     let mut statement = connection.prepare_cached(
-        "INSERT INTO packs (volume, name) VALUES (?1, ?3) ON CONFLICT DO UPDATE SET name = name RETURNING number, volume, ?2, name",
+        "INSERT INTO packs (volume, name) VALUES (?1, ?3) RETURNING number, volume, ?2, name",
     )?;
     Ok(statement.query_row((volume.number, &volume.stored_path, name), Pack::from_row)?)
 }

@@ -39,6 +39,8 @@ impl BlockStore {
         let name = format!("{}.{suffix}", source.pack.name);
         let path = volume.status.path.join(&name);
         let file = LockedFile::acquire(&path).with_path("create", &path)?;
+        // Until it was locked, the file looked abandoned to `delete_abandoned_replacement`.
+        fs::metadata(&path).with_path("create", &path)?;
         let write_records = || {
             let (mut moves, mut length) = (Vec::new(), 0);
             while moves.len() < records.len() {

@@ -55,6 +55,10 @@ impl BlockStore {
                 self.collect_reachable(&repository, *root, &mut kept)?;
             }
         }
+        if !candidates.is_empty() {
+            // A volume may have gone offline during those walks.
+            self.require_complete_index(&repository)?;
+        }
         if unreadable_root.is_some() {
             // Any block may be below the lost manifest, which may never return. Only a purge cannot wait for it.
             let is_purged = |root: &ReleasedRoot| root.is_purged;

@@ -28,8 +28,11 @@ const MAX_REREAD_COUNT: u64 = 64;
 
 impl BlockStore {
     /// Records as complete each root that `history` names and whose blocks are all held, if blocks of
-    /// `repository` were indexed outside a transfer. With `own_key`, it also makes each root unconfirmed that
-    /// this key named first and that the index does not account for. Returns whether any root changed.
+    /// `repository` were indexed outside a transfer. Returns whether any root changed.
+    ///
+    /// A device passes `own_key`. Each root that this key named first, and that the index does not account
+    /// for, then becomes unconfirmed. A relay's later calls measure the roots of the new operations instead,
+    /// since its restored packs can be newer than its restored history.
     pub fn register_roots(
         &self,
         history: &Store,
@@ -45,14 +48,15 @@ impl BlockStore {
                 .optional()?;
             Ok((position, get_due_token(connection, number)?))
         })?;
+        if position.is_none() && token.is_none() && own_key.is_none() {
+            return Ok(false);
+        }
         let state = history.get_state_or_empty(repository)?;
         let end = state.get_position();
         let start = position
             .filter(|position| token.is_none() && *position <= end)
             .unwrap_or(0);
-        if token.is_none() && (own_key.is_none() || start == end) {
-            return Ok(false);
-        }
+        let includes_foreign = token.is_some() || own_key.is_none();
         let mut own_positions = HashSet::new();
         for entry in scan_entries(history, *repository, start, own_key.map_or(start, |_| end)) {
             let entry = entry?;
@@ -61,11 +65,11 @@ impl BlockStore {
             }
         }
         let (mut after, mut root_count, mut has_changed) = (start, 0, false);
-        while after < end && (token.is_some() || !own_positions.is_empty()) {
+        while after < end && (includes_foreign || !own_positions.is_empty()) {
             let mut page = history.list_roots(repository, after, PAGE_LENGTH)?;
             after = page.last().map_or(end, |(position, _)| *position);
             root_count += page.len() as u64;
-            page.retain(|(position, _)| token.is_some() || own_positions.contains(position));
+            page.retain(|(position, _)| includes_foreign || own_positions.contains(position));
             let page = Vec::from_iter(
                 (page.into_iter()).map(|(position, id)| (id, own_positions.contains(&position))),
             );

@@ -65,7 +65,7 @@ impl Repository {
         for base_path in &options.base_paths {
             excluded.add_bundle(BundleReader::open_for(base_path, self.get_id())?)?;
         }
-        let mut creation = Creation {
+        let start_creation = || Creation {
             repository: self,
             path,
             max_part_bytes: options.max_part_bytes,
@@ -76,14 +76,19 @@ impl Repository {
             finished_bytes: 0,
             report: BundleReport::default(),
         };
-        creation.write_contents(&excluded)?;
+        let mut creation = start_creation();
+        while !creation.write_contents(&excluded)? {
+            creation = start_creation();
+        }
         creation.rename_parts()?;
         Ok(creation.report)
     }
 }
 
 impl Creation<'_> {
-    fn write_contents(&mut self, excluded: &Inventory) -> Result<()> {
+    /// Returns false if the inventory lists a root that has lost a block meanwhile. Every bundle that is
+    /// based on this one would omit that root, so the creation must start again.
+    fn write_contents(&mut self, excluded: &Inventory) -> Result<bool> {
         let (repository, id) = (self.repository, self.repository.get_id());
         let device = repository.get_device();
         let (store, blocks) = (device.get_store()?, device.get_block_store()?);
@@ -130,6 +135,10 @@ impl Creation<'_> {
         self.report.total_bytes = self.report.byte_count;
 
         // Checked last, since reading a damaged block makes its root incomplete.
+        let written = Vec::from_iter(new_roots.iter().map(|root| root.id));
+        if blocks.are_complete(&id, &written)?.contains(&false) {
+            return Ok(false);
+        }
         let mut current = Vec::new();
         for entry in repository.get_tree()?.iter_block_files()? {
             current.extend(entry?.content.get_root());
@@ -138,7 +147,7 @@ impl Creation<'_> {
             let is_supplied = (is_complete && inventory.has_root(root)) || excluded.has_root(root);
             self.report.files_without_content += u64::from(!is_supplied);
         }
-        Ok(())
+        Ok(true)
     }
 
     fn write_segments(&mut self, excluded: &Coverage, end_position: u64) -> Result<()> {

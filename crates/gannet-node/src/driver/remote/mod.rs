@@ -442,7 +442,10 @@ impl RemoteContext {
                 status.pushed.len(),
                 status.results.len(),
             );
-            let has_moved_blocks = was_connected && blocks.received_bytes + blocks.sent_bytes > 0;
+            // A remote that fails, as on a full disk, has not stored what the first flight streamed.
+            let has_failed = matches!(error, ConnectionError::Refused(CloseReason::Failed { .. }));
+            let has_moved_blocks = was_connected
+                && (blocks.received_bytes > 0 || (blocks.sent_bytes > 0 && !has_failed));
             if std::mem::replace(&mut progress, current) != current
                 || has_moved_blocks
                 || (was_connected && status.is_waiting)

@@ -81,7 +81,9 @@ impl Policy for RelayPolicy {
         has_revocation: bool,
     ) -> Result<Option<PushBudget>, StorageError> {
         let accounting = &self.relay.administration.accounting;
+        // A refused push ends the exchange before it authorizes blocks, so a mirror would get none.
         (accounting.get_quota_bytes())
+            .filter(|_| self.access != Access::Replicate)
             .map(|_| block_in_place(|| accounting.get_push_budget(state, self.key, has_revocation)))
             .transpose()
     }

@@ -116,16 +116,21 @@ impl Accounting {
         if !is_whole || usage.block_count <= kept.len() as u64 {
             return Ok(());
         }
-        // Any other block may belong to an operation that a restored history still lacks.
-        let mut named = HashSet::new();
-        for (_, root) in self.store.list_roots(repository, 0, usize::MAX)? {
-            if !kept.contains(&root) {
-                self.blocks
-                    .collect_reachable(repository, root, &mut named)?;
+        let mut unused = HashSet::new();
+        if self.blocks.has_registered_roots(repository)? {
+            // Any other block may belong to an operation that a restored history still lacks.
+            for (_, root) in self.store.list_roots(repository, 0, usize::MAX)? {
+                if !kept.contains(&root) {
+                    self.blocks
+                        .collect_reachable(repository, root, &mut unused)?;
+                }
             }
+        } else {
+            let blocks = self.blocks.list_blocks(repository, None, usize::MAX)?;
+            unused.extend(blocks.into_iter().map(|(id, _)| id));
         }
         if self.blocks.list_damaged_roots(repository)?.is_empty() {
-            let unused = Vec::from_iter(named.difference(&kept).copied());
+            let unused = Vec::from_iter(unused.difference(&kept).copied());
             let freed_bytes = self.blocks.delete_blocks(repository, &unused)?.byte_count;
             tracing::info!(%repository, freed_bytes, "deleted unfinished uploads at the quota");
         }

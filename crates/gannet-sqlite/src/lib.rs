@@ -230,7 +230,10 @@ impl Database {
             })?;
             Ok(value)
         })();
-        if connection.is_autocommit() || execute_cached(&connection, "ROLLBACK").is_ok() {
+        // SQLite silently opens a file read-only if opening it for writing fails, even transiently.
+        if (connection.is_autocommit() || execute_cached(&connection, "ROLLBACK").is_ok())
+            && !matches!(connection.is_readonly("main"), Ok(true))
+        {
             self.start_checkpoint_if_due(&connection);
             *slot = Some(connection);
         }

@@ -77,6 +77,9 @@ pub enum StoreError {
     /// A transfer was still running when the operator dropped its repository.
     #[error("repository {repository} is dropped, so its content is not stored")]
     RepositoryDropped { repository: RepositoryId },
+    /// Two configured volumes have the same identity.
+    #[error("the volumes {} and {} have the same file gannet-volume, so one is a copy of the other; configure only the one with the newest packs", path.display(), other_path.display())]
+    CopiedVolume { path: PathBuf, other_path: PathBuf },
     /// Too many writes wait for the disk.
     #[error("more than {limit_bytes} bytes of writes are queued; try again later")]
     Overloaded { limit_bytes: usize },

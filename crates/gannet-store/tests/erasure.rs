@@ -213,6 +213,38 @@ fn kept_blocks_stay_in_the_same_file_at_every_step_of_a_live_compaction() {
     assert_erased(directory.path(), initial_bytes, is_odd);
 }
 
+#[test]
+fn block_that_failed_a_read_outlasts_a_compaction() {
+    let directory = tempdir().unwrap();
+    let initial_bytes = fill_store(directory.path());
+    let (store, block) = (open_store(directory.path()), create_block(0));
+    let pack_path = list_files(directory.path(), ".pack").remove(0);
+    common::flip_bit(&pack_path, 1000, 0);
+    assert!(store.read_block(&REPOSITORY, &block.get_id()).is_err());
+    common::flip_bit(&pack_path, 1000, 0);
+    let plan = ReleasePlan {
+        history: &MemoryHistory::default(),
+        state: &RepositoryState::new(REPOSITORY),
+        releases: Some(&[]),
+        roots: ((1..get_block_count()).step_by(2))
+            .map(|index| {
+                (
+                    create_block(index).get_id(),
+                    ReleasedRoot {
+                        is_approved: true,
+                        is_purged: true,
+                    },
+                )
+            })
+            .collect(),
+        protected_roots: Vec::new(),
+    };
+    store.apply_releases(&plan, &|| true).unwrap();
+    assert!(store.compact_packs(&|| true).unwrap());
+    drop(store);
+    assert_erased(directory.path(), initial_bytes, is_odd);
+}
+
 fn run_fault_rounds(allows_live_backup: bool) {
     let run_round = |fault: Option<(u64, u64)>| {
         let directory = tempdir().unwrap();

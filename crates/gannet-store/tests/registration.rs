@@ -33,7 +33,7 @@ impl Fixture {
     fn new() -> Self {
         let (directory, mut generator) = (tempdir().unwrap(), Generator::new(1, 1));
         let [old_blocks, current_blocks] = [[1, 2, 3], [1, 2, 4]]
-            .map(|seeds| build_plain_tree(seeds.map(|seed| vec![seed; 100]).into_iter(), 3));
+            .map(|seeds| build_plain_tree(seeds.map(|seed| vec![seed; 100]), 3));
         let roots = [&old_blocks, &current_blocks].map(|blocks| blocks.last().unwrap().get_id());
         let (repository, history) = (generator.repository, Store::open(directory.path()).unwrap());
         let signed = generator.create_signed_with_roots(&[100], 0, &roots);

@@ -5,6 +5,7 @@ use std::{
     fs::File,
 };
 
+use gannet_content::{ContentError, list_retained_blocks};
 use gannet_core::{
     BlockId,
     transfer::{BlockStorage, Root},
@@ -80,6 +81,12 @@ impl FileManager<'_> {
             let requested = roots.iter().copied().collect();
             let files = self.select_incomplete(workdir.list_source_files(requested)?)?;
             let outcomes = workdir.rebuild_files(&files)?;
+            let mismatches = (files.iter().zip(&outcomes))
+                .filter(|(_, outcome)| **outcome == RebuildOutcome::Mismatch);
+            let mismatches = Vec::from_iter(mismatches.map(|(file, _)| file));
+            let damaged = workdir.select_damaged_compactions(&mismatches)?;
+            let store = self.repository.get_device().get_block_store()?;
+            store.repair_released_roots(&self.repository.get_id(), &damaged)?;
             if outcomes.contains(&RebuildOutcome::Complete) {
                 let rebuilt = (files.iter().zip(outcomes))
                     .filter(|(_, outcome)| *outcome == RebuildOutcome::Complete);
@@ -115,6 +122,27 @@ impl FileManager<'_> {
             store.forget_released_roots(&id, &Vec::from_iter(superseded))?;
         }
         Ok(complete)
+    }
+
+    /// Makes each compacted version damaged whose custodian this device is, and that its working file
+    /// no longer reproduces because a block that the compaction kept is gone. It reads every manifest.
+    pub fn check_compacted_roots(&self) -> Result<()> {
+        if !self.get_selection()?.is_compact() {
+            return Ok(());
+        }
+        let Ok(Some(workdir)) = Workdir::open_configured(self.repository) else {
+            return Ok(());
+        };
+        let store = self.repository.get_device().get_block_store()?;
+        let unconfirmed =
+            HashSet::<_>::from_iter(store.list_unconfirmed_roots(&self.repository.get_id())?);
+        let files = workdir.list_working_files(|root| !unconfirmed.contains(root))?;
+        let files = self.select_incomplete(files)?;
+        let damaged = workdir.select_damaged_compactions(&Vec::from_iter(&files))?;
+        if !damaged.is_empty() {
+            self.rebuild_roots(&Vec::from_iter(damaged.into_iter().map(|(root, _)| root)))?;
+        }
+        Ok(())
     }
 
     /// Returns the `trust` of the last compaction, which also governs the checkouts after it.
@@ -196,6 +224,35 @@ impl Workdir {
             }
         }
         Ok(files)
+    }
+
+    /// Returns the root and size of each of `files` whose custodian this compacted device is, and that
+    /// lacks a block that a compaction keeps.
+    fn select_damaged_compactions(&self, files: &[&WorkingFile]) -> Result<Vec<(BlockId, u64)>> {
+        let (manager, mut damaged) = (self.repository.manage_files(), Vec::new());
+        if files.is_empty() || !manager.get_selection()?.is_compact() {
+            return Ok(damaged);
+        }
+        let store = self.repository.get_device().get_block_store()?;
+        let roots = Vec::from_iter(files.iter().map(|file| file.content.root));
+        let mut directories = DirectoryCache::new(&self.root);
+        for (file, custody) in files.iter().zip(manager.get_custodies(&roots)?) {
+            if !custody.is_custodian || file.open(&mut directories).is_none() {
+                continue;
+            }
+            let blocks = self.repository.get_blocks()?;
+            let is_intact = match list_retained_blocks(&blocks, &file.content, file.size) {
+                Err(ContentError::MissingBlock { .. }) => false,
+                retained => {
+                    let ids = Vec::from_iter(retained?);
+                    !store
+                        .has_blocks(&self.repository.get_id(), &ids)?
+                        .contains(&false)
+                }
+            };
+            damaged.extend((!is_intact).then_some((file.content.root, file.size)));
+        }
+        Ok(damaged)
     }
 
     /// Stores the missing blocks of each of `files` durably. It takes the repository's writer.

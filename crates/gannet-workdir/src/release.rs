@@ -33,6 +33,9 @@ impl Release {
         let store = repository.get_device().get_block_store()?;
         repository.register_history_roots()?;
         let is_complete = store.are_complete(&repository.get_id(), roots)?;
+        let mut lost_roots =
+            HashSet::<_>::from_iter(store.list_damaged_roots(&repository.get_id())?);
+        lost_roots.extend(store.list_unconfirmed_roots(&repository.get_id())?);
         let is_present = store.has_blocks(&repository.get_id(), roots)?;
         for (index, custody) in repository
             .manage_files()
@@ -40,9 +43,9 @@ impl Release {
             .into_iter()
             .enumerate()
         {
-            // Incomplete content is no copy.
-            let is_allowed =
-                !is_complete[index] || custody.check_removal(Removal::Everything, trust).is_ok();
+            // Incomplete content is no copy, but what damage has left of a copy may exist only here.
+            let is_copy = is_complete[index] || lost_roots.contains(&roots[index]);
+            let is_allowed = !is_copy || custody.check_removal(Removal::Everything, trust).is_ok();
             if is_present[index] {
                 self.add_root(roots[index], is_allowed, HashSet::new());
             }

@@ -121,6 +121,11 @@ impl Device {
         }
         if report.errors.is_empty() {
             for repository in self.list_repositories()? {
+                repository.local.register_history_roots()?;
+                // An application may keep the secret, without which no manifest can be read.
+                if self.local.get_secret().is_ok() {
+                    repository.manage_files().check_compacted_roots()?;
+                }
                 let (id, roots) = (repository.get_id(), repository.list_lost_roots()?);
                 if let count @ 1.. = roots.len() {
                     report.errors.push(format!(

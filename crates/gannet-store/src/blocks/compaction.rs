@@ -12,6 +12,7 @@ use rusqlite::Connection;
 
 use super::{
     BlockStore,
+    dropped::{insert_dropped, remove_dropped},
     index::{self, BlockRecord},
     pack::{self, BLOCK_HEADER_BYTES, Pack, PackLease},
     replacement::get_final_name,
@@ -42,6 +43,7 @@ impl BlockStore {
     /// Returns false if it was stopped or a writer has such a pack. The next call of any process continues.
     /// A pack that fails is skipped, and its error is returned after the others are done.
     pub fn compact_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
+        self.recover_dropped_records()?;
         let mut failures = BTreeMap::new();
         loop {
             let (mut packs, mut leases) = (self.list_sparse_packs()?, Vec::new());
@@ -154,6 +156,11 @@ impl BlockStore {
         let (file, path) = (&lease.file.0, &lease.path);
         records.sort_unstable_by_key(|(_, record)| record.offset);
         let gaps = list_gaps(self, &lease, &records)?;
+        // It is read after `records`, so a block that was dropped meanwhile is in one of the two.
+        let dropped = self.list_dropped_records(&lease.pack)?;
+        if !dropped.is_empty() {
+            return punch_around(&lease, gaps, dropped).map(|()| true);
+        }
         let gap_bytes: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let waste_bytes: u64 = gaps.iter().map(count_partial_page_bytes).sum();
         let should_rewrite = records.is_empty()
@@ -281,6 +288,9 @@ pub(super) fn commit_moves(
             index::remove_block(connection, repository, &moved.id)?;
             index::insert_blocks(connection, repository, target, [moved])?;
         } else {
+            if remove_dropped(connection, repository, &moved.id)?.is_some() {
+                insert_dropped(connection, repository, target, moved)?;
+            }
             mark_sparse(connection, target)?;
         }
     }
@@ -289,9 +299,16 @@ pub(super) fn commit_moves(
 
 /// Records that `pack` has bytes that the index does not name, and that must not stay on the disk.
 pub(crate) fn mark_sparse(connection: &Connection, pack: &Pack) -> Result<(), StoreError> {
+    mark_number_sparse(connection, pack.number)
+}
+
+pub(crate) fn mark_number_sparse(
+    connection: &Connection,
+    pack_number: i64,
+) -> Result<(), StoreError> {
     connection
         .prepare_cached("INSERT INTO sparse_packs VALUES (?1, 1) ON CONFLICT DO UPDATE SET change_count = change_count + 1")?
-        .execute([pack.number])?;
+        .execute([pack_number])?;
     Ok(())
 }
 
@@ -319,6 +336,31 @@ fn list_gaps(
         });
     }
     Ok(gaps)
+}
+
+/// Durably deallocates `gaps` of the leased pack except `dropped`, which cannot be read, and so cannot be moved.
+fn punch_around(
+    lease: &PackLease,
+    gaps: Vec<Range<u64>>,
+    mut dropped: Records,
+) -> Result<(), StoreError> {
+    dropped.sort_unstable_by_key(|(_, record)| record.offset);
+    let mut dropped = dropped.iter().map(|(_, record)| record).peekable();
+    let punch = |range: Range<u64>| match range.is_empty() {
+        true => Ok(()),
+        false => gannet_platform::punch_hole(&lease.file.0, range)
+            .with_path("deallocate space in", &lease.path),
+    };
+    let mut start = 0;
+    for gap in gaps {
+        start = gap.start.max(start);
+        while let Some(record) = dropped.next_if(|record| record.offset < gap.end) {
+            punch(start..record.offset)?;
+            start = start.max(record.offset + BLOCK_HEADER_BYTES + record.length);
+        }
+        punch(start..gap.end)?;
+    }
+    lease.file.0.sync_all().with_path("sync", &lease.path)
 }
 
 /// Returns the bytes of `gap` that share a page with a record.

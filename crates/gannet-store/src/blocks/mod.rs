@@ -2,6 +2,7 @@
 
 pub(crate) mod compaction;
 mod discovery;
+pub(crate) mod dropped;
 pub(crate) mod index;
 mod maintenance;
 pub(crate) mod pack;
@@ -49,6 +50,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::VERSION_2_UPGRADE),
         Migration::Sql(transfer::withdrawn::VERSION_3_UPGRADE),
         Migration::Sql(transfer::registration::VERSION_4_UPGRADE),
+        Migration::Sql(dropped::VERSION_5_UPGRADE),
     ],
     is_durable: true,
 };
@@ -136,6 +138,9 @@ impl BlockStore {
         // One unreadable pack, or a full disk, must not keep the others from being served.
         if let Err(error) = store.index_packs() {
             tracing::warn!(%error, "cannot index all packs; no content is erased until that succeeds");
+        }
+        if let Err(error) = store.recover_dropped_records() {
+            tracing::warn!(%error, "cannot read the dropped blocks again");
         }
         if let Err(error) = store.check_packs() {
             tracing::warn!(%error, "cannot check the lengths of the packs");
@@ -348,6 +353,14 @@ impl BlockStore {
                     // The bytes stay in the pack, where `repair` finds them if only the index row was wrong.
                     index::remove_block(connection, repository, &location.record.id)?;
                     index::record_loss(connection, repository)?;
+                    if location.get_data_range().is_some() {
+                        dropped::insert_dropped(
+                            connection,
+                            repository,
+                            &location.pack,
+                            &location.record,
+                        )?;
+                    }
                 }
             }
             Ok(())

@@ -338,7 +338,8 @@ impl BlockStore {
         let is_deleted = self.get_index().write(|connection| {
             Ok::<_, StoreError>(
                 connection.execute(
-                    "DELETE FROM packs WHERE number = ?1 AND block_count = 0",
+                    "DELETE FROM packs WHERE number = ?1 AND block_count = 0
+                     AND number NOT IN (SELECT pack FROM dropped_records)",
                     [pack.number],
                 )? > 0,
             )

@@ -1,7 +1,7 @@
 //! Volumes: directories of pack files. A marker file identifies each, and a volume without its marker is offline.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     fs, io,
     path::{Path, PathBuf},
     sync::atomic::Ordering::SeqCst,
@@ -136,6 +136,7 @@ impl BlockStore {
             Some(list) => list.lines().any(|line| line == stored_path),
             None => known.iter().any(|volume| volume.stored_path == stored_path),
         };
+        self.check_distinct_markers(&configured)?;
         let (mut first_error, mut list) = (None, String::new());
         for stored_path in &configured {
             let path = self.0.directory.join(stored_path);
@@ -183,6 +184,22 @@ impl BlockStore {
             .map(|volume| volume.stored_path);
         let paths = BTreeSet::from_iter(online_paths.chain(configured));
         self.0.expected_paths.get_or_init(|| Vec::from_iter(paths));
+        Ok(())
+    }
+
+    /// Fails if two of `stored_paths` have one marker, since the index has only one path for each.
+    fn check_distinct_markers(&self, stored_paths: &[String]) -> Result<(), StoreError> {
+        let mut paths_by_marker = HashMap::new();
+        for stored_path in stored_paths {
+            let path = self.0.directory.join(stored_path);
+            if let Ok(Some(marker)) = read_marker(&path)
+                && !marker.is_empty()
+                && let Some(other_path) = paths_by_marker.insert(marker, path.clone())
+                && other_path != path
+            {
+                return Err(StoreError::CopiedVolume { path, other_path });
+            }
+        }
         Ok(())
     }
 

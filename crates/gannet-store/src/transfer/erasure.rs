@@ -19,7 +19,11 @@ use super::{
 };
 use crate::{
     BlockStore, StoreError,
-    blocks::{compaction::mark_sparse, index},
+    blocks::{
+        compaction::{mark_number_sparse, mark_sparse},
+        dropped::remove_dropped,
+        index,
+    },
 };
 
 impl BlockStore {
@@ -231,6 +235,9 @@ pub(super) fn erase_block(
     block: &BlockId,
 ) -> Result<u64, StoreError> {
     super::partials::replace_partial(connection, number, block, None)?;
+    if let Some(pack_number) = remove_dropped(connection, repository, block)? {
+        mark_number_sparse(connection, pack_number)?;
+    }
     let Some(location) = index::remove_block(connection, repository, block)? else {
         return Ok(0);
     };

@@ -101,6 +101,15 @@ impl BlockStore {
         })
     }
 
+    /// Returns whether a relay's [`Self::register_roots`] has ever been due for `repository`. Its packs
+    /// may then be newer than its history.
+    pub fn has_registered_roots(&self, repository: &RepositoryId) -> Result<bool, StoreError> {
+        self.read_repository(repository, |connection, number| {
+            let select = "SELECT 1 FROM registered_positions WHERE repository = ?1";
+            Ok(connection.prepare_cached(select)?.exists([number])?)
+        })
+    }
+
     /// Returns the unconfirmed roots that are not withdrawn, and that no remote has acknowledged.
     pub fn list_unconfirmed_roots(
         &self,

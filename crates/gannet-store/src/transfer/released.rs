@@ -2,6 +2,10 @@
 
 use gannet_core::{BlockId, RepositoryId};
 
+use super::{
+    roots::{lose_root, request_repair},
+    withdrawn::get_withdrawal,
+};
 use crate::{BlockStore, StoreError};
 
 impl BlockStore {
@@ -23,6 +27,29 @@ impl BlockStore {
             Ok(unknown)
         })?;
         self.release_roots(repository, &unknown)
+    }
+
+    /// Makes each of `roots`, given with its size, damaged if it is released.
+    pub fn repair_released_roots(
+        &self,
+        repository: &RepositoryId,
+        roots: &[(BlockId, u64)],
+    ) -> Result<(), StoreError> {
+        if roots.is_empty() {
+            return Ok(());
+        }
+        self.write_repository(repository, |connection, number| {
+            let mut select = connection.prepare_cached(
+                "SELECT 1 FROM roots WHERE repository = ?1 AND id = ?2 AND tree_bytes = 0 AND block_count = 0",
+            )?;
+            for (root, bytes) in roots {
+                if select.exists((number, &root.0))? && get_withdrawal(connection, number, root)?.is_none() {
+                    lose_root(connection, number, root)?;
+                    request_repair(connection, number, root, *bytes)?;
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Stops asking remotes about those of `roots` that are released.

@@ -236,6 +236,15 @@ impl Locked<'_> {
         if let Some(mount_points) = &scan.mount_points {
             workdir.write_mount_points(mount_points)?;
         }
+        // These were unedited when the lock was taken.
+        let suspended = workdir.read_suspended_paths()?;
+        let unedited = (scan.candidates).extract_if(.., |candidate| {
+            candidate.record.is_none() && suspended.contains(&candidate.path)
+        });
+        scan.skipped.extend(unedited.map(|candidate| SkippedPath {
+            path: candidate.path.to_string(),
+            reason: SkipReason::NotDurable("the fsync failed again".into()),
+        }));
         self.add_set_parts(&mut scan)?;
         if options.lost_base_policy == LostBasePolicy::Defer && !lost_bases.is_empty() {
             // A version that precedes its base in the history has no common ancestor with a concurrent one.
@@ -496,7 +505,7 @@ impl Committer<'_> {
         }
         let Batch {
             edits,
-            mut files,
+            files,
             mut update,
         } = std::mem::take(&mut self.batch);
         let workdir = self.examiner.workdir;
@@ -504,7 +513,7 @@ impl Committer<'_> {
             return Ok(workdir.state.apply(&update)?);
         }
         if edits.is_empty() {
-            (self.report.skipped).extend(workdir.sync_recorded_files(&mut update));
+            (self.report.skipped).extend(workdir.sync_recorded_files(&mut update)?);
         } else {
             self.report.written_count += files.len();
             let marker_count = edits
@@ -514,14 +523,22 @@ impl Committer<'_> {
             self.report.directory_count += marker_count;
             self.report.deleted_count += edits.len() - files.len() - marker_count;
             let failures = self.sync_content(&edits, &files, &update)?;
+            // A deleted path has no file that a record could vouch for.
+            let written = files
+                .iter()
+                .map(|file| &file.path)
+                .chain(update.list_present_paths());
+            let suspended =
+                Vec::from_iter(written.filter(|path| failures.contains_key(*path)).cloned());
             let mut journal_update = StateUpdate::default();
-            journal_update.remove_records(&failures);
-            update.remove_records(&failures);
-            files.retain(|file| !failures.contains_key(&file.path));
+            workdir.suspend_records(&mut journal_update, suspended.iter())?;
+            let journal_files = files
+                .iter()
+                .filter(|file| !failures.contains_key(&file.path));
             workdir.state.apply(&journal_update)?;
             workdir.state.set_variable(
                 Variable::CommitJournal,
-                Some(encode_journal(&edits, &files)),
+                Some(encode_journal(&edits, journal_files)),
             )?;
             workdir.state.sync()?;
             reach_fault_point()?;
@@ -564,6 +581,7 @@ impl Committer<'_> {
             }
             // The versions are saved, so a notice that does not fit the disk fails nothing.
             let _ = workdir.add_notices(notices);
+            workdir.suspend_records(&mut update, suspended.iter())?;
             update.variables.push((Variable::CommitJournal, None));
         }
         update.cover_records(

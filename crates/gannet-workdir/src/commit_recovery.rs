@@ -82,13 +82,15 @@ impl Locked<'_> {
 }
 
 /// Returns the journal of a commit of `edits`, which write `files`.
-pub(super) fn encode_journal(edits: &[Edit], files: &[WrittenFile]) -> Vec<u8> {
+pub(super) fn encode_journal<'a>(
+    edits: &'a [Edit],
+    files: impl Iterator<Item = &'a WrittenFile>,
+) -> Vec<u8> {
     let deletions = edits
         .iter()
         .filter(|edit| edit.file.is_none())
         .map(|edit| (&edit.path, None));
     let changes: Vec<_> = files
-        .iter()
         .map(|file| (&file.path, Some(file)))
         .chain(deletions)
         .collect();

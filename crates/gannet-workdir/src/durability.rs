@@ -10,6 +10,7 @@ use std::{
     io,
 };
 
+use gannet_core::codec::Writer;
 use gannet_model::TreePath;
 use gannet_platform::{
     FileUse, SQLITE_SIDE_FILE_SUFFIXES, has_coherent_mappings, probe_writer, release_cache,
@@ -17,14 +18,16 @@ use gannet_platform::{
 };
 
 use super::{
-    Workdir,
+    Locked, Workdir,
+    examine::find_unchanged_stat,
     filesystem::{
-        DirectoryCache, FileStat, is_absent, list_ancestors, split_path, sync_file_system,
+        DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path, sync_file_system,
     },
     install::should_sync_separately,
     omitted::OmittedStatExt,
     record::Record,
-    state::StateUpdate,
+    scan::Candidate,
+    state::{StateUpdate, Variable},
     walk::{SkipReason, SkippedPath},
 };
 use crate::{Result, WorkdirError};
@@ -94,18 +97,46 @@ impl Workdir {
         failures
     }
 
-    /// Makes the files of the records in `update` durable. It turns the record of each file that fails
-    /// into a removal, and returns those files.
-    pub(super) fn sync_recorded_files(&self, update: &mut StateUpdate) -> Vec<SkippedPath> {
+    /// Makes the files of the records in `update` durable. It suspends the record of each file that
+    /// fails, and returns those files.
+    pub(super) fn sync_recorded_files(&self, update: &mut StateUpdate) -> Result<Vec<SkippedPath>> {
         let failures = self.sync_paths(&Vec::from_iter(update.list_present_paths()));
-        update.remove_records(&failures);
-        self.discard_cached_content(failures)
+        self.suspend_records(update, failures.keys())?;
+        Ok(self.discard_cached_content(failures))
     }
 
-    /// Like [`Self::sync_paths`], but fails if any file does, and then removes its record.
+    /// Adds to `update` the removal of the records of `paths`, which [`Locked::resume_records`] undoes for
+    /// each file that proves intact. Any other is a concurrent version and no successor, or is checked out again.
+    pub(super) fn suspend_records<'a>(
+        &self,
+        update: &mut StateUpdate,
+        paths: impl ExactSizeIterator<Item = &'a TreePath>,
+    ) -> Result<()> {
+        if paths.len() > 0 {
+            let mut suspended = self.read_suspended_paths()?;
+            for path in paths {
+                update.records.push((path.clone(), None));
+                update.pending.push((path.clone(), None));
+                suspended.insert(path.clone());
+            }
+            update.set_suspended_paths(suspended.iter());
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_suspended_paths(&self) -> Result<BTreeSet<TreePath>> {
+        let paths = self
+            .state
+            .decode_variable(Variable::SuspendedPaths, |reader| {
+                reader.read_list("suspended path count", reader.len(), TreePath::decode)
+            })?;
+        Ok(paths.into_iter().flatten().collect())
+    }
+
+    /// Like [`Self::sync_paths`], but fails if any file does, and then suspends its record.
     pub(super) fn require_durable_files(&self, paths: &[&TreePath]) -> Result<()> {
         let (failures, mut update) = (self.sync_paths(paths), StateUpdate::default());
-        update.remove_records(&failures);
+        self.suspend_records(&mut update, failures.keys())?;
         self.state.apply(&update)?;
         let first = self.discard_cached_content(failures).into_iter().next();
         first.map_or(Ok(()), |SkippedPath { path, reason }| {
@@ -188,14 +219,46 @@ impl StateUpdate {
             .map(|(path, _)| path)
     }
 
-    /// Leaves each of `failures` without a record. If its file then differs from the tree, it is a
-    /// concurrent version and no successor. If it is missing, it is checked out again.
-    pub(super) fn remove_records(&mut self, failures: &SyncFailures) {
-        (self.records).retain(|(path, _)| !failures.contains_key(path));
-        for path in failures.keys() {
-            self.records.push((path.clone(), None));
-            self.pending.push((path.clone(), None));
+    fn set_suspended_paths<'a>(&mut self, paths: impl Iterator<Item = &'a TreePath>) {
+        let (paths, mut bytes) = (Vec::from_iter(paths), Vec::new());
+        bytes.write_list(&paths, |output, path| output.write_bytes(path.as_bytes()));
+        (self.variables).push((
+            Variable::SuspendedPaths,
+            (!paths.is_empty()).then_some(bytes),
+        ));
+    }
+}
+
+impl Locked<'_> {
+    /// Gives each file with a suspended record that record back, if the disk has its content. Only those
+    /// that are intact and still cannot be flushed stay suspended.
+    pub(super) fn resume_records(&self) -> Result<()> {
+        let (workdir, state) = (self.workdir, &self.workdir.state);
+        let paths = workdir.read_suspended_paths()?;
+        if paths.is_empty() {
+            return Ok(());
         }
+        let (clock_ns, mut update) = (self.read_clock_ns()?, StateUpdate::default());
+        let mut directories = DirectoryCache::new(&workdir.root);
+        for path in paths {
+            if let (None, Some(record)) =
+                (state.get_record(&path)?, state.get_removed_record(&path)?)
+                && let Ok(Some(Node::File(stat))) = directories.get_node(&path)
+            {
+                let candidate = Candidate::new(&path, stat, Some(record), workdir.has_modes());
+                let stat = find_unchanged_stat(workdir, &mut directories, &candidate, clock_ns);
+                if let Some((stat, record)) = stat.zip(candidate.record) {
+                    update.pending.push((path.clone(), None));
+                    update.records.push((path, Some(Record { stat, ..record })));
+                }
+            }
+        }
+        let failures = workdir.sync_paths(&Vec::from_iter(update.list_present_paths()));
+        (update.records).retain(|(path, _)| !failures.contains_key(path));
+        update.set_suspended_paths(failures.keys());
+        update.variables.push((Variable::RecordCursor, None));
+        workdir.discard_cached_content(failures);
+        Ok(state.apply(&update)?)
     }
 }
 

@@ -3,7 +3,7 @@
 pub(super) mod growing;
 
 use std::{
-    collections::HashSet,
+    collections::BTreeSet,
     fs::File,
     io::{self, Read, Seek},
     sync::OnceLock,
@@ -75,7 +75,7 @@ pub(super) struct Examiner<'a> {
     pub importer: OnceLock<Importer>,
     pub rename_sources: RenameSources,
     /// The content and modification time of each tracked file that is missing. A rename keeps both.
-    pub missing_files: HashSet<(Digest, i64)>,
+    pub missing_files: BTreeSet<(Digest, i64)>,
 }
 
 /// The bytes of one version: the first `stat.size` of `file`.
@@ -323,7 +323,7 @@ impl Examiner<'_> {
         }
         let content = if bytes.len() <= MAX_INLINE_BYTES {
             Content::Inline(bytes.into())
-        } else if let Some(content) = self.find_stored_content(stat.size, &digest)? {
+        } else if let Some(content) = self.find_stored_content(file, stat.size, &digest)? {
             Content::Blocks(content)
         } else {
             let previous = self.load_previous(candidate, file)?;
@@ -357,7 +357,7 @@ impl Examiner<'_> {
         {
             let digest = compute_prefix_digest(file, stat.size)?;
             let result = match self.match_existing(digest, stat, candidate, alternatives) {
-                None => (self.find_stored_content(stat.size, &digest)?).map(|content| {
+                None => (self.find_stored_content(file, stat.size, &digest)?).map(|content| {
                     self.describe_change(Content::Blocks(content), digest, stat, candidate)
                 }),
                 result => result,
@@ -451,18 +451,29 @@ impl Examiner<'_> {
     }
 
     /// Returns the blocks of an earlier file with the same content, from any key epoch.
-    fn find_stored_content(&self, size: u64, digest: &Digest) -> Result<Option<BlockContent>> {
-        match self.workdir.state.find_content(size, digest)? {
-            Some(content)
-                if self
-                    .workdir
-                    .repository
-                    .is_content_complete(&ContentRef::Blocks(content.clone()))? =>
-            {
-                Ok(Some(content))
-            }
-            _ => Ok(None),
+    /// It may change the offset of `file`, which has that content.
+    fn find_stored_content(
+        &self,
+        file: &File,
+        size: u64,
+        digest: &Digest,
+    ) -> Result<Option<BlockContent>> {
+        let repository = &self.workdir.repository;
+        let Some(content) = self.workdir.state.find_content(size, digest)? else {
+            return Ok(None);
+        };
+        let reference = ContentRef::Blocks(content.clone());
+        // On a compacted device, a renamed file may be the only copy of the version under its old name.
+        let mut sources = self
+            .missing_files
+            .range((*digest, i64::MIN)..=(*digest, i64::MAX));
+        if sources.next().is_some() && !repository.is_content_complete(&reference)? {
+            self.get_importer()?;
+            repository.rebuild_content(&content, size, file)?;
         }
+        Ok(repository
+            .is_content_complete(&reference)?
+            .then_some(content))
     }
 
     /// Loads the version that `file` was edited from, and may change the offset of `file`.

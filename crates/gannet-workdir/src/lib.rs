@@ -270,6 +270,7 @@ impl Workdir {
         locked.recover_commit()?;
         locked.refresh_capabilities()?;
         locked.initialize_records()?;
+        locked.resume_records()?;
         Ok(Some(locked))
     }
 

@@ -69,6 +69,8 @@ pub(super) enum Variable {
     IsInitialized = 8,
     /// The ids that the mounts of [`Self::MountPoints`] had then.
     MountIds = 9,
+    /// The files whose record was removed because they could not be flushed.
+    SuspendedPaths = 10,
     /// The directories that were mount points when their files were committed.
     MountPoints = 20,
     /// The recent notices.

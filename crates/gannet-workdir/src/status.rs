@@ -126,7 +126,7 @@ impl Workdir {
                 }),
             }
         }
-        scan.skipped.extend(self.sync_recorded_files(&mut update));
+        scan.skipped.extend(self.sync_recorded_files(&mut update)?);
         // The refresh is an optimization, and a full disk must not hide the status.
         let _ = self.state.apply(&update);
         changes.extend(scan.missing.into_iter().map(|(path, _)| UncommittedChange {

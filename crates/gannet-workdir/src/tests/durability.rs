@@ -85,6 +85,26 @@ fn damage_after_a_failed_flush_does_not_supersede_the_saved_version() {
 
 #[cfg(target_os = "linux")]
 #[test]
+fn intact_file_is_no_edit_after_a_failed_flush() {
+    let [left, right] = create_replicas();
+    left.write_file("notes", "a".repeat(70_007));
+    left.run_with_failing_sync("notes", || {
+        assert!(left.commit().check().is_err());
+        right.pull_operations(&left);
+        right.pull_content(&left);
+        right.checkout();
+        right.write_file("notes", "second");
+        left.pull(&right);
+        let report = left.commit();
+        assert!(report.operation_ids.is_empty() && report.check().is_err());
+    });
+    assert_eq!(left.commit().operation_ids, []);
+    converge(&left, &right);
+    assert_eq!(left.list_texts(), ["second"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
 fn compaction_keeps_the_blocks_of_a_file_that_cannot_be_flushed() {
     let [left, right] = create_replicas();
     left.write_file("photo", generate_bytes(1, 70_005));

@@ -170,11 +170,14 @@ impl MetricSources {
         for mirror in self.mirrors.iter() {
             let (labels, status) = ([("remote", mirror.get_plan().url.format_authority())], mirror.get_status());
             connected.get_or_create(&labels).set((status.state == ConnectionState::Connected).into());
-            pending.get_or_create(&labels).set(status.pending.len() as i64);
+            // A move to another relay ends when this is 0, so whatever is unknown counts as pending.
+            let failed_count = status.results.iter().filter(|(id, result)| result.is_err() && !status.pending.contains(id)).count();
+            let is_unknown = status.state != ConnectionState::Connected || status.results.is_empty() || blocks.refused_root_count > 0;
+            pending.get_or_create(&labels).set((status.pending.len() + failed_count).max(is_unknown.into()) as i64);
             failed.get_or_create(&labels).set(status.results.values().filter(|result| result.is_err()).count() as i64);
         }
         registry.register("mirror_connected", "Whether the followed relay is connected", connected);
-        registry.register("mirror_pending_repositories", "Repositories that are being mirrored now", pending);
+        registry.register("mirror_pending_repositories", "Repositories that are not completely mirrored; at least 1 if that is unknown", pending);
         registry.register("mirror_failed_repositories", "Repositories whose last exchange failed", failed);
     }
 }

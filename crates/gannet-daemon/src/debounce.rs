@@ -97,8 +97,26 @@ impl Debouncer {
         self.paths.insert(path, timer);
     }
 
+    /// Has a file that a commit left out, because it was being written, committed again.
+    pub(super) fn record_deferral(&mut self, path: PathBuf, now: Instant) {
+        let path = match find_set(&path).and_then(|set| set.list_main_paths().pop()) {
+            Some(main) => main.as_str().into(),
+            None => path,
+        };
+        self.record_change(path.clone(), ChangeKind::InProgress, now);
+        if let Some(timer) = self.paths.get_mut(&path).or(self.full_scan.as_mut()) {
+            timer.is_deferred = true;
+        }
+    }
+
+    /// Returns whether a path of [`Self::record_deferral`] has not been taken yet.
+    pub(super) fn has_deferred_changes(&self) -> bool {
+        (self.paths.values().chain(&self.full_scan)).any(|timer| timer.is_deferred)
+    }
+
     pub(super) fn request_full_scan(&mut self, now: Instant) {
         let mut timer = Timer::restart(self.full_scan, ChangeKind::Complete, now);
+        timer.is_deferred = self.has_deferred_changes();
         timer.is_awaited |=
             (std::mem::take(&mut self.paths).values()).any(|timer| timer.is_awaited);
         self.full_scan = Some(timer);
@@ -203,6 +221,8 @@ struct Timer {
     is_awaited: bool,
     /// Whether a file that is written in place is due without a quiet period.
     skips_delay: bool,
+    /// Whether a commit has left the path out.
+    is_deferred: bool,
 }
 
 impl Timer {
@@ -214,6 +234,7 @@ impl Timer {
             first_event: unexpired.map_or(now, |timer| timer.first_event),
             last_event: now,
             is_awaited: previous.is_some_and(|timer| timer.is_awaited),
+            is_deferred: previous.is_some_and(|timer| timer.is_deferred),
             skips_delay: previous.is_some_and(|timer| timer.skips_delay),
         }
     }

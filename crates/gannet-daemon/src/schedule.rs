@@ -15,12 +15,16 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
 use super::{
-    debounce::{ChangeKind, Debouncer, REMOVAL_DELAY, Scope},
+    debounce::{Debouncer, REMOVAL_DELAY, Scope},
     watcher::WatchEvent,
 };
 
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+
+/// The repositories of each working directory. Drives that share a mount point, and a directory that
+/// was deleted and used again, have several, of which the marker names one.
+pub(super) type Roots = HashMap<PathBuf, Vec<RepositoryId>>;
 
 pub(super) struct Schedule {
     state: Mutex<State>,
@@ -42,7 +46,7 @@ pub(super) struct Activity {
 #[derive(Default)]
 struct State {
     entries: BTreeMap<RepositoryId, Entry>,
-    roots: HashMap<PathBuf, RepositoryId>,
+    roots: Roots,
     /// Whether the first scans are scheduled.
     has_started: bool,
     is_stopping: bool,
@@ -97,11 +101,11 @@ impl Schedule {
     }
 
     /// Replaces the set of repositories that have a working directory.
-    pub fn set_roots(&self, roots: HashMap<PathBuf, RepositoryId>) {
+    pub fn set_roots(&self, roots: Roots) {
         self.update(|state| {
             let take_entry =
                 |id: &RepositoryId| (*id, state.entries.remove(id).unwrap_or_default());
-            state.entries = roots.values().map(take_entry).collect();
+            state.entries = roots.values().flatten().map(take_entry).collect();
             state.roots = roots;
         });
     }
@@ -111,7 +115,7 @@ impl Schedule {
         let state = &mut *self.state.lock();
         match event {
             WatchEvent::Changed(path, kind) => {
-                let Some((entry, root, path)) = state.find_entry(&path) else {
+                let Some((entries, root, path)) = state.find_entries(&path) else {
                     return;
                 };
                 let is_in_home = home
@@ -120,25 +124,27 @@ impl Schedule {
                 if is_in_home || path.starts_with(STATE_DIRECTORY_NAME) {
                     return;
                 }
-                if entry.debouncer.get_deadline().is_none() {
-                    self.announce_change();
-                }
-                if path == Path::new("") {
-                    // A new directory of the same name may even have the same inode number.
-                    entry.needs_new_watch = true;
-                } else if path.ends_with(IGNORE_FILE_NAME) || path.to_str().is_none() {
-                    entry.debouncer.record_change(
-                        path.parent().unwrap_or(path).to_owned(),
-                        kind,
-                        now,
-                    );
-                } else {
-                    entry.debouncer.record_change(path.to_owned(), kind, now);
+                for entry in entries {
+                    if entry.debouncer.get_deadline().is_none() {
+                        self.announce_change();
+                    }
+                    if path == Path::new("") {
+                        // A new directory of the same name may even have the same inode number.
+                        entry.needs_new_watch = true;
+                    } else if path.ends_with(IGNORE_FILE_NAME) || path.to_str().is_none() {
+                        entry.debouncer.record_change(
+                            path.parent().unwrap_or(path).to_owned(),
+                            kind,
+                            now,
+                        );
+                    } else {
+                        entry.debouncer.record_change(path.to_owned(), kind, now);
+                    }
                 }
             }
             WatchEvent::Failed(Some(path)) => {
-                if let Some((entry, ..)) = state.find_entry(&path) {
-                    entry.needs_new_watch = true;
+                if let Some((entries, ..)) = state.find_entries(&path) {
+                    entries.for_each(|entry| entry.needs_new_watch = true);
                 }
             }
             // Directories that were created meanwhile have no watch.
@@ -261,10 +267,11 @@ impl SyncObserver for Schedule {
     fn handle_event(&self, event: LiveEvent) {
         if event == LiveEvent::LinkDetected {
             self.update(|state| {
-                state
-                    .entries
-                    .values_mut()
-                    .for_each(|entry| entry.debouncer.expedite())
+                for entry in state.entries.values_mut() {
+                    entry.debouncer.expedite();
+                    // The connection may be short, so what has failed is tried again now.
+                    entry.retry_time = entry.retry_time.map(|_| Instant::now());
+                }
             });
         }
         self.announce_change();
@@ -300,6 +307,18 @@ impl SyncObserver for Schedule {
         }
         has_due_changes
     }
+
+    fn list_deferred_repositories(&self) -> Vec<RepositoryId> {
+        let state = self.state.lock();
+        let is_deferred =
+            |entry: &Entry| entry.is_committing || entry.debouncer.has_deferred_changes();
+        let entries = state.entries.iter();
+        Vec::from_iter(entries.filter_map(|(id, entry)| is_deferred(entry).then_some(*id)))
+    }
+
+    fn handle_damage(&self, repository: RepositoryId) {
+        self.request_full_scan(&repository);
+    }
 }
 
 impl Failure {
@@ -319,16 +338,17 @@ impl Failure {
 }
 
 impl State {
-    /// Returns the innermost working directory that contains `path`, its root, and the path relative to it.
-    fn find_entry<'a>(&mut self, path: &'a Path) -> Option<(&mut Entry, &Path, &'a Path)> {
-        let (root, id) = path
+    /// Returns the entries of the innermost working directory that contains `path`, its root, and the path relative to it.
+    fn find_entries<'a>(
+        &mut self,
+        path: &'a Path,
+    ) -> Option<(impl Iterator<Item = &mut Entry>, &Path, &'a Path)> {
+        let (root, ids) = path
             .ancestors()
             .find_map(|ancestor| self.roots.get_key_value(ancestor))?;
-        Some((
-            self.entries.get_mut(id)?,
-            root,
-            path.strip_prefix(root).ok()?,
-        ))
+        let range = (self.entries).range_mut(*ids.iter().min()?..=*ids.iter().max()?);
+        let entries = range.filter_map(|(id, entry)| ids.contains(id).then_some(entry));
+        Some((entries, root, path.strip_prefix(root).ok()?))
     }
 }
 
@@ -421,8 +441,7 @@ impl Entry {
             self.has_backlog = true;
         }
         for path in commit.list_deferred() {
-            self.debouncer
-                .record_change(path.into(), ChangeKind::InProgress, now);
+            self.debouncer.record_deferral(path.into(), now);
         }
         self.held_deletion_count = commit.held_deletion_count;
         if commit.held_deletion_count == 0 {

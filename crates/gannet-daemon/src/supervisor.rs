@@ -10,8 +10,8 @@ use std::{
 
 use gannet_platform::release_free_memory;
 
-use super::{Services, watcher::Watcher};
-use gannet::{ChangeOrigin, Configs, Error, RepositoryId, Result, format_causes};
+use super::{Services, schedule::Roots, watcher::Watcher};
+use gannet::{ChangeOrigin, Configs, Error, Result, format_causes};
 
 /// How often each working directory is checked for having been moved, mounted or unmounted.
 const WATCH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -30,7 +30,7 @@ pub(super) struct Supervisor {
     services: Arc<Services>,
     watcher: Watcher,
     configs: Arc<Configs>,
-    roots: HashMap<PathBuf, RepositoryId>,
+    roots: Roots,
     /// The directories that cannot be watched, with when they were last tried while present.
     unwatched: HashMap<PathBuf, Option<Instant>>,
     settings_error: Option<String>,
@@ -144,14 +144,16 @@ impl Supervisor {
             return Ok(());
         }
         self.services.network.reload()?;
-        let roots: HashMap<_, _> = configs
-            .iter()
-            .filter_map(|(id, config)| Some((config.working_directory.clone()?, *id)))
-            .collect();
+        let mut roots = Roots::new();
+        for (id, config) in configs.iter() {
+            if let Some(root) = &config.working_directory {
+                roots.entry(root.clone()).or_default().push(*id);
+            }
+        }
         let obsolete: HashSet<_> = self
             .roots
             .iter()
-            .filter(|(root, id)| roots.get(*root) != Some(id))
+            .filter(|(root, ids)| roots.get(*root) != Some(ids))
             .map(|(root, _)| root)
             .collect();
         obsolete.iter().for_each(|root| self.watcher.unwatch(root));
@@ -164,7 +166,7 @@ impl Supervisor {
 
     fn check_watches(&mut self) {
         let schedule = &self.services.schedule;
-        for (root, id) in &self.roots {
+        for (root, ids) in &self.roots {
             let last_attempt = self.unwatched.get(root).copied();
             if last_attempt
                 .flatten()
@@ -172,7 +174,12 @@ impl Supervisor {
             {
                 continue;
             }
-            if schedule.take_watch_failure(id) {
+            if ids
+                .iter()
+                .filter(|id| schedule.take_watch_failure(id))
+                .count()
+                > 0
+            {
                 self.watcher.unwatch(root);
             }
             let needs_scan = match self.watcher.ensure_watched(root) {
@@ -187,7 +194,7 @@ impl Supervisor {
                 }
             };
             if needs_scan {
-                schedule.request_full_scan(id);
+                ids.iter().for_each(|id| schedule.request_full_scan(id));
             }
         }
     }

@@ -311,3 +311,18 @@ fn ban_is_listed_until_it_expires_or_is_removed() {
     );
     assert_eq!(store.load_remote(&REMOTE).unwrap().ban, None);
 }
+
+#[test]
+fn wants_from_an_outdated_state_drop_no_other_want() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let [first, second] = [1, 2].map(|byte| (BlockId([byte; 32]), u64::from(byte)));
+    let count_wants = || store.list_wants(&REPOSITORY, None, 10).unwrap().len();
+    store.set_wants(&REPOSITORY, &[first]).unwrap();
+    store
+        .update_wants(&REPOSITORY, &[second], || false)
+        .unwrap();
+    assert_eq!(count_wants(), 2);
+    store.update_wants(&REPOSITORY, &[second], || true).unwrap();
+    assert_eq!(count_wants(), 1);
+}

@@ -203,6 +203,10 @@ impl Locked<'_> {
         if state.get_variable(Variable::IsInitialized)?.is_some() {
             return Ok(());
         }
+        // An eviction by release 0.3.0 left the cursor, so files that were selected again never returned.
+        if state.get_variable(Variable::CheckoutCursor)?.is_some() {
+            state.set_variable(Variable::CheckoutCursor, None)?;
+        }
         if state.has_tracked_files()? {
             // That release trusted the metadata of files that had a writer, or were not on disk.
             let mut update = workdir.invalidate_all_stats()?;

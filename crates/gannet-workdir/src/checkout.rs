@@ -219,7 +219,10 @@ impl Locked<'_> {
             let mut update = StateUpdate::default();
             match cursor {
                 Some(cursor) => update.cover_records(cursor, false),
-                None => update.variables.push((Variable::RecordCursor, None)),
+                // The next checkout examines every path, since an evicted one may be selected again.
+                None => (update.variables).extend(
+                    [Variable::RecordCursor, Variable::CheckoutCursor].map(|name| (name, None)),
+                ),
             }
             self.run_batch(&batch, update, progress, &mut report)?;
         }

@@ -33,17 +33,35 @@ impl FileManager<'_> {
     /// Tells the block store what to fetch: the selected files of the current tree, and the earlier
     /// versions that were asked for. Call it after operations arrive or the selection changes.
     pub fn update_wants(&self) -> Result<()> {
+        self.compute_wants().map(drop)
+    }
+
+    /// Like [`Self::update_wants`], and returns the number of selected files that do not fit on the disk.
+    pub fn compute_wants(&self) -> Result<usize> {
         let (id, device) = (self.repository.get_id(), self.repository.get_device());
         let store = device.get_block_store()?;
         self.repository.register_history_roots()?;
+        let read_inputs = || -> Result<_> {
+            Ok((
+                self.repository.get_state()?.get_totals().cursor,
+                self.get_selection()?.compute_digest(),
+                self.repository.get_config()?.defers_content,
+            ))
+        };
+        let inputs = read_inputs()?;
+        let set_wants = |wants: &[_]| {
+            store.update_wants(&id, wants, || read_inputs().is_ok_and(|now| now == inputs))
+        };
         // Every wanted root is named by an operation, so without one the tree can stay closed.
         if device.get_store()?.list_roots(&id, 0, 1)?.is_empty()
             || self.repository.get_config()?.defers_content
         {
-            return Ok(store.set_wants(&id, &[])?);
+            set_wants(&[])?;
+            return Ok(0);
         }
         if self.repository.is_carried()? {
-            return Ok(store.set_wants(&id, &self.repository.list_courier_wants()?)?);
+            set_wants(&self.repository.list_courier_wants()?)?;
+            return Ok(0);
         }
         self.repository.reserve_spare_space();
         self.update_views_for(
@@ -115,7 +133,8 @@ impl FileManager<'_> {
             self.repository
                 .use_content_cache(|cache| cache.complete_tree = Some((cursor, key)));
         }
-        Ok(store.set_wants(&id, &wants)?)
+        set_wants(&wants)?;
+        Ok(others.len())
     }
 
     /// Has the next sync fetch `roots`, each given with its size, whether or not they are current.

@@ -89,6 +89,7 @@ impl World {
             )
         };
         match event {
+            InitiatorEvent::Updated(_) => {}
             InitiatorEvent::Changed(repository) => connection.start_exchange(
                 repository,
                 self.nodes[local]

@@ -125,6 +125,11 @@ fn print_daemon_event(event: LiveEvent) {
         LiveEvent::Pushed => return super::sync::print_event("pushed"),
         LiveEvent::Synced => return super::sync::print_event("synced"),
         LiveEvent::Complete => return super::sync::print_event("complete"),
+        LiveEvent::Stalled(id, kind) => {
+            let line = json!({"event": "stalled", "repository": id.to_string(), "problem": kind});
+            // A closed stderr must not stop the daemon.
+            return drop(io::stderr().write_all(format!("{line}\n").as_bytes()));
+        }
         LiveEvent::LinkDetected => ("link_detected", None),
         LiveEvent::FirstAnswer => ("first_answer", None),
         LiveEvent::Committed(id) => ("committed", Some(id)),

@@ -229,6 +229,12 @@ fn find_remote(
     for repository in repositories {
         remotes.extend(repository.get_config()?.remotes);
     }
+    // Each repository's own setting applies in the sync. This one is also for those without the remote.
+    let combine_settings = |remote: &RemoteConfig| RemoteConfig {
+        operations_only: (remotes.iter())
+            .all(|other| other.operations_only || !other.has_address(&remote.url)),
+        ..remote.clone()
+    };
     if let Some(remote) = remotes.iter().find(|remote| remote.name == selector) {
         if remotes
             .iter()
@@ -239,7 +245,7 @@ fn find_remote(
                 "give the URL instead"
             ));
         }
-        return Ok(remote.clone());
+        return Ok(combine_settings(remote));
     }
     if !selector.contains([':', '?', '=']) {
         bail!(gannet::Error::Local(gannet::LocalError::UnknownRemote {
@@ -251,9 +257,9 @@ fn find_remote(
         _ => selector.parse()?,
     };
     let mut remote = remotes
-        .into_iter()
+        .iter()
         .find(|remote| remote.has_address(&url))
-        .unwrap_or_else(|| RemoteConfig::new(&url));
+        .map_or_else(|| RemoteConfig::new(&url), combine_settings);
     remote.url.token = url.token.or(remote.url.token);
     Ok(remote)
 }

@@ -75,6 +75,11 @@ impl ChangeFeed {
         is_new
     }
 
+    /// Forgets the position of a history that a repair has rewritten, so that its next one is new.
+    pub fn reset_position(&self, repository: &RepositoryId) {
+        self.0.positions.lock().remove(repository);
+    }
+
     /// Records that the segments at `range` have their own notice, so that they are not sent back to their source.
     pub(super) fn record_received(&self, repository: RepositoryId, range: &Range<u64>) {
         if let Some(known) = self.0.positions.lock().get_mut(&repository)

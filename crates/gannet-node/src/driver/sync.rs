@@ -71,6 +71,16 @@ pub trait SyncDelegate: Sync {
     fn has_pending_content(&self) -> impl Future<Output = bool> + Send {
         ready(false)
     }
+
+    /// Called when the transfers and the local work have ended. Returns whether it has started more.
+    fn resume_transfers(&self) -> impl Future<Output = bool> + Send {
+        ready(false)
+    }
+
+    /// Called with live remotes each time that neither they nor the local work can do more.
+    fn handle_settled(&self) -> impl Future<Output = ()> + Send {
+        ready(())
+    }
 }
 
 impl SyncDelegate for () {}
@@ -141,6 +151,13 @@ impl RemoteOutcome {
             && self.error.is_none()
             && self.blocks.refused_root_count == 0
             && self.status.has_synced(repository)
+    }
+
+    /// Returns whether this is a relay that completed all that `plan` transfers of `repository`.
+    pub fn can_replace(&self, plan: &RemotePlan, repository: &RepositoryId) -> bool {
+        self.is_complete_relay_of(repository)
+            && (plan.operations_only.contains(repository)
+                || has_content(&self.plan, &self.status, repository))
     }
 }
 
@@ -279,8 +296,13 @@ impl RemoteSet {
         remotes
     }
 
-    /// Reports the stages of the next sync, and returns once its transfers and its local work have ended.
-    /// A single sync also ends when its remotes can do no more. With live remotes, only a complete one does.
+    /// Returns whether no awaited exchange or block transfer is running.
+    pub fn is_settled(&self) -> bool {
+        matches!(self.get_stage(), SyncStage::Settled { .. })
+    }
+
+    /// Reports the stages of a single sync, and returns once its remotes and its local work can do no more.
+    /// With live remotes, it reports the stages of every sync and never returns.
     pub async fn wait_until_finished(&self, delegate: &impl SyncDelegate) {
         let is_live = self.settings.is_none();
         let (mut has_pushed, mut has_synced, mut has_ended_exchanges) = (false, false, false);
@@ -303,9 +325,7 @@ impl RemoteSet {
             if stage >= SyncStage::Transferring && !replace(&mut has_ended_exchanges, true) {
                 delegate.handle_exchanges_ended();
             }
-            if let SyncStage::Settled { has_absent_remote } = stage
-                && (has_synced || !is_live)
-            {
+            if let SyncStage::Settled { has_absent_remote } = stage {
                 let count = tokio::select! {
                     biased;
                     () = self.status_changed.notified() => None,
@@ -315,7 +335,12 @@ impl RemoteSet {
                 if replace(&mut work_count, count) != count || count.is_none() {
                     continue;
                 }
-                if !((is_live || has_absent_remote) && delegate.has_pending_content().await) {
+                if delegate.resume_transfers().await {
+                    continue;
+                }
+                if is_live {
+                    delegate.handle_settled().await;
+                } else if !(has_absent_remote && delegate.has_pending_content().await) {
                     return;
                 }
             }
@@ -343,7 +368,15 @@ impl RemoteSet {
             has_pending |= status.state == ConnectionState::Connected && !status.pending.is_empty();
             has_results |= status.sync_count > participant.reported_count;
         }
+        // The events of a live device are about a relay.
+        let has_relay = participants.iter().any(|participant| {
+            let status = participant.remote.get_status();
+            participant.is_counted()
+                && status.kind == Some(PartyKind::Relay)
+                && !status.pushed.is_empty()
+        });
         if !(has_pending || has_results)
+            || !(has_relay || self.settings.is_some())
             || !holds_for_all(&participants, |_, status, id| is_pushed(status, id))
         {
             return (false, false);
@@ -369,25 +402,22 @@ impl RemoteSet {
             .iter_mut()
             .for_each(|participant| participant.sample_progress(now));
         if self.settings.is_none() {
-            let is_complete = holds_for_all(&participants, |participant, status, id| {
-                participant.settled_connection == Some(status.connection_count)
-                    && status.state == ConnectionState::Connected
-                    && status.has_synced(id)
-                    && !status.is_over_budget
-                    && !participant.has_refused_content
-            });
-            return match is_complete {
+            return match have_live_remotes_settled(&participants) {
                 true => SyncStage::Settled {
                     has_absent_remote: false,
                 },
                 false => SyncStage::Exchanging,
             };
         }
-        let is_replaced = |id: &RepositoryId| {
+        let is_replaced = |plan: &RemotePlan, id: &RepositoryId| {
             participants.iter().any(|other| {
                 let is_ready = other.is_ready();
                 let status = other.remote.get_status();
-                is_ready && status.kind == Some(PartyKind::Relay) && status.has_synced(id)
+                is_ready
+                    && status.kind == Some(PartyKind::Relay)
+                    && status.has_synced(id)
+                    && (plan.operations_only.contains(id)
+                        || has_content(other.remote.get_plan(), &status, id))
             })
         };
         let mut stage = SyncStage::Settled {
@@ -401,13 +431,8 @@ impl RemoteSet {
                 }
             } else if participant.remote.get_status().state != ConnectionState::Stopped {
                 has_absent_remote = true;
-                if !participant
-                    .remote
-                    .get_plan()
-                    .repositories
-                    .iter()
-                    .all(is_replaced)
-                {
+                let plan = participant.remote.get_plan();
+                if !plan.repositories.iter().all(|id| is_replaced(plan, id)) {
                     return SyncStage::Exchanging;
                 } else if !participant.is_unresponsive(now) {
                     stage = SyncStage::AwaitingFailover;
@@ -458,6 +483,37 @@ impl RemoteSet {
             participant.remote.fail_transfer(connection, error);
         }
     }
+}
+
+/// Returns whether a connection of `plan` with `status` transfers the blocks of `repository`.
+fn has_content(plan: &RemotePlan, status: &ConnectionStatus, repository: &RepositoryId) -> bool {
+    !plan.operations_only.contains(repository) && !status.is_over_budget
+}
+
+/// Returns whether some remote is connected, and one that still transfers has only repositories
+/// that a relay has completed with their content.
+fn have_live_remotes_settled(participants: &[Participant]) -> bool {
+    let (mut complete, mut transferring) = (BTreeSet::<&RepositoryId>::new(), BTreeSet::new());
+    let mut has_connection = false;
+    for participant in participants.iter().filter(|other| other.is_counted()) {
+        let is_settled = participant.is_settled();
+        let (plan, status) = (
+            participant.remote.get_plan(),
+            participant.remote.get_status(),
+        );
+        if status.state != ConnectionState::Connected {
+            continue;
+        }
+        has_connection = true;
+        if !is_settled {
+            transferring.extend(&plan.repositories);
+        } else if status.kind == Some(PartyKind::Relay) && !participant.has_refused_content {
+            let is_complete =
+                |id: &&RepositoryId| status.has_synced(id) && has_content(plan, &status, id);
+            complete.extend(plan.repositories.iter().filter(is_complete));
+        }
+    }
+    has_connection && transferring.is_subset(&complete)
 }
 
 /// Returns whether each repository meets `condition` on one relay or on all its remotes.

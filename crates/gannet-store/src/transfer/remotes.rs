@@ -50,6 +50,52 @@ impl BlockStore {
             .write(|connection| drop_acknowledgements(connection, remote, Some(&tags), None))
     }
 
+    /// Returns the roots of `repository` that `remote` has declined.
+    pub fn list_declined_roots(
+        &self,
+        repository: &RepositoryId,
+        remote: &PeerKey,
+    ) -> Result<Vec<BlockId>, StoreError> {
+        self.read_repository(repository, |connection, number| {
+            let remote = find_remote(connection, remote)?;
+            if !get_offer_cursor(connection, number, remote)?.1 {
+                return Ok(Vec::new());
+            }
+            let mut select = connection.prepare_cached(
+                "SELECT root FROM acknowledgements WHERE repository = ?1 AND remote = ?2 AND NOT is_held",
+            )?;
+            let roots = select.query_map([number, remote], |row| row.get(0).map(BlockId))?;
+            Ok(roots.collect::<Result<_, _>>()?)
+        })
+    }
+
+    /// Has those of `roots` that `remote` has declined offered there again.
+    pub fn forget_declines(
+        &self,
+        repository: &RepositoryId,
+        remote: &PeerKey,
+        roots: &[BlockId],
+    ) -> Result<(), StoreError> {
+        if roots.is_empty() {
+            return Ok(());
+        }
+        self.write_repository(repository, |connection, number| {
+            let remote = find_remote(connection, remote)?;
+            let mut delete = connection.prepare_cached(
+                "DELETE FROM acknowledgements WHERE repository = ?1 AND remote = ?2 AND root = ?3 AND NOT is_held",
+            )?;
+            for root in roots {
+                delete.execute((number, remote, &root.0))?;
+            }
+            connection
+                .prepare_cached(
+                    "UPDATE offer_cursors SET sequence = 0 WHERE repository = ?1 AND remote = ?2",
+                )?
+                .execute([number, remote])?;
+            advance_offer_cursors(connection, number)
+        })
+    }
+
     /// Counts the blocks of the complete roots that none of `remotes` has acknowledged.
     /// A block that is in several such roots counts once for each.
     pub fn count_not_held(

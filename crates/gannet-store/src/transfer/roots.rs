@@ -90,8 +90,19 @@ impl BlockStore {
         repository: &RepositoryId,
         roots: &[(BlockId, u64)],
     ) -> Result<(), StoreError> {
+        self.update_wants(repository, roots, || true)
+    }
+
+    /// Like [`Self::set_wants`], but keeps the other wants unless `is_current`, which is called after they are read.
+    /// Another process may have added them from a later state than that of `roots`.
+    pub fn update_wants(
+        &self,
+        repository: &RepositoryId,
+        roots: &[(BlockId, u64)],
+        is_current: impl FnOnce() -> bool,
+    ) -> Result<(), StoreError> {
         self.reconcile_repository(repository)?;
-        let (added, dropped) = self.read_repository(repository, |connection, number| {
+        let (added, mut dropped) = self.read_repository(repository, |connection, number| {
             let mut select = connection
                 .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND NOT is_repair")?;
             let mut dropped: HashSet<_> = select
@@ -109,6 +120,9 @@ impl BlockStore {
             }
             Ok((added, dropped))
         })?;
+        if !dropped.is_empty() && !is_current() {
+            dropped.clear();
+        }
         if added.is_empty() && dropped.is_empty() {
             return Ok(());
         }

@@ -407,6 +407,7 @@ impl Engine {
             sent_bytes: link.server.sent_bytes,
             refused_root_count,
             refusal,
+            over_quota_repositories: link.offerer.list_over_quota_repositories(),
             storage_error: link.storage_error.clone(),
             ..LinkReport::default()
         };

@@ -100,6 +100,8 @@ pub struct LinkReport {
     pub refused_root_count: u64,
     /// The most severe of the peer's answers for those.
     pub refusal: Option<OfferResult>,
+    /// The repositories in which that answer is [`OfferResult::QuotaExceeded`].
+    pub over_quota_repositories: Vec<gannet_core::RepositoryId>,
     /// The latest failure of local storage while this connection was open.
     pub storage_error: Option<BlockStorageError>,
 }

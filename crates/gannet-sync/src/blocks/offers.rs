@@ -406,6 +406,13 @@ impl Offerer {
         )
     }
 
+    /// Returns the repositories whose latest refusal is for a quota.
+    pub fn list_over_quota_repositories(&self) -> Vec<RepositoryId> {
+        let refusals = self.refusals.iter();
+        let over_quota = refusals.filter(|(_, (_, result))| *result == OfferResult::QuotaExceeded);
+        over_quota.map(|(repository, _)| *repository).collect()
+    }
+
     /// Returns the size of the roots that wait to be offered, and of those that wait for a receipt.
     pub fn sum_offered_bytes(&self) -> (u64, u64) {
         let queued = self

@@ -159,6 +159,11 @@ impl FileManager<'_> {
             tokens.retain(|token| !used_tokens.contains(token));
             store.remove_views(&tokens);
             store.write_cached(OUTCOMES_NAME, &new)?;
+            if new != old {
+                // A view changes the visible files with no operation.
+                (self.repository.get_device().get_notifier())
+                    .notify_listeners(gannet_local::ChangeOrigin::Replication);
+            }
         }
         Ok(())
     }

@@ -18,6 +18,8 @@ pub(crate) enum ContactResult {
     Unreachable,
     Synced {
         has_content: bool,
+        /// Whether content was refused for a quota.
+        is_over_quota: bool,
         /// Whether the remote had lost operations since the previous sync.
         was_reset: bool,
     },
@@ -56,12 +58,14 @@ pub(super) fn list_contact_results(
     uses_exchanges: bool,
 ) -> ContactResults {
     let connection_result = status.error.as_deref().map(classify_connection_error);
+    let over_quota = status.get_block_report().over_quota_repositories;
     let find_result = |id: &RepositoryId| {
         let exchange = status.results.get(id).filter(|_| uses_exchanges);
         let result = match (exchange, &connection_result) {
             (None, _) | (_, Some(ContactResult::Failed(_))) => connection_result.clone()?,
             (Some(Ok(())), _) => ContactResult::Synced {
                 has_content: !plan.operations_only.contains(id),
+                is_over_quota: over_quota.contains(id),
                 was_reset: status.reset.contains(id),
             },
             (Some(Err(error)), _) => classify_repository_error(error, status.kind)?,
@@ -141,6 +145,7 @@ pub(super) fn record_contact_results(device: &Device, results: ContactResults) {
 fn apply_result(repository: &Repository, remote: &PeerKey, result: &ContactResult) -> Result<()> {
     match result {
         ContactResult::Synced { was_reset, .. } => {
+            forget_unchecked_relays(repository, remote)?;
             repository.record_shared_role_changes(false)?;
             repository.revoke_expired_invitations(remote, *was_reset)
         }
@@ -151,6 +156,20 @@ fn apply_result(repository: &Repository, remote: &PeerKey, result: &ContactResul
         }) => Ok(repository.local.forget_acknowledgements(*remote)?),
         _ => Ok(()),
     }
+}
+
+/// After a sync with the configured relay `remote`, withdraws what unconfigured relays have acknowledged.
+/// No sync checks that any more.
+fn forget_unchecked_relays(repository: &Repository, remote: &PeerKey) -> Result<()> {
+    let remotes = (repository.local).list_known_remotes(&*repository.get_state()?)?;
+    if (remotes.iter())
+        .any(|known| known.key == *remote && known.is_relay && known.config.is_some())
+    {
+        for known in remotes.iter().filter(|known| known.config.is_none()) {
+            repository.local.forget_acknowledgements(known.key)?;
+        }
+    }
+    Ok(())
 }
 
 fn record_removal(repository: &Repository, remote: &PeerKey, is_removed: bool) -> Result<()> {

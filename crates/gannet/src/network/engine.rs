@@ -2,7 +2,7 @@
 //! the daemon all run it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     future::pending,
     mem::replace,
     sync::{
@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use gannet_core::RepositoryId;
+use gannet_core::{Cursor, RepositoryId};
 use gannet_local::MAX_IDLE_TREES;
 use gannet_node::{
     blocks::{BlockService, Progress},
@@ -28,9 +28,10 @@ use tokio::sync::{
 
 use super::{
     CancellationToken,
+    outstanding::OutstandingWork,
     workers::{CommitRequest, FinalCommit, PassReport, Request, Workers},
 };
-use crate::{ChangeOrigin, Device, Repository, Result};
+use crate::{ChangeOrigin, Device, Repository, Result, status::ProblemKind};
 
 /// A stage of a sync with a relay. Each connection and each later change starts a sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +56,9 @@ pub enum LiveEvent {
     Synced,
     /// The relay holds this device's content, and the selected files are checked out.
     Complete,
+    /// The connected remotes can do no more, and this problem of the repository has kept
+    /// [`Self::Complete`] away for 10 s. That event follows if every problem ends.
+    Stalled(RepositoryId, ProblemKind),
 }
 
 /// Receives what an engine does. Calls come from any thread, and must return quickly.
@@ -74,6 +78,14 @@ pub trait SyncObserver: Send + Sync {
     fn has_due_changes(&self) -> bool {
         false
     }
+
+    /// Returns the repositories whose last commit of some file left it out, because it was being written.
+    fn list_deferred_repositories(&self) -> Vec<RepositoryId> {
+        Vec::new()
+    }
+
+    /// Called when content of `repository` is newly lost to damage. A commit of the whole directory rebuilds it.
+    fn handle_damage(&self, _repository: RepositoryId) {}
 }
 
 pub(super) struct Engine {
@@ -85,6 +97,13 @@ pub(super) struct Engine {
     /// Signalled when a repository's members, and a remote's results, may have changed.
     pub members_changed: Notify,
     pub results_changed: Notify,
+    pub outstanding_work: Mutex<OutstandingWork>,
+    /// Signalled when that has gained a problem.
+    pub problems_changed: Notify,
+    /// The history of each repository when its operations were last announced.
+    announced_cursors: Mutex<HashMap<RepositoryId, Cursor>>,
+    /// Whether a connection has started since the trees were last updated.
+    has_new_connection: AtomicBool,
     /// The repositories at the start.
     repositories: Vec<RepositoryId>,
     /// Absent if the engine is live.
@@ -116,6 +135,10 @@ impl Engine {
             observer,
             members_changed: Notify::new(),
             results_changed: Notify::new(),
+            outstanding_work: Mutex::default(),
+            problems_changed: Notify::new(),
+            announced_cursors: Mutex::default(),
+            has_new_connection: false.into(),
             repositories,
             cancellation,
             has_updated_all: false.into(),
@@ -238,24 +261,27 @@ impl Engine {
         }
     }
 
-    /// Reports the end of each sync of a live engine, and never returns.
-    pub async fn follow_syncs<T>(&self) -> T {
-        loop {
-            self.remotes.wait_until_finished(self).await;
-            self.observer.handle_event(LiveEvent::Complete);
-            self.workers.drop_rebuilt_blocks();
-        }
-    }
-
     /// Tells the remotes of every repository's operations that they were not told of.
     pub fn announce_commits(&self) -> Result<()> {
-        (self.device.list_repositories()?.iter())
-            .try_for_each(|repository| self.announce_commit(repository))
+        for repository in self.device.list_repositories()? {
+            // The exchange and the worker of a repository that cannot be read report that.
+            drop(self.announce_commit(&repository));
+        }
+        Ok(())
     }
 
     pub fn announce_commit(&self, repository: &Repository) -> Result<()> {
-        let (id, position) = (repository.get_id(), repository.get_state()?.get_position());
-        if self.node.get_changes().advance_position(id, position) {
+        let (id, changes) = (repository.get_id(), self.node.get_changes());
+        // Read before the state, so that only a repair can leave it out of that state.
+        let announced = self.announced_cursors.lock().get(&id).copied();
+        let state = repository.get_state()?;
+        if let Some(cursor) = announced
+            && !state.has_cursor(repository.get_history()?, &cursor)?
+        {
+            changes.reset_position(&id);
+        }
+        (self.announced_cursors.lock()).insert(id, state.get_totals().cursor);
+        if changes.advance_position(id, state.get_position()) {
             self.remotes.notify_commit(id);
         }
         Ok(())
@@ -359,6 +385,9 @@ impl SyncDelegate for Engine {
         }
         if counts[1] > previous[1] {
             self.observer.handle_event(LiveEvent::FirstAnswer);
+            self.outstanding_work.lock().record_connection();
+            self.has_new_connection.store(true, Ordering::Relaxed);
+            self.workers.retry_updates();
         }
     }
 
@@ -367,11 +396,18 @@ impl SyncDelegate for Engine {
     }
 
     async fn update_trees(&self) {
+        // A write that ended the last connection may have stored operations without a notice.
+        if self.has_new_connection.swap(false, Ordering::Relaxed)
+            && let Some(engine) = self.workers.get_engine()
+        {
+            drop(run_blocking(move || engine.announce_commits()).await);
+        }
         self.take_arrivals();
         self.workers.wait_for_trees().await;
     }
 
     fn handle_synced(&self) {
+        self.outstanding_work.lock().record_sync();
         if !self.workers.has_failed_tree() {
             self.observer.handle_event(LiveEvent::Synced);
         }
@@ -394,6 +430,14 @@ impl SyncDelegate for Engine {
             Some(cancellation) => cancellation.wait_until_cancelled().await,
             None => pending().await,
         }
+    }
+
+    async fn resume_transfers(&self) -> bool {
+        self.continue_refill().await
+    }
+
+    async fn handle_settled(&self) {
+        self.report_outstanding_work().await;
     }
 
     async fn has_pending_content(&self) -> bool {

@@ -9,6 +9,7 @@ mod engine;
 mod estimate;
 mod live;
 mod other_key;
+mod outstanding;
 mod plan;
 mod readmission;
 mod report;

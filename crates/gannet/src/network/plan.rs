@@ -34,9 +34,12 @@ pub(super) fn group_remotes(
 /// Returns `remote` with the token and the limits that `configured` has for the same pin.
 pub(super) fn inherit_settings(remote: &RemoteConfig, configured: &[RemoteConfig]) -> RemoteConfig {
     let mut remote = remote.clone();
-    if let Some(known) = configured
+    let same_address = configured
         .iter()
-        .find(|known| known.url.pin == remote.url.pin)
+        .find(|known| known.has_address(&remote.url));
+    if let Some(known) = same_address.or(configured
+        .iter()
+        .find(|known| known.url.pin == remote.url.pin))
     {
         remote.url.token = remote.url.token.or_else(|| known.url.token.clone());
         remote.daily_budget = remote.daily_budget.or(known.daily_budget);

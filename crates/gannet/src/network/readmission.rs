@@ -21,14 +21,22 @@ pub fn sync(
     let (start_time, configs) = (Instant::now(), device.get_registry().load()?);
     let first = sync_once(device, repositories, options, on_event)?;
     let refused_commits =
-        BTreeSet::from_iter(first.problems.iter().filter_map(|problem| match problem {
-            SyncProblem::Local {
-                repository,
-                source:
-                    Error::Model(ModelError::Revoked { .. } | ModelError::InsufficientRole { .. }),
-            } => Some(*repository),
-            _ => None,
-        }));
+        BTreeSet::from_iter(
+            first
+                .problems
+                .iter()
+                .chain(&first.warnings)
+                .filter_map(|problem| match problem {
+                    SyncProblem::Local {
+                        repository,
+                        source:
+                            Error::Model(
+                                ModelError::Revoked { .. } | ModelError::InsufficientRole { .. },
+                            ),
+                    } => Some(*repository),
+                    _ => None,
+                }),
+        );
     let is_readmitted = |repository: &Repository| {
         let id = repository.get_id();
         let mut remotes = configs
@@ -58,8 +66,14 @@ pub fn sync(
     report
         .warnings
         .extend(first.warnings.into_iter().filter(|warning| {
-            !matches!(warning, SyncProblem::FilesBlocked { .. })
-                && !later.contains(&warning.to_string())
+            !matches!(
+                warning,
+                SyncProblem::FilesBlocked { .. }
+                    | SyncProblem::Local {
+                        source: Error::Model(ModelError::InsufficientRole { .. }),
+                        ..
+                    }
+            ) && !later.contains(&warning.to_string())
         }));
     Ok(report)
 }

@@ -141,6 +141,16 @@ pub enum SyncProblem {
         /// Its latest answer.
         offer_result: OfferResult,
     },
+    /// A relay took all that it was sent, but lacks files that could not be prepared for it.
+    #[error(
+        "no relay holds {} of repository {repository:.12}, which could not be sent; `gannet status` lists them; free some disk space, and sync again", format_file_count(*count)
+    )]
+    FilesNotHeld {
+        /// The repository.
+        repository: RepositoryId,
+        /// The number of files.
+        count: u64,
+    },
     /// A remote exchanged only operations, because its daily budget is used up.
     #[error(
         "the daily budget for {remote} is used up, so only operations were synced; content continues at midnight UTC, or with a higher budget"
@@ -300,11 +310,6 @@ impl SyncReport {
 
     /// Adds the traffic and the failures. A transient failure is only a warning where a relay completed the repository.
     pub(super) fn add_outcomes(&mut self, outcomes: &[RemoteOutcome]) {
-        let is_replaced = |repository: &RepositoryId| {
-            outcomes
-                .iter()
-                .any(|outcome| outcome.is_complete_relay_of(repository))
-        };
         let storage_error = outcomes
             .iter()
             .find_map(|outcome| outcome.blocks.storage_error.clone());
@@ -319,6 +324,9 @@ impl SyncReport {
             self.operations_received += counters.operations_received.get();
             self.bytes_sent += counters.bytes_sent.get();
             self.bytes_received += counters.bytes_received.get();
+            let is_replaced = |repository: &RepositoryId| {
+                (outcomes.iter()).any(|other| other.can_replace(&outcome.plan, repository))
+            };
             let mut failed = BTreeSet::new();
             for (&repository, result) in &outcome.status.results {
                 if let Err(error) = result.clone() {
@@ -368,15 +376,9 @@ impl SyncReport {
             }
             if let count @ 1.. = outcome.blocks.refused_root_count {
                 let offer_result = outcome.blocks.refusal.unwrap_or(OfferResult::Deferred);
-                let has_content_relay = |repository| {
-                    outcomes.iter().any(|other| {
-                        other.is_complete_relay_of(repository)
-                            && !other.plan.operations_only.contains(repository)
-                    })
-                };
                 let plan = &outcome.plan;
                 let is_covered =
-                    (plan.repositories.difference(&plan.operations_only)).all(has_content_relay);
+                    (plan.repositories.difference(&plan.operations_only)).all(is_replaced);
                 self.add_problem(
                     SyncProblem::ContentRefused {
                         remote,
@@ -405,6 +407,7 @@ impl SyncProblem {
             Self::Connection { error, .. } => error.is_retryable(),
             Self::Repository { error, .. } => error.is_retryable(),
             Self::ContentRefused { .. }
+            | Self::FilesNotHeld { .. }
             | Self::OverBudget { .. }
             | Self::FilesPending { .. }
             | Self::FilesBlocked { .. }

@@ -20,11 +20,12 @@ use super::{
     contacts::{list_contact_results, record_contact_results},
     endpoint::create_node,
     engine::Engine,
+    outstanding::forget_plan_declines,
     plan::{group_remotes, inherit_settings},
     readmission::sync,
     task::{block_on_network, run_on_thread},
 };
-use crate::{Device, RemoteConfig, Repository, Result};
+use crate::{Device, Error, ModelError, RemoteConfig, Repository, Result};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -155,6 +156,7 @@ pub(super) fn sync_once(
             }
             Err(error) => report.add_local_problem(id, error),
         }
+        report.add_unsent_files(repository, &outcomes);
     }
     let is_storage_error =
         |problem: &SyncProblem| matches!(problem, SyncProblem::ContentStorage(_));
@@ -253,6 +255,13 @@ async fn run_engine(
     };
     let transfer = async {
         engine.commit_all(&commit).await;
+        let (owned_device, owned_plans) = (device.clone(), plans.clone());
+        run_blocking(move || {
+            // A relay declines only what a release has withdrawn.
+            let peers = owned_plans.iter().filter(|plan| plan.url.token.is_none());
+            peers.for_each(|plan| forget_plan_declines(&owned_device, plan))
+        })
+        .await;
         let outcomes = tokio::select! {
             biased;
             outcomes = engine.remotes.sync_once(plans, &*engine) => outcomes,
@@ -299,6 +308,26 @@ impl SyncObserver for Collector {
 }
 
 impl SyncReport {
+    /// Adds the files that no relay holds although one has completed `repository` with its content.
+    fn add_unsent_files(&mut self, repository: &Repository, outcomes: &[RemoteOutcome]) {
+        let id = repository.get_id();
+        let Some(relay) = outcomes.iter().find(|outcome| {
+            outcome.is_complete_relay_of(&id)
+                && !outcome.plan.operations_only.contains(&id)
+                && !outcome.status.is_over_budget
+        }) else {
+            return;
+        };
+        match repository.count_unsent_files(&relay.plan.url.pin) {
+            Ok(0) => {}
+            Ok(count) => self.problems.push(SyncProblem::FilesNotHeld {
+                repository: id,
+                count,
+            }),
+            Err(error) => self.add_local_problem(id, error),
+        }
+    }
+
     fn add_commit(&mut self, id: RepositoryId, pass: &mut PassReport) {
         let add_report = |commit: crate::workdir::CommitReport| {
             if let Some(path) = commit.list_deferred().next() {
@@ -316,7 +345,16 @@ impl SyncReport {
             .take()
             .and_then(|commit| commit.and_then(add_report).err());
         for error in error.into_iter().chain(pass.maintenance_error.take()) {
-            self.add_local_problem(id, error);
+            match error {
+                // No sync can send a reader's changes, and the status lists them.
+                Error::Model(ModelError::InsufficientRole { .. }) => {
+                    self.warnings.push(SyncProblem::Local {
+                        repository: id,
+                        source: error,
+                    })
+                }
+                error => self.add_local_problem(id, error),
+            }
         }
     }
 

@@ -91,11 +91,14 @@ impl TreeSubscription {
 
     fn poll_changes(&mut self) -> Result<Option<Vec<FileChange>>> {
         let mut files = BTreeMap::new();
-        if self.repository.get_state()?.get_totals().cursor != self.cursor.history {
-            files = self.take_changes(&self.repository.get_tree()?)?;
+        let tree = self.repository.get_tree()?;
+        // The cursor also covers the merged views, which appear with no operation.
+        if tree.get_cursor()? != self.cursor {
+            files = self.take_changes(&tree)?;
             (self.incomplete).retain(|entry| !files.contains_key(&entry.path));
             self.incomplete.extend(files.values().flatten().cloned());
         }
+        drop(tree);
         let completed = self.take_completed_files()?.into_iter();
         files.extend(completed.map(|entry| (entry.path.clone(), Some(entry))));
         Ok((!files.is_empty()).then(|| files.into_iter().collect()))

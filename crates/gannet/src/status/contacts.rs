@@ -27,6 +27,9 @@ pub(super) struct Contact {
     pub content: Option<i64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failure: Option<ContactFailure>,
+    /// Whether the last sync with content had some refused for a quota.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_content_over_quota: bool,
 }
 
 impl Device {
@@ -45,7 +48,14 @@ impl Device {
             let contact = contacts.entry(repository.to_string()).or_default();
             let previous = contact.clone();
             match result {
-                ContactResult::Synced { has_content, .. } => {
+                ContactResult::Synced {
+                    has_content,
+                    is_over_quota,
+                    ..
+                } => {
+                    if *has_content {
+                        contact.is_content_over_quota = *is_over_quota;
+                    }
                     (contact.operations, contact.failure) = (now, None);
                     contact.content = now.filter(|_| *has_content).or(contact.content);
                 }

@@ -85,6 +85,8 @@ impl Repository {
         for remote in &mut status.remotes {
             let contact = self.get_contact(&remote.key);
             remote.synced_at = contact.operations;
+            remote.blocks_not_held = blocks.count_not_held(&id, &[remote.key])?;
+            remote.is_over_quota |= contact.is_content_over_quota && remote.blocks_not_held > 0;
             has_serving_relay |=
                 remote.is_relay && contact.failure.is_none() && !remote.is_over_quota;
             failures.extend(
@@ -94,7 +96,6 @@ impl Repository {
             );
             let held = std::slice::from_ref(&remote.held);
             remote.operations_not_held = Coverage::count_uncovered(held, history, &state)?;
-            remote.blocks_not_held = blocks.count_not_held(&id, &[remote.key])?;
         }
         for (name, failure) in failures {
             let kind = match failure.kind {

@@ -168,6 +168,16 @@ impl Repository {
         Ok(status)
     }
 
+    /// Returns a status in which only the remotes, and the work that no relay holds, have been examined.
+    pub(crate) fn get_holding_status(&self) -> Result<Status> {
+        let mut status = Status::new(self.get_id(), self.get_config()?);
+        status.max_list_length = Some(0);
+        // A missing working directory has no copy of anything.
+        let workdir = Workdir::open_configured(self).ok().flatten();
+        self.examine_holding(&self.get_tree()?, workdir.as_ref(), &mut status)?;
+        Ok(status)
+    }
+
     fn examine_workdir(&self, scope: &Scope, status: &mut Status) -> Result<Option<Workdir>> {
         let Some(root) = &status.working_directory else {
             return Ok(None);

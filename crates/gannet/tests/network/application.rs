@@ -40,6 +40,34 @@ fn subscription_reports_a_file_again_when_its_content_arrives() {
 }
 
 #[test]
+fn subscription_reports_a_merge_that_follows_its_operations() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_pair(relay.get_url());
+    alice.commit_file("counts.csv", "id,count\n1,10\n");
+    alice.sync_ok();
+    bob.sync_ok();
+    bob.commit_file("counts.csv", "id,count\n1,10\n2,20\n");
+    let rows = String::from_iter((100..2000).map(|index| format!("{index},{}\n", index * index)));
+    alice.commit_file("counts.csv", format!("id,count\n1,10\n{rows}"));
+    alice.sync_ok();
+    let mut subscription = bob.repository.subscribe().unwrap();
+    let mut take_changes = || subscription.wait_for_changes(Duration::ZERO).unwrap();
+    bob.sync_with(&SyncOptions {
+        no_content: true,
+        ..create_options()
+    });
+    assert!(take_changes().is_some());
+
+    bob.sync_ok();
+
+    let changes = take_changes().unwrap();
+    let mut files = changes.iter().flat_map(|(_, file)| file);
+    assert!(files.any(|file| &*file.path == "counts.csv" && file.is_view()));
+    assert!(changes.iter().any(|(_, file)| file.is_none()));
+}
+
+#[test]
 fn blocking_and_asynchronous_calls_work_inside_a_runtime() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

@@ -28,19 +28,20 @@ impl Client<'_> {
         }
         self.read_store(move |context| {
             let check = |repository| {
-                let (state, key) = (
-                    context.node.replica.get_state_or_empty(&repository)?,
-                    &context.plan.url.pin,
-                );
+                let key = &context.plan.url.pin;
+                let state = match context.node.replica.get_state_or_empty(&repository) {
+                    Ok(state) => state,
+                    Err(error) => return (repository, Some(ExchangeError::from(error).into())),
+                };
                 let membership_error = match state.get_membership().get_member_state(key) {
                     MemberState::Member { .. } => None,
                     MemberState::Unknown if state.is_courier(key) => None,
                     MemberState::Revoked => Some(RepositoryError::RemoteRevoked),
                     MemberState::Unknown => Some(RepositoryError::RemoteNotMember),
                 };
-                Ok((repository, membership_error))
+                (repository, membership_error)
             };
-            repositories.into_iter().map(check).collect()
+            Ok(repositories.into_iter().map(check).collect())
         })
         .await
     }
@@ -176,6 +177,11 @@ impl Client<'_> {
                         self.request([repository], Cause::Announcement).await?;
                     }
                 }
+                InitiatorEvent::Updated(repository) => self.context.update_status(|status| {
+                    if status.has_synced(&repository) && !status.pending.contains(&repository) {
+                        status.record_sync(repository);
+                    }
+                }),
                 InitiatorEvent::Finished(repository, Ok(counts)) => {
                     // A new connection compares every repository, which is no lag.
                     if let Some(time) = self.pending.get(&repository)

@@ -512,8 +512,10 @@ fn read_remote_info(context: &RemoteContext) -> Result<StoredRemoteInfo, Storage
     let (mut is_device, mut is_relay) = (plan.is_member_only, plan.url.token.is_some());
     let mut has_nothing_to_push = true;
     for repository in &plan.repositories {
-        if let Some(state) = replica.get_state(repository)? {
-            has_nothing_to_push = false;
+        // The exchange of a repository that cannot be read reports that, and the others go on.
+        let state = replica.get_state(repository);
+        has_nothing_to_push &= matches!(state, Ok(None));
+        if let Ok(Some(state)) = state {
             is_device |=
                 state.get_membership().get_member_state(&plan.url.pin) != MemberState::Unknown;
             let read_checkpoint = || replica.get_checkpoint(&plan.url.pin, repository);

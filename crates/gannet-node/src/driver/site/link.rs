@@ -86,13 +86,16 @@ impl SiteLink {
     ) -> Result<(), StorageError> {
         let node = node.clone();
         let positions = run_blocking(move || {
-            let read_position = |id| Ok((id, find_unheld_own_position(&node, &remote, &id)?));
-            repositories
-                .into_iter()
-                .map(read_position)
-                .collect::<Result<Vec<_>, StorageError>>()
+            // The exchange of a repository that cannot be read reports that.
+            let read_position = |id| {
+                (
+                    id,
+                    find_unheld_own_position(&node, &remote, &id).unwrap_or_default(),
+                )
+            };
+            Vec::from_iter(repositories.into_iter().map(read_position))
         });
-        for (repository, position) in positions.await? {
+        for (repository, position) in positions.await {
             let is_new =
                 |position| self.own_positions.insert(repository, position) != Some(position);
             let own_cause = position.is_some_and(is_new).then_some(Cause::OwnOperations);

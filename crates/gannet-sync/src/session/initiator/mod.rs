@@ -39,6 +39,8 @@ pub enum InitiatorEvent {
     Finished(RepositoryId, Result<ExchangeCounts, ExchangeError>),
     /// The remote has new operations. Only sent after [`Initiator::watch`].
     Changed(RepositoryId),
+    /// The remote's update has made the two sides match, and its data and checkpoint are stored.
+    Updated(RepositoryId),
 }
 
 /// How one repository is synced.

@@ -76,6 +76,8 @@ impl Initiator {
                 ..Checkpoint::default()
             };
             self.unsaved.insert(repository, checkpoint);
+            self.unsaved_events
+                .push(InitiatorEvent::Updated(repository));
         }
     }
 

@@ -413,7 +413,10 @@ impl Shared {
         for url in peers.into_values().filter(|url| url.pin != own_key) {
             let mut shared = BTreeSet::new();
             for repository in self.device.list_repositories()? {
-                let state = repository.get_state()?;
+                // The worker of a repository that cannot be read reports that.
+                let Ok(state) = repository.get_state() else {
+                    continue;
+                };
                 if state.get_membership().is_member(&url.pin) || state.is_courier(&url.pin) {
                     shared.insert(repository.get_id());
                 }

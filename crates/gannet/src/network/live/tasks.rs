@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gannet_core::transfer::BlockStorage;
 use gannet_node::driver::{ConnectionState, Remote, run_blocking};
 use tokio::time::sleep;
 
@@ -25,7 +26,8 @@ impl Shared {
         tokio::select! {
             biased;
             never = self.engine.follow_arrivals() => never,
-            never = self.engine.follow_syncs() => never,
+            () = self.engine.remotes.wait_until_finished(&*self.engine) => {}
+            never = self.engine.retry_outstanding_work() => never,
             never = self.follow_commits() => never,
             never = self.clone().follow_members() => never,
             never = self.follow_results() => never,
@@ -87,8 +89,9 @@ impl Shared {
     }
 
     /// Announces what this or another process commits, so that a removed member loses an open connection too.
+    /// It also picks up the content that another process stores.
     async fn follow_commits(&self) {
-        let mut known_counter = None;
+        let (mut known_counter, mut known_cursor) = (None, None);
         loop {
             self.home_changed.notified().await;
             let store = self.device.get_store().ok();
@@ -98,6 +101,18 @@ impl Shared {
                 && let Err(error) = run_blocking(move || engine.announce_commits()).await
             {
                 tracing::warn!(%error, "cannot read the repositories");
+            }
+            // A running download changes the cursor too, and its end is followed by another check.
+            if !self.engine.workers.list_waiting_repositories().is_empty()
+                && self.engine.get_block_progress().sources.is_empty()
+            {
+                let device = self.device.clone();
+                let read_cursor =
+                    move || Some(device.get_block_store().ok()?.issue_revision().ok()?.cursor);
+                let cursor = run_blocking(read_cursor).await;
+                if std::mem::replace(&mut known_cursor, cursor) != cursor {
+                    self.engine.resume_waiting_repositories();
+                }
             }
         }
     }

@@ -6,7 +6,7 @@ mod pass;
 use std::{
     collections::{BTreeMap, VecDeque},
     mem::take,
-    sync::Weak,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -20,6 +20,7 @@ use gannet_local::MAX_IDLE_TREES;
 pub(super) use self::pass::FinalCommit;
 use self::pass::{OpenRepository, Worker};
 use super::{SyncProgress, engine::Engine};
+use crate::status::ProblemKind;
 
 /// The most passes that run at once. Their heavy work shares the library's thread pool.
 const MAX_THREAD_COUNT: usize = 6;
@@ -170,13 +171,51 @@ impl Workers {
 
     /// Has the compacted repositories drop the blocks that they rebuilt for a sync.
     pub fn drop_rebuilt_blocks(&self) {
-        for id in self.list_slots(|slot| slot.worker.is_compact) {
+        for id in self.list_compacted_repositories() {
             let request = Request {
                 needs_checkout: true,
                 ..Request::default()
             };
             self.submit(id, request);
         }
+    }
+
+    pub fn list_compacted_repositories(&self) -> Vec<RepositoryId> {
+        self.list_slots(|slot| slot.worker.is_compact)
+    }
+
+    /// Computes the wants again where that has failed or has left out selected files.
+    pub fn retry_updates(&self) {
+        for id in self.list_slots(|slot| slot.worker.needs_update_retry()) {
+            self.submit(id, Request::update());
+        }
+    }
+
+    /// Returns what the latest commit, update and checkout of each repository have left.
+    pub fn list_problems(&self) -> Vec<(RepositoryId, ProblemKind)> {
+        let slots = &self.state.lock().slots;
+        Vec::from_iter(slots.iter().flat_map(|(id, slot)| {
+            slot.worker
+                .list_problems()
+                .into_iter()
+                .flatten()
+                .map(|kind| (*id, kind))
+        }))
+    }
+
+    /// Returns the repositories that want content and have no checkout to tell whether a file awaits it.
+    pub fn list_fetching_bare_repositories(&self) -> Vec<RepositoryId> {
+        self.list_slots(|slot| slot.worker.has_wants && slot.worker.is_bare)
+    }
+
+    /// Returns the number of passes so far, unless one is running or due.
+    pub fn get_idle_pass_count(&self) -> Option<u64> {
+        let state = self.state.lock();
+        (!state.slots.values().any(Slot::is_busy)).then_some(state.pass_count)
+    }
+
+    pub fn get_engine(&self) -> Option<Arc<Engine>> {
+        self.engine.upgrade()
     }
 
     /// Returns the repositories in which files with a lost version await an exchange.
@@ -390,6 +429,7 @@ impl Workers {
             drop(state);
 
             let mut open = open.unwrap_or_else(|| OpenRepository::new(&engine.device, id));
+            let has_commit = request.commit.is_some();
             let end = worker.run_pass(engine, &mut open, request);
 
             state = self.state.lock();
@@ -397,7 +437,9 @@ impl Workers {
             let evicted = (state.open_repositories.len() > MAX_IDLE_TREES)
                 .then(|| state.open_repositories.pop_front());
             let (slot, now) = (state.slots.entry(id).or_default(), Instant::now());
-            if slot.worker.has_wants && !worker.has_wants {
+            let has_other_problems = slot.worker.list_problems() != worker.list_problems();
+            // A commit may have ended or started a deferral.
+            if (slot.worker.has_wants && !worker.has_wants) || has_other_problems || has_commit {
                 engine.remotes.request_evaluation();
             }
             if let Some(pause) = end.checkout_pause {

@@ -7,11 +7,17 @@ use std::{
 };
 
 use gannet_core::{MemberState, RepositoryId, Role, transfer::BlockStorage};
+use gannet_node::driver::PartyKind;
 
 use super::Request;
 use crate::{
     Device, Error, Repository, Result,
-    network::{LiveEvent, NetworkError, SyncPhase, SyncProgress, engine::Engine},
+    network::{
+        LiveEvent, NetworkError, SyncPhase, SyncProgress,
+        engine::Engine,
+        outstanding::{classify_error, classify_workdir_error},
+    },
+    status::ProblemKind,
     workdir::{
         CheckoutReport, CommitOptions, CommitReport, FileProgress, LostBasePolicy, Scope, Workdir,
     },
@@ -71,7 +77,7 @@ pub struct PassReport {
     pub update: Option<Result<()>>,
     /// The checkout.
     pub checkout: Option<Result<CheckoutReport>>,
-    /// Whether the wants are up to date and there are none.
+    /// Whether the wants are up to date, there are none, and no file was left out for lack of space.
     pub has_all_content: bool,
     /// Whether a single sync wrote releases, replacements or lost files after its exchange had begun.
     pub has_unsent_releases: bool,
@@ -94,6 +100,18 @@ pub(super) struct Worker {
     is_checkout_incomplete: bool,
     /// Whether the tree index may lag further than other readers tolerate.
     is_index_stale: bool,
+    /// Whether the last pass that was due found no working directory to check out.
+    pub is_bare: bool,
+    /// Whether selected files are not wanted, because they do not fit on the disk.
+    lacks_space: bool,
+    /// Whether a single sync has had operations or content to transfer. Otherwise a bare repository's tree stays closed.
+    has_changes: bool,
+    /// Whether the last checkout left files that wait for content.
+    has_waiting_files: bool,
+    /// Why the latest commit, update and checkout have failed, or left files out.
+    commit_problem: Option<ProblemKind>,
+    update_problem: Option<ProblemKind>,
+    checkout_problem: Option<ProblemKind>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -170,6 +188,50 @@ impl Drop for OpenRepository {
 }
 
 impl Worker {
+    /// Returns what keeps the local work from being complete.
+    pub fn list_problems(&self) -> [Option<ProblemKind>; 4] {
+        let content_problem = match (self.lacks_space, self.has_waiting_files) {
+            (true, _) => Some(ProblemKind::WaitingForSpace),
+            (false, true) => Some(ProblemKind::WaitingForContent),
+            (false, false) => None,
+        };
+        [
+            self.commit_problem,
+            self.update_problem,
+            self.checkout_problem,
+            content_problem,
+        ]
+    }
+
+    pub fn needs_update_retry(&self) -> bool {
+        self.lacks_space
+            || self.update_problem.is_some()
+            || (self.has_waiting_files && !self.has_wants)
+    }
+
+    fn record_results(&mut self, report: &PassReport) {
+        if report.commit_end.is_some() || report.commit.is_some() {
+            self.commit_problem = report.commit.as_ref().and_then(|result| match result {
+                Ok(commit) => commit.check().err().as_ref().map(classify_workdir_error),
+                Err(error) => Some(classify_error(error)),
+            });
+        }
+        if let Some(result) = &report.update {
+            self.update_problem = result.as_ref().err().map(classify_error);
+        }
+        if self.is_bare {
+            (self.commit_problem, self.checkout_problem) = (None, None);
+            self.has_waiting_files = false;
+        } else if let Some(result) = &report.checkout {
+            self.has_waiting_files = matches!(result, Ok(checkout) if !checkout.waiting.is_empty());
+            self.checkout_problem = match result {
+                Ok(checkout) => (checkout.check().err().as_ref().map(classify_workdir_error))
+                    .or((!checkout.blocked.is_empty()).then_some(ProblemKind::NotUpdated)),
+                Err(error) => Some(classify_error(error)),
+            };
+        }
+    }
+
     pub fn run_pass(
         &mut self,
         engine: &Engine,
@@ -198,7 +260,9 @@ impl Worker {
         }
         if !request.is_housekeeping() {
             let has_wants = engine.node.get_blocks().is_none() || pass.worker.has_wants;
-            pass.report.has_all_content = !has_wants && pass.worker.updated.is_some();
+            pass.report.has_all_content =
+                !has_wants && !pass.worker.lacks_space && pass.worker.updated.is_some();
+            pass.worker.record_results(&pass.report);
             engine.observer.handle_pass(pass.id, pass.report);
         }
         pass.end
@@ -213,6 +277,7 @@ impl Pass<'_> {
                 false => self.close(),
             };
         }
+        self.worker.has_changes |= request.needs_replay() || request.has_content;
         if let Some(commit) = &request.commit {
             self.commit(commit);
             // The commit may name a withdrawn root, which this sync must offer. A failure recurs after the checkout.
@@ -224,12 +289,16 @@ impl Pass<'_> {
             );
             // A single sync connects next, and updates the directory afterwards.
             if !self.engine.is_live() {
+                self.worker.has_changes |= self.report.commit.is_none() && !self.is_synced();
                 return;
             }
         }
         self.open.set_index_writes_deferred(true);
         let refreshes_content =
             (request.commit.as_ref()).is_some_and(|commit| commit.refreshes_content);
+        if refreshes_content {
+            self.offer_declined_files();
+        }
         let previous = self.worker.updated;
         let result = self.update(request, request.needs_wants || refreshes_content);
         let has_changed = !matches!(result, Ok(false));
@@ -265,7 +334,7 @@ impl Pass<'_> {
             }
         }
         if self.engine.is_live()
-            && self.open.workdir.is_some()
+            && (self.open.workdir.is_some() || self.worker.is_bare)
             && (has_new_members || request.commit.is_some() || request.needs_checkout)
         {
             self.maintain_membership();
@@ -274,6 +343,21 @@ impl Pass<'_> {
             let wants = (self.engine.device.get_block_store())
                 .map(|store| store.list_wants(&self.id, None, 1));
             self.worker.has_wants = !matches!(wants, Ok(Ok(wants)) if wants.is_empty());
+        }
+    }
+
+    /// Offers the peers again what they have declined.
+    fn offer_declined_files(&self) {
+        let peers = self.engine.remotes.map_remotes(|remote| {
+            let status = remote.get_status();
+            (status.kind != Some(PartyKind::Relay))
+                .then(|| (remote.get_plan().url.pin, status.link.clone()))
+        });
+        for (key, link) in peers.into_iter().flatten() {
+            // A store that cannot be read fails the update next.
+            if let (Ok(true), Some(link)) = (self.open.repository.forget_declines(&key), link) {
+                link.restart_offers();
+            }
         }
     }
 
@@ -299,6 +383,15 @@ impl Pass<'_> {
             drop(self.open.repository.get_tree());
         }
         self.end.is_closed = true;
+    }
+
+    /// Returns whether an earlier sync has covered the whole history.
+    fn is_synced(&self) -> bool {
+        let local = &self.open.repository.local;
+        local.get_state().is_ok_and(|state| {
+            let remotes = local.list_known_remotes(&state).unwrap_or_default();
+            (remotes.iter()).any(|remote| remote.held.get_position() == state.get_position())
+        })
     }
 
     fn has_history(&self) -> bool {
@@ -494,16 +587,37 @@ impl Pass<'_> {
         }
         if let Some(blocks) = engine.node.get_blocks() {
             repository.manage_releases().reinstate_referenced_roots()?;
-            repository.manage_files().update_wants()?;
+            self.worker.lacks_space = repository.manage_files().compute_wants()? > 0;
             blocks.refresh(self.id);
         }
         self.worker.updated = Some(size);
         Ok(true)
     }
 
+    /// Merges the concurrent versions of a bare repository, as a checkout does in any other.
+    fn merge_versions(&mut self) {
+        let repository = &self.open.repository;
+        if (self.engine.is_live() || self.worker.has_changes)
+            && matches!(
+                repository.get_member_state(),
+                Ok(MemberState::Member { .. })
+            )
+            && let Err(error) = repository.manage_files().update_views()
+        {
+            self.report.update = Some(Err(error.into()));
+        }
+    }
+
     fn check_out(&mut self) {
         let (engine, id, start_time) = (self.engine, self.id, Instant::now());
-        if !engine.observer.uses_working_directories() || !self.has_history() {
+        let config = self.open.repository.get_config();
+        self.worker.is_bare = config.is_ok_and(|config| config.working_directory.is_none());
+        if !self.has_history() {
+            return;
+        }
+        if self.worker.is_bare {
+            self.merge_versions();
+        } else if !engine.observer.uses_working_directories() {
             return;
         }
         // An arriving stream is about to replace an intermediate version, and its end requests another pass.

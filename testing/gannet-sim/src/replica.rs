@@ -166,7 +166,19 @@ impl Replica {
             Ok::<_, Violation>(ControlFlow::Continue(()))
         })?;
         let conflicts = self.tree.list_conflicts()?.into_iter();
-        Ok(collector.finish(conflicts.map(|conflict| conflict.path).collect()))
+        let versions = collector.finish(conflicts.map(|conflict| conflict.path).collect());
+        for version in &versions {
+            let reference = VersionRef::new(version.depth, &version.operation.id);
+            let entries = self.tree.list_live_entries(&version.path)?;
+            let is_live = (entries.iter()).any(|entry| entry.base.versions.contains(&reference));
+            if version.is_current() != is_live {
+                return Err(Violation::Error(format!(
+                    "releases and the tree disagree on whether {:?} at {} is live",
+                    version.path, version.operation.id
+                )));
+            }
+        }
+        Ok(versions)
     }
 
     pub fn get_state(&self) -> Arc<RepositoryState> {

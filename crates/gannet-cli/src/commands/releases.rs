@@ -262,8 +262,11 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
             "author_name": names.get_name(&blocker.author),
         })
     }));
+    let local_approvals = repository.manage_releases().list_local_approvals()?;
     let result = json!({
         "releases": items,
+        "local_approvals": Vec::from_iter(local_approvals.iter().map(ToString::to_string)),
+        "sharing_paths": list_paths(&remainder.sharing_paths),
         "freed_bytes": freed_bytes,
         "purge_blockers": blockers,
         "edited_paths": list_paths(&remainder.edited_paths),
@@ -285,6 +288,9 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
             ))?;
         }
         match freed_bytes {
+            _ if releases.is_empty() && !local_approvals.is_empty() => {
+                ui.print_line("No release waits for an approval on this device.")
+            }
             _ if releases.is_empty() => ui.print_line("No release waits for an approval."),
             Some(byte_count) => ui.print_line(format_args!(
                 "Approved, and erased {} from this device.",
@@ -293,7 +299,18 @@ pub fn run_release_command(context: &mut Context, command: ReleaseCommand) -> Re
             None => Ok(()),
         }
     })?;
+    for id in &local_approvals {
+        context.ui.print_warning(format_args!(
+            "release {id:.12} is approved on this device only: neither the recovery key nor an independent admin has signed it. Other devices keep its content until `gannet release approve` runs there, or anywhere with `--recovery-home`."
+        ));
+    }
     print_remainder(context.ui, &remainder);
+    if !remainder.sharing_paths.is_empty() {
+        context.ui.print_warning(format_args!(
+            "versions of these paths keep purged content until you purge them too: {}",
+            format_paths(&remainder.sharing_paths)
+        ));
+    }
     Ok(())
 }
 
@@ -366,6 +383,9 @@ fn print_remainder(ui: &mut Ui, remainder: &PurgeRemainder) {
             blocker.path, blocker.operation
         ));
     }
+    if !remainder.blockers.is_empty() {
+        ui.print_note("That ends when a writer that has the version syncs, with Gannet 0.3.0 or later, or when you purge its path again.");
+    }
     if !remainder.edited_paths.is_empty() {
         ui.print_warning(format_args!(
             "devices that did not know of a purge edited these paths, and what they kept of its content stays until you purge again: {}",
@@ -382,7 +402,7 @@ fn print_limitations(ui: &mut Ui, report: &PurgeReport) {
     for (paths, message) in [
         (
             &report.former_paths,
-            "the purged content came from these paths, whose earlier versions stay readable until you purge them too",
+            "the purged content came from or was at these paths, whose earlier versions stay readable until you purge them too",
         ),
         (
             &report.sharing_paths,

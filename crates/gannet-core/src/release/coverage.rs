@@ -12,7 +12,7 @@ pub struct ReleaseCoverage {
     released: HashMap<RootReference, ReleasedRoot>,
     /// The authors of the replacements of each reference.
     replacers: HashMap<RootReference, Vec<PeerKey>>,
-    /// The references that any replacement names, even a cancelled one.
+    /// The references that any replacement or purge names, even a cancelled one.
     ever_replaced: HashSet<RootReference>,
     /// The roots whose references are all released or replaced.
     roots: BTreeMap<BlockId, RootCoverage>,
@@ -88,8 +88,8 @@ impl ReleaseCoverage {
             }
         }
         let mut kept_roots = Vec::new();
+        coverage.ever_replaced = state.list_replaced_references(history)?;
         if !coverage.released.is_empty() {
-            coverage.ever_replaced = state.list_replaced_references(history)?;
             state.for_each_reference(history, 0, |author, operation, root| {
                 match coverage.classify_reference(author, &RootReference::new(operation, root)) {
                     Some(added) => (coverage.roots.entry(*root).or_insert(added)).intersect(added),
@@ -121,7 +121,7 @@ impl ReleaseCoverage {
         (self.replacers.get(reference)).is_some_and(|authors| authors.contains(author))
     }
 
-    /// Returns whether any replacement names `reference`, even one that a removal has cancelled.
+    /// Returns whether any replacement or purge names `reference`, even one that a removal has cancelled.
     pub fn was_replaced(&self, reference: &RootReference) -> bool {
         self.ever_replaced.contains(reference)
     }

@@ -152,10 +152,43 @@ impl RepositoryState {
     ///
     /// There are none while an admin's unknown critical body is effective, since it may have changed the rules.
     pub fn list_releases(&self, history: &dyn History) -> Result<Vec<ActiveRelease>, StorageError> {
+        Ok(self.partition_releases(history)?.0)
+    }
+
+    /// Returns the purges that are void only because a removal excludes the operation that superseded their versions.
+    pub fn list_void_purges(
+        &self,
+        history: &dyn History,
+    ) -> Result<Vec<ActiveRelease>, StorageError> {
+        Ok(self.partition_releases(history)?.1)
+    }
+
+    /// Returns the number of purges, even cancelled ones, and if there is one, of the revocations and
+    /// countersignatures. No purge changes its state while that number is constant.
+    pub fn count_purge_records(&self) -> usize {
+        let bodies = (self.get_membership_records().iter()).map(|record| &record.body);
+        let is_decision = |body: &&Body| {
+            matches!(body, Body::Revoke(_)) || get_data(body, COUNTERSIGNATURE).is_some()
+        };
+        match bodies
+            .clone()
+            .filter_map(|body| get_data(body, PURGE))
+            .count()
+        {
+            0 => 0,
+            purge_count => purge_count + bodies.filter(is_decision).count(),
+        }
+    }
+
+    /// Returns the results of [`Self::list_releases`] and [`Self::list_void_purges`].
+    fn partition_releases(
+        &self,
+        history: &dyn History,
+    ) -> Result<(Vec<ActiveRelease>, Vec<ActiveRelease>), StorageError> {
         let records = self.get_membership_records().iter();
         let records = records.filter(|record| self.is_effective(record.point));
         if records.clone().any(|record| self.suspends_releases(record)) {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         let mut countersigners = HashMap::<OperationId, Vec<GrantId>>::new();
         for record in records.clone() {
@@ -168,7 +201,7 @@ impl RepositoryState {
                 }
             }
         }
-        let mut releases = Vec::new();
+        let (mut releases, mut void_purges) = (Vec::new(), Vec::new());
         for record in records {
             let Some((kind, header)) = get_release_data(&record.body) else {
                 continue;
@@ -188,20 +221,23 @@ impl RepositoryState {
                 REPLACEMENT => (has_active_author, true),
                 _ => (is_approved || has_active_author, is_approved),
             };
+            let release = ActiveRelease {
+                id: record.locator.id,
+                kind,
+                position: record.position,
+                author: (self.get_branch_author(record.point.branch)).unwrap_or_default(),
+                is_approved,
+            };
             if is_superseded && is_active {
-                releases.push(ActiveRelease {
-                    id: record.locator.id,
-                    kind,
-                    position: record.position,
-                    author: (self.get_branch_author(record.point.branch)).unwrap_or_default(),
-                    is_approved,
-                });
+                releases.push(release);
+            } else if is_active && kind == PURGE {
+                void_purges.push(release);
             }
         }
         if releases.iter().all(|release| release.kind != PURGE) {
             releases.retain(|release| release.kind != REPLACEMENT);
         }
-        Ok(releases)
+        Ok((releases, void_purges))
     }
 
     /// Calls `visit` with the author, the operation and the root of each reference in the segments above `after_position`.
@@ -224,14 +260,14 @@ impl RepositoryState {
         Ok(())
     }
 
-    /// Returns the references that any replacement names, even a cancelled one.
+    /// Returns the references that any replacement or purge names, even a cancelled one.
     fn list_replaced_references(
         &self,
         history: &dyn History,
     ) -> Result<HashSet<RootReference>, StorageError> {
         let mut references = HashSet::new();
         for record in self.get_membership_records().iter() {
-            if get_data(&record.body, REPLACEMENT).is_some() {
+            if get_release_data(&record.body).is_some_and(|(kind, _)| kind != RELEASE) {
                 references.extend(self.read_release_references(
                     history,
                     record.position,

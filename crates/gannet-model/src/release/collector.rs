@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use gannet_core::Locator;
+use gannet_core::{Locator, PeerKey};
 
 use super::FileVersion;
 use crate::{LogEntry, LogEvent, TreePath, VersionRef};
@@ -22,11 +22,21 @@ pub struct VersionCollector {
 struct CollectedOperation {
     reference: VersionRef,
     locator: Locator,
+    author: PeerKey,
     time_s: i64,
     is_revoked: bool,
     /// By path, what it supersedes. Paths are ascending, as in a payload.
     supersedes: Vec<(TreePath, Vec<VersionRef>)>,
     versions: Vec<FileVersion>,
+}
+
+/// The effective operations that superseded one change.
+struct Successors<'a> {
+    first: &'a CollectedOperation,
+    /// The end of the chain of first successors.
+    last: &'a CollectedOperation,
+    /// Whether a deeper one names the change itself.
+    is_direct: bool,
 }
 
 impl VersionCollector {
@@ -42,6 +52,8 @@ impl VersionCollector {
         for change in payload.changes {
             versions.extend(change.file.map(|file| FileVersion {
                 superseded: None,
+                last_successor: None,
+                is_superseded_indirectly: false,
                 is_in_conflict: false,
                 rename_sources: (deleted_paths.clone()).filter(|_| change.supersedes.is_empty()),
                 path: change.path.clone(),
@@ -62,6 +74,7 @@ impl VersionCollector {
         self.operations.push(CollectedOperation {
             reference: VersionRef::new(entry.depth, &entry.locator.id),
             locator: entry.locator,
+            author: entry.author.signing,
             time_s: payload.time_s,
             is_revoked: entry.is_revoked,
             supersedes,
@@ -84,8 +97,16 @@ impl VersionCollector {
         let mut digests = HashMap::new();
         for version in &mut versions {
             let reference = VersionRef::new(version.depth, &version.operation.id);
-            version.superseded = (successors.get(&(&version.path, reference)))
-                .map(|successor| (successor.locator, successor.time_s));
+            if let Some(Successors {
+                first,
+                last,
+                is_direct,
+            }) = successors.get(&(&version.path, reference))
+            {
+                version.superseded = Some((first.locator, first.time_s));
+                version.last_successor = Some((last.locator, last.author));
+                version.is_superseded_indirectly = !is_direct;
+            }
         }
         for version in versions.iter().filter(|version| version.is_current()) {
             let digest = version.content.get_digest();
@@ -116,27 +137,43 @@ impl VersionCollector {
         order
     }
 
-    /// Returns, for each superseded change, the first effective operation in `order` that supersedes it.
+    /// Returns the successors of each superseded change. `order` is the result of [`Self::sort_causally`].
     fn find_successors(
         &self,
         order: &[usize],
         indexes: &HashMap<VersionRef, usize>,
-    ) -> HashMap<(&TreePath, VersionRef), &CollectedOperation> {
-        let mut successors = HashMap::new();
+    ) -> HashMap<(&TreePath, VersionRef), Successors<'_>> {
+        let (mut successors, mut keys) = (HashMap::new(), Vec::new());
         let operations = order.iter().map(|index| &self.operations[*index]);
         for operation in operations.filter(|operation| !operation.is_revoked) {
             for (path, targets) in &operation.supersedes {
-                let mut targets = targets.clone();
-                while let Some(target) = targets.pop() {
-                    if successors.contains_key(&(path, target)) {
-                        continue;
-                    }
-                    successors.insert((path, target), operation);
-                    let superseded = indexes.get(&target).map(|index| &self.operations[*index]);
-                    if let Some(revoked) = superseded.filter(|other| other.is_revoked) {
-                        targets.extend(revoked.get_targets(path));
-                    }
+                let mut targets = Vec::from_iter(targets.iter().map(|target| (*target, true)));
+                while let Some((target, is_named)) = targets.pop() {
+                    let entry = successors.entry((path, target)).or_insert_with(|| {
+                        keys.push((path, target));
+                        let superseded = indexes.get(&target).map(|index| &self.operations[*index]);
+                        if let Some(revoked) = superseded.filter(|other| other.is_revoked) {
+                            targets.extend(
+                                revoked
+                                    .get_targets(path)
+                                    .iter()
+                                    .map(|other| (*other, false)),
+                            );
+                        }
+                        Successors {
+                            first: operation,
+                            last: operation,
+                            is_direct: false,
+                        }
+                    });
+                    entry.is_direct |= is_named && operation.reference > target;
                 }
+            }
+        }
+        for key in keys.into_iter().rev() {
+            let next = successors.get(&(key.0, successors[&key].first.reference));
+            if let Some(last) = next.map(|next| next.last) {
+                successors.entry(key).and_modify(|entry| entry.last = last);
             }
         }
         successors

@@ -10,8 +10,8 @@ use std::{
 };
 
 use gannet_core::{
-    BlockId, ExtensionKind, History, Locator, PeerKey, Release, ReleaseCoverage, ReleasedRoots,
-    RepositoryState, RootReference, StorageError,
+    BlockId, ExtensionKind, History, Locator, PURGE, PeerKey, Release, ReleaseCoverage,
+    ReleasedRoots, RepositoryState, RootReference, StorageError,
 };
 
 pub use self::{
@@ -36,6 +36,10 @@ pub struct FileVersion {
     /// The earliest effective operation that superseded it, directly or through excluded changes,
     /// and the Unix time that its author states.
     pub superseded: Option<(Locator, i64)>,
+    /// The last effective operation in the chain that superseded it, and that operation's author.
+    pub last_successor: Option<(Locator, PeerKey)>,
+    /// Whether it is superseded, but by no deeper effective operation. A purge by 0.3.0 omits such a version.
+    pub is_superseded_indirectly: bool,
     /// Whether its path is in conflict or has concurrent versions, whose common ancestors a merge needs.
     pub is_in_conflict: bool,
     /// If it is the first version of its path, the paths that its operation deletes.
@@ -65,6 +69,13 @@ impl FileVersion {
     pub fn is_purged(&self, coverage: &ReleaseCoverage) -> bool {
         (self.get_reference())
             .is_some_and(|reference| coverage.get_reference_state(&reference).is_purged)
+    }
+
+    /// Returns whether it is current although a purge or a replacement has named it, even a cancelled one.
+    /// A removal or a wider cutoff can make a version current after its root was erased.
+    fn is_revived(&self, coverage: &ReleaseCoverage) -> bool {
+        self.is_current()
+            && (self.get_reference()).is_some_and(|reference| coverage.was_replaced(&reference))
     }
 
     pub fn get_reference(&self) -> Option<RootReference> {
@@ -97,17 +108,23 @@ pub fn select_expired(
 }
 
 /// Returns the releases of `kind` that name `versions`, each with the operation that superseded its versions.
+///
+/// A purge names the deletion or copy by its `signer` if there is one, so that no other member's removal voids it.
 pub fn create_releases(
     history: &dyn History,
     state: &RepositoryState,
     kind: ExtensionKind,
+    signer: &PeerKey,
     versions: &[&FileVersion],
 ) -> Result<Vec<Release>, StorageError> {
     // A removal excludes a suffix of each branch, so one locator stands for all on its branch.
     let mut releases = BTreeMap::<_, Release>::new();
     for version in versions {
         let genesis = state.get_membership_records()[0].locator;
-        let superseded_by = version.superseded.map_or(genesis, |(locator, _)| locator);
+        let superseded_by = match version.last_successor {
+            Some((locator, author)) if kind == PURGE && author == *signer => locator,
+            _ => version.superseded.map_or(genesis, |(locator, _)| locator),
+        };
         let branch = match state.iter_log_branches(&superseded_by.log).count() {
             1 => None,
             _ => (state.locate(history, &superseded_by)?).map(|(point, _)| point.branch),

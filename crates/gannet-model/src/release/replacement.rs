@@ -101,14 +101,20 @@ impl<'a> ErasurePlan<'a> {
             roots: find_roots(&HashSet::new())?,
             chains: HashMap::new(),
         };
-        if !planner.roots.values().any(|state| state.is_purged) {
+        // This outlasts the purge, which the removal that revives a version may cancel.
+        let is_revived = |version: &FileVersion| version.is_revived(coverage);
+        if !planner.roots.values().any(|state| state.is_purged) && !versions.iter().any(is_revived)
+        {
             return Ok(Self {
                 roots: planner.roots,
                 ..Self::default()
             });
         }
         let derived = list_derived_versions(versions.iter().rev(), |version| {
-            version.author == *own_key || is_concurrent(version) || version.is_purged(coverage)
+            version.author == *own_key
+                || is_concurrent(version)
+                || version.is_purged(coverage)
+                || is_revived(version)
         });
         let (mut plan, mut later_copies) = (Self::default(), HashMap::<_, Vec<_>>::new());
         let (mut redundant_roots, mut required_roots) = (HashSet::new(), HashSet::new());
@@ -209,12 +215,12 @@ impl<S: ContentSource> Planner<'_, S> {
         copies: &[&'a FileVersion],
     ) -> Result<Action<'a>, S::Error> {
         let reference = RootReference::new(&version.operation.id, &root);
-        // A removal or a wider cutoff can make a version current after its root was erased.
-        if version.is_current()
-            && self.coverage.was_replaced(&reference)
-            && !self.source.is_readable(version)?
-        {
-            return Ok((self.find_readable(copies)?).map_or(Action::Keep, Action::CopyFrom));
+        let is_revived = version.is_revived(self.coverage);
+        if is_revived && !self.source.is_readable(version)? {
+            return Ok(match self.find_readable(copies)? {
+                Some(copy) => Action::CopyFrom(copy),
+                None => Action::FetchCopies,
+            });
         }
         let copies = Vec::from_iter(copies.iter().copied().filter(|copy| !copy.is_excluded));
         let base = match chain {
@@ -229,7 +235,8 @@ impl<S: ContentSource> Planner<'_, S> {
         let has_own_copy = self.coverage.is_replaced_by(&reference, self.own_key);
         let is_approved = self.coverage.get_reference_state(&reference).is_approved;
         // An author does not wait for the approval, because relays decline its delta after their grace period.
-        let is_due = base.is_approved || (is_own && !is_purged);
+        // Nor does a revived version, which relays may have erased already, and whose author may be removed.
+        let is_due = base.is_approved || ((is_own || is_revived) && !is_purged);
         // Retention can erase a copy before this device has fetched it.
         let is_erased = |copy: &&FileVersion| copy.is_erased(&self.roots);
         Ok(if !is_due {

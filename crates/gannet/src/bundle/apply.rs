@@ -26,6 +26,9 @@ struct Application<'a> {
     /// The children of accepted manifests that have not been read yet, with their levels.
     expected_blocks: HashMap<BlockId, Option<u8>>,
     roots: Vec<BlockId>,
+    /// Whether the bundle has a root that this device has erased. Its blocks are stored, because a later
+    /// root can share them and the bundle has each block once, and are then erased again.
+    has_erased_root: bool,
     /// The first block that failed its hash. Later ones are still taken.
     block_error: Option<Error>,
 }
@@ -54,6 +57,7 @@ impl Repository {
                 .create_writer(&self.get_id()),
             expected_blocks: HashMap::new(),
             roots: Vec::new(),
+            has_erased_root: false,
             block_error: None,
         };
         let read_result = application.read_parts(on_progress);
@@ -149,6 +153,16 @@ impl Application<'_> {
         ) {
             (_, true) => {
                 self.roots.push(id);
+                let withdrawals = device
+                    .get_block_store()?
+                    .get_withdrawals(&repository, &[id])?;
+                if withdrawals[0].is_some_and(|state| state.is_approved)
+                    && !mem::replace(&mut self.has_erased_root, true)
+                {
+                    self.repository
+                        .manage_releases()
+                        .invalidate_purge_progress()?;
+                }
                 None
             }
             (Some(level), false) => level,
@@ -166,6 +180,12 @@ impl Application<'_> {
 
     fn flush_blocks(&mut self) -> Result<()> {
         self.block_writer.flush()?;
+        if self.has_erased_root {
+            // A concurrent sync may have completed its erasure before these blocks were indexed.
+            self.repository
+                .manage_releases()
+                .invalidate_purge_progress()?;
+        }
         self.repository.local.register_complete_roots(&self.roots)?;
         if self.repository.manage_files().get_selection()?.is_compact() {
             // This rebuilds the bases of new deltas from the working files.

@@ -151,9 +151,13 @@ impl Purge {
         purges.map(read_purge).collect()
     }
 
+    pub fn has_ancestor(&self, operation: &Locator) -> bool {
+        self.ancestors.get(&operation.log.0) >= Some(&operation.sequence)
+    }
+
     /// Returns whether `operation` is neither an ancestor nor a descendant.
     pub fn is_concurrent(&self, operation: &Locator) -> bool {
-        self.ancestors.get(&operation.log.0) < Some(&operation.sequence)
+        !self.has_ancestor(operation)
             && !(self.descendants).contains(&operation.log.0, operation.sequence)
     }
 }

@@ -6,6 +6,7 @@ mod purge;
 mod receipts;
 mod replacement;
 mod retention;
+mod sharing;
 mod versions;
 
 use std::collections::{BTreeSet, HashMap};
@@ -61,6 +62,14 @@ struct ReleaseSettings {
     retention: Option<RetentionPolicy>,
     /// The Unix time at which `retention` was last applied.
     retention_applied_at: i64,
+    /// The path and operation of each version that stayed with content of a purge by this device.
+    sharing_versions: BTreeSet<(String, [u8; 32])>,
+}
+
+impl ReleaseSettings {
+    fn get_version_key(version: &FileVersion) -> (String, [u8; 32]) {
+        (version.path.to_string(), version.operation.id.0)
+    }
 }
 
 impl VersionTotals {
@@ -97,6 +106,18 @@ impl ReleaseManager<'_> {
         let mut releases = self.list_releases(&state)?;
         releases.retain(|release| !release.is_approved);
         Ok(releases)
+    }
+
+    /// Returns the releases that this device has approved, and whose content other devices still keep
+    /// because neither the recovery key nor an independent admin has signed them.
+    pub fn list_local_approvals(&self) -> Result<Vec<OperationId>> {
+        let releases =
+            (self.repository.get_state()?).list_releases(self.repository.get_history()?)?;
+        let mut releases =
+            Vec::from_iter(releases.into_iter().filter(|release| !release.is_approved));
+        self.add_local_approvals(&mut releases)?;
+        releases.retain(|release| release.is_approved);
+        Ok(releases.iter().map(|release| release.id).collect())
     }
 
     /// Returns the releases that wait for an approval on this device or, with `includes_local`, on any other.
@@ -214,6 +235,7 @@ impl ReleaseManager<'_> {
             review
                 .plan
                 .protect_roots(&versions, visible_roots, working_roots);
+        review.begin_erasure()?;
         let plan = ReleasePlan {
             history,
             state,
@@ -242,13 +264,18 @@ impl ReleaseManager<'_> {
     /// Returns the releases of `state`, with this device's own approvals.
     fn list_releases(&self, state: &RepositoryState) -> Result<Vec<ActiveRelease>> {
         let mut releases = state.list_releases(self.repository.get_history()?)?;
+        self.add_local_approvals(&mut releases)?;
+        Ok(releases)
+    }
+
+    fn add_local_approvals(&self, releases: &mut [ActiveRelease]) -> Result<()> {
         if releases.iter().any(|release| !release.is_approved) {
             let settings: ReleaseSettings = self.repository.local.read_json(SETTINGS_EXTENSION)?;
-            for release in &mut releases {
+            for release in releases {
                 release.is_approved |= settings.approved_ids.contains(&release.id.0);
             }
         }
-        Ok(releases)
+        Ok(())
     }
 
     fn approve_locally(&self, ids: &[OperationId]) -> Result<()> {

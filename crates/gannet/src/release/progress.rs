@@ -12,7 +12,7 @@ use gannet_model::release::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ReleaseManager,
+    ReleaseManager, ReleaseSettings, SETTINGS_EXTENSION,
     concurrent::{Descendants, Purge, SegmentGraph},
     replacement::LocalContent,
 };
@@ -29,6 +29,8 @@ pub struct PurgeRemainder {
     pub blockers: Vec<PurgeBlocker>,
     /// The paths with a kept edit by a device that did not know of a purge. It may repeat purged content.
     pub edited_paths: BTreeSet<TreePath>,
+    /// The other paths that had content of a purge by this device, and keep it until they are purged too.
+    pub sharing_paths: BTreeSet<TreePath>,
 }
 
 /// A version that reaches purged blocks. On an admin's device, also one that may and has not arrived.
@@ -48,7 +50,11 @@ pub struct PurgeBlocker {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 struct PurgeProgress {
+    /// Whether a review was interrupted, or blocks of an erased root may have been stored since.
+    is_outdated: bool,
     releases_digest: [u8; 32],
+    /// The result of [`RepositoryState::count_purge_records`].
+    purge_record_count: usize,
     /// The history position up to which segments were read.
     position: u64,
     /// The operations that descend from every purge.
@@ -79,10 +85,11 @@ pub(super) struct PurgeReview<'a> {
 impl ReleaseManager<'_> {
     /// Returns what purges have not erased. It reads no file version.
     pub fn get_purge_remainder(&self) -> Result<PurgeRemainder> {
-        if !self.repository.get_state()?.has_releases() {
-            return Ok(PurgeRemainder::default());
-        }
-        let progress: PurgeProgress = self.repository.local.read_json(PROGRESS_EXTENSION)?;
+        let progress: PurgeProgress = match self.repository.get_state()?.has_releases() {
+            true => self.repository.local.read_json(PROGRESS_EXTENSION)?,
+            false => PurgeProgress::default(),
+        };
+        let settings: ReleaseSettings = self.repository.local.read_json(SETTINGS_EXTENSION)?;
         let blockers =
             (progress.blockers.into_iter()).filter_map(|(path, operation, author, size)| {
                 Some(PurgeBlocker {
@@ -94,6 +101,11 @@ impl ReleaseManager<'_> {
             });
         Ok(PurgeRemainder {
             blockers: blockers.collect(),
+            sharing_paths: (settings
+                .sharing_versions
+                .iter()
+                .flat_map(|(path, _)| path.parse()))
+            .collect(),
             edited_paths: (progress.edited_paths.iter().flat_map(|path| path.parse())).collect(),
         })
     }
@@ -106,15 +118,17 @@ impl ReleaseManager<'_> {
         releases: &[ActiveRelease],
     ) -> Result<bool> {
         let mut progress: PurgeProgress = self.repository.local.read_json(PROGRESS_EXTENSION)?;
-        if releases.iter().all(|release| release.kind != PURGE) {
-            return Ok(progress != PurgeProgress::default());
-        }
         let store = self.repository.get_device().get_block_store()?;
         let absent_roots = Vec::from_iter(progress.absent_roots.iter().copied().map(BlockId));
+        let is_outdated = progress.is_outdated
+            || progress.purge_record_count != state.count_purge_records()
+            || (store.are_complete(&self.repository.get_id(), &absent_roots)?).contains(&true);
+        if is_outdated || releases.iter().all(|release| release.kind != PURGE) {
+            return Ok(is_outdated);
+        }
         // A repair can shorten the history.
         let is_due = progress.position > state.get_position()
             || progress.releases_digest != compute_releases_digest(releases)
-            || (store.are_complete(&self.repository.get_id(), &absent_roots)?).contains(&true)
             || !SegmentGraph::read(self.repository.get_history()?, state, progress.position)?
                 .extend_descendants(&mut progress.descendants);
         if !is_due && state.get_position() > progress.position + MAX_REREAD_SEGMENTS {
@@ -122,6 +136,17 @@ impl ReleaseManager<'_> {
             self.store_purge_progress(progress)?;
         }
         Ok(is_due)
+    }
+
+    /// Makes the next [`Self::apply_releases`] read all versions and erase again, even after a crash.
+    pub(crate) fn invalidate_purge_progress(&self) -> Result<()> {
+        Ok(self.repository.local.update_json(
+            PROGRESS_EXTENSION,
+            |stored: &mut PurgeProgress| {
+                stored.is_outdated = true;
+                Ok(())
+            },
+        )?)
     }
 
     fn store_purge_progress(&self, progress: PurgeProgress) -> Result<()> {
@@ -192,8 +217,10 @@ impl<'a> PurgeReview<'a> {
             review.progress.position = state.get_position();
             let edits = review.find_concurrent_edits(&purges);
             review.examine_edits(&edits, &is_complete)?;
-            (review.progress.absent_roots).retain(|root| !is_complete[&BlockId(*root)]);
         }
+        (review.progress.absent_roots).retain(|root| !is_complete[&BlockId(*root)]);
+        review.progress.purge_record_count = state.count_purge_records();
+        review.add_omitted_versions(state, &purges)?;
         Ok(review)
     }
 
@@ -215,11 +242,24 @@ impl<'a> PurgeReview<'a> {
         Ok(has_written)
     }
 
-    /// Requests the absent content, which a running sync fetches too, and stores the result.
-    pub fn finish(mut self) -> Result<()> {
+    /// Adds the blockers of the plan to the result. If that differs from the stored one, another review
+    /// is due until [`Self::finish`] has stored it, since a completed erasure would make none due.
+    pub fn begin_erasure(&mut self) -> Result<()> {
         for version in &self.plan.blockers {
             self.progress.add_blocker(version);
         }
+        let stored: PurgeProgress = self.repository.local.read_json(PROGRESS_EXTENSION)?;
+        if stored != self.progress && !stored.is_outdated {
+            self.repository
+                .manage_releases()
+                .invalidate_purge_progress()?;
+        }
+        Ok(())
+    }
+
+    /// Requests the absent content, which a running sync fetches too, and stores the result.
+    pub fn finish(self) -> Result<()> {
+        self.remove_purged_sharing_versions()?;
         if !self.requests.is_empty() {
             self.repository
                 .manage_files()
@@ -229,6 +269,69 @@ impl<'a> PurgeReview<'a> {
         self.repository
             .manage_releases()
             .store_purge_progress(self.progress)
+    }
+
+    /// Forgets each version that shared purged content and is now purged itself.
+    fn remove_purged_sharing_versions(&self) -> Result<()> {
+        let settings: ReleaseSettings = self.repository.local.read_json(SETTINGS_EXTENSION)?;
+        if settings.sharing_versions.is_empty() {
+            return Ok(());
+        }
+        let purged = (self.versions.iter()).filter(|version| version.is_purged(&self.coverage));
+        let mut keys = BTreeSet::from_iter(purged.map(ReleaseSettings::get_version_key));
+        keys.retain(|key| settings.sharing_versions.contains(key));
+        if !keys.is_empty() {
+            (self.repository.local).update_json(
+                SETTINGS_EXTENSION,
+                |settings: &mut ReleaseSettings| {
+                    settings.sharing_versions.retain(|key| !keys.contains(key));
+                    Ok(())
+                },
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Records as blockers the versions that an approved purge was to erase, and that need another:
+    /// those of a purge that a removal has voided, and those that 0.3.0 mistook for current ones.
+    fn add_omitted_versions(&mut self, state: &RepositoryState, purges: &[Purge]) -> Result<()> {
+        let history = self.repository.get_history()?;
+        let mut void_purges = state.list_void_purges(history)?;
+        (self.repository.manage_releases()).add_local_approvals(&mut void_purges)?;
+        let mut void_references = HashSet::new();
+        for purge in void_purges.iter().filter(|purge| purge.is_approved) {
+            void_references.extend(purge.read_references(history, state)?);
+        }
+        let (mut purged_references, mut current_roots) =
+            (HashMap::<_, Vec<_>>::new(), HashSet::new());
+        for version in self.versions {
+            if version.is_purged(&self.coverage) {
+                (purged_references.entry(&version.path).or_default())
+                    .extend(version.get_reference());
+            } else if version.is_current() {
+                current_roots.extend(version.get_root());
+            }
+        }
+        for version in self.versions {
+            let Some(reference) = version.get_reference() else {
+                continue;
+            };
+            let has_omitted = |purge: &Purge| {
+                let mut references = purged_references.get(&version.path).into_iter().flatten();
+                purge.is_approved
+                    && purge.has_ancestor(&version.operation)
+                    && references.any(|other| purge.references.contains(other))
+            };
+            if !version.is_purged(&self.coverage)
+                && (void_references.contains(&reference)
+                    || version.is_superseded_indirectly
+                        && !version.has_root_in(&current_roots)
+                        && purges.iter().any(has_omitted))
+            {
+                self.progress.add_blocker(version);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the versions that may be edits of the content of an approved purge, and are concurrent

@@ -32,11 +32,11 @@ pub struct PurgeReport {
     pub deleted_count: u64,
     /// The number of versions that cannot be erased, because their content is inside their operations.
     pub inline_count: u64,
-    /// The current files that have the content of a purged version, which therefore stays.
+    /// The current files that have the content of a purged version, or blocks of it, which therefore stays.
     pub sharing_paths: BTreeSet<TreePath>,
     /// The other paths that lose earlier versions: those with purged content, or deltas of it.
     pub dependent_paths: BTreeSet<TreePath>,
-    /// The paths from which purged content was renamed or copied. Their earlier versions stay, and may be similar.
+    /// The paths from which purged content was renamed or copied, or that had it. Their earlier versions stay, and may be similar.
     pub former_paths: BTreeSet<TreePath>,
     /// The other paths that may have deltas of purged content, which this device lacks. The next
     /// sync fetches them, so that another purge can tell.
@@ -77,13 +77,12 @@ impl ReleaseManager<'_> {
             roots.extend(version.get_root());
             report.inline_count += u64::from(version.get_root().is_none() && version.size > 0);
         }
-        let sharing = Vec::from_iter(
+        let mut sharing = Vec::from_iter(
             versions
                 .iter()
                 .filter(|version| is_kept(version) && version.has_root_in(&roots)),
         );
-        for version in sharing {
-            report.sharing_paths.insert(version.path.clone());
+        for version in &sharing {
             version.get_root().map(|root| roots.remove(&root));
         }
         let unexamined = self.add_dependent_roots(path, &versions, &mut roots)?;
@@ -99,6 +98,15 @@ impl ReleaseManager<'_> {
             |version: &&FileVersion| version.has_root_in(&roots) && !version.is_purged(&coverage);
         let released = Vec::from_iter(versions.iter().filter(needs_purge));
         report.former_paths = self.find_former_paths(path, &versions, &roots)?;
+        let is_staying =
+            |version: &FileVersion| !version.has_root_in(&roots) && !version.is_purged(&coverage);
+        for version in self.find_sharing_versions(path, &versions, is_kept, is_staying)? {
+            match version.is_current() {
+                true => sharing.push(version),
+                false => _ = report.former_paths.insert(version.path.clone()),
+            }
+        }
+        (report.sharing_paths).extend(sharing.iter().map(|version| version.path.clone()));
         report.totals = VersionTotals::new(&released);
         let released_paths = released.iter().map(|version| &version.path);
         report.dependent_paths.extend(
@@ -128,6 +136,8 @@ impl ReleaseManager<'_> {
                     .filter_map(|version| Some((version.get_root()?, version.size))),
             ))?;
         self.repository.manage_files().require_custody(&dependent)?;
+        sharing.retain(|version| !version.path.is_within(path));
+        self.record_sharing_versions(&sharing)?;
         (self.repository.manage_files()).commit_views(&views, false, &mut Vec::new())?;
         let kept = versions
             .iter()
@@ -147,7 +157,9 @@ impl ReleaseManager<'_> {
         let released = versions
             .iter()
             .filter(|version| needs_purge(version) && !version.is_current());
-        report.release_ids = self.release_versions(PURGE, &Vec::from_iter(released))?;
+        let released = Vec::from_iter(released);
+        report.totals = VersionTotals::new(&released);
+        report.release_ids = self.release_versions(PURGE, &released)?;
         self.approve_locally(&report.release_ids)?;
         Ok(report)
     }

@@ -44,6 +44,7 @@ impl ReleaseManager<'_> {
             self.repository.get_history()?,
             &*self.repository.get_state()?,
             kind,
+            &self.repository.local.get_signer()?.get_peer_key(),
             versions,
         )?;
         Ok(self.repository.lock()?.run_transaction(|transaction| {

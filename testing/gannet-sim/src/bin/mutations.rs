@@ -256,7 +256,7 @@ const MUTATIONS: &[Mutation] = &[
     simulate_theft(
         "theft: leave a revived version without its copy",
         REPLACEMENT,
-        ["self.coverage.was_replaced(&reference)", "false"],
+        ["version.is_revived(self.coverage)", "false"],
         LIVE_VERSION_LOST,
     ),
     simulate_custody(

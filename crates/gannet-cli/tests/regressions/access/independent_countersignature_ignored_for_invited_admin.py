@@ -26,12 +26,13 @@ else:
 ann.run("purge", "people.bin")
 sync_devices(ann)
 zed.run("clone", url, zed.directory)
-zed.run("release", "approve", "--all")
+approval = zed.run("release", "approve", "--all")
 sync_devices(zed, carol, ann)
 is_readable = carol.try_run("cat", "people.bin", "--at", operation).stdout == generate_bytes(1)
-releases = [device.get_json("release", "list")["releases"] for device in (ann, zed)]
+listings = [device.get_json("release", "list") for device in (ann, zed)]
+releases = [listing["releases"] + listing.get("local_approvals", []) for listing in listings]
 report_result(
-    "Carol's device erases the content, or an admin's `release list` shows the release",
+    "Carol's device erases the content, or each admin's `release list` shows the release and its approval says that it is local",
     f"readable on Carol's device: {is_readable}, the admins' lists: {releases}",
-    not is_readable or any(releases),
+    not is_readable or (all(releases) and b"on this device only" in approval.stderr),
 )

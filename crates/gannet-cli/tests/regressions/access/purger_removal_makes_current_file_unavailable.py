@@ -1,7 +1,9 @@
 # Bug: access-11
+# Variants: --offline-author
 """PU-6, PU-7, ST-1: the admin who ran `purge --keep-current` is removed. The erased original becomes current, nobody commits
 the copy again, and no device that lacks the file ever gets it, although its author is online.
 
+--offline-author: only the relay can supply the copy.
 --control: the removing admin syncs first.
 """
 
@@ -23,7 +25,7 @@ time.sleep(3)  # The relay erases in the background.
 if IS_CONTROL:
     sync_devices(alice)
 alice.run("member", "remove", "ann")
-sync_devices(*[alice, carol] * 4)
+sync_devices(*([alice] if "--offline-author" in sys.argv else [alice, carol]) * 4)
 exit_status, has_file = alice.sync_all().returncode, alice.read("notes.txt") == base + b"current\n"
 report_result(
     "Alice gets the current notes.txt",

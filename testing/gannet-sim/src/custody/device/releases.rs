@@ -110,7 +110,13 @@ impl Device {
             (self.replaced_roots).extend(versions.iter().filter_map(|version| version.get_root()));
         }
         let replica = &mut self.replica;
-        let releases = create_releases(&replica.history, &replica.get_state(), kind, versions)?;
+        let releases = create_releases(
+            &replica.history,
+            &replica.get_state(),
+            kind,
+            &replica.key.signing,
+            versions,
+        )?;
         let ids = replica.push_bodies(releases.iter().flat_map(|release| release.to_bodies()))?;
         self.update_entries()?;
         Ok(ids)

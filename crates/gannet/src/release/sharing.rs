@@ -1,0 +1,92 @@
+//! Finds the versions of other paths that keep the content of a purge under another root.
+
+use std::collections::{BTreeMap, HashSet};
+
+use gannet_core::BlockId;
+use gannet_model::release::FileVersion;
+
+use super::{ReleaseManager, ReleaseSettings, SETTINGS_EXTENSION};
+use crate::{Result, TreePath};
+
+impl ReleaseManager<'_> {
+    /// Returns versions outside `path` that satisfy `is_staying`, and have the digest or a block of a purged
+    /// version: of each path the current ones, and one that is not. The purged versions are those within
+    /// `path` that do not satisfy `is_kept`. Blocks are compared as far as this device has the manifests.
+    pub(super) fn find_sharing_versions<'a>(
+        &self,
+        path: &TreePath,
+        versions: &'a [FileVersion],
+        is_kept: impl Fn(&FileVersion) -> bool,
+        is_staying: impl Fn(&FileVersion) -> bool,
+    ) -> Result<Vec<&'a FileVersion>> {
+        let (store, repository) = (
+            self.repository.get_device().get_block_store()?,
+            self.repository.get_id(),
+        );
+        // A root without children needs no read.
+        let mut leaf_roots = HashSet::new();
+        store.for_each_root(&repository, |root| {
+            leaf_roots.extend((root.block_count == 1).then_some(root.id));
+            Ok(())
+        })?;
+        let collect_blocks = |versions: &[&FileVersion]| -> Result<HashSet<BlockId>> {
+            let mut blocks = HashSet::new();
+            for root in versions.iter().filter_map(|version| version.get_root()) {
+                match leaf_roots.contains(&root) {
+                    true => blocks.insert(root),
+                    false => store.collect_reachable(&repository, root, &mut blocks)?,
+                };
+            }
+            Ok(blocks)
+        };
+        let collect_digests = |versions: &[&FileVersion]| {
+            HashSet::<_>::from_iter(versions.iter().map(|version| *version.content.get_digest()))
+        };
+        let (inside, outside): (Vec<_>, Vec<_>) = (versions.iter())
+            .filter(|version| version.size > 0)
+            .partition(|version| version.path.is_within(path));
+        let (kept, mut purged): (Vec<_>, Vec<_>) =
+            inside.into_iter().partition(|version| is_kept(version));
+        let purged_digests = &collect_digests(&purged) - &collect_digests(&kept);
+        // The caller names the files that keep a whole root. Purging those finds what shares its blocks.
+        purged.retain(|version| !is_staying(version));
+        let purged_blocks = &collect_blocks(&purged)? - &collect_blocks(&kept)?;
+
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for version in outside.into_iter().filter(|version| is_staying(version)) {
+            let current_id = version.is_current().then_some(version.operation.id);
+            groups
+                .entry((&version.path, current_id))
+                .or_default()
+                .push(version);
+        }
+        let mut sharing = Vec::new();
+        for group in groups.into_values() {
+            if !collect_digests(&group).is_disjoint(&purged_digests)
+                || !purged_blocks.is_empty() && !collect_blocks(&group)?.is_disjoint(&purged_blocks)
+            {
+                sharing.push(group[0]);
+            }
+        }
+        Ok(sharing)
+    }
+
+    /// Has [`Self::get_purge_remainder`] list the paths of `versions` until those are purged.
+    pub(super) fn record_sharing_versions(&self, versions: &[&FileVersion]) -> Result<()> {
+        // No purge can name inline content.
+        let versions = versions
+            .iter()
+            .filter(|version| version.get_root().is_some());
+        let keys = Vec::from_iter(versions.copied().map(ReleaseSettings::get_version_key));
+        if !keys.is_empty() {
+            (self.repository.local).update_json(
+                SETTINGS_EXTENSION,
+                |settings: &mut ReleaseSettings| {
+                    settings.sharing_versions.extend(keys);
+                    Ok(())
+                },
+            )?;
+        }
+        Ok(())
+    }
+}

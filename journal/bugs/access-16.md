@@ -1,0 +1,11 @@
+# access-16: `purge` did not name other files with the content
+
+**Found by** the independent tester of access and purges.
+
+**Symptom.** No warning named an equal file from another key epoch, or an edited copy that kept 98% of the blocks.
+
+**Cause.** It compared roots only.
+
+**Fix.** It also compares digests, and blocks as far as the device has the manifests. `release list` on that device names the current files until they are purged. Cost: a purge reads the manifests of all versions once more. An edited copy from another epoch shares no block, and is not found.
+
+**Tests.** `crates/gannet-cli/tests/regressions/access/purge_omits_other_paths_with_the_content.py`, `path_with_purged_content_is_not_listed.py`.

@@ -7,6 +7,7 @@ use gannet_node::driver::{Authorizer, Hello, PartyKind};
 use gannet_sync::session::{Access, Policy, PushBudget, ResponderEvent};
 use tokio::task::block_in_place;
 
+use crate::identity::TICKET_PREFIX_BYTES;
 use crate::{
     RelayIdentity, administration::Administration, catch_up::CatchUp, members::MemberIndex,
 };
@@ -62,7 +63,11 @@ impl Authorizer for TokenAuthorizer {
 impl Policy for RelayPolicy {
     fn get_access(&self, repository: &RepositoryId, ticket: Option<&Ticket>) -> Access {
         let is_valid = |ticket: &Ticket| {
-            are_secrets_equal(ticket, &self.relay.identity.compute_ticket(repository))
+            let expected = self.relay.identity.compute_ticket(repository);
+            are_secrets_equal(
+                &ticket[..TICKET_PREFIX_BYTES],
+                &expected[..TICKET_PREFIX_BYTES],
+            )
         };
         match self.access {
             _ if self.relay.administration.is_refused(&self.key, repository) => Access::Closed,
@@ -72,7 +77,21 @@ impl Policy for RelayPolicy {
     }
 
     fn issue_ticket(&self, repository: &RepositoryId) -> Option<Ticket> {
-        Some(self.relay.identity.compute_ticket(repository))
+        Some(
+            self.relay
+                .identity
+                .compute_bound_ticket(repository, &self.key),
+        )
+    }
+
+    fn is_own_ticket(&self, repository: &RepositoryId, ticket: &Ticket) -> bool {
+        are_secrets_equal(
+            ticket,
+            &self
+                .relay
+                .identity
+                .compute_bound_ticket(repository, &self.key),
+        )
     }
 
     fn get_push_budget(

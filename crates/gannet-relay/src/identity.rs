@@ -7,7 +7,7 @@ use std::{
 };
 
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
-use gannet_core::{RepositoryId, Ticket};
+use gannet_core::{PeerKey, RepositoryId, Ticket};
 use gannet_transport::{Identity, url::Token};
 use serde::Deserialize;
 use zeroize::Zeroizing;
@@ -16,6 +16,9 @@ use crate::RelayError;
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 4096;
+
+/// The leading bytes of a ticket, which are the same for every holder.
+pub(crate) const TICKET_PREFIX_BYTES: usize = 16;
 
 /// A relay's transport key, token and ticket key. None of them gives any role in a repository.
 pub struct RelayIdentity {
@@ -67,6 +70,14 @@ impl RelayIdentity {
     /// Returns the ticket that lets a member re-create `repository` on this relay.
     pub fn compute_ticket(&self, repository: &RepositoryId) -> Ticket {
         blake3::keyed_hash(&self.ticket_key, &repository.0).into()
+    }
+
+    /// Returns a ticket that also shows that this relay has served `repository` to `key`.
+    pub fn compute_bound_ticket(&self, repository: &RepositoryId, key: &PeerKey) -> Ticket {
+        let mut ticket = self.compute_ticket(repository);
+        let hash = blake3::keyed_hash(&self.ticket_key, [repository.0, key.0].as_flattened());
+        ticket[TICKET_PREFIX_BYTES..].copy_from_slice(&hash.as_bytes()[TICKET_PREFIX_BYTES..]);
+        ticket
     }
 
     /// Reasons never quote the input, which is secret.

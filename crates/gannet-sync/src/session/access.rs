@@ -48,6 +48,11 @@ pub trait Policy: Send {
         None
     }
 
+    /// Returns whether `ticket` shows that this replica once served `repository` to the initiator's own key.
+    fn is_own_ticket(&self, _repository: &RepositoryId, _ticket: &Ticket) -> bool {
+        false
+    }
+
     /// Returns the bound on a push to the repository of `state`, if there is one. `has_revocation`
     /// is whether the initiator states a revocation that `state` lacks.
     fn get_push_budget(
@@ -100,8 +105,9 @@ pub(super) fn authorize(
     peer: &PeerKey,
     access: Access,
     open: &Open,
-    now_s: u64,
+    policy: &(impl Policy + ?Sized),
 ) -> Result<(), Refusal> {
+    let now_s = policy.get_unix_time_s();
     if access == Access::Closed || state.get_position() == 0 {
         let can_create = matches!(access, Access::Create | Access::Replicate)
             && open.has_tips
@@ -116,6 +122,14 @@ pub(super) fn authorize(
         MemberState::Member { .. } => Ok(()),
         MemberState::Unknown if access == Access::Replicate => Ok(()),
         MemberState::Unknown if state.is_courier(peer) => Ok(()),
+        // A restored relay has lost a redemption that it accepted before the invitation expired.
+        MemberState::Unknown
+            if (open.ticket)
+                .is_some_and(|ticket| policy.is_own_ticket(&state.get_repository(), &ticket))
+                && is_grant_chain_valid(state, peer, &open.grant_chain, 0) =>
+        {
+            Ok(())
+        }
         _ if is_grant_chain_valid(state, peer, &open.grant_chain, now_s) => Ok(()),
         MemberState::Revoked if open.is_own_logs_only && has_revoked_quota(state, peer) => Ok(()),
         MemberState::Revoked => Err(Refusal::Revoked),

@@ -300,13 +300,7 @@ impl Responder {
             return Err(Stop::Reset);
         }
         let access = self.policy.get_access(&repository, open.ticket.as_ref());
-        if let Err(refusal) = authorize(
-            &state,
-            &self.peer,
-            access,
-            open,
-            self.policy.get_unix_time_s(),
-        ) {
+        if let Err(refusal) = authorize(&state, &self.peer, access, open, &*self.policy) {
             self.deauthorize(repository);
             if open.is_own_logs_only {
                 self.events.push_back(ResponderEvent::UploadsAuthorized(
@@ -329,7 +323,8 @@ impl Responder {
                 .push_back(ResponderEvent::UploadsAuthorized(repository, roots));
         }
         self.statistics.progress_count += 1;
-        let ticket = if cursor.position == 0 {
+        // A device that has just joined holds the ticket of its invitation's key.
+        let ticket = if cursor.position == 0 || !open.grant_chain.is_empty() {
             self.policy.issue_ticket(&repository)
         } else {
             None

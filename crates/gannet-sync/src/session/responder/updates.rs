@@ -63,14 +63,7 @@ impl Responder {
         let open = (self.subscriptions.get(&repository))
             .filter(|_| !self.policy.is_catching_up(&repository))?;
         let access = self.policy.get_access(&repository, open.ticket.as_ref());
-        authorize(
-            state,
-            &self.peer,
-            access,
-            open,
-            self.policy.get_unix_time_s(),
-        )
-        .ok()?;
+        authorize(state, &self.peer, access, open, &*self.policy).ok()?;
         let served = self.authorized.get_mut(&repository)?;
         let segments = read_new_segments(history, state.clone(), served.position).ok()??;
         *served = totals.cursor;

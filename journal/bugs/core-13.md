@@ -1,0 +1,7 @@
+# A restored relay locked out a member whose invitation had expired
+
+- **Found by** the independent tester of the core.
+- **How it showed.** After a restore to before the join, each sync said that the relay did not know the device.
+- **Cause.** The grant chain's invitation was checked against the current time.
+- **Fix.** The second half of a ticket is now bound to its holder's key, and a relay issues one when it accepts a chain. With it, an expired invitation that is not revoked still leads to that key. Re-creating a repository checks the first 16 bytes, so earlier tickets work. Still open: a device that joined through a relay of 0.3.0, and one whose invitation an admin revoked as expired before the device synced again. Both need `member add`.
+- **Test.** `crates/gannet-cli/tests/regressions/core/restored_relay_locks_out_invited_member.py`

@@ -12,7 +12,7 @@ use gannet_model::{EpochKey, FileSet, LogEvent, TreePath, history::OperationView
 use rayon::prelude::*;
 
 use super::{
-    BlockedFile, Locked, Scope, Workdir,
+    BlockedFile, Locked, Scope, SkipReason, SkippedPath, Workdir,
     database::Header,
     durability::issue_stat,
     error::CheckoutError,
@@ -21,7 +21,7 @@ use super::{
     filesystem::{Directory, DirectoryCache, FileStat, Node},
     ignore::{IgnoreRules, MissingPathMatcher, is_version_control_path},
     record::Record,
-    scan::Candidate,
+    scan::{Candidate, Scan},
     state::{StateUpdate, Variable},
 };
 use crate::{FileManager, ManageFiles, Result, WorkdirError};
@@ -233,8 +233,41 @@ impl Locked<'_> {
         self.record_adopted_files(update)
     }
 
+    /// Leaves out of `scan` each untracked file that may be a copy of a view that is not computed yet.
+    /// Its version would have no ancestor, and so would stop the merging of its path on every device.
+    pub(super) fn defer_possible_views(&self, scan: &mut Scan) -> Result<()> {
+        if scan
+            .candidates
+            .iter()
+            .all(|candidate| candidate.record.is_some())
+        {
+            return Ok(());
+        }
+        let (tree, files) = (
+            self.workdir.get_tree()?,
+            self.workdir.repository.manage_files(),
+        );
+        let concurrent = tree.list_concurrent_versions()?.into_iter();
+        let concurrent = HashSet::<_>::from_iter(concurrent.map(|entries| entries[0].path.clone()));
+        let mut deferred = HashSet::new();
+        for Candidate { path, record, .. } in &scan.candidates {
+            if record.is_none()
+                && concurrent.contains(path)
+                && files.is_view_pending(&tree, path)?
+            {
+                deferred.insert(path.clone());
+                scan.skipped.push(SkippedPath {
+                    path: path.to_string(),
+                    reason: SkipReason::MergePending,
+                });
+            }
+        }
+        (scan.candidates).retain(|candidate| !deferred.contains(&candidate.path));
+        Ok(())
+    }
+
     /// Adopts those of `blocked` that equal a version of their path, and that no commit examines because
-    /// an ignore rule matches them. Returns whether there were any.
+    /// an ignore rule matches them, or that waited for their view. Returns whether there were any.
     pub(super) fn adopt_ignored_files(&self, blocked: &[BlockedFile]) -> Result<bool> {
         let (workdir, mut update) = (self.workdir, StateUpdate::default());
         let mut matcher = MissingPathMatcher::new(workdir);
@@ -242,7 +275,11 @@ impl Locked<'_> {
         let untracked_reason = CheckoutError::UntrackedFile.to_string();
         for BlockedFile { path, reason } in blocked {
             if *reason == untracked_reason
-                && matches!(matcher.is_ignored(path, false), Ok(true))
+                && (matches!(matcher.is_ignored(path, false), Ok(true))
+                    || workdir
+                        .get_tree()?
+                        .get_file(path)?
+                        .is_some_and(|entry| entry.is_view()))
                 && let Ok(Some(Node::File(stat))) = directories.get_node(path)
             {
                 let candidate = Candidate::new(path, stat, None, true);

@@ -246,6 +246,9 @@ impl Locked<'_> {
             reason: SkipReason::NotDurable("the fsync failed again".into()),
         }));
         self.add_set_parts(&mut scan)?;
+        if options.is_before_sync {
+            self.defer_possible_views(&mut scan)?;
+        }
         if options.lost_base_policy == LostBasePolicy::Defer && !lost_bases.is_empty() {
             // A version that precedes its base in the history has no common ancestor with a concurrent one.
             let sets: HashSet<_> = lost_bases.iter().filter_map(|p| FileSet::find(p)).collect();

@@ -71,6 +71,11 @@ pub enum SkipReason {
         "its version is not in this device's history; the next complete sync fetches it or commits the file again"
     )]
     LostVersion,
+    /// It is untracked, and may equal the merge of versions that this device is still fetching.
+    #[error(
+        "it may equal a merge whose versions are not on this device yet; a later sync adopts or commits it"
+    )]
+    MergePending,
     /// Reading it failed.
     #[error("cannot read it: {0}")]
     Unreadable(String),

@@ -296,7 +296,7 @@ impl Repository {
             });
         }
 
-        let conflicts = self.manage_files().list_conflicts(&tree)?;
+        let conflicts = self.manage_files().list_conflicts(tree)?;
         let mut authors = self.local.create_author_index()?;
         for conflict in &conflicts {
             let (mut names, mut size) = (Vec::new(), 0);

@@ -77,7 +77,7 @@ fn main() -> ExitCode {
     ];
     for case in list_cases() {
         let missing = match can_isolate {
-            true => (case.requirements.iter().cloned()).find(|name| !is_available(name)),
+            true => (case.requirements.iter().find(|name| !is_available(name))).cloned(),
             false => Some("root and python3 on Linux".to_owned()),
         };
         let open_bug = open_bugs.iter().find(|bug| bug.is_shown_by(&case));

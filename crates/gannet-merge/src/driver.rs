@@ -8,7 +8,7 @@ use crate::{
     Lineage, Result,
     engine::Plan,
     keys::{Key, KeyMap, KeySet},
-    lineage::{TableMaps, Writes},
+    lineage::{Evidence, TableMaps, Writes},
 };
 
 /// The largest CSV or text version that a merge reads, in bytes.
@@ -43,9 +43,29 @@ pub(crate) trait MergeDriver: Sync {
     /// Names the row `key` for people.
     fn describe_row(&self, dataset: &Self::Dataset, table: &Table, key: Key) -> String;
 
+    /// Returns the driver of release 0.3.0, if that reads or compares some files differently.
+    fn get_released_driver(&self) -> Option<&Self> {
+        None
+    }
+
+    /// Returns a hash of each row of `dataset`, to compare a merge with that of [`Self::get_released_driver`].
+    fn hash_rows(&self, _dataset: &Self::Dataset) -> Vec<u128> {
+        Vec::new()
+    }
+
+    /// Returns the differences between the heads by which `plan` may combine rows wrongly.
+    fn list_ambiguities(&self, plan: &Plan<Self>) -> Result<Vec<Ambiguity>>;
+
     /// Writes the primary head with the changes of `plan` to `output`, which does not exist.
     /// Returns the map from the keys of `plan` to those of `output`.
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps>;
+}
+
+/// Why a merge may combine the rows of `table` wrongly.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ambiguity {
+    pub table: String,
+    pub cause: String,
 }
 
 pub(crate) type Row = Vec<Value>;
@@ -75,6 +95,8 @@ pub(crate) struct Table {
     pub has_atomic_rows: bool,
     /// Whether equal rows from concurrent versions may be copies of one row.
     pub checks_equal_rows: bool,
+    /// Whether equal rows from concurrent versions are certainly one row.
+    pub is_set: bool,
     /// Whether a trigger writes it, so that equal concurrent values may each stand for an increment.
     pub is_trigger_target: bool,
     /// For each head, the highest key that the table has ever had.
@@ -224,6 +246,7 @@ pub(crate) struct TableEdit {
     pub replaced: Vec<Key>,
     /// Whether an inserted or replaced row may be the new form of a deleted one, if there are both.
     pub has_unpaired_rows: bool,
+    pub evidence: Evidence,
 }
 
 impl TableEdit {
@@ -258,6 +281,9 @@ impl TableEdit {
         };
         if !deleted.is_empty() {
             parent.deleted.insert(table.to_owned(), deleted);
+        }
+        if self.evidence != Evidence::default() {
+            lineage.evidence.insert(table.to_owned(), self.evidence);
         }
         if writes != Writes::default() {
             lineage.writes.insert(table.to_owned(), writes);

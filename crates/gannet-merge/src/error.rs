@@ -77,6 +77,8 @@ pub enum ConflictKind {
     /// A value equals a key that names another row in the merge, and no foreign key says whether it
     /// refers to that row. The choice holds for the whole column, and for all later merges.
     PossibleReference,
+    /// The versions may mean different things by a row or a column. [`RowConflict::row`] has the cause.
+    Ambiguous,
 }
 
 /// One way to end a [`RowConflict`].
@@ -108,11 +110,20 @@ impl fmt::Display for RowConflict {
             write!(formatter, ", column {column:?}")?;
         }
         formatter.write_str(match self.kind {
+            ConflictKind::Cell
+                if self
+                    .alternatives
+                    .iter()
+                    .any(|alternative| alternative.author.is_empty()) =>
+            {
+                " is in a row that was changed differently:"
+            }
             ConflictKind::Cell => " was changed differently:",
             ConflictKind::DeletedRow => " was both changed and deleted:",
             ConflictKind::ReplacedRow => " was removed or replaced in several versions:",
             ConflictKind::EqualRows => " was added in several versions:",
             ConflictKind::PossibleReference => " may refer to a row whose key changes:",
+            ConflictKind::Ambiguous => ":",
         })?;
         for (index, alternative) in self.alternatives.iter().enumerate() {
             write!(formatter, " ({}) {}", index + 1, alternative.description)?;

@@ -7,7 +7,7 @@ use crate::{
     difference::compute_difference,
     driver::{MergeDriver, Value},
     drivers::{CsvDriver, SqliteDriver, TextDriver},
-    engine::Engine,
+    engine::{Engine, Rules},
     error::MergeError,
     keys::Key,
     renumbering::{RenumberedStore, Renumbering},
@@ -45,7 +45,7 @@ macro_rules! with_driver {
                 $body
             }
             Format::Csv => {
-                let $driver = &CsvDriver;
+                let $driver = &CsvDriver(Rules::Current);
                 $body
             }
             Format::Text(syntax) => {
@@ -92,7 +92,7 @@ impl Format {
         output: &Path,
     ) -> Result<Lineage> {
         let driver_name = &format!("{self:?}");
-        let merge = |history: &History, store: &dyn VersionStore, heads: &[VersionId]| with_driver!(self, driver => Engine { driver, history, store, driver_name }.merge(heads, options, output));
+        let merge = |history: &History, store: &dyn VersionStore, heads: &[VersionId]| with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current }.merge(heads, options, output));
         let Some(renumbering) = &Renumbering::create(history) else {
             return merge(history, store, heads);
         };
@@ -127,7 +127,7 @@ impl Format {
         [old, new]: [VersionId; 2],
     ) -> Result<Lineage> {
         let driver_name = &format!("{self:?}");
-        with_driver!(self, driver => Engine { driver, history, store, driver_name }.compare_versions(old, new))
+        with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current }.compare_versions(old, new))
     }
 
     /// Calls `visit` with each key that a value of the file `path` names, and with what `select_column` returned

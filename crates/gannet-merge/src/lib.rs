@@ -6,6 +6,7 @@
 //! from a head that descends from its last writer. It merges all heads at once, so the result does not
 //! depend on the order in which they arrived. `journal/merge-views.md` states the rules.
 
+mod conversion;
 mod difference;
 mod driver;
 mod drivers;

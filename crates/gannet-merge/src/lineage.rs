@@ -23,6 +23,29 @@ pub struct Lineage {
     pub(crate) is_rearranged: bool,
     /// What its merge established about columns without a foreign key. It holds for all descendants.
     pub(crate) column_roles: Vec<ColumnRole>,
+    /// By table name. It must be the last field: release 0.3.0 neither writes it nor reads that far.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) evidence: BTreeMap<String, Evidence>,
+}
+
+/// What else a comparison found in one table. It does not affect which head is the primary, so a merge
+/// that it permits has the keys that release 0.3.0 assigns. Its keys are the version's own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    /// Overrides [`Writes::replaced`].
+    pub replaced: Option<KeySet>,
+    /// The rows of which the version deleted an equal copy, so that either may be the one that it kept.
+    pub retained: KeySet,
+    /// By column name, the changed rows of a table whose [`Writes::updated`] names no columns.
+    pub updated: BTreeMap<String, KeySet>,
+    /// By column name, what the version did that may have changed the meaning of its values.
+    pub conversions: BTreeMap<String, String>,
+    /// Whether it inserted a row that equals one that it deleted.
+    pub has_moved_rows: bool,
+    /// Whether it wrote the first line of an empty file, which may be a record.
+    pub has_new_header: bool,
+    pub has_new_endings: bool,
+    pub has_new_byte_order_mark: bool,
 }
 
 /// Whether `column` of `table` holds keys of the table `target`.
@@ -32,6 +55,12 @@ pub(crate) struct ColumnRole {
     pub column: String,
     pub target: String,
     pub is_reference: bool,
+}
+
+impl ColumnRole {
+    pub fn get_subject(&self) -> [&str; 3] {
+        [&self.table, &self.column, &self.target]
+    }
 }
 
 /// What became of one parent's rows.
@@ -120,9 +149,14 @@ impl Lineage {
 
     /// Returns `None` if `bytes` are malformed or have a newer encoding.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let lineage: Self = postcard::from_bytes(bytes.strip_prefix(&[ENCODING_VERSION])?).ok()?;
+        // The zero is the length of an omitted `evidence`, and is ignored after one that is present.
+        let bytes = [bytes.strip_prefix(&[ENCODING_VERSION])?, &[0]].concat();
+        let lineage: Self = postcard::from_bytes(&bytes).ok()?;
+        let evidence = lineage.evidence.values().flat_map(|evidence| {
+            (evidence.updated.values().chain(&evidence.replaced)).chain([&evidence.retained])
+        });
         let maps = (lineage.parents.iter()).flat_map(|parent| parent.keys.0.values());
-        let is_valid = maps.chain(lineage.iter_sets()).all(KeyMap::is_valid)
+        let is_valid = (maps.chain(lineage.iter_sets()).chain(evidence)).all(KeyMap::is_valid)
             && !lineage.iter_sets().any(KeyMap::changes_keys);
         is_valid.then_some(lineage)
     }
@@ -158,6 +192,11 @@ impl Lineage {
     /// Returns whether `id` is the parent of a view that keeps its keys and its layout.
     pub fn has_primary(&self, id: &VersionId) -> bool {
         (self.parents.first()).is_some_and(|parent| parent.id == id.get_short_id())
+    }
+
+    /// Returns whether a row of some parent has another key.
+    pub fn changes_keys(&self) -> bool {
+        self.parents.iter().any(|parent| parent.keys.changes_keys())
     }
 
     /// Returns whether a choice kept a parent's row in spite of a deletion.

@@ -9,7 +9,7 @@ use gannet_model::{Base, TreePath, VersionRef};
 use gannet_workdir_rules::VersionGraph;
 
 use super::Workdir;
-use crate::{FileManager, ManageFiles, Result};
+use crate::{FileManager, ManageFiles, Result, merge::Outcomes};
 
 /// The [`BaseSource`] of this device. It opens nothing until a path is in conflict.
 pub(crate) struct DeviceBases<'a> {
@@ -18,6 +18,7 @@ pub(crate) struct DeviceBases<'a> {
     workdir: Option<&'a Workdir>,
     configured: OnceCell<Option<Workdir>>,
     authors: RefCell<Option<AuthorIndex<'a>>>,
+    outcomes: OnceCell<Outcomes>,
 }
 
 impl<'a> FileManager<'a> {
@@ -27,6 +28,7 @@ impl<'a> FileManager<'a> {
             workdir: None,
             configured: OnceCell::new(),
             authors: RefCell::new(None),
+            outcomes: OnceCell::new(),
         }
     }
 }
@@ -44,6 +46,13 @@ impl Workdir {
             workdir: Some(self),
             ..self.repository.manage_files().create_base_source()
         }
+    }
+}
+
+impl DeviceBases<'_> {
+    fn get_outcomes(&self) -> &Outcomes {
+        self.outcomes
+            .get_or_init(|| Outcomes::read(self.repository))
     }
 }
 
@@ -66,7 +75,12 @@ impl BaseSource for DeviceBases<'_> {
     }
 
     fn find_view(&self, path: &TreePath, live: &[VersionRef]) -> Option<HeldFile> {
-        self.repository.manage_files().find_current_view(path, live)
+        (self.repository.manage_files()).find_current_view(self.get_outcomes(), path, live)
+    }
+
+    fn is_merge_refused(&self, path: &TreePath, live: &[VersionRef]) -> bool {
+        (self.get_outcomes().find_outcome(path, live))
+            .is_some_and(|outcome| outcome.refusal.is_some())
     }
 
     fn is_own_version(&self, entry: &FileEntry) -> Result<bool, LocalError> {

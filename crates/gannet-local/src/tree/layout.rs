@@ -50,6 +50,10 @@ pub trait BaseSource {
     fn find_view(&self, _path: &TreePath, _live: &[VersionRef]) -> Option<HeldFile> {
         None
     }
+    /// Returns whether the automatic merge of `live`, the live versions of `path`, was refused.
+    fn is_merge_refused(&self, _path: &TreePath, _live: &[VersionRef]) -> bool {
+        false
+    }
 }
 
 impl HeldFile {
@@ -191,7 +195,12 @@ pub(super) fn select_version(
         return Ok((Named::Live(live.len() - 1), None));
     };
     let held = (source.get_held_file(path)?).filter(|held| held.base.source_path == *path);
-    let base: &[VersionRef] = held.as_ref().map_or(&[], |held| &held.base.versions);
+    let mut base: &[VersionRef] = held.as_ref().map_or(&[], |held| &held.base.versions);
+    let refs = Vec::from_iter(live.iter().map(Version::to_ref));
+    // A view that another file or a later release has put in doubt must not hide the conflict.
+    if refs.iter().all(|version| base.contains(version)) && source.is_merge_refused(path, &refs) {
+        base = &[];
+    }
     let versions = live.iter().map(|version| LiveVersion {
         version: version.to_ref(),
         digest: *version.content.get_digest(),

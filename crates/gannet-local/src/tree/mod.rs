@@ -203,6 +203,11 @@ impl Tree {
         states.map(|state| state.map(|(path, _)| path)).collect()
     }
 
+    /// Returns the position of the last operation that the tree reflects.
+    pub fn get_position(&self) -> u64 {
+        self.overlay.progress.cursor.position
+    }
+
     /// Returns a position such that only paths changed above it differ from the tree at `since`, if there is one.
     pub fn find_unchanged_position(&self, since: &TreeCursor) -> Result<Option<u64>> {
         let current = self.get_cursor()?;

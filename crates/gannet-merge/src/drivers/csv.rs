@@ -1,33 +1,38 @@
 //! Delimited records, merged by record and by column name.
 
-use std::{fs, ops::Range, path::Path};
+mod ambiguities;
+mod pairing;
+
+use std::{collections::BTreeMap, fs, ops::Range, path::Path};
 
 use csv::ByteRecord;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::sequence::{
-    Alignment, BYTE_ORDER_MARK, Item, TextFile, map_to_indexes, order_items, trim_endings,
+    Alignment, BYTE_ORDER_MARK, Item, TextFile, convert_endings, map_to_indexes, order_items,
+    trim_endings,
 };
 use crate::{
     Lineage, Result,
-    driver::{Column, MergeDriver, Row, Table, TableEdit, Value, decode_text, describe_text},
-    engine::Plan,
+    conversion::ColumnChanges,
+    driver::{
+        Ambiguity, Column, MergeDriver, Row, Table, TableEdit, Value, decode_text, describe_text,
+    },
+    engine::{Plan, Rules},
     error::refuse,
-    keys::Key,
+    keys::{Key, KeySet},
     lineage::TableMaps,
 };
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many records decide the delimiter and the header.
 const SAMPLE_RECORD_COUNT: usize = 30;
-/// How many later records of a gap are tried as the new form of a record.
-const PAIRING_WINDOW: usize = 64;
 /// The table whose only row is the text above the header.
 const TITLE_TABLE: &str = "title";
 /// The column that has the fields for which the header has no name.
 const SURPLUS_COLUMN: &str = "(fields after the last column)";
 
-pub(crate) struct CsvDriver;
+pub(crate) struct CsvDriver(pub Rules);
 
 pub(crate) struct CsvFile {
     file: TextFile,
@@ -74,7 +79,9 @@ fn for_each_record(
 }
 
 /// Returns the delimiter under which most of the first records have one number of fields, and that number.
-fn detect_delimiter(bytes: &[u8]) -> (Option<u8>, usize) {
+///
+/// Names and decimal numbers have commas, so the current rules prefer another delimiter that fits as many records.
+fn detect_delimiter(bytes: &[u8], rules: Rules) -> (Option<u8>, usize) {
     let candidates = DELIMITERS.into_iter().rev().filter_map(|delimiter| {
         let mut widths = Vec::new();
         for_each_record(bytes, Some(delimiter), |_, record| {
@@ -89,14 +96,29 @@ fn detect_delimiter(bytes: &[u8]) -> (Option<u8>, usize) {
             .max_by_key(|width| count_records(width))?;
         Some((count_records(width), *width, delimiter))
     });
-    let best = candidates.max_by_key(|(record_count, width, _)| (*record_count, *width));
+    let best = candidates.max_by_key(|(record_count, width, delimiter)| {
+        let is_preferred = rules == Rules::Current && *delimiter != b',' && *record_count > 1;
+        (*record_count, is_preferred, *width)
+    });
     best.map_or((None, 1), |(_, width, delimiter)| (Some(delimiter), width))
 }
 
 impl CsvFile {
-    fn parse(file: TextFile) -> Result<Self> {
+    fn read(path: &Path, rules: Rules) -> Result<Self> {
+        let file = TextFile::read(path)?;
+        let dialect = detect_delimiter(&file.bytes, Rules::Released);
+        let released = Self::parse(file, dialect)?;
+        let other_dialect = detect_delimiter(&released.file.bytes, rules);
+        if other_dialect == dialect {
+            return Ok(released);
+        }
+        // Recorded lineages name records by their index under the released rules.
+        let current = Self::parse(TextFile::read(path)?, other_dialect).ok();
+        Ok((current.filter(|current| current.offsets == released.offsets)).unwrap_or(released))
+    }
+
+    fn parse(file: TextFile, (delimiter, width): (Option<u8>, usize)) -> Result<Self> {
         let bytes = &file.bytes;
-        let (delimiter, width) = detect_delimiter(bytes);
         let (mut offsets, mut first, mut header) = (Vec::new(), None, None);
         for_each_record(bytes, delimiter, |offset, record| {
             // A spreadsheet pads a title to the width of the table.
@@ -227,6 +249,13 @@ impl CsvFile {
 }
 
 fn parse_record(bytes: &[u8], delimiter: Option<u8>) -> ByteRecord {
+    let mut record = ByteRecord::new();
+    for_each_field(bytes, delimiter, |_, value| record.push_field(value));
+    record
+}
+
+/// Calls `visit` with the bytes and the value of each field of the record `bytes`.
+fn for_each_field(bytes: &[u8], delimiter: Option<u8>, mut visit: impl FnMut(&[u8], &[u8])) {
     thread_local! {
         /// Building a parser takes longer than parsing a record.
         static PARSERS: std::cell::RefCell<Vec<(u8, csv_core::Reader)>> = const { std::cell::RefCell::new(Vec::new()) };
@@ -243,21 +272,31 @@ fn parse_record(bytes: &[u8], delimiter: Option<u8>) -> ByteRecord {
                 csv_core::ReaderBuilder::new().delimiter(delimiter).build(),
             ));
         }
-        let (parser, mut record) = (&mut parsers[index].1, ByteRecord::new());
+        let parser = &mut parsers[index].1;
         parser.reset();
-        let input = [b"\n", bytes, b"\n"].concat();
+        let input = [b"\n", trim_endings(bytes), b"\n"].concat();
         let (mut input, mut output) = (&input[..], vec![0; input.len()]);
         while let (csv_core::ReadFieldResult::Field { record_end }, read_count, length) =
             parser.read_field(input, &mut output)
         {
-            record.push_field(&output[..length]);
+            let field = &input[..read_count.saturating_sub(1)];
+            visit(
+                field.strip_prefix(b"\n").unwrap_or(field),
+                &output[..length],
+            );
             input = &input[read_count..];
             if record_end {
                 break;
             }
         }
-        record
-    })
+    });
+}
+
+fn to_value(cell: Vec<u8>) -> Value {
+    match cell.is_empty() {
+        true => Value::Null,
+        false => Value::Text(cell),
+    }
 }
 
 fn count_lines(bytes: &[u8]) -> usize {
@@ -277,68 +316,6 @@ fn check_dialects(files: &[&CsvFile]) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// Pairs the remaining records of which at least half the cells are unchanged.
-fn pair_similar_records(
-    alignment: &mut Alignment,
-    read_old: &dyn Fn(usize) -> Vec<Vec<u8>>,
-    read_new: &dyn Fn(usize) -> Vec<Vec<u8>>,
-) {
-    let is_similar = |old: &[Vec<u8>], new: &[Vec<u8>]| {
-        let filled = Vec::from_iter(old.iter().zip(new).filter(|(old, _)| !old.is_empty()));
-        filled.iter().filter(|(old, new)| old == new).count() * 2 >= filled.len().max(1)
-    };
-    let changed = Vec::from_iter(alignment.iter_unpaired_old());
-    // The first column often names the record, which finds it after a sort.
-    alignment.pair_by_hash(
-        [&|old| xxh3_128(&read_old(old)[0]), &|new| {
-            xxh3_128(&read_new(new)[0])
-        }],
-        |old, new| is_similar(&read_old(old), &read_new(new)),
-    );
-    for (old_range, new_range) in alignment.gaps.clone() {
-        let unpaired = new_range.filter(|new| alignment.old_indexes[*new].is_none());
-        let mut unread = Vec::from_iter(unpaired)
-            .into_iter()
-            .map(|new| (new, read_new(new)));
-        let mut window = std::collections::VecDeque::new();
-        for old in old_range {
-            if alignment.new_indexes[old].is_none() {
-                window.extend(unread.by_ref().take(PAIRING_WINDOW - window.len()));
-                let cells = read_old(old);
-                if let Some(position) = window.iter().position(|(_, new)| is_similar(&cells, new)) {
-                    alignment.pair(old, window[position].0);
-                    window.drain(..=position);
-                }
-            }
-        }
-    }
-    // A record that is as like a deleted one as like its partner may be the new form of either.
-    let deleted = Vec::from_iter(alignment.iter_unpaired_old());
-    for old in changed {
-        let Some(new) = alignment.new_indexes[old].filter(|_| !deleted.is_empty()) else {
-            continue;
-        };
-        let cells = read_new(new);
-        let count_equal = |old| {
-            read_old(old)
-                .iter()
-                .zip(&cells)
-                .filter(|(old, new)| old == new)
-                .count()
-        };
-        let start = deleted
-            .partition_point(|index| *index < old)
-            .saturating_sub(PAIRING_WINDOW / 2);
-        let (mut nearest, equal_count) = (
-            deleted[start..].iter().take(PAIRING_WINDOW),
-            count_equal(old),
-        );
-        if nearest.any(|other| count_equal(*other) >= equal_count) {
-            (alignment.new_indexes[old], alignment.old_indexes[new]) = (None, None);
-        }
-    }
 }
 
 /// Fails if `new` has moved a column name of `old`, and it is unclear which values belong to it.
@@ -373,7 +350,7 @@ impl MergeDriver for CsvDriver {
     const MATCHES_BY_CONTENT: bool = true;
 
     fn open(&self, path: &Path) -> Result<CsvFile> {
-        CsvFile::parse(TextFile::read(path)?)
+        CsvFile::read(path, self.0)
     }
 
     fn compare(&self, old: Option<&CsvFile>, new: &CsvFile) -> Result<Lineage> {
@@ -387,9 +364,9 @@ impl MergeDriver for CsvDriver {
         let new_indexes = new.locate_columns(&new.columns);
         let new_hashes = new.hash_records(&new_indexes);
         let Some(old) = old else {
-            Alignment::new(&[], &new_hashes)
-                .to_edit()
-                .add_to("", &mut lineage);
+            let mut edit = Alignment::new(&[], &new_hashes).to_edit();
+            edit.evidence.has_new_header = !new.columns.is_empty();
+            edit.add_to("", &mut lineage);
             return Ok(lineage);
         };
         check_dialects(&[old, new])?;
@@ -427,20 +404,81 @@ impl MergeDriver for CsvDriver {
             |index| old.read_cells(index, &old_indexes),
             |index| new.read_cells(index, &new_indexes),
         );
-        pair_similar_records(&mut alignment, &read_old, &read_new);
+        let moved_columns = (self.0 == Rules::Current)
+            .then(|| ambiguities::list_moved_columns(old, new, &alignment));
+        pairing::pair_records(&mut alignment, &read_old, &read_new, self.0);
         let mut edit = alignment.to_edit();
-        for (_, new_index) in alignment
+        let mut changes = vec![ColumnChanges::default(); new.columns.len()];
+        let mut updated = BTreeMap::<&str, Vec<Key>>::new();
+        for (old_index, new_index) in alignment
             .iter_pairs()
             .filter(|(old, new)| old_hashes[*old] != new_hashes[*new])
         {
-            // Any column stands for the whole record.
-            edit.add_update("", new_index as Key);
+            let (key, mut is_changed) = (new_index as Key, self.0 == Rules::Released);
+            let cells =
+                (!is_changed).then(|| read_old(old_index).into_iter().zip(read_new(new_index)));
+            for (index, (old_cell, new_cell)) in cells.into_iter().flatten().enumerate() {
+                if old_cell != new_cell
+                    && convert_endings(&old_cell, b"\n") != convert_endings(&new_cell, b"\n")
+                {
+                    let name = new
+                        .columns
+                        .get(index)
+                        .map_or(SURPLUS_COLUMN, String::as_str);
+                    updated.entry(name).or_default().push(key);
+                    if let Some(changes) = changes.get_mut(index) {
+                        changes.add_change(&to_value(old_cell), &to_value(new_cell));
+                    }
+                    is_changed = true;
+                }
+            }
+            if is_changed {
+                // Any column stands for the whole record.
+                edit.add_update("", key);
+            }
         }
+        if let Some(moved_columns) = moved_columns {
+            let conversions = new
+                .columns
+                .iter()
+                .zip(changes)
+                .filter_map(|(name, changes)| {
+                    let conversion = changes.find_conversion(old.count_records() as u64)?;
+                    Some((name.clone(), conversion.to_owned()))
+                });
+            edit.evidence.conversions = conversions.chain(moved_columns).collect();
+            let deleted = foldhash::HashSet::from_iter(
+                alignment.iter_unpaired_old().map(|old| old_hashes[old]),
+            );
+            let retained =
+                (alignment.iter_pairs()).filter(|(old, _)| deleted.contains(&old_hashes[*old]));
+            edit.evidence.retained = KeySet::from_keys(retained.map(|(_, new)| new as Key));
+            let updated = updated.into_iter();
+            edit.evidence.updated =
+                (updated.map(|(name, keys)| (name.to_owned(), KeySet::from_keys(keys)))).collect();
+            edit.evidence.has_new_header = old.columns.is_empty() && !new.columns.is_empty();
+        }
+        lineage.is_rearranged = new.file.compare_style(&old.file, &mut edit.evidence)
+            || old.columns != new.columns
+            || !alignment.iter_pairs().is_sorted_by_key(|(_, new)| new);
         edit.add_to("", &mut lineage);
-        lineage.is_rearranged = old.columns != new.columns
-            || !alignment.iter_pairs().is_sorted_by_key(|(_, new)| new)
-            || new.file.has_other_style(&old.file);
         Ok(lineage)
+    }
+
+    fn get_released_driver(&self) -> Option<&Self> {
+        (self.0 == Rules::Current).then_some(&Self(Rules::Released))
+    }
+
+    fn hash_rows(&self, csv: &CsvFile) -> Vec<u128> {
+        let header = &csv.file.bytes[..csv.header.end];
+        let records = (0..csv.count_records()).map(|index| csv.get_bytes(index));
+        (std::iter::once(header).chain(records))
+            .map(|bytes| xxh3_128(&convert_endings(trim_endings(bytes), b"\n")))
+            .collect()
+    }
+
+    fn list_ambiguities(&self, plan: &Plan<Self>) -> Result<Vec<Ambiguity>> {
+        ambiguities::list_ambiguities(plan)
     }
 
     fn list_tables(&self, heads: &[CsvFile]) -> Result<Vec<Table>> {
@@ -506,13 +544,6 @@ impl MergeDriver for CsvDriver {
             }
             _ => return Ok(None),
         };
-        let to_value = |cell: Vec<u8>| {
-            if cell.is_empty() {
-                Value::Null
-            } else {
-                Value::Text(cell)
-            }
-        };
         Ok(Some(cells.into_iter().map(to_value).collect()))
     }
 
@@ -531,21 +562,21 @@ impl MergeDriver for CsvDriver {
     }
 
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps> {
-        let (primary, table) = (&plan.heads[0], &plan.tables[0].table);
+        let table = &plan.tables[0].table;
         let names = Vec::from_iter(
             table.columns[..table.columns.len() - 1]
                 .iter()
                 .map(|column| column.name.clone()),
         );
         let writer = RecordWriter {
+            driver: self,
             plan,
             delimiter: plan
                 .heads
                 .iter()
                 .find_map(|head| head.delimiter)
                 .unwrap_or(b','),
-            ending: plan
-                .heads
+            ending: plan.heads[plan.ending_head..]
                 .iter()
                 .find_map(|head| head.file.find_ending(0))
                 .unwrap_or(b"\n"),
@@ -555,16 +586,21 @@ impl MergeDriver for CsvDriver {
                 .map(|head| head.columns == names)
                 .collect(),
         };
-        let mut bytes = Vec::from(if primary.file.has_byte_order_mark {
-            BYTE_ORDER_MARK
-        } else {
-            &[]
-        });
+        let mut bytes = Vec::from(
+            if plan.heads[plan.byte_order_mark_head]
+                .file
+                .has_byte_order_mark
+            {
+                BYTE_ORDER_MARK
+            } else {
+                &[]
+            },
+        );
         let title_head = plan.tables[1]
             .rows
             .first()
             .map_or(0, |row| row.get_source(0));
-        bytes.extend(plan.heads[title_head].get_title());
+        bytes.extend(writer.convert_endings(plan.heads[title_head].get_title()));
         match writer.has_layout.iter().position(|has_layout| *has_layout) {
             Some(head) => writer.append_bytes(
                 head,
@@ -574,12 +610,12 @@ impl MergeDriver for CsvDriver {
             None => {
                 let fields = names.iter().filter_map(|name| {
                     plan.heads.iter().find_map(|head| {
-                        let header =
-                            parse_record(&head.file.bytes[head.header.clone()], head.delimiter);
-                        Some(header.get(head.locate_columns([name])[0]?)?.to_vec())
+                        let header = &head.file.bytes[head.header.clone()];
+                        let index = head.locate_columns([name])[0]?;
+                        writer.list_fields(head, header).into_iter().nth(index)
                     })
                 });
-                writer.append_cells(fields.collect(), &mut bytes)?;
+                writer.append_fields(&Vec::from_iter(fields), &mut bytes);
             }
         }
         let items = order_items(
@@ -606,6 +642,7 @@ impl MergeDriver for CsvDriver {
 }
 
 struct RecordWriter<'a> {
+    driver: &'a CsvDriver,
     plan: &'a Plan<'a, CsvDriver>,
     delimiter: u8,
     ending: &'static [u8],
@@ -633,22 +670,41 @@ impl RecordWriter<'_> {
         }
         let values = match item.row {
             Some(row) => plan.read_merged_row(table, row)?,
-            None => CsvDriver
+            None => self
+                .driver
                 .read_row(&plan.heads[0], table, item.key)?
                 .unwrap_or_default(),
         };
-        let mut cells = Vec::from_iter(values.into_iter().map(|value| match value {
-            Value::Text(cell) => cell,
-            _ => Vec::new(),
-        }));
-        if let Some(surplus) = cells.pop().filter(|surplus| !surplus.is_empty()) {
+        if let Some(Value::Text(surplus)) = values.last() {
             refuse!(
                 Schema,
                 "the columns changed, and a record has the fields {:?} after its last column",
-                describe_text(&surplus)
+                describe_text(surplus)
             );
         }
-        self.append_cells(cells, output)
+        let (mut records, mut fields) = (BTreeMap::new(), Vec::new());
+        for index in 0..table.columns.len() - 1 {
+            let head = item.row.map_or(0, |row| row.get_source(index));
+            let (csv, key) = (
+                &plan.heads[head],
+                item.row.map_or(Some(item.key), |row| row.keys[head]),
+            );
+            // Reading `values` has confirmed that the record exists.
+            let (record, indexes) = records.entry(head).or_insert_with(|| {
+                let record = key.map(|key| self.list_fields(csv, csv.get_bytes(key as usize)));
+                (
+                    record.unwrap_or_default(),
+                    csv.locate_columns(table.columns.iter().map(|column| &column.name)),
+                )
+            });
+            fields.push(
+                indexes[index]
+                    .and_then(|index| record.get(index).cloned())
+                    .unwrap_or_default(),
+            );
+        }
+        self.append_fields(&fields, output);
+        Ok(())
     }
 
     /// Appends `bytes`, which are a record of `head`.
@@ -656,21 +712,47 @@ impl RecordWriter<'_> {
         let record = trim_endings(bytes);
         output.extend(record);
         match head == 0 && record.len() < bytes.len() || bytes.is_empty() {
-            true => output.extend(&bytes[record.len()..]),
+            true => output.extend(self.convert_endings(&bytes[record.len()..])),
             false => output.extend(self.ending),
         }
     }
 
-    fn append_cells(&self, cells: Vec<Vec<u8>>, output: &mut Vec<u8>) -> Result<()> {
-        let mut record = Vec::new();
-        let mut builder = csv::WriterBuilder::new();
-        let mut writer = builder
-            .delimiter(self.delimiter)
-            .buffer_capacity(256)
-            .from_writer(&mut record);
-        writer.write_record(cells).map_err(std::io::Error::from)?;
-        drop(writer);
-        output.extend(trim_endings(&record).iter().chain(self.ending));
-        Ok(())
+    /// Converts the line endings of `bytes`, unless the merge keeps those of the primary.
+    fn convert_endings(&self, bytes: &[u8]) -> Vec<u8> {
+        match self.plan.ending_head {
+            0 => bytes.to_vec(),
+            _ => convert_endings(bytes, self.ending),
+        }
+    }
+
+    /// Returns the fields of the record `bytes` of `csv` as the merged file has them. They keep their bytes,
+    /// except that the released rules write each stray quote as release 0.3.0 does.
+    fn list_fields(&self, csv: &CsvFile, bytes: &[u8]) -> Vec<Vec<u8>> {
+        let mut fields = Vec::new();
+        for_each_field(bytes, csv.delimiter, |field, value| {
+            let needs_quotes =
+                (value.iter()).any(|byte| b"\"\r\n".contains(byte) || *byte == self.delimiter);
+            let parts = Vec::from_iter(value.split(|byte| *byte == b'"'));
+            let quoted = [b"\"", &parts.join(&b"\"\""[..])[..], b"\""].concat();
+            let is_kept = field == quoted
+                || self.driver.0 == Rules::Current && csv.delimiter == Some(self.delimiter);
+            fields.push(match (is_kept, needs_quotes) {
+                (true, _) => field.to_vec(),
+                (false, true) => quoted,
+                (false, false) => value.to_vec(),
+            });
+        });
+        fields
+    }
+
+    fn append_fields(&self, fields: &[Vec<u8>], output: &mut Vec<u8>) {
+        let record = fields.join(&self.delimiter);
+        // A blank line is no record.
+        output.extend(if record.is_empty() {
+            b"\"\""
+        } else {
+            &record[..]
+        });
+        output.extend(self.ending);
     }
 }

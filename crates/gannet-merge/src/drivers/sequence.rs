@@ -11,6 +11,7 @@ use crate::{
     engine::{Plan, RowPlan},
     error::refuse,
     keys::{Key, KeyMap},
+    lineage::Evidence,
 };
 
 pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -86,11 +87,27 @@ impl TextFile {
             .find(|ending| self.bytes[start..].starts_with(ending))
     }
 
-    /// Returns whether `self` converted the byte order mark or the line endings of `old`.
-    pub fn has_other_style(&self, old: &Self) -> bool {
-        self.has_byte_order_mark != old.has_byte_order_mark
-            || (self.find_ending(0).zip(old.find_ending(0))).is_some_and(|(new, old)| new != old)
+    /// Records in `evidence` whether `self` converted the byte order mark and the line endings of `old`.
+    /// Returns whether it converted either.
+    pub fn compare_style(&self, old: &Self, evidence: &mut Evidence) -> bool {
+        evidence.has_new_byte_order_mark = self.has_byte_order_mark != old.has_byte_order_mark;
+        evidence.has_new_endings =
+            (self.find_ending(0).zip(old.find_ending(0))).is_some_and(|(new, old)| new != old);
+        evidence.has_new_byte_order_mark || evidence.has_new_endings
     }
+}
+
+/// Returns `bytes` with `ending` in place of each line ending.
+pub fn convert_endings(bytes: &[u8], ending: &[u8]) -> Vec<u8> {
+    let mut converted = Vec::with_capacity(bytes.len());
+    for (index, byte) in bytes.iter().enumerate() {
+        match byte {
+            b'\r' if bytes.get(index + 1) == Some(&b'\n') => {}
+            b'\r' | b'\n' => converted.extend(ending),
+            _ => converted.push(*byte),
+        }
+    }
+    converted
 }
 
 /// Returns `bytes` without the line endings at their end.

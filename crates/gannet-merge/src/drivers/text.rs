@@ -13,8 +13,8 @@ use super::{
 };
 use crate::{
     Lineage, Result, Syntax,
-    driver::{Column, MergeDriver, Row, Table, Value},
-    engine::Plan,
+    driver::{Ambiguity, Column, MergeDriver, Row, Table, Value},
+    engine::{Plan, RowPlan},
     error::refuse,
     keys::{Key, KeyMap},
     lineage::TableMaps,
@@ -38,6 +38,10 @@ impl Lines {
     /// Returns the line at `index` with its ending.
     fn get_bytes(&self, index: usize) -> &[u8] {
         &self.file.bytes[self.offsets[index]..self.offsets[index + 1]]
+    }
+
+    fn get_text(&self, index: usize) -> &[u8] {
+        trim_endings(self.get_bytes(index))
     }
 
     fn iter_lines(&self) -> impl Iterator<Item = &[u8]> {
@@ -108,8 +112,15 @@ impl MergeDriver for TextDriver {
         // A line's position is its identity, so only a line in the same gap can replace it.
         edit.has_unpaired_rows = has_replacement;
         updated.into_iter().for_each(|key| edit.add_update("", key));
+        if let Some(old) = old {
+            let written = edit.inserted.iter().chain(edit.updated.values().flatten());
+            let written = HashSet::from_iter(written.map(|key| new.get_text(*key as usize)));
+            let mut deleted = edit.deleted.iter().map(|key| old.get_text(*key as usize));
+            edit.evidence.has_moved_rows =
+                deleted.any(|text| is_significant(text) && written.contains(text));
+            lineage.is_rearranged = new.file.compare_style(&old.file, &mut edit.evidence);
+        }
         edit.add_to("", &mut lineage);
-        lineage.is_rearranged = old.is_some_and(|old| new.file.has_other_style(&old.file));
         Ok(lineage)
     }
 
@@ -134,10 +145,15 @@ impl MergeDriver for TextDriver {
         format!("line {}", key.saturating_add(1))
     }
 
+    fn list_ambiguities(&self, plan: &Plan<Self>) -> Result<Vec<Ambiguity>> {
+        let items = order_items(plan, &Vec::from_iter(plan.heads.iter().map(Lines::len)));
+        let heads = 0..plan.heads.len();
+        Ok((heads.filter_map(|head| find_displaced_line(plan, head, &items))).collect())
+    }
+
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps> {
         let items = order_items(plan, &Vec::from_iter(plan.heads.iter().map(Lines::len)));
-        let ending = plan
-            .heads
+        let ending = plan.heads[plan.ending_head..]
             .iter()
             .find_map(|head| head.file.find_ending(0))
             .unwrap_or(b"\n");
@@ -157,7 +173,7 @@ impl MergeDriver for TextDriver {
             };
             let line = plan.heads[head].get_bytes(index);
             let text = *lines.push_mut(trim_endings(line));
-            match head == 0 && line.ends_with(b"\n") {
+            match head == 0 && plan.ending_head == 0 && line.ends_with(b"\n") {
                 true => bytes.extend(line),
                 false => bytes.extend(text.iter().chain(ending)),
             }
@@ -186,7 +202,10 @@ impl MergeDriver for TextDriver {
                 "the merged text cannot be confirmed as valid {name}: {error}"
             );
         }
-        let mark = if plan.heads[0].file.has_byte_order_mark {
+        let mark = if plan.heads[plan.byte_order_mark_head]
+            .file
+            .has_byte_order_mark
+        {
             BYTE_ORDER_MARK
         } else {
             &[]
@@ -194,6 +213,71 @@ impl MergeDriver for TextDriver {
         fs::write(output, [mark, &bytes].concat())?;
         Ok(TableMaps([(String::new(), indexes)].into()))
     }
+}
+
+/// Returns whether `text` is more than punctuation or a closing tag, which are equal by coincidence.
+fn is_significant(text: &[u8]) -> bool {
+    (text.iter()).any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
+        && !text.trim_ascii_start().starts_with(b"</")
+}
+
+/// Finds a line that `head` inserted beside the old or the new position of a line that another head moved.
+fn find_displaced_line(plan: &Plan<TextDriver>, head: usize, items: &[Item]) -> Option<Ambiguity> {
+    let rows = &plan.tables[0].rows;
+    let get_text = |row: &RowPlan| {
+        let (holder, key) = row.get_holder();
+        let (lines, index) = (&plan.heads[holder], key as usize);
+        Some(index)
+            .filter(|index| *index < lines.len())
+            .map(|index| lines.get_text(index))
+    };
+    let is_arrived = |row: &&RowPlan| row.key.is_some() && row.keys[head].is_none();
+    let arrived = HashSet::from_iter(rows.iter().filter(is_arrived).filter_map(get_text));
+    let sources = rows
+        .iter()
+        .filter(|row| row.key.is_none())
+        .filter_map(|row| {
+            let text =
+                get_text(row).filter(|text| is_significant(text) && arrived.contains(text))?;
+            Some((row.keys[head]?, text))
+        });
+    let sources = HashMap::from_iter(sources);
+    let moved = HashSet::from_iter(sources.values().copied());
+    // Blank lines and punctuation do not separate a line from its context.
+    let find_neighbor = |key: Key, step: Key| {
+        let keys = std::iter::successors(Some(key + step), |key| Some(key + step));
+        keys.take_while(|key| (0..plan.heads[head].len() as Key).contains(key))
+            .find(|key| is_significant(plan.heads[head].get_text(*key as usize)))
+    };
+    let is_target = |item: Option<&Item>| {
+        (item
+            .and_then(|item| item.row)
+            .filter(is_arrived)
+            .and_then(get_text))
+        .is_some_and(|text| moved.contains(text))
+    };
+    let is_context = |item: &&Item| item.row.and_then(get_text).is_none_or(is_significant);
+    let key =
+        (items.iter().enumerate().filter(|_| !moved.is_empty())).find_map(|(index, item)| {
+            let row = item
+                .row
+                .filter(|row| row.keys.contains(&None) && is_context(&item))?;
+            row.keys[head].filter(|key| {
+                [-1, 1]
+                    .into_iter()
+                    .filter_map(|step| find_neighbor(*key, step))
+                    .any(|key| sources.contains_key(&key))
+                    || is_target(items[..index].iter().rfind(is_context))
+            })
+        })?;
+    Some(Ambiguity {
+        table: String::new(),
+        cause: format!(
+            "{} inserted line {} beside text that another version moved",
+            plan.authors[head],
+            key + 1
+        ),
+    })
 }
 
 /// Fails if versions that lack each other's lines inserted an equal line at one position. It may be one
@@ -219,12 +303,8 @@ fn check_insertions(plan: &Plan<TextDriver>, items: &[Item], lines: &[&[u8]]) ->
         };
         let end = index + 1 + (index + 1..items.len()).take_while(is_inside).count();
         let block = lines[index..end].join(&b'\n');
-        let is_significant = block
-            .iter()
-            .any(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
-            && !block.trim_ascii_start().starts_with(b"</");
         let others = *seen.entry(xxh3_128(&block)).or_insert(holders);
-        if is_significant && others & holders == 0 {
+        if is_significant(&block) && others & holders == 0 {
             let [left, right] =
                 [others, holders].map(|mask| plan.authors[mask.trailing_zeros() as usize]);
             let text = crate::driver::describe_text(lines[index]);

@@ -29,7 +29,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                             .get(&column.name)
                             .is_some_and(|keys| keys.contains(key))
                 }
-                EventKind::Delete => false,
+                EventKind::Delete | EventKind::Retain => false,
             };
             if is_writer
                 && !writers
@@ -44,9 +44,34 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
 
     /// Returns whether `event` is an update that may have put another row under the key.
     pub fn is_replacement(&self, table: &Table, event: &Event) -> bool {
-        let get_writes = || &self.graph.lineages[event.node].writes[&table.name];
+        let lineage = &self.graph.lineages[event.node];
+        let get_replaced = || {
+            (lineage.evidence.get(&table.name))
+                .and_then(|evidence| evidence.replaced.as_ref())
+                .unwrap_or(&lineage.writes[&table.name].replaced)
+        };
         matches!(event.kind, EventKind::Update(key)
-            if table.has_atomic_rows || get_writes().replaced.contains(key))
+            if table.has_atomic_rows || get_replaced().contains(key))
+    }
+
+    /// Returns whether `node` or an ancestor that not every head has may have changed `column` of `row`.
+    fn has_changed_cell(&self, table: &Table, row: &RowPlan, column: &Column, node: usize) -> bool {
+        let mut events =
+            (row.events.iter()).filter(|event| self.graph.descends_from(node, event.node));
+        events.any(|event| {
+            let EventKind::Update(key) = event.kind else {
+                return event.kind == EventKind::Insert;
+            };
+            let lineage = &self.graph.lineages[event.node];
+            let updated = (lineage.evidence.get(&table.name))
+                .map(|evidence| &evidence.updated)
+                .filter(|updated| !updated.is_empty())
+                .unwrap_or(&lineage.writes[&table.name].updated);
+            // The empty name stands for every column.
+            [&*column.name, ""]
+                .iter()
+                .any(|name| updated.get(*name).is_some_and(|keys| keys.contains(key)))
+        })
     }
 
     /// Returns the first head that has `row` and descends from `node`.
@@ -128,7 +153,12 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                             let description = value
                                 .describe()
                                 .map_or("no value".to_owned(), |text| format!("{text:?}"));
-                            Alternative::new(&self.graph.get_version(*node).author, description)
+                            let author = &self.graph.get_version(*node).author;
+                            // Preferring an author must not revert a cell that only others changed.
+                            match self.has_changed_cell(table, row, column, *node) {
+                                true => Alternative::new(author, description),
+                                false => Alternative::new("", format!("{description}, unchanged in the row that {author} edited or replaced")),
+                            }
                         });
                         let location = (
                             &*table.name,

@@ -49,7 +49,12 @@ impl<'a> ConflictLog<'a> {
         if let Some(index) = choice.filter(|index| *index < conflict.alternatives.len()) {
             return Ok(index);
         }
-        self.unresolved.push(conflict);
+        // Two checks can ask whether to keep one row.
+        if self.unresolved.iter().all(|other| other.id != conflict.id)
+            || kind != ConflictKind::EqualRows
+        {
+            self.unresolved.push(conflict);
+        }
         if self.unresolved.len() == MAX_LISTED_CONFLICTS {
             self.check()?;
         }

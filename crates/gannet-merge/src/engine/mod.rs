@@ -1,13 +1,16 @@
 //! Merges any number of heads at once.
 
+mod ambiguities;
 mod cells;
 mod conflicts;
 mod other_files;
 mod plan;
 mod references;
 mod region;
+mod roles;
 mod rows;
 mod trace;
+mod views;
 
 use std::{
     collections::BTreeSet,
@@ -19,18 +22,35 @@ use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) use self::plan::{Plan, RowPlan, TablePlan};
-use self::region::{Node, list_nodes, select_parents};
+use self::{
+    region::{Node, list_nodes, select_parents},
+    views::DerivedLineages,
+};
 use crate::{
     History, Lineage, MergeError, Provenance, Refusal, Result, RowConflict, Version, VersionId,
-    VersionStore, driver::MergeDriver, error::refuse, lineage::ParentRows,
+    VersionStore,
+    driver::MergeDriver,
+    error::refuse,
+    lineage::{ColumnRole, Evidence, ParentRows},
 };
 
 /// The most concurrent versions of one merge.
 pub const MAX_HEADS: usize = 64;
 /// The most inserted rows, deleted rows and updated cells of one merge, over all its versions.
 pub const MAX_CHANGED_ROWS: u64 = 2_000_000;
-/// The most views that are computed inside each other, for versions without a recorded lineage.
-const MAX_VIEW_DEPTH: usize = 8;
+
+/// Every device computes a view itself, so an automatic merge must have the rows that release 0.3.0 gives it,
+/// unless one of the two refuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rules {
+    /// Those of release 0.3.0.
+    Released,
+    Current,
+}
+
+impl Rules {
+    const ALL: [Self; 2] = [Self::Released, Self::Current];
+}
 
 /// How a merge treats what it cannot decide.
 #[derive(Clone, Copy)]
@@ -56,6 +76,7 @@ pub(crate) struct Engine<'a, D: ?Sized> {
     pub store: &'a dyn VersionStore,
     /// Tells the comparisons of this driver from those of others, in the store's cache.
     pub driver_name: &'a str,
+    pub rules: Rules,
 }
 
 /// The examined versions, with what each did.
@@ -67,6 +88,9 @@ struct Graph<'a> {
     /// The node index of each head, the primary first. [`Node::head_mask`] has this order too.
     heads: Vec<usize>,
     has_base: bool,
+    rules: Rules,
+    /// What a choice decided between the contradicting records of the heads.
+    chosen_roles: Vec<ColumnRole>,
 }
 
 impl Graph<'_> {
@@ -84,9 +108,16 @@ impl Graph<'_> {
         self.nodes[node].head_mask.count_ones() as usize == self.heads.len()
     }
 
+    /// Returns the first head that descends from the last node whose evidence satisfies `is_selected`, or 0.
+    fn find_head(&self, is_selected: fn(&Evidence) -> bool) -> usize {
+        let mut nodes = self.nodes.iter().zip(&self.lineages);
+        let node = nodes.rfind(|(_, lineage)| lineage.evidence.values().any(is_selected));
+        node.map_or(0, |(node, _)| node.head_mask.trailing_zeros() as usize)
+    }
+
     /// Moves the head to the front that keeps its keys and its layout: the one that has the most
-    /// rearrangements, then the most changes, then the lowest id.
-    fn select_primary(&mut self) {
+    /// rearrangements, then the most changes, then the lowest id. `required` overrides that.
+    fn select_primary(&mut self, required: Option<usize>) {
         let rank_head = |head: &usize| {
             let nodes = self.nodes[*head]
                 .ancestors
@@ -103,7 +134,7 @@ impl Graph<'_> {
             )
         };
         let mut heads = self.heads.clone();
-        heads.sort_by_cached_key(rank_head);
+        heads.sort_by_cached_key(|head| (Some(*head) != required, rank_head(head)));
         heads[1..].sort_unstable();
         for node in 0..self.nodes.len() {
             let bits = heads
@@ -124,16 +155,53 @@ impl<D: MergeDriver> Engine<'_, D> {
         options: MergeOptions,
         output: &Path,
     ) -> Result<Lineage> {
-        self.merge_nested(heads, options, output, 0)
+        let derived = &self.derive_lineages(heads, options.is_automatic)?;
+        let lineage = self.merge_heads(heads, options, output, derived, Some(self.store))?;
+        if !options.is_automatic || self.driver.get_released_driver().is_none() {
+            return Ok(lineage);
+        }
+        let directory = TempDir::new_in(self.store.get_temporary_directory())?;
+        let (engine, path) = (
+            self.with_rules(Rules::Released),
+            directory.path().join("released"),
+        );
+        let released_lineage = match engine.merge_heads(heads, options, &path, derived, None) {
+            Err(MergeError::Refused(_)) => return Ok(lineage),
+            result => result?,
+        };
+        let hash_rows = |path| -> Result<_> { Ok(self.driver.hash_rows(&self.driver.open(path)?)) };
+        let (mut hashes, mut released_hashes) = (hash_rows(output)?, hash_rows(&path)?);
+        if hashes == released_hashes {
+            return Ok(lineage);
+        }
+        hashes.sort_unstable();
+        released_hashes.sort_unstable();
+        if hashes != released_hashes {
+            refuse!(
+                UnknownBase,
+                "a device of release 0.3.0 would merge these versions into other records; `gannet resolve --merge` records one result for all devices"
+            );
+        }
+        std::fs::copy(path, output)?;
+        Ok(released_lineage)
     }
 
-    fn merge_nested(
+    /// `self` must have the current rules.
+    fn with_rules(&self, rules: Rules) -> Self {
+        let released = (self.driver.get_released_driver()).filter(|_| rules == Rules::Released);
+        Self {
+            driver: released.unwrap_or(self.driver),
+            rules,
+            ..*self
+        }
+    }
+
+    /// Returns the graph of `heads` without lineages, and how to get that of each node.
+    fn plan_steps(
         &self,
         heads: &[VersionId],
         options: MergeOptions,
-        output: &Path,
-        depth: usize,
-    ) -> Result<Lineage> {
+    ) -> Result<(Graph<'_>, Vec<Step>)> {
         if heads.is_empty() || !heads.iter().all(|head| self.history.0.contains_key(head)) {
             refuse!(UnknownBase, "a version is not in this device's history");
         }
@@ -154,17 +222,31 @@ impl<D: MergeDriver> Engine<'_, D> {
             heads: heads.iter().copied().map(get_index).collect(),
             lineages: Vec::new(),
             has_base: true,
+            rules: self.rules,
+            chosen_roles: Vec::new(),
             nodes,
         };
         let steps = (0..graph.nodes.len()).map(|node| self.plan_step(&graph, node, options));
         let steps = steps.collect::<Result<Vec<_>>>()?;
         graph.has_base = !steps.iter().any(|step| matches!(step, Step::Compare(None)));
-        let mut needed = BTreeSet::from_iter(heads);
+        Ok((graph, steps))
+    }
+
+    /// `other_files` has the files that may hold keys of `heads`.
+    fn merge_heads(
+        &self,
+        heads: &[VersionId],
+        options: MergeOptions,
+        output: &Path,
+        derived: &DerivedLineages,
+        other_files: Option<&dyn VersionStore>,
+    ) -> Result<Lineage> {
+        let (mut graph, steps) = self.plan_steps(heads, options)?;
+        let head_ids = Vec::from_iter(graph.heads.iter().map(|head| graph.nodes[*head].id));
+        let mut needed = BTreeSet::from_iter(head_ids.iter().copied());
         for (node, step) in graph.nodes.iter().zip(&steps) {
-            match step {
-                Step::Known(_) => {}
-                Step::Compare(parent) => needed.extend(parent.iter().chain([&node.id])),
-                Step::CompareWithView(parents) => needed.extend(parents.iter().chain([&node.id])),
+            if let Step::Compare(parent) = step {
+                needed.extend(parent.iter().chain([&node.id]));
             }
         }
         let missing = self.store.list_missing(&Vec::from_iter(needed))?;
@@ -172,7 +254,6 @@ impl<D: MergeDriver> Engine<'_, D> {
             return Err(MergeError::MissingContent(missing));
         }
         let directory = TempDir::new_in(self.store.get_temporary_directory())?;
-        let head_ids = Vec::from_iter(graph.heads.iter().map(|head| graph.nodes[*head].id));
         let base = steps.iter().find_map(|step| match step {
             Step::Compare(parent) => *parent,
             _ => None,
@@ -183,29 +264,12 @@ impl<D: MergeDriver> Engine<'_, D> {
             let lineage = match step {
                 Step::Known(lineage) => Ok(lineage),
                 Step::Compare(parent) => files.compare(parent, id),
-                Step::CompareWithView(_) if depth == MAX_VIEW_DEPTH => {
-                    refuse!(
-                        Limit,
-                        "more than {MAX_VIEW_DEPTH} earlier merges would have to be repeated"
-                    )
-                }
-                Step::CompareWithView(parents) => {
-                    let path = directory.path().join(format!("view-{node}"));
-                    let options = MergeOptions {
-                        is_automatic: options.is_automatic,
-                        ..MergeOptions::AUTOMATIC
-                    };
-                    let view = self.merge_nested(&parents, options, &path, depth + 1);
-                    let view = view.map_err(|error| match error {
-                        MergeError::Refused(_) => self.refuse_resolved(id),
-                        error => error,
-                    })?;
-                    let edit = files.compare_with_file(&path, id);
-                    std::fs::remove_file(&path)?;
-                    edit.map(|edit| view.append_edit(&edit))
-                }
+                Step::CompareWithView => Ok(derived[&id][self.rules as usize].clone()),
             };
-            let lineage = lineage.map_err(|error| self.name_author(error, id))?;
+            let mut lineage = lineage.map_err(|error| self.name_author(error, id))?;
+            if self.rules == Rules::Released {
+                lineage.evidence.clear();
+            }
             graph.lineages.push(
                 align_parents(lineage, &graph.nodes, node)
                     .ok_or_else(|| self.refuse_resolved(id))?,
@@ -219,11 +283,14 @@ impl<D: MergeDriver> Engine<'_, D> {
                 "the versions change {change_count} rows and cells, above the limit of {MAX_CHANGED_ROWS}"
             );
         }
-        graph.select_primary();
+        let mut required_primary = None;
+        if self.rules == Rules::Current && !D::MATCHES_BY_CONTENT {
+            graph.mark_reused_keys();
+            required_primary = graph.choose_roles(options)?;
+        }
+        graph.select_primary(required_primary);
         files.open_only(&[])?;
         let datasets = files.into_heads(graph.heads.iter().map(|head| graph.nodes[*head].id));
-        // A nested view was shown before, whatever other files hold by now.
-        let other_files = (depth == 0).then_some(self.store);
         let plan = Plan::create(self.driver, other_files, &graph, &datasets, options)?;
         let written_keys = self.driver.write_merge(&plan, output)?;
         let lineage = plan.into_lineage(&graph, &written_keys);
@@ -266,9 +333,9 @@ impl<D: MergeDriver> Engine<'_, D> {
             _ if has_one_base => {
                 (self.find_comparison(first, id)).map_or(Step::Compare(Some(first)), Step::Known)
             }
-            Provenance::OnView => Step::CompareWithView(parents),
+            Provenance::OnView => Step::CompareWithView,
             Provenance::Unstated if D::MATCHES_BY_CONTENT && !options.is_automatic => {
-                Step::CompareWithView(parents)
+                Step::CompareWithView
             }
             Provenance::Unstated => return Err(self.refuse_resolved(id)),
         })
@@ -298,6 +365,7 @@ impl<D: MergeDriver> Engine<'_, D> {
                 old,
                 new,
                 self.driver_name.as_bytes(),
+                &[u8::from(self.driver.get_released_driver().is_some())],
                 env!("CARGO_PKG_VERSION").as_bytes(),
             ]
             .concat(),
@@ -334,8 +402,8 @@ enum Step {
     Known(Lineage),
     /// By comparison with this version, or with an empty file.
     Compare(Option<VersionId>),
-    /// By comparison with the view of these versions.
-    CompareWithView(Vec<VersionId>),
+    /// By comparison with the view of its parents.
+    CompareWithView,
 }
 
 /// Returns `lineage` with one entry for each parent of `node`, unless it lacks one.
@@ -436,15 +504,6 @@ impl<'a, D: MergeDriver> OpenVersions<'a, D> {
             (self.engine.store).cache_lineage(self.engine.get_cache_key(old, new), &lineage);
         }
         Ok(lineage)
-    }
-
-    fn compare_with_file(&mut self, old: &Path, new: VersionId) -> Result<Lineage> {
-        self.open_only(&[new])?;
-        let driver = self.engine.driver;
-        driver.compare(
-            Some(&driver.open(old)?),
-            self.find(new).expect("it was opened"),
-        )
     }
 
     fn into_heads(mut self, order: impl Iterator<Item = VersionId>) -> Vec<D::Dataset> {

@@ -1,7 +1,7 @@
 //! The changes that turn the primary head into the merge.
 
 use super::{
-    Graph, MergeOptions,
+    Graph, MergeOptions, Rules,
     conflicts::ConflictLog,
     trace::{Event, EventKind, Tracer},
 };
@@ -21,6 +21,10 @@ pub(crate) struct Plan<'a, D: MergeDriver + ?Sized> {
     /// The author of each head.
     pub authors: Vec<&'a str>,
     pub tables: Vec<TablePlan>,
+    /// The head whose line endings the merge has.
+    pub ending_head: usize,
+    /// The head that decides whether the merge has a byte order mark.
+    pub byte_order_mark_head: usize,
     /// What this merge established, and no ancestor records.
     pub(super) column_roles: Vec<ColumnRole>,
 }
@@ -89,6 +93,17 @@ impl TablePlan {
             .filter_map(|row| Some((row.key?, row)))
     }
 
+    /// Deletes the rows at `indexes` of [`Self::rows`], as a choice does.
+    pub(super) fn drop_rows(&mut self, indexes: &[usize]) {
+        for index in indexes {
+            let row = &mut self.rows[*index];
+            (row.key, row.is_existence_chosen) = (None, true);
+        }
+        if !indexes.is_empty() {
+            self.update_maps();
+        }
+    }
+
     /// Replaces what the maps say about the keys of [`Self::rows`].
     pub(super) fn update_maps(&mut self) {
         let targets = self.rows.iter().flat_map(|row| [row.key, row.keys[0]]);
@@ -129,6 +144,8 @@ impl<'a, D: MergeDriver + ?Sized> Plan<'a, D> {
             heads,
             authors: authors.collect(),
             tables: Vec::new(),
+            ending_head: graph.find_head(|evidence| evidence.has_new_endings),
+            byte_order_mark_head: graph.find_head(|evidence| evidence.has_new_byte_order_mark),
             column_roles: Vec::new(),
         };
         let (mut planner, log) = (
@@ -150,13 +167,21 @@ impl<'a, D: MergeDriver + ?Sized> Plan<'a, D> {
         planner.classify_columns(log)?;
         for index in 0..planner.plan.tables.len() {
             planner.select_cells(index, log)?;
+            if graph.rules == Rules::Current {
+                planner.drop_repeated_rows(index)?;
+                planner.check_continued_rows(index, log)?;
+            }
             planner.check_equal_rows(index, log)?;
+        }
+        if graph.rules == Rules::Current {
+            planner.check_ambiguities(log)?;
         }
         if let Some(store) = other_files {
             planner.check_other_files(store, log)?;
         }
         log.check()?;
-        planner.check_references()?;
+        planner.check_references(log)?;
+        log.check()?;
         Ok(planner.plan)
     }
 

@@ -7,9 +7,10 @@ use foldhash::{HashMap, HashSet};
 use super::{
     conflicts::ConflictLog,
     plan::{Planner, RowPlan, TablePlan},
+    roles::find_agreed_role,
 };
 use crate::{
-    Alternative, ConflictKind, Provenance, Result, VersionId,
+    Alternative, ConflictKind, Result,
     driver::{Column, MergeDriver, Row, Table, Value, hash_values},
     error::refuse,
     keys::Key,
@@ -119,7 +120,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
     /// that: by the record of an earlier merge, by its values, or else by a choice.
     pub fn classify_columns(&mut self, log: &mut ConflictLog) -> Result<()> {
         self.apply_roles(&self.collect_recorded_roles());
-        let (rows, mut roles) = (self.index_rows(), Vec::new());
+        let (rows, mut roles) = (self.index_rows(), self.graph.chosen_roles.clone());
         let is_linked = self.find_linked_tables();
         for (table_index, TablePlan { table, .. }) in self.plan.tables.iter().enumerate() {
             let columns = Vec::from_iter(table.columns.iter().chain(&table.key_column));
@@ -311,27 +312,9 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
 
     /// Returns the roles on which the latest ancestors that record them agree.
     pub fn collect_recorded_roles(&self) -> Vec<ColumnRole> {
-        let (graph, mut records) = (self.graph, BTreeMap::<_, BTreeMap<VersionId, _>>::new());
-        let heads = graph.heads.iter().map(|head| graph.nodes[*head].id);
-        for id in graph.history.collect_ancestors(heads, None) {
-            if let Provenance::Recorded(lineage) = &graph.history.0[&id].provenance {
-                for role in &lineage.column_roles {
-                    records
-                        .entry((&role.table, &role.column, &role.target))
-                        .or_default()
-                        .insert(id, role);
-                }
-            }
-        }
-        let roles = records.values().filter_map(|roles| {
-            let latest = graph.history.select_latest(roles.keys().copied().collect());
-            let first = roles[latest.first()?];
-            latest
-                .iter()
-                .all(|id| roles[id] == first)
-                .then(|| first.clone())
-        });
-        roles.collect()
+        let latest = self.graph.list_latest_roles(&self.graph.heads);
+        let agreed = latest.iter().filter_map(|roles| find_agreed_role(roles));
+        agreed.chain(&self.graph.chosen_roles).cloned().collect()
     }
 
     fn apply_roles(&mut self, roles: &[ColumnRole]) {
@@ -359,7 +342,8 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
     }
 
     /// Fails if a written reference would name no row, or another row than its writer meant.
-    pub fn check_references(&self) -> Result<()> {
+    /// It requires a choice if that row is in doubt.
+    pub fn check_references(&self, log: &mut ConflictLog) -> Result<()> {
         let (plan, rows_by_key) = (&self.plan, self.index_rows());
         for TablePlan { table, rows, .. } in &plan.tables {
             for (index, column) in table.columns.iter().enumerate() {
@@ -376,12 +360,11 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                         continue;
                     };
                     for key in plan.read_head_row(table, row, head)?[index].list_keys() {
-                        let problem = match self.find_referent(
-                            &rows_by_key,
-                            target,
-                            Writer { node, head },
-                            key,
-                        )? {
+                        let referent =
+                            self.find_referent(&rows_by_key, target, Writer { node, head }, key)?;
+                        let is_in_doubt = referent == Referent::Replaced
+                            && plan.tables[target].maps[head].contains(key);
+                        let problem = match referent {
                             Referent::Unchanged | Referent::Renumbered => continue,
                             Referent::Added => {
                                 "which that version lacks, and which is another row in the merge"
@@ -394,12 +377,21 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                         let (_, row) = plan.describe_row(table, &row.keys);
                         let (author, target) =
                             (plan.authors[head], &plan.tables[target].table.name);
-                        refuse!(
-                            Constraint,
+                        let cause = format!(
                             "in the version of {author}, table {:?}, {row}, column {:?} refers to row {key} of table {target:?}, {problem}",
-                            table.name,
-                            column.name
+                            table.name, column.name
                         );
+                        if !is_in_doubt {
+                            refuse!(Constraint, "{cause}");
+                        }
+                        let description =
+                            "keep the reference, and correct it by hand if that is another row";
+                        let alternatives = vec![Alternative::new("", description)];
+                        log.choose(
+                            ConflictKind::Ambiguous,
+                            ("", (head, cause), None),
+                            alternatives,
+                        )?;
                     }
                 }
             }

@@ -113,8 +113,20 @@ pub(super) fn select_parents(
         &history.0[&id],
         BTreeSet::from_iter(history.iter_parents(id)),
     );
-    if parents.len() < 2 || matches!(version.provenance, Provenance::Recorded(_)) {
+    if parents.len() < 2 {
         return Vec::from_iter(parents);
+    }
+    if let Provenance::Recorded(lineage) = &version.provenance {
+        // A resolution also supersedes the members of its author's view, but merges only the latest versions.
+        let (mut recorded, mut others): (Vec<_>, Vec<_>) =
+            (parents.iter()).partition(|parent| lineage.find_parent(parent).is_some());
+        if let Some(lowest) = others.first().copied() {
+            let ancestors = history.collect_ancestors(recorded.iter().copied(), Some(lowest));
+            others.retain(|parent| !ancestors.contains(parent));
+        }
+        recorded.extend(others);
+        recorded.sort_unstable();
+        return recorded;
     }
     let mut parents = history.select_latest(parents);
     // A requested merge takes a version that kept one side of a conflict for an edit of that side.

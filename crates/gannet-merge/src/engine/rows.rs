@@ -48,8 +48,12 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                     (false, false)
                 }
                 (Some(deletion), Some(write)) => {
+                    let description = match write.kind {
+                        EventKind::Retain => "keep the row, of which an equal copy was deleted",
+                        _ => "keep the changed row",
+                    };
                     let alternatives = vec![
-                        Alternative::new(get_author(write), "keep the changed row"),
+                        Alternative::new(get_author(write), description),
                         Alternative::new(get_author(deletion), "delete the row"),
                     ];
                     let location = (&*table.name, self.plan.describe_row(table, &keys), None);
@@ -84,8 +88,11 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
             .iter()
             .map(|event| graph.nodes[event.node].head_mask);
         let is_merged_already = masks.fold(u64::MAX, |left, right| left & right) != 0;
-        let is_replacing =
-            |event: &&Event| get_writes(event).is_some_and(|writes| writes.has_unpaired_rows);
+        let is_replacing = |event: &&Event| {
+            let evidence = graph.lineages[event.node].evidence.get(&table.name);
+            get_writes(event).is_some_and(|writes| writes.has_unpaired_rows)
+                || evidence.is_some_and(|evidence| evidence.has_moved_rows)
+        };
         let digests = HashSet::from_iter(
             deletions
                 .iter()
@@ -266,16 +273,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                 }
             }
         }
-        let table = &mut self.plan.tables[table_index];
-        for index in &dropped {
-            (
-                table.rows[*index].key,
-                table.rows[*index].is_existence_chosen,
-            ) = (None, true);
-        }
-        if !dropped.is_empty() {
-            table.update_maps();
-        }
+        self.plan.tables[table_index].drop_rows(&dropped);
         Ok(())
     }
 }

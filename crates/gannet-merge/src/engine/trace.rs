@@ -32,6 +32,8 @@ pub(super) enum EventKind {
     /// With the row's key in that node.
     Update(Key),
     Delete,
+    /// The node kept the row and deleted an equal one.
+    Retain,
 }
 
 /// The key maps between the nodes, in both directions.
@@ -133,6 +135,12 @@ impl<'a> Tracer<'a> {
                     events.push((node, EventKind::Update(key)));
                 }
                 _ => {}
+            }
+            let evidence = self.graph.lineages[node].evidence.get(&self.table.name);
+            if evidence.is_some_and(|evidence| evidence.retained.contains(key))
+                && !self.graph.is_common(node)
+            {
+                events.push((node, EventKind::Retain));
             }
             let deleters = self.deletions[node]
                 .iter()

@@ -1,6 +1,8 @@
 //! Edits with more than one plausible meaning, which are refused.
 
-use gannet_merge::{Format, MergeOptions};
+use std::{collections::BTreeSet, fs};
+
+use gannet_merge::{Format, Lineage, MergeOptions, Provenance, Refusal};
 
 use crate::store::*;
 
@@ -57,4 +59,277 @@ fn ambiguous_database_edits_are_refused() {
         let result = store.merge_heads(Format::Sqlite, &heads, MergeOptions::AUTOMATIC);
         assert!(result.is_err(), "{sql}");
     }
+}
+
+/// Takes the first alternative of each conflict.
+const FIRST_CHOICES: MergeOptions = MergeOptions {
+    is_automatic: false,
+    choose: &|_| Some(0),
+};
+
+fn merge_texts(
+    format: Format,
+    [base, left, right]: [&str; 3],
+    options: MergeOptions,
+) -> Result<String, Refusal> {
+    let (store, heads) = MemoryStore::with_fork(base.as_bytes(), &[left, right]);
+    Ok(String::from_utf8(store.merge_heads(format, &heads, options)?.0).unwrap())
+}
+
+#[test]
+fn column_with_another_meaning_takes_a_new_record_only_after_a_choice() {
+    for [base, left, record, cause] in [
+        [
+            "n,mass\nA,2950\nB,3120\nC,2870\n",
+            "n,mass\nA,2.95\nB,3.12\nC,2.87\n",
+            "D,3000\n",
+            "one factor",
+        ],
+        [
+            "n,day\nA,2027-05-01\nB,2027-05-02\n",
+            "n,day\nA,01/05/2027\nB,02/05/2027\n",
+            "C,2027-05-03\n",
+            "notation",
+        ],
+        [
+            "n;mass\nA;2,95\n",
+            "n;mass\nA;2.95\n",
+            "B;3,10\n",
+            "decimal marks",
+        ],
+        [
+            "Site,north\nid,lat,lon\n",
+            "Site,north\nid,lon,lat\n",
+            "1,55,-5\n",
+            "",
+        ],
+        [
+            "# A, B, C\nid,lat,lon,sp\n1,55,-5,x\n",
+            "# A, B, C\nid,lon,lat,sp\n1,-5,55,x\n",
+            "2,56,-6,y\n",
+            "column",
+        ],
+        [
+            "p,May,July\n-,adults,chicks\n1,20,3\n",
+            "p,May,July\n-,chicks,adults\n1,3,20\n",
+            "2,30,4\n",
+            "moved values",
+        ],
+        [
+            "p,n,n\nA,1,3\n",
+            "p,n,n,n\nA,1,2,3\n",
+            "B,4,6\n",
+            "another column with that name",
+        ],
+    ] {
+        let right = [base, record].concat();
+        let texts = [base, left, &right];
+        let refusal = merge_texts(Format::Csv, texts, MergeOptions::AUTOMATIC).unwrap_err();
+        assert!(refusal.to_string().contains(cause), "{left:?}: {refusal}");
+        let merged = merge_texts(Format::Csv, texts, FIRST_CHOICES).unwrap();
+        assert!(
+            merged.starts_with(left) && merged.contains(record.trim_end()),
+            "{merged:?}"
+        );
+    }
+}
+
+#[test]
+fn bulk_edits_that_keep_the_meaning_merge_with_a_new_record() {
+    for [base, left, record] in [
+        [
+            "n,c,seen\nA,10,may\nB,20,may\nC,30,may\n",
+            "n,c,seen\nA,12,june\nB,19,june\nC,45,june\n",
+            "D,5,may\n",
+        ],
+        [
+            "n,day\nA,2027-05-01\nB,2027-05-02\n",
+            "n,day\nA,2027-06-01\nB,2027-06-02\n",
+            "C,2027-05-03\n",
+        ],
+        [
+            "n;Mass, g\nA;10,5\n",
+            "n;Mass, g\nA;10,5\nB;12\n",
+            "C;11,5\n",
+        ],
+    ] {
+        let merged = merge_texts(
+            Format::Csv,
+            [base, left, &[base, record].concat()],
+            MergeOptions::AUTOMATIC,
+        )
+        .unwrap();
+        let expected = [left, record].concat();
+        assert_eq!(
+            BTreeSet::from_iter(merged.lines()),
+            BTreeSet::from_iter(expected.lines())
+        );
+    }
+}
+
+#[test]
+fn records_that_release_0_3_0_garbles_are_merged_only_on_request() {
+    for [base, left, right, expected] in [
+        [
+            "n;Mass, g;Size, mm\nA;1,5;2,5\n",
+            "n;Mass, g;Size, mm;Width, mm\nA;1,5;2,5;7,5\n",
+            "n;Mass, g;Size, mm\nA;1,5;2,5\nB;3,5;4,5\n",
+            "n;Mass, g;Size, mm;Width, mm\nA;1,5;2,5;7,5\nB;3,5;4,5;\n",
+        ],
+        [
+            "n\tsite\nA\tx\n",
+            "n\tsite\tc\nA\tx\t1\n",
+            "n\tsite\nA\tx\nB\t\"Old\" rock\n",
+            "n\tsite\tc\nA\tx\t1\nB\t\"Old\" rock\t\n",
+        ],
+    ] {
+        let refusal =
+            merge_texts(Format::Csv, [base, left, right], MergeOptions::AUTOMATIC).unwrap_err();
+        assert!(refusal.to_string().contains("resolve --merge"), "{refusal}");
+        let options = MergeOptions {
+            is_automatic: false,
+            ..MergeOptions::AUTOMATIC
+        };
+        assert_eq!(
+            merge_texts(Format::Csv, [base, left, right], options).as_deref(),
+            Ok(expected)
+        );
+    }
+}
+
+#[test]
+fn added_column_keeps_the_quotes_of_other_records() {
+    let texts = ["n,v\nA,1\n", "n,v,w\nA,1,2\n", "n,v\nA,1\n\"NA\",\"\"\n"];
+    let merged = merge_texts(Format::Csv, texts, MergeOptions::AUTOMATIC);
+    assert_eq!(merged.as_deref(), Ok("n,v,w\nA,1,2\n\"NA\",\"\",\n"));
+}
+
+#[test]
+fn alternative_names_only_an_author_who_changed_the_cell() {
+    let base = "nest,eggs,chicks\nN1,1,2\n";
+    for (sides, expected) in [
+        (["N1,5,2\n", "N1,1,6\n"], [["", "alice"], ["", "bob"]]),
+        (
+            ["N1,3,4\n", "N1,5,6\n"],
+            [["alice", "bob"], ["alice", "bob"]],
+        ),
+    ] {
+        let [left, right] = sides.map(|record| format!("nest,eggs,chicks\n{record}"));
+        let refusal =
+            merge_texts(Format::Csv, [base, &left, &right], MergeOptions::AUTOMATIC).unwrap_err();
+        let authors = refusal.get_conflicts().iter().map(|conflict| {
+            BTreeSet::from_iter(
+                conflict
+                    .alternatives
+                    .iter()
+                    .map(|alternative| &*alternative.author),
+            )
+        });
+        assert_eq!(
+            Vec::from_iter(authors),
+            expected.map(BTreeSet::from),
+            "{refusal}"
+        );
+    }
+}
+
+#[test]
+fn conversion_on_a_view_is_recorded_in_its_lineage() {
+    let header = "n,mass\n";
+    let [base, left, right] =
+        ["A,2000\n", "A,2000\nB,3000\n", "A,2000\nC,4000\n"].map(|rows| [header, rows].concat());
+    let (mut store, heads) = MemoryStore::with_fork(base.as_bytes(), &[left, right]);
+    let (view, lineage) =
+        (store.merge_heads(Format::Csv, &heads, MergeOptions::AUTOMATIC)).unwrap();
+    let view = String::from_utf8(view).unwrap();
+    let edits = [view.replace("000", ""), view.clone() + "D,5000\n"];
+    let [old_path, new_path] = ["old", "new"].map(|name| store.directory.path().join(name));
+    fs::write(&old_path, &view).unwrap();
+    let edited = Vec::from_iter(edits.into_iter().enumerate().map(|(device, edit)| {
+        fs::write(&new_path, &edit).unwrap();
+        let bytes = lineage
+            .append_edit(&Format::Csv.compare(&old_path, &new_path).unwrap())
+            .encode();
+        let provenance = Provenance::Recorded(Lineage::decode(&bytes).unwrap());
+        store.add_version(device, &heads, edit.into_bytes(), provenance)
+    }));
+    let refusal = (store.merge_heads(Format::Csv, &edited, MergeOptions::AUTOMATIC)).unwrap_err();
+    assert!(refusal.to_string().contains("one factor"), "{refusal}");
+}
+
+#[test]
+fn long_chain_of_edited_views_without_lineages_is_merged() {
+    let (mut store, mut heads) = MemoryStore::with_fork(b"n,v\n", &["n,v\nA,0\n", "n,v\nB,0\n"]);
+    for round in 1..=12 {
+        let (view, _) = (store.merge_heads(Format::Csv, &heads, MergeOptions::AUTOMATIC)).unwrap();
+        heads = Vec::from_iter(["A", "B"].iter().enumerate().map(|(device, name)| {
+            let content = [&view, format!("{name},{round}\n").as_bytes()].concat();
+            store.add_version(device, &heads, content, Provenance::OnView)
+        }));
+    }
+    store.lineages.lock().unwrap().clear();
+    let (merged, _) = (store.merge_heads(Format::Csv, &heads, MergeOptions::AUTOMATIC)).unwrap();
+    assert_eq!(
+        String::from_utf8(merged).unwrap().lines().count(),
+        1 + 2 * 13
+    );
+}
+
+#[test]
+fn similar_row_that_reuses_a_key_after_a_restore_takes_no_edit() {
+    let first = execute_sql(
+        &[],
+        "CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, tag TEXT, species TEXT, colony TEXT, note TEXT)",
+    );
+    let insert_nest = |tag| {
+        execute_sql(
+            &first,
+            &format!(
+                "INSERT INTO nests (tag, species, colony) VALUES ('{tag}', 'gannet', 'north')"
+            ),
+        )
+    };
+    let (mut store, parents) = MemoryStore::with_fork(&first, &[insert_nest("monday")]);
+    let noted = execute_sql(
+        &store.contents[&parents[0]],
+        "UPDATE nests SET note = 'wet'",
+    );
+    let restored = store.add_version(0, &parents, first.clone(), Provenance::Unstated);
+    let heads = [
+        store.add_version(0, &[restored], insert_nest("tuesday"), Provenance::Unstated),
+        store.add_version(1, &parents, noted, Provenance::Unstated),
+    ];
+    let refusal = (store.merge_heads(Format::Sqlite, &heads, MergeOptions::AUTOMATIC))
+        .map(drop)
+        .unwrap_err();
+    assert!(
+        refusal.to_string().contains("edited or replaced"),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn rescaled_database_column_takes_a_new_row_only_after_a_choice() {
+    let base = execute_sql(
+        &[],
+        "CREATE TABLE birds (fid INTEGER PRIMARY KEY AUTOINCREMENT, ring TEXT, mass REAL);
+         INSERT INTO birds (ring, mass) VALUES ('a', 2950), ('b', 3120), ('c', 2870)",
+    );
+    let sides = [
+        "UPDATE birds SET mass = mass / 1000",
+        "INSERT INTO birds (ring, mass) VALUES ('d', 3000)",
+    ]
+    .map(|sql| execute_sql(&base, sql));
+    let (store, heads) = MemoryStore::with_fork(&base, &sides);
+    let refusal = (store.merge_heads(Format::Sqlite, &heads, MergeOptions::AUTOMATIC))
+        .map(drop)
+        .unwrap_err();
+    assert!(refusal.to_string().contains("one factor"), "{refusal}");
+    let (merged, _) = store
+        .merge_heads(Format::Sqlite, &heads, FIRST_CHOICES)
+        .unwrap();
+    assert_eq!(
+        query_texts(&merged, "SELECT ring || mass FROM birds"),
+        ["a2.95", "b3.12", "c2.87", "d3000.0"]
+    );
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gannet_core::{BlockId, OperationId};
 use gannet_local::{BaseSource, HeldFile, LocalRepository, Tree, tree::compute_view_token};
-use gannet_merge::{Format, MergeError, Refusal, VersionId};
+use gannet_merge::{ConflictKind, Format, MergeError, Refusal, VersionId};
 use gannet_model::{Content, TreePath, VersionRef};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ const OUTCOMES_NAME: &str = concat!("outcomes-", env!("CARGO_PKG_VERSION"));
 
 /// The result of the last automatic merge of a path.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Outcome {
+pub(crate) struct Outcome {
     /// The live versions at that time, ascending.
     live: Vec<VersionId>,
     /// The members of the view, if there is one. It leaves out the versions whose content is absent.
@@ -33,6 +33,8 @@ pub(super) struct Outcome {
     /// Whether content is missing, and no [`ViewScope::Present`] merge has ended.
     is_postponed: bool,
     pub refusal: Option<Refusal>,
+    /// The tree's position at that time, if the result depends on the other files that may hold its keys.
+    checked_position: Option<u64>,
 }
 
 /// What is merged while the content of some live version is missing.
@@ -45,7 +47,19 @@ pub(crate) enum ViewScope {
 }
 
 /// By path. A path stays listed while its working file holds a view.
-type Outcomes = BTreeMap<String, Outcome>;
+pub(crate) struct Outcomes(BTreeMap<String, Outcome>);
+
+impl Outcomes {
+    pub fn read(repository: &LocalRepository) -> Self {
+        let outcomes = ViewDirectory::new(repository).read_cached(OUTCOMES_NAME);
+        Self(outcomes.unwrap_or_default())
+    }
+
+    /// Returns the outcome of `path`, if it is that of the versions `live`.
+    pub fn find_outcome(&self, path: &TreePath, live: &[VersionRef]) -> Option<&Outcome> {
+        (self.0.get(path.as_str())).filter(|outcome| outcome.live == to_version_ids(live))
+    }
+}
 
 /// Which paths are merged automatically. `None` turns it off for all.
 pub(super) struct MergeSetting(Option<Gitignore>);
@@ -101,7 +115,7 @@ impl FileManager<'_> {
         );
         let (concurrent, old) = (
             tree.list_concurrent_versions()?,
-            read_outcomes(self.repository),
+            Outcomes::read(self.repository).0,
         );
         // Reading an earlier view stores its content too, which a purge must not leave behind.
         let stored_tokens = directory.list_tokens();
@@ -112,8 +126,11 @@ impl FileManager<'_> {
             MergeSetting::load(self.repository, &tree)?,
             self.get_selection()?,
         );
+        let stale_paths = list_stale_paths(&tree, &old)?;
+        // The versions that a merge reads are at least this recent.
+        let position = tree.get_position();
         drop(tree);
-        let mut new = Outcomes::new();
+        let mut new = BTreeMap::new();
         for entries in concurrent {
             let path = &entries[0].path;
             if setting.find_exclusion(path).is_some()
@@ -123,13 +140,17 @@ impl FileManager<'_> {
                 continue;
             }
             let live = to_version_ids(entries.iter().flat_map(|entry| &entry.base.versions));
-            let mut outcome = old.get(path.as_str()).cloned().unwrap_or_default();
+            let mut outcome = (old
+                .get(path.as_str())
+                .filter(|_| !stale_paths.contains(path.as_str())))
+            .cloned()
+            .unwrap_or_default();
             // The first attempt may rebuild missing content from a working file.
             for _ in 0..2 {
                 if outcome.is_postponed && scope == ViewScope::Present
                     || !self.is_outcome_current(path, &outcome, &live)?
                 {
-                    outcome = self.merge_automatically(path, &live, bases, scope)?;
+                    outcome = self.merge_automatically(path, &live, bases, scope, position)?;
                 }
             }
             new.insert(path.to_string(), outcome);
@@ -171,22 +192,17 @@ impl FileManager<'_> {
     /// Returns the view that has the name `path` while its live versions are `live`.
     pub(crate) fn find_current_view(
         &self,
+        outcomes: &Outcomes,
         path: &TreePath,
         live: &[VersionRef],
     ) -> Option<HeldFile> {
-        self.find_view(&to_base(path, &self.find_outcome(path, live)?.members))
+        self.find_view(&to_base(path, &outcomes.find_outcome(path, live)?.members))
     }
 
     /// Returns the paths whose merge waits for content, after [`ViewScope::Complete`].
     pub(crate) fn list_postponed_merges(&self) -> BTreeSet<String> {
-        let outcomes = read_outcomes(self.repository).into_iter();
+        let outcomes = Outcomes::read(self.repository).0.into_iter();
         (outcomes.filter_map(|(path, outcome)| outcome.is_postponed.then_some(path))).collect()
-    }
-
-    pub(super) fn find_outcome(&self, path: &TreePath, live: &[VersionRef]) -> Option<Outcome> {
-        read_outcomes(self.repository)
-            .remove(path.as_str())
-            .filter(|outcome| outcome.live == to_version_ids(live))
     }
 
     fn is_outcome_current(
@@ -214,6 +230,7 @@ impl FileManager<'_> {
         live: &[VersionId],
         bases: &dyn BaseSource,
         scope: ViewScope,
+        position: u64,
     ) -> Result<Outcome> {
         let mut versions = PathVersions::load(self.repository, path)?;
         versions.add_other_files(live)?;
@@ -222,7 +239,17 @@ impl FileManager<'_> {
             live: live.to_vec(),
             ..Outcome::default()
         };
-        match store.load_view(&versions, live) {
+        let result = store.load_checked_view(&versions, live);
+        let depends_on_other_files = match &result {
+            Ok(lineage) => lineage.changes_keys(),
+            Err(MergeError::Refused(refusal)) => (refusal.get_conflicts().iter())
+                .any(|conflict| conflict.kind == ConflictKind::PossibleReference),
+            Err(_) => true,
+        };
+        outcome.checked_position = (depends_on_other_files
+            && Format::detect(path, &[]) != Format::Csv)
+            .then_some(position);
+        match result {
             Ok(_) => outcome.members = live.to_vec(),
             Err(MergeError::Refused(refusal)) => outcome.refusal = Some(refusal),
             Err(MergeError::Io(error)) => {
@@ -259,8 +286,22 @@ impl FileManager<'_> {
     }
 }
 
-fn read_outcomes(repository: &LocalRepository) -> Outcomes {
-    ViewDirectory::new(repository)
-        .read_cached(OUTCOMES_NAME)
-        .unwrap_or_default()
+/// Returns the paths of the `outcomes` that depend on other files, of which one has changed since.
+fn list_stale_paths<'a>(
+    tree: &Tree,
+    outcomes: &'a BTreeMap<String, Outcome>,
+) -> Result<BTreeSet<&'a str>> {
+    let mut groups = BTreeMap::<u64, Vec<&str>>::new();
+    for (path, outcome) in outcomes {
+        if let Some(position) = outcome.checked_position {
+            groups.entry(position).or_default().push(path);
+        }
+    }
+    let mut paths = BTreeSet::new();
+    for (position, group) in groups {
+        if (tree.list_paths_changed_after(position)?.iter()).any(|path| Format::has_rows(path)) {
+            paths.extend(group);
+        }
+    }
+    Ok(paths)
 }

@@ -3,7 +3,7 @@
 use gannet_local::{BaseSource, Conflict, Tree};
 use gannet_model::{FileSet, TreePath};
 
-use super::automatic::MergeSetting;
+use super::automatic::{MergeSetting, Outcomes};
 use crate::{FileManager, Result};
 
 impl FileManager<'_> {
@@ -15,10 +15,10 @@ impl FileManager<'_> {
             return Ok(false);
         }
         let live = Vec::from_iter(entries.iter().flat_map(|entry| entry.base.versions.clone()));
-        let selection = self.get_selection()?;
+        let (selection, outcomes) = (self.get_selection()?, Outcomes::read(self.repository));
         Ok(entries.iter().all(|entry| selection.contains(entry))
-            && (self.find_outcome(path, &live)).is_none_or(|outcome| outcome.refusal.is_none())
-            && (self.find_current_view(path, &live))
+            && (outcomes.find_outcome(path, &live)).is_none_or(|outcome| outcome.refusal.is_none())
+            && (self.find_current_view(&outcomes, path, &live))
                 .is_none_or(|view| view.base.versions.len() < live.len()))
     }
 

@@ -19,7 +19,11 @@ pub use self::{
     difference::ComparedFile,
     resolution::{ConflictDetails, MergeChoices, ToolFiles},
 };
-pub(super) use self::{automatic::ViewScope, resolution::EditedCopy, store::VIEWS_EXTENSION};
+pub(super) use self::{
+    automatic::{Outcomes, ViewScope},
+    resolution::EditedCopy,
+    store::VIEWS_EXTENSION,
+};
 use gannet_model::TreePath;
 
 use super::WorkdirError;

@@ -9,23 +9,29 @@ use std::{
 
 use gannet_core::OperationId;
 use gannet_local::{FileEntry, Importer, RepositoryWriter, Tree, convert_to_unix_ns};
-use gannet_merge::{MergeError, MergeOptions, Provenance, RowConflict, Version, VersionId};
+use gannet_merge::{
+    History, MergeError, MergeOptions, Provenance, RowConflict, Version, VersionId,
+};
 use gannet_model::{ContentRef, FileData, TreePath};
 
 use super::{
-    automatic::MergeSetting,
+    automatic::{MergeSetting, Outcomes},
     convert_error,
     store::ViewDirectory,
     versions::{PathVersions, to_version_ids},
 };
 use crate::{FileManager, Result, SourceFile, WorkdirError};
 
+/// The fewest digits of a device key that name an author.
+const MIN_KEY_PREFIX_DIGITS: usize = 8;
+
 /// How a merge ends the conflicts between rows. The default ends none.
 #[derive(Clone, Debug, Default)]
 pub struct MergeChoices {
     /// By [`RowConflict::id`], the index in [`RowConflict::alternatives`].
     pub indexes: BTreeMap<String, usize>,
-    /// The author whose alternative ends each other conflict that has exactly one of theirs.
+    /// The author whose alternative ends each other conflict that has exactly one of theirs: a name, or the
+    /// first digits of a device key.
     pub preferred_author: Option<String>,
 }
 
@@ -60,6 +66,28 @@ pub(crate) struct EditedCopy<'a> {
 }
 
 impl MergeChoices {
+    /// Returns these choices with the preferred author named as `history` names that device.
+    fn resolve_author(&self, history: &History) -> Self {
+        let author = self.preferred_author.as_ref().map(|name| {
+            let mut versions = history.0.values().rev();
+            let digits = name.to_ascii_lowercase();
+            let version =
+                (versions.clone().find(|version| version.author == *name)).or_else(|| {
+                    versions.find(|version| {
+                        let key =
+                            String::from_iter(version.device.map(|byte| format!("{byte:02x}")));
+                        digits.len() >= MIN_KEY_PREFIX_DIGITS
+                            && (key.starts_with(&digits) || digits.starts_with(&key))
+                    })
+                });
+            version.map_or(name, |version| &version.author).clone()
+        });
+        Self {
+            indexes: self.indexes.clone(),
+            preferred_author: author,
+        }
+    }
+
     fn choose(&self, conflict: &RowConflict) -> Option<usize> {
         let mut preferred = (0..conflict.alternatives.len()).filter(|index| {
             self.preferred_author.as_ref().is_some_and(|author| {
@@ -88,9 +116,9 @@ impl FileManager<'_> {
                 .map_or(Vec::new(), |version| version.parents.clone()),
             heads => heads.to_vec(),
         };
-        let refusal = self
-            .find_outcome(path, &live)
-            .and_then(|outcome| outcome.refusal);
+        let outcomes = Outcomes::read(self.repository);
+        let refusal =
+            (outcomes.find_outcome(path, &live)).and_then(|outcome| outcome.refusal.clone());
         let reason = match MergeSetting::load(self.repository, tree)?.find_exclusion(path) {
             _ if live.len() < 2 => "another device deleted, renamed or replaced it",
             Some(reason) => reason,
@@ -123,6 +151,7 @@ impl FileManager<'_> {
         let (mut versions, heads) = self.load_heads(path, entries, copies)?;
         let heads = heads.concat();
         versions.add_other_files(&heads)?;
+        let choices = choices.resolve_author(&versions.history);
         let options = MergeOptions {
             is_automatic: false,
             choose: &|conflict| choices.choose(conflict),

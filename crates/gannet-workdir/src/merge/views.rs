@@ -71,6 +71,25 @@ impl ViewDirectory {
 }
 
 impl ViewStore {
+    /// Stores the view of `members`, and returns its lineage. It fails if their merge is refused by now, but
+    /// keeps a cached view, which a working file may hold.
+    pub(super) fn load_checked_view(
+        &self,
+        versions: &PathVersions,
+        members: &[VersionId],
+    ) -> Result<Lineage, MergeError> {
+        if self
+            .directory
+            .read_view(&to_base(versions.path, members))
+            .is_some()
+        {
+            let output = self.temporary_directory.join("checked");
+            versions.merge_heads(self, members, MergeOptions::AUTOMATIC, &output)?;
+            fs::remove_file(output)?;
+        }
+        Ok(self.load_view(versions, members)?.0.lineage)
+    }
+
     /// Returns the view of `members` and the path of its verified content. It merges them if necessary.
     pub(super) fn load_view(
         &self,

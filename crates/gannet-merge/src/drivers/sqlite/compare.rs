@@ -6,16 +6,20 @@ use foldhash::{HashMap, HashSet};
 
 use super::{
     database::{Database, TableSchema},
-    geopackage::{is_derived_column, is_standard_trigger},
+    geopackage::{is_derived_column, is_standard_trigger, is_system_table},
     sql::{iter_names, split_definitions},
     tables::{TableRole, get_role, list_foreign_keys},
 };
 use crate::{
     Lineage, MAX_CHANGED_ROWS, Result,
+    conversion::ColumnChanges,
     driver::{Row, TableEdit, Value, hash_values},
     error::refuse,
-    keys::Key,
+    keys::{Key, KeySet},
 };
+
+/// How many rows that lost one value are tried as the origin of a row that gained it.
+const MAX_ORIGIN_COUNT: usize = 16;
 
 pub fn compare_databases(old: &Database, new: &Database) -> Result<Lineage> {
     check_additions(old, new)?;
@@ -209,10 +213,14 @@ impl Sides<'_> {
         // A row with its old columns identifies a moved row better than one with a new column.
         let width = self.old.map_or(0, |(_, old)| old.columns.len());
         let (mut replaced_count, mut has_rewritten_rows) = (0, false);
+        let mut changes = vec![ColumnChanges::default(); width];
         self.for_each_difference(|key, old, new| {
             let changed_count = match (&old, &new) {
                 (Some(old), Some(new)) => {
                     self.add_updates(&mut edit, key, old, new);
+                    for (changes, (old, new)) in changes.iter_mut().zip(old.iter().zip(new)) {
+                        changes.add_change(old, new);
+                    }
                     (0..width)
                         .filter(|index| old[*index] != new[*index])
                         .count()
@@ -234,6 +242,14 @@ impl Sides<'_> {
             }
             Ok(())
         })?;
+        let row_count = self.old.map_or(0, |(_, old)| old.tree.row_count);
+        for (column, changes) in table.columns.iter().zip(changes) {
+            if let Some(conversion) = changes.find_conversion(row_count)
+                && !is_system_table(&table.name)
+            {
+                (edit.evidence.conversions).insert(column.name.clone(), conversion.to_owned());
+            }
+        }
         if let Some((_, old)) = self.old.filter(|_| table.key_column.is_some()) {
             let moved = new_hashes
                 .iter()
@@ -254,7 +270,10 @@ impl Sides<'_> {
                 }
                 _ => {
                     if has_rewritten_rows {
-                        edit.replaced = self.list_replaced_rows(width)?;
+                        let [released, current] = self.list_replaced_rows(width)?;
+                        edit.evidence.replaced =
+                            (current != released).then(|| KeySet::from_keys(current));
+                        edit.replaced = released;
                         edit.has_unpaired_rows = !edit.replaced.is_empty();
                     }
                     return Ok(edit);
@@ -273,7 +292,14 @@ impl Sides<'_> {
     /// columns. That is each row that kept none of its values, and each of the table's last rows that kept
     /// fewer than half, since a reset sequence reuses those keys. It is every changed row if one of them got
     /// half of its new values from other rows, as in a layer that was corrected and written again.
-    fn list_replaced_rows(&self, width: usize) -> Result<Vec<Key>> {
+    ///
+    /// The first list is that of release 0.3.0. The second also has the old table's last rows, if they kept
+    /// fewer than half or changed both a geometry and a text. It has every changed row only if one of them
+    /// resembles another old row at least as much as its own.
+    fn list_replaced_rows(&self, width: usize) -> Result<[Vec<Key>; 2]> {
+        let Some((old_database, old_table)) = self.old else {
+            return Ok(Default::default());
+        };
         let (database, table) = self.new;
         let keys = list_foreign_keys(&database.connection, &table.name)?;
         // Many rows have the same reference, so it tells nothing about where a row came from.
@@ -284,7 +310,7 @@ impl Sides<'_> {
         );
         let hash_cell = |row: &Row, index: usize| (index, hash_values([&row[index]]) as u64);
         let (mut changed, mut replaced, mut gains) = (Vec::new(), Vec::new(), Vec::new());
-        let mut mostly_changed = HashSet::default();
+        let (mut mostly_changed, mut relocated) = (HashSet::default(), HashSet::default());
         self.for_each_difference(|key, old, new| {
             let Some((old, new)) = old
                 .zip(new)
@@ -304,11 +330,24 @@ impl Sides<'_> {
             if changed_count > kept_count.max(1) {
                 mostly_changed.insert(key);
             }
+            let changed_values = indexes.iter().map(|index| &old[*index]);
+            if changed_values
+                .clone()
+                .any(|value| matches!(value, Value::Blob(_)))
+                && changed_values
+                    .clone()
+                    .any(|value| matches!(value, Value::Text(_)))
+            {
+                relocated.insert(key);
+            }
             if indexes.len() > 1 {
                 let filled = indexes
                     .iter()
                     .filter(|index| new[**index] != Value::Null && !references.contains(index));
-                gains.push(Vec::from_iter(filled.map(|index| hash_cell(&new, *index))));
+                gains.push((
+                    key,
+                    Vec::from_iter(filled.map(|index| hash_cell(&new, *index))),
+                ));
             }
             Ok(())
         })?;
@@ -317,22 +356,48 @@ impl Sides<'_> {
                 .rev()
                 .take_while(|key| mostly_changed.contains(key)),
         );
-        let mut is_lost = HashMap::from_iter(gains.iter().flatten().map(|cell| (*cell, false)));
-        self.for_each_difference(|_, old, new| {
+        let reusable = ((1..=old_table.last_key).rev())
+            .take_while(|key| mostly_changed.contains(key) || relocated.contains(key));
+        let current = Vec::from_iter(replaced.iter().copied().chain(reusable));
+        // By gained cell, the rows that lost it.
+        let gained = gains.iter().flat_map(|(_, cells)| cells);
+        let mut origins = HashMap::from_iter(gained.map(|cell| (*cell, Vec::new())));
+        self.for_each_difference(|key, old, new| {
             let Some(old) = old else { return Ok(()) };
             for index in
                 (0..width).filter(|index| new.as_ref().is_none_or(|new| new[*index] != old[*index]))
             {
-                is_lost
-                    .entry(hash_cell(&old, index))
-                    .and_modify(|is_lost| *is_lost = true);
+                let keys = origins.get_mut(&hash_cell(&old, index));
+                if let Some(keys) = keys.filter(|keys| keys.len() < MAX_ORIGIN_COUNT) {
+                    keys.push(key);
+                }
             }
             Ok(())
         })?;
-        let has_moved_row = (gains.iter()).any(|cells| {
-            cells.iter().filter(|cell| is_lost[*cell]).count() * 2 >= cells.len().max(1)
+        gains.retain(|(_, cells)| {
+            cells
+                .iter()
+                .filter(|cell| !origins[*cell].is_empty())
+                .count()
+                * 2
+                >= cells.len().max(1)
         });
-        Ok(if has_moved_row { changed } else { replaced })
+        for (key, cells) in &gains {
+            let new = database.read_row(table, *key)?.unwrap_or_default();
+            let count_equal = |old_key| -> Result<_> {
+                let old = old_database
+                    .read_row(old_table, old_key)?
+                    .unwrap_or_default();
+                Ok(old.iter().zip(&new).filter(|(old, new)| old == new).count())
+            };
+            let kept_count = count_equal(*key)?;
+            for origin in cells.iter().flat_map(|cell| &origins[cell]) {
+                if count_equal(*origin)? >= kept_count {
+                    return Ok([changed.clone(), changed]);
+                }
+            }
+        }
+        Ok([if gains.is_empty() { replaced } else { changed }, current])
     }
 
     /// Compares a table whose row ids mean nothing, by its primary key or else by whole rows.

@@ -1,6 +1,9 @@
 //! Connections that treat a database as untrusted input (<https://sqlite.org/security.html>).
 
-use std::{path::Path, time::Instant};
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use rusqlite::{
     Connection, ErrorCode, OpenFlags, ToSql,
@@ -13,6 +16,8 @@ use crate::{MergeError, Refusal, Result, driver::Value};
 
 /// How many instructions a statement runs between two checks of the deadline.
 const DEADLINE_CHECK_INTERVAL: i32 = 200;
+/// A longer time between two checks is a pause of the process, which postpones the deadline.
+const MAX_CHECK_DELAY: Duration = Duration::from_secs(5);
 
 /// Opens the private file `path`. No trigger and no view runs, no value exceeds `max_value_bytes`, and
 /// statements are interrupted after `deadline`.
@@ -20,7 +25,7 @@ pub fn open_connection(
     path: &Path,
     is_writable: bool,
     max_value_bytes: u64,
-    deadline: Instant,
+    mut deadline: Instant,
 ) -> Result<Connection> {
     let flags = match is_writable {
         true => OpenFlags::SQLITE_OPEN_READ_WRITE,
@@ -47,9 +52,15 @@ pub fn open_connection(
     connection.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 200)?;
     connection.set_limit(Limit::SQLITE_LIMIT_VDBE_OP, 100_000)?;
     set_max_value_bytes(&connection, max_value_bytes)?;
+    let mut last_check = Instant::now();
     connection.progress_handler(
         DEADLINE_CHECK_INTERVAL,
-        Some(move || Instant::now() > deadline),
+        Some(move || {
+            let now = Instant::now();
+            deadline += (now - last_check).saturating_sub(MAX_CHECK_DELAY);
+            last_check = now;
+            now > deadline
+        }),
     )?;
     connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA mmap_size = 0")?;
     connection.set_prepared_statement_cache_capacity(64);

@@ -10,6 +10,7 @@ mod database;
 mod foreign_keys;
 mod geometry;
 mod geopackage;
+mod layers;
 mod pages;
 mod sql;
 mod tables;
@@ -22,7 +23,7 @@ use self::database::Database;
 pub(crate) use self::undeclared::is_named_after_keys;
 use crate::{
     Lineage, Result,
-    driver::{MergeDriver, Row, Table, Value},
+    driver::{Ambiguity, MergeDriver, Row, Table, Value},
     engine::Plan,
     error::refuse,
     keys::Key,
@@ -98,6 +99,10 @@ impl MergeDriver for SqliteDriver {
             Some(Vec::from_iter(cells).join(" and ")).filter(|text| !text.is_empty())
         };
         describe_key().unwrap_or_else(|| format!("row {key}"))
+    }
+
+    fn list_ambiguities(&self, plan: &Plan<Self>) -> Result<Vec<Ambiguity>> {
+        layers::list_redefined_layers(plan)
     }
 
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps> {

@@ -139,6 +139,7 @@ pub fn list_tables(heads: &[Database]) -> Result<Vec<Table>> {
             checks_equal_rows: key_policy == KeyPolicy::Renumber
                 && schema.primary_key.is_empty()
                 && !is_system_table(name),
+            is_set: *name == "gpkg_extensions",
             is_trigger_target: trigger_targets.contains(&name.to_lowercase()),
             last_keys: heads
                 .iter()

@@ -1,0 +1,207 @@
+//! Finds the columns whose values may mean different things in two versions, although their names agree.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{CsvDriver, CsvFile, SAMPLE_RECORD_COUNT, for_each_record, parse_record};
+use crate::{Result, driver::Ambiguity, drivers::sequence::Alignment, engine::Plan};
+
+/// How many columns that gained one value are tried as its new column.
+const MAX_TARGET_COUNT: usize = 16;
+/// The most changed cells of each version that are searched for moved values.
+const MAX_SEARCHED_CELL_COUNT: usize = 1_000_000;
+
+/// Returns the columns between which `new` moved values of `old`, each with a description.
+/// That happens below a title that is taken for the header, without a header, and under repeated names.
+/// `alignment` pairs the equal records.
+pub fn list_moved_columns(
+    old: &CsvFile,
+    new: &CsvFile,
+    alignment: &Alignment,
+) -> BTreeMap<String, String> {
+    let (old_indexes, new_indexes) = (
+        old.locate_columns(&new.columns),
+        new.locate_columns(&new.columns),
+    );
+    let mut columns = BTreeMap::new();
+    let has_old_changes = alignment.iter_unpaired_old().next().is_some();
+    // Only the values tell where a column with a repeated name was inserted.
+    if has_old_changes || old.count_records() == 0 {
+        let (old_names, new_names) = (old.parse_header(), new.parse_header());
+        for (name, column) in old_names
+            .iter()
+            .zip(&old.columns)
+            .filter(|_| old.columns != new.columns)
+        {
+            let [old_count, new_count] = [&old_names, &new_names]
+                .map(|names| names.iter().filter(|other| *other == name).count());
+            if new_count > old_count {
+                columns.insert(
+                    column.clone(),
+                    "added another column with that name".to_owned(),
+                );
+            }
+        }
+    }
+    if !has_old_changes {
+        return columns;
+    }
+    let changed_count = alignment.iter_unpaired_old().count();
+    let max_record_count = MAX_SEARCHED_CELL_COUNT.div_ceil(new.columns.len().max(1));
+    // The searched records stand for all changed ones.
+    let weight = changed_count as f64 / changed_count.min(max_record_count) as f64;
+    // By value and column, how many more cells have it in `new`.
+    let mut balances = HashMap::<(u64, usize), i64>::default();
+    let old_records =
+        (alignment.iter_unpaired_old()).map(|index| (old.read_cells(index, &old_indexes), -1));
+    let new_records =
+        (alignment.iter_unpaired_new()).map(|index| (new.read_cells(index, &new_indexes), 1));
+    for (cells, change) in
+        (old_records.take(max_record_count)).chain(new_records.take(max_record_count))
+    {
+        for (column, cell) in cells
+            .iter()
+            .enumerate()
+            .filter(|(_, cell)| !cell.is_empty())
+        {
+            *balances.entry((xxh3_64(cell), column)).or_default() += change;
+        }
+    }
+    let mut balances = Vec::from_iter(balances);
+    balances.sort_unstable();
+    // By old and new column: the number of distinct values, and of cells, that one lost and the other gained.
+    let mut moves = BTreeMap::<[usize; 2], (usize, i64)>::new();
+    for group in balances.chunk_by(|left, right| left.0.0 == right.0.0) {
+        let targets = Vec::from_iter(
+            group
+                .iter()
+                .filter(|(_, gain)| *gain > 0)
+                .take(MAX_TARGET_COUNT),
+        );
+        for ((_, source), loss) in group.iter().filter(|(_, loss)| *loss < 0) {
+            for ((_, target), gain) in &targets {
+                let (value_count, cell_count) = moves.entry([*source, *target]).or_default();
+                *value_count += 1;
+                *cell_count += (-loss).min(*gain);
+            }
+        }
+    }
+    moves.retain(|_, (value_count, _)| *value_count > 1);
+    let mut filled_counts = vec![0; new.columns.len() + 1];
+    for index in (0..old.count_records()).filter(|_| !moves.is_empty()) {
+        for (count, cell) in filled_counts
+            .iter_mut()
+            .zip(old.read_cells(index, &old_indexes))
+        {
+            *count += i64::from(!cell.is_empty());
+        }
+    }
+    for (indexes, (_, cell_count)) in moves {
+        if cell_count as f64 * weight * 2.0 > filled_counts[indexes[0]] as f64 {
+            for name in indexes.iter().filter_map(|index| new.columns.get(*index)) {
+                columns.insert(
+                    name.clone(),
+                    "moved values between it and another column".to_owned(),
+                );
+            }
+        }
+    }
+    columns
+}
+
+/// Lists the columns with values from two heads that differ in their decimal mark or in a second header.
+pub fn list_ambiguities(plan: &Plan<CsvDriver>) -> Result<Vec<Ambiguity>> {
+    let table = &plan.tables[0];
+    let styles = Vec::from_iter(plan.heads.iter().map(|head| {
+        let indexes = head.locate_columns(table.table.columns.iter().map(|column| &column.name));
+        (
+            indexes,
+            head.list_decimal_marks(),
+            head.find_second_header(),
+        )
+    }));
+    let mut ambiguities = Vec::new();
+    for (left, (left_indexes, left_marks, left_names)) in styles.iter().enumerate() {
+        for (right, (right_indexes, right_marks, right_names)) in
+            styles.iter().enumerate().skip(left + 1)
+        {
+            let are_headers = left_names.iter().all(|name| right_names.contains(name))
+                || right_names.iter().all(|name| left_names.contains(name));
+            for (index, column) in table.table.columns.iter().enumerate() {
+                let Some((left_index, right_index)) = left_indexes[index].zip(right_indexes[index])
+                else {
+                    continue;
+                };
+                let names = left_names.get(left_index).zip(right_names.get(right_index));
+                let difference = match (left_marks[left_index], right_marks[right_index]) {
+                    ([true, false], [false, true]) | ([false, true], [true, false]) => {
+                        format!("decimal marks in column {:?}", column.name)
+                    }
+                    _ if are_headers && names.is_some_and(|(left, right)| left != right) => {
+                        "orders of columns below a title line that is read as the header".to_owned()
+                    }
+                    _ => continue,
+                };
+                if plan.has_own_values(table, index, [left, right])?
+                    && plan.has_own_values(table, index, [right, left])?
+                {
+                    let [left, right] = [left, right].map(|head| plan.authors[head]);
+                    ambiguities.push(Ambiguity {
+                        table: String::new(),
+                        cause: format!("{left} and {right} have different {difference}"),
+                    });
+                }
+            }
+        }
+    }
+    Ok(ambiguities)
+}
+
+impl CsvFile {
+    fn parse_header(&self) -> csv::ByteRecord {
+        parse_record(&self.file.bytes[self.header.clone()], self.delimiter)
+    }
+
+    /// Returns for each column whether it has a number with a comma, and one with a point.
+    fn list_decimal_marks(&self) -> Vec<[bool; 2]> {
+        let mut marks = vec![[false; 2]; self.columns.len()];
+        for_each_record(
+            &self.file.bytes[self.header.end..],
+            self.delimiter,
+            |_, record| {
+                for (marks, field) in marks.iter_mut().zip(record) {
+                    let field = field.trim_ascii();
+                    let digits = field.strip_prefix(b"-").unwrap_or(field);
+                    let mut others = digits.iter().filter(|byte| !byte.is_ascii_digit());
+                    if digits.last().is_some_and(u8::is_ascii_digit)
+                        && let (Some(mark @ (b',' | b'.')), None) = (others.next(), others.next())
+                    {
+                        marks[usize::from(*mark == b'.')] = true;
+                    }
+                }
+                true
+            },
+        );
+        marks
+    }
+
+    /// Returns the first record with more filled cells than the header, if they are distinct words.
+    fn find_second_header(&self) -> Vec<Vec<u8>> {
+        let count_filled =
+            |record: &csv::ByteRecord| record.iter().filter(|cell| !cell.is_empty()).count();
+        let header_count = count_filled(&self.parse_header());
+        let record = (0..self.count_records().min(SAMPLE_RECORD_COUNT))
+            .map(|index| parse_record(self.get_bytes(index), self.delimiter))
+            .find(|record| count_filled(record) > header_count)
+            .filter(|record| {
+                let is_word = |cell: &[u8]| {
+                    cell.iter()
+                        .any(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii())
+                };
+                record.iter().all(is_word) && HashSet::from_iter(record).len() == record.len()
+            });
+        record.iter().flatten().map(<[u8]>::to_vec).collect()
+    }
+}

@@ -1,0 +1,235 @@
+//! Requires a choice where the identity of rows or the meaning of a column is uncertain.
+
+use std::collections::BTreeSet;
+
+use foldhash::HashSet;
+
+use super::{
+    Graph,
+    conflicts::ConflictLog,
+    plan::{Plan, Planner, TablePlan},
+    trace::EventKind,
+};
+use crate::{
+    Alternative, ConflictKind, Result, Version,
+    driver::{Ambiguity, MergeDriver, Value},
+    keys::KeySet,
+};
+
+impl Graph<'_> {
+    /// Iterates over the versions between `node` and its parent, which one comparison covers.
+    fn iter_joined_versions(&self, node: usize) -> impl Iterator<Item = &Version> {
+        let end = match self.nodes[node].parents[..] {
+            [parent] if !self.is_common(node) => Some(self.nodes[parent].id),
+            _ => None,
+        };
+        let find_parent = move |id: &_| match Vec::from_iter(self.history.iter_parents(*id))[..] {
+            [parent] if parent > end? => Some(parent),
+            _ => None,
+        };
+        std::iter::successors(find_parent(&self.nodes[node].id), find_parent)
+            .map(|id| &self.history.0[&id])
+    }
+
+    /// Marks each row as replaced that a node updated after restoring an earlier file. A restore resets
+    /// the sequences, so a new row may have the key of one that it removed.
+    pub fn mark_reused_keys(&mut self) {
+        for node in 0..self.nodes.len() {
+            let mut digests = HashSet::from_iter(
+                self.iter_joined_versions(node)
+                    .map(|version| version.digest),
+            );
+            let Some(&parent) = self.nodes[node].parents.first() else {
+                continue;
+            };
+            digests.remove(&self.get_version(parent).digest);
+            if digests.is_empty()
+                || !(self
+                    .history
+                    .collect_ancestors([self.nodes[parent].id], None)
+                    .iter())
+                .any(|id| digests.contains(&self.history.0[id].digest))
+            {
+                continue;
+            }
+            let lineage = &mut self.lineages[node];
+            for (table, writes) in &lineage.writes {
+                let updated =
+                    (writes.updated.values()).fold(KeySet::default(), |all, keys| all.union(keys));
+                lineage.evidence.entry(table.clone()).or_default().replaced = Some(updated);
+            }
+        }
+    }
+
+    /// Returns a concurrent node whose author had exactly the file of `node`, and changed it afterwards.
+    fn find_continuation(&self, node: usize) -> Option<usize> {
+        let digest = self.get_version(node).digest;
+        (0..self.nodes.len()).find(|other| {
+            self.nodes[node].head_mask & self.nodes[*other].head_mask == 0
+                && self.get_version(*other).digest != digest
+                && (self.iter_joined_versions(*other)).any(|version| version.digest == digest)
+        })
+    }
+}
+
+impl<D: MergeDriver + ?Sized> Plan<'_, D> {
+    /// Returns whether the merge takes a value of `column` from `head` that the head `other` lacks.
+    pub fn has_own_values(
+        &self,
+        TablePlan { table, rows, .. }: &TablePlan,
+        column: usize,
+        [head, other]: [usize; 2],
+    ) -> Result<bool> {
+        for row in rows {
+            if row.key.is_none() || row.get_source(column) != head {
+                continue;
+            }
+            let value = &self.read_head_row(table, row, head)?[column];
+            if *value.normalize() != Value::Null
+                && (row.keys[other].is_none()
+                    || self.read_head_row(table, row, other)?[column] != *value)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl<D: MergeDriver + ?Sized> Planner<'_, D> {
+    /// Requires a choice for each column in which the merge may mix values of different meanings.
+    pub fn check_ambiguities(&self, log: &mut ConflictLog) -> Result<()> {
+        let mut ambiguities = BTreeSet::from_iter(self.plan.driver.list_ambiguities(&self.plan)?);
+        for table in &self.plan.tables {
+            ambiguities.extend(self.list_converted_columns(table)?);
+            self.check_new_headers(table, log)?;
+        }
+        for Ambiguity { table, cause } in ambiguities {
+            let description = "keep every value as it was written, and correct the result by hand";
+            let alternatives = vec![Alternative::new("", description)];
+            log.choose(
+                ConflictKind::Ambiguous,
+                (&table, (0, cause), None),
+                alternatives,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Lists the columns that one head converted, and in which another head wrote values without that.
+    fn list_converted_columns(&self, plan: &TablePlan) -> Result<Vec<Ambiguity>> {
+        let (graph, table, mut ambiguities) = (self.graph, &plan.table, Vec::new());
+        for (index, column) in table.columns.iter().enumerate() {
+            let conversions = (0..graph.nodes.len()).filter_map(|node| {
+                let evidence = graph.lineages[node].evidence.get(&table.name)?;
+                Some((node, evidence.conversions.get(&column.name)?))
+            });
+            let conversions =
+                Vec::from_iter(conversions.filter(|(node, _)| !graph.is_common(*node)));
+            let mask =
+                (conversions.iter()).fold(0, |mask, (node, _)| mask | graph.nodes[*node].head_mask);
+            let Some((node, conversion)) = conversions.last() else {
+                continue;
+            };
+            let converted_head = graph.nodes[*node].head_mask.trailing_zeros() as usize;
+            for head in (0..graph.heads.len()).filter(|head| mask >> head & 1 == 0) {
+                if self
+                    .plan
+                    .has_own_values(plan, index, [head, converted_head])?
+                {
+                    ambiguities.push(Ambiguity {
+                        table: table.name.clone(),
+                        cause: format!(
+                            "{} wrote values in column {:?}, while {} {conversion}",
+                            self.plan.authors[head],
+                            column.name,
+                            graph.get_version(*node).author
+                        ),
+                    });
+                }
+            }
+        }
+        Ok(ambiguities)
+    }
+
+    /// Requires a choice if concurrent versions started an empty file with different first lines.
+    fn check_new_headers(&self, plan: &TablePlan, log: &mut ConflictLog) -> Result<()> {
+        let (graph, table) = (self.graph, &plan.table);
+        let masks = (graph.nodes.iter().zip(&graph.lineages)).filter_map(|(node, lineage)| {
+            (lineage.evidence.get(&table.name)?.has_new_header).then_some(node.head_mask)
+        });
+        if masks.fold(u64::MAX, |left, right| left & right) == 0
+            && table.columns.iter().any(|column| column.is_added)
+        {
+            let cause = "the versions start an empty file with different lines. If those are records, copy all records into one file and run `gannet resolve` for it";
+            let alternatives = vec![Alternative::new(
+                "",
+                "they are headers: unite their columns",
+            )];
+            let location = (&*table.name, (0, cause.to_owned()), None);
+            log.choose(ConflictKind::Ambiguous, location, alternatives)?;
+        }
+        Ok(())
+    }
+
+    /// Requires a choice for each inserted row that a concurrent version also had before its later edits.
+    pub fn check_continued_rows(
+        &mut self,
+        table_index: usize,
+        log: &mut ConflictLog,
+    ) -> Result<()> {
+        let (graph, plan) = (self.graph, &self.plan.tables[table_index]);
+        let (mut continuations, mut dropped) = (foldhash::HashMap::default(), Vec::new());
+        for (index, row) in plan.rows.iter().enumerate() {
+            let Some(event) = (row.events.first()).filter(|event| {
+                event.kind == EventKind::Insert && plan.table.checks_equal_rows && row.key.is_some()
+            }) else {
+                continue;
+            };
+            let continuation = *(continuations.entry(event.node))
+                .or_insert_with(|| graph.find_continuation(event.node));
+            let Some(other) = continuation
+                .filter(|other| row.get_holder_mask() & graph.nodes[*other].head_mask == 0)
+            else {
+                continue;
+            };
+            let [author, other] = [event.node, other].map(|node| &graph.get_version(node).author);
+            // `--prefer` must not drop a row that was edited since.
+            let preferred = if row.events.len() == 1 { other } else { "" };
+            let alternatives = vec![
+                Alternative::new(author, "keep the rows of both"),
+                Alternative::new(
+                    preferred,
+                    format!("keep the row only as {other} has it now"),
+                ),
+            ];
+            let location = (
+                &*plan.table.name,
+                self.plan.describe_row(&plan.table, &row.keys),
+                None,
+            );
+            if log.choose(ConflictKind::EqualRows, location, alternatives)? == 1 {
+                dropped.push(index);
+            }
+        }
+        self.plan.tables[table_index].drop_rows(&dropped);
+        Ok(())
+    }
+
+    /// Drops each inserted row that equals an earlier inserted one, if the table is a set.
+    pub fn drop_repeated_rows(&mut self, table_index: usize) -> Result<()> {
+        let TablePlan { table, rows, .. } = &self.plan.tables[table_index];
+        let (mut seen, mut dropped) = (HashSet::default(), Vec::new());
+        for (index, row) in rows.iter().enumerate() {
+            if table.is_set
+                && row.key.is_some()
+                && row.is_inserted()
+                && !seen.insert(self.plan.read_merged_row(table, row)?)
+            {
+                dropped.push(index);
+            }
+        }
+        self.plan.tables[table_index].drop_rows(&dropped);
+        Ok(())
+    }
+}

@@ -1,0 +1,11 @@
+# leads-13: a text merge ignored moved lines
+
+**Found by** the independent tester of the leads.
+
+**Symptom.** A new line ended under another heading, a line that both moved was doubled, and a moved line survived its deletion.
+
+**Cause.** A move was a deletion and an unrelated insertion.
+
+**Fix.** A choice is needed for a line that is inserted beside the old or new position of a moved line, and for a line that two versions removed if one of them moved lines.
+
+**Tests.** `crates/gannet-cli/tests/regressions/leads/text_merge_ignores_moved_lines.py`.

@@ -1,0 +1,11 @@
+# merge-25: a pause during a merge became a refusal
+
+**Found by** the independent tester of merging.
+
+**Symptom.** After SIGSTOP for 35 s, one device kept a conflict that others merged.
+
+**Cause.** SQLite's deadline counted the pause, and refusals are cached.
+
+**Fix.** At most 5 s between two checks of the deadline count. A device that is really too slow still refuses until `resolve --merge` or a new version.
+
+**Tests.** `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py`.

@@ -96,6 +96,8 @@ struct Root {
     repository: RepositoryId,
     id: BlockId,
     bytes: u64,
+    /// The length of the trees below its top block, once that is known. Unlike a listed size, it includes a base.
+    subtree_bytes: u64,
     held_bytes: u64,
     /// The bytes that it adds to its base, if a stream listed it.
     new_bytes: Option<u64>,

@@ -69,7 +69,7 @@ impl Scheduler {
 
 impl Root {
     fn get_missing_bytes(&self) -> u64 {
-        self.bytes.saturating_sub(self.held_bytes)
+        (self.bytes.max(self.subtree_bytes)).saturating_sub(self.held_bytes)
     }
 
     /// Returns the missing bytes that a connected source can supply.

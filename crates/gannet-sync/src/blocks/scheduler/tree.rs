@@ -350,6 +350,10 @@ impl Root {
             return;
         }
         self.open_manifest_count -= 1;
+        if link.id == self.id {
+            let lengths = children.iter().map(|child| child.tree_bytes);
+            self.subtree_bytes = lengths.fold(0, u64::saturating_add);
+        }
         if children.is_empty() {
             self.held_bytes = self.held_bytes.saturating_add(link.tree_bytes);
         }

@@ -67,6 +67,14 @@ export function Overlays() {
   );
 }
 
+/**
+ * Returns whether `event` is a later click of a double click. The task of the first may have ended already.
+ * @param {MouseEvent} event
+ */
+function isRepeatedClick(event) {
+  return event.detail > 1;
+}
+
 /** Returns whether a task is running, and a function that runs one and shows its message or error. */
 function useTask() {
   const [isBusy, setIsBusy] = useState(false);
@@ -89,7 +97,8 @@ function useTask() {
  */
 export function ActionButton({ label, subject, question, task }) {
   const { isBusy, runTask } = useTask();
-  const onClick = () => runTask(async () => (!question || (await askConfirmation(question, label))) && task());
+  const onClick = (/** @type {MouseEvent} */ event) =>
+    !isRepeatedClick(event) && runTask(async () => (!question || (await askConfirmation(question, label))) && task());
   return h(
     "button",
     {
@@ -114,7 +123,15 @@ export function Form({ label, task, children }) {
     "form",
     { onSubmit },
     children,
-    h("button", { class: "primary", "aria-disabled": isBusy }, isBusy ? "Working…" : label),
+    h(
+      "button",
+      {
+        class: "primary",
+        "aria-disabled": isBusy,
+        onClick: (/** @type {MouseEvent} */ event) => isRepeatedClick(event) && event.preventDefault(),
+      },
+      isBusy ? "Working…" : label,
+    ),
   );
 }
 

@@ -185,10 +185,12 @@ function describeFile(file) {
 }
 
 /** @param {ListedFile} file */
-function describeCopies({ author, author_device, is_here, is_with_author, is_unasked, holders }) {
+function describeCopies({ author, author_device, is_here, is_with_author, is_unasked, holders, state }) {
   const authorDevice = `${author}'s ${author_device ?? "device"}`;
   const names = holders.map((holder) => (holder.is_relay ? `relay ${holder.name} (as it reports)` : holder.name));
   if (names.length > 0) return `Held by ${[...names, ...(is_with_author ? [authorDevice] : [])].join(", ")}`;
+  // A file of up to 4 KiB is inside its operation, which stays when the file is freed.
+  if (!is_with_author && is_here && state === "not_selected") return "Not sent yet; “Keep here” brings it back";
   if (!is_with_author) return is_here ? "Only on this device" : "No copy is known";
   if (is_here) return `Also on ${authorDevice}`;
   return is_unasked ? `On ${authorDevice}; no relay was asked` : `Only on ${authorDevice}`;

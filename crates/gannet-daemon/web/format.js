@@ -36,6 +36,14 @@ export function formatCount(count, noun, plural = `${noun}s`) {
   return `${count.toLocaleString("en")} ${count === 1 ? noun : plural}`;
 }
 
+/**
+ * Returns a sentence, after a space, that lists `items`, or nothing if there are none.
+ * @param {string} introduction @param {string[]} items
+ */
+export function formatList(introduction, items) {
+  return items.length > 0 ? ` ${introduction}: ${items.join(", ")}.` : "";
+}
+
 /** @param {number} byteCount */
 export function formatSize(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));

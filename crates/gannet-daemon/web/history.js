@@ -3,7 +3,7 @@
 import { runFetchingAction } from "./actions.js";
 import { useQuery } from "./api.js";
 import { ActionButton, getListParameters, Pager, Placeholder, Row } from "./controls.js";
-import { escapeText, formatCount, formatSize, formatTime } from "./format.js";
+import { escapeText, formatCause, formatCount, formatSize, formatTime } from "./format.js";
 import { ChangedRows } from "./rows.js";
 import { Fragment, h } from "./vendor/preact.js";
 
@@ -27,10 +27,12 @@ export function HistoryScreen({ repository, route }) {
  * @param {Repository} repository @param {CallParameters} parameters
  */
 export async function restoreFiles(repository, parameters) {
-  const { file_count } = await runFetchingAction("restore", repository, parameters);
-  return file_count > 0
-    ? `Restored ${formatCount(file_count, "file")}.`
-    : "Nothing changed: that content is already in the repository, perhaps under another name.";
+  const { file_count, remarks, remark_count } = await runFetchingAction("restore", repository, parameters);
+  if (file_count === 0 && remark_count === 0)
+    return "Nothing changed: that content is already in the repository, perhaps under another name.";
+  if (remark_count > remarks.length)
+    remarks.push(`${formatCount(remark_count - remarks.length, "more file is", "more files are")} not restored either`);
+  return `${[`Restored ${formatCount(file_count, "file")}`, ...remarks.map(formatCause)].join(". ")}.`;
 }
 
 /** @param {{repository: Repository, operation: Operation}} properties */
@@ -50,7 +52,9 @@ function OperationCard({ repository, operation }) {
         h(
           "small",
           null,
-          operation.is_revoked ? "Has no effect, because its device was removed." : escapeText(operation.message),
+          operation.is_revoked
+            ? "Has no effect, because its device was removed or its role was lowered."
+            : escapeText(operation.message),
         ),
       ),
       operation.deleted_count > 0 &&

@@ -8,6 +8,14 @@ import { h } from "./vendor/preact.js";
 import { hasProblem, isRemoved, isUnsent } from "./verdict.js";
 
 const MAX_NAMED_FILE_COUNT = 5;
+/** @type {Record<string, string>} By kind of problem, the work that no sync sends. */
+const UNSYNCED_WORK = {
+  failed: "Gannet cannot check this repository, so nobody else gets any work here that is not sent",
+  working_directory_missing: "Gannet cannot check the missing directory, so nobody else gets any new work in it",
+  unmounted: "Gannet cannot check the drives that are not connected, so nobody else gets any new work on them",
+  unreadable: "Nobody else gets the files that cannot be read",
+  skipped: "Nobody else gets the files that are skipped",
+};
 
 /** @param {{repository: Repository}} properties */
 export function LeaveRepository({ repository }) {
@@ -61,14 +69,16 @@ function listRisks(repository, departure) {
     await runAction("sync");
   };
   /** @type {{text: string, control: Children}[]} */
-  const risks = repository.problems.filter(isUnsent).map((problem) => {
-    const names = problem.files.slice(0, MAX_NAMED_FILE_COUNT).map((file) => file.path);
-    const list = names.length > 0 ? ` (${names.join(", ")}${problem.file_count > names.length ? ", …" : ""})` : "";
-    return {
-      text: `Nobody else gets the work that is not sent: ${formatAmounts(problem) || "earlier versions"}${list}.`,
-      control: isMember && h(ActionButton, { label: "Send it first", task: sendWork }),
-    };
-  });
+  const risks = repository.problems.filter(isUnsent).map((problem) => ({
+    text: `Nobody else gets the work that is not sent: ${formatAmounts(problem) || "earlier versions"}${formatPaths(problem)}.`,
+    control: isMember && h(ActionButton, { label: "Send it first", task: sendWork }),
+  }));
+  for (const problem of repository.problems.filter(({ kind }) => kind in UNSYNCED_WORK)) {
+    risks.push({
+      text: `${UNSYNCED_WORK[problem.kind]}${formatPaths(problem)}.`,
+      control: h("a", { class: "button", href: formatScreenRoute(repository, "status") }, "See the cause"),
+    });
+  }
   if (!departure || !isMember) return risks;
   const absentCount = repository.files_not_selected + repository.files_pending;
   if (!departure.has_other_member && absentCount > 0) {
@@ -87,4 +97,10 @@ function listRisks(repository, departure) {
     });
   }
   return risks;
+}
+
+/** @param {Problem} problem */
+function formatPaths({ files, file_count }) {
+  const paths = files.slice(0, MAX_NAMED_FILE_COUNT).map((file) => file.path);
+  return paths.length > 0 ? ` (${paths.join(", ")}${file_count > paths.length ? ", …" : ""})` : "";
 }

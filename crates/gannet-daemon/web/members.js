@@ -2,14 +2,16 @@
 
 import { runAction, useQuery } from "./api.js";
 import { ActionButton, askConfirmation, DirectoryField, Field, Form, Pager, Placeholder, Row } from "./controls.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatList, formatTime } from "./format.js";
 import { useState } from "./vendor/hooks.js";
 import { Fragment, h } from "./vendor/preact.js";
+import { isRemoved } from "./verdict.js";
 
 const MEMBERS_PER_PAGE = 100;
 const SECONDS_PER_DAY = 86400;
 const QR_MARGIN = 4;
 const CUTOFF_WARNING = "Its work that has not reached this device yet will be excluded.";
+const ENDING_INVITATIONS = "These open invitations stop working";
 const ROLES = ["reader", "writer", "admin"];
 const ROLE_LABELS = ["Reader: sees the files", "Writer: changes files", "Admin: changes files and members"];
 
@@ -19,7 +21,7 @@ export function Members({ repository, route }) {
   const { value, error } = useQuery("members", parameters, repository.revision);
   const [invitation, setInvitation] = useState(/** @type {Invitation | null} */ (null));
   if (!value) return h(Placeholder, { error });
-  const roles = ROLES.slice(0, ROLES.indexOf(repository.role ?? "") + 1);
+  const roles = isRemoved(repository) ? [] : ROLES.slice(0, ROLES.indexOf(repository.role ?? "") + 1);
   const hasRecoveryKey = value.members.some((member) => member.is_recovery_key && !member.is_removed);
   const offset = Number(route.get("offset"));
   return h(
@@ -107,7 +109,7 @@ export function LinkDevice({ status }) {
     h(
       "p",
       null,
-      "A device of your own gets all your repositories, also later ones, with your roles. To invite another person, open a repository's Members.",
+      "A device of your own gets all your repositories with your roles, and also later ones on a relay that it already uses. To invite another person, open a repository's Members.",
     ),
     h(Form, { label: "Create a link", task: () => runAction("invite", { is_link: true }).then(setInvitation) }),
     invitation && h(InvitationCard, { invitation }),
@@ -121,22 +123,21 @@ function MemberRow({ repository, member, hasRecoveryKey }) {
   const name = member.device_name ? `${member.name} (${member.device_name})` : member.name;
   const parameters = { repository: repository.repository_id, key };
   const [usesRecoveryKey, setUsesRecoveryKey] = useState(false);
-  const isRemovable = !member.is_removed && !member.is_recovery_key && !member.is_this_device;
+  const isRemovable = !isRemoved(repository) && !member.is_removed && !member.is_recovery_key && !member.is_this_device;
   const canManage = repository.role === "admin" && isRemovable && !member.is_protected;
   return h(
     Fragment,
     null,
     h(
       Row,
-      { title: member.is_this_device ? `${name} (this device)` : name, detail: describeMember(member) },
+      { title: member.is_this_device ? `${name} (this device)` : name, detail: describeMember(repository, member) },
       canManage && [
         ROLES.filter((other) => other !== role).map((other) =>
           h(ActionButton, {
             key: other,
             label: `Make ${other}`,
             subject: name,
-            question: `Change the role of ${name} to ${other}? ${ROLES.indexOf(other) < ROLES.indexOf(role) ? CUTOFF_WARNING : ""}`,
-            task: () => runAction("set-role", { ...parameters, role: other }),
+            task: () => changeRole(name, { ...parameters, role: other }, ROLES.indexOf(other) < ROLES.indexOf(role)),
           }),
         ),
         h(ActionButton, {
@@ -176,13 +177,18 @@ function MemberRow({ repository, member, hasRecoveryKey }) {
   );
 }
 
-/** @param {Member} member */
-function describeMember({ key, role, is_removed, is_removal_unshared, is_this_device, joined_at, active_at }) {
+/** @param {Repository} repository @param {Member} member */
+function describeMember(repository, member) {
+  const { key, role, is_removed, is_removal_unshared, is_this_device, joined_at, active_at } = member;
   const removal = is_removal_unshared ? "removed here · it keeps its access until this device has synced" : "removed";
+  const inactivity =
+    member.was_given && !is_removed
+      ? "not known to have this repository, which it gets only if it already uses its relay"
+      : "no known activity";
   return [
-    is_removed ? removal : role,
+    is_removed ? removal : is_this_device && isRemoved(repository) ? "removed, as the relay reports" : role,
     joined_at !== null && `joined ${formatTime(joined_at)}`,
-    !is_this_device && (active_at === null ? "no known activity" : `last active ${formatTime(active_at)}`),
+    !is_this_device && (active_at === null ? inactivity : `last active ${formatTime(active_at)}`),
     key.slice(0, 12),
   ]
     .filter(Boolean)
@@ -190,21 +196,40 @@ function describeMember({ key, role, is_removed, is_removal_unshared, is_this_de
 }
 
 /**
+ * Asks for a confirmation that names the whole effect, and changes the role.
+ * @param {string} name @param {CallParameters} parameters @param {boolean} isLowering
+ */
+async function changeRole(name, parameters, isLowering) {
+  const plan = await runAction("set-role", { ...parameters, dry_run: true });
+  const question = [
+    `Change the role of ${name} to ${parameters.role}?`,
+    isLowering ? ` ${CUTOFF_WARNING}` : "",
+    formatList("That also lowers the devices that it linked", plan.lowered_devices),
+    formatList("The devices that it linked keep their lower roles", plan.unraised_devices),
+    formatList(ENDING_INVITATIONS, plan.invitations),
+  ];
+  if (await askConfirmation(question.join(""), `Make ${parameters.role}`)) await runAction("set-role", parameters);
+}
+
+/**
  * Asks for a confirmation that names the whole effect, and removes the device.
  * @param {string} name @param {CallParameters} parameters
  */
 async function removeMember(name, parameters) {
-  const formatList = (/** @type {string} */ text, /** @type {string[]} */ items) =>
-    items.length > 0 ? ` ${text}: ${items.join(", ")}.` : "";
   const plan = await runAction("remove-member", { ...parameters, dry_run: true });
   if (plan.repositories.length === 0) throw new Error(`Cannot remove ${name} from ${plan.skipped.join(", ")}.`);
   const question = [
     `Remove ${name} from ${plan.repositories.join(", ")}?`,
-    plan.device_count > 1 ? ` That also removes ${formatCount(plan.device_count - 1, "device")} that it linked.` : "",
+    ...plan.linked_devices.map(
+      (device) => ` That also removes the linked device ${device.name} from ${device.repositories.join(", ")}.`,
+    ),
     ` It keeps the files that it has, and gets nothing new from there once this device has synced. ${CUTOFF_WARNING}`,
-    parameters.everywhere ? "" : " It stays in its other repositories.",
+    parameters.everywhere
+      ? ""
+      : " It stays in its other repositories, but a linked device that sees this removal gives it no later ones.",
     formatList("It stays in", plan.skipped),
-    formatList("The devices that it added stay members", plan.remaining),
+    ...plan.remaining.map((device) => ` ${device.name} stays a member of ${device.repositories.join(", ")}.`),
+    formatList(ENDING_INVITATIONS, plan.invitations),
     formatList("Members stop using the relays that it announced", plan.relays),
   ];
   if (!(await askConfirmation(question.join(""), "Remove"))) return;

@@ -91,7 +91,8 @@ function Summary({ status }) {
       h("p", null, "A repository is a directory that Gannet keeps the same on your team's devices."),
     );
   }
-  const isPaused = status.repositories.some((repository) => hasProblem(repository, "paused"));
+  const pausedCount = status.repositories.filter((repository) => hasProblem(repository, "paused")).length;
+  const isRunning = pausedCount < status.repositories.length;
   return h(
     "section",
     { id: "summary", class: verdict },
@@ -109,20 +110,14 @@ function Summary({ status }) {
     h(
       "div",
       { class: "row" },
-      h(
-        "small",
-        null,
-        `Data used today: ${formatSize(status.traffic.reduce((total, remote) => total + remote.bytes_today, 0))}`,
-      ),
+      h("small", null, `Data used today: ${formatSize(status.bytes_today)}`),
       h(
         "div",
         { class: "actions" },
-        !status.repositories.every((repository) => hasProblem(repository, "paused")) &&
-          h(ActionButton, { label: "Sync now", task: () => runAction("sync") }),
-        h(ActionButton, {
-          label: isPaused ? "Resume all" : "Pause all",
-          task: () => runAction("pause", { is_paused: !isPaused }),
-        }),
+        isRunning && h(ActionButton, { label: "Sync now", task: () => runAction("sync") }),
+        isRunning && h(ActionButton, { label: "Pause all", task: () => runAction("pause", { is_paused: true }) }),
+        pausedCount > 0 &&
+          h(ActionButton, { label: "Resume all", task: () => runAction("pause", { is_paused: false }) }),
       ),
     ),
   );

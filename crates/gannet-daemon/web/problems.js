@@ -2,10 +2,19 @@
 
 import { runConfirmedAction } from "./actions.js";
 import { runAction } from "./api.js";
-import { ActionButton, Row } from "./controls.js";
-import { escapeText, formatAmounts, formatCause, formatCount, formatScreenRoute, formatTime } from "./format.js";
+import { ActionButton, askConfirmation, DirectoryField, Form, Row } from "./controls.js";
+import {
+  escapeText,
+  formatAmounts,
+  formatCause,
+  formatCount,
+  formatList,
+  formatScreenRoute,
+  formatTime,
+} from "./format.js";
 import { restoreFiles } from "./history.js";
 import { findRemedy } from "./remedies.js";
+import { useState } from "./vendor/hooks.js";
 import { Fragment, h } from "./vendor/preact.js";
 
 /** @param {ScreenProperties} properties */
@@ -105,9 +114,6 @@ function describeProblem(repository, problem) {
 function Remedy({ repository, problem }) {
   const { link, canRetry } = findRemedy(repository, problem);
   const parameters = { repository: repository.repository_id };
-  const keepExcludedWork = async () => {
-    for (const key of repository.excluding_keys) await runAction("remove-member", { ...parameters, key, widen: true });
-  };
   return h(
     "div",
     { class: "actions" },
@@ -124,11 +130,7 @@ function Remedy({ repository, problem }) {
     problem.kind === "excluded_by_removal" &&
       repository.excluding_keys.length > 0 &&
       repository.role === "admin" &&
-      h(ActionButton, {
-        label: "Keep this work",
-        question: "Apply these changes on every device? The device stays removed. Cancel if it was stolen.",
-        task: keepExcludedWork,
-      }),
+      h(KeepExcludedWork, { repository }),
     problem.kind === "mass_deletion" && [
       h(ActionButton, { label: "Bring them back", task: () => restoreFiles(repository, {}) }),
       h(ActionButton, {
@@ -138,6 +140,28 @@ function Remedy({ repository, problem }) {
       }),
     ],
   );
+}
+
+/** @param {{repository: Repository}} properties */
+function KeepExcludedWork({ repository }) {
+  const [needsRecoveryKey, setNeedsRecoveryKey] = useState(false);
+  const keepWork = async (/** @type {Record<string, string>} */ fields = {}) => {
+    const parameters = { ...fields, repository: repository.repository_id, keys: repository.excluding_keys.join(",") };
+    const affected = await runAction("keep-excluded-work", { ...parameters, dry_run: true });
+    if (!affected) {
+      setNeedsRecoveryKey(true);
+      return "Only the recovery key can keep this work.";
+    }
+    const question = `Apply these changes on every device? The device stays removed, or keeps its lower role.${formatList("They also change members", affected)} Cancel if it was stolen.`;
+    if (await askConfirmation(question, "Keep this work")) await runAction("keep-excluded-work", parameters);
+  };
+  return needsRecoveryKey
+    ? h(
+        Form,
+        { label: "Keep this work", task: keepWork },
+        h(DirectoryField, { label: "Directory of the recovery key", name: "recovery_directory", start: "" }),
+      )
+    : h(ActionButton, { label: "Keep this work", task: () => keepWork() });
 }
 
 /** @param {Connection} connection */

@@ -87,7 +87,10 @@ const REMEDIES = {
     advice: "Ask an admin for the role writer, or move the changed files elsewhere.",
     link: ["members", "See the admins"],
   },
-  over_budget: { advice: "Files continue at midnight UTC.", link: ["settings", "Raise the budget"] },
+  over_budget: {
+    advice: "Files above 4 KiB continue at midnight UTC. Smaller ones and the list of changes are still exchanged.",
+    link: ["settings", "Raise the budget"],
+  },
   grant_missing: { title: "Joining is not complete", advice: "Stay online until it is." },
   outdated: { advice: "Writing them needs no connection." },
   uncommitted: { title: "Changed, not recorded yet" },

@@ -7,7 +7,8 @@ import { useState } from "./vendor/hooks.js";
 import { h } from "./vendor/preact.js";
 
 const CONFLICT_TEXTS = {
-  cell: "changed differently",
+  cell: "differs between the versions that changed this row",
+  ambiguous: "choose how to merge",
   deleted_row: "both changed and deleted",
   replaced_row: "removed or replaced in several versions",
   equal_rows: "added in several versions",

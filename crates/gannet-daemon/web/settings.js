@@ -4,6 +4,7 @@ import { runAction, useQuery } from "./api.js";
 import { ActionButton, DirectoryField, Field, Form, Placeholder } from "./controls.js";
 import { escapeText } from "./format.js";
 import { LeaveRepository } from "./leave.js";
+import { useState } from "./vendor/hooks.js";
 import { Fragment, h } from "./vendor/preact.js";
 import { hasProblem } from "./verdict.js";
 
@@ -12,6 +13,7 @@ const LIMITS = /** @type {const} */ ([
   { name: "download_limit", label: "Download limit in kB/s", unitBytes: 1e3 },
   { name: "daily_budget", label: "Data per day in MB", unitBytes: 1e6 },
 ]);
+const UNITS = ["B", "KB", "MB", "GB", "TB"];
 
 /** @param {ScreenProperties} properties */
 export function Settings({ repository }) {
@@ -85,16 +87,37 @@ export function RelayField({ isRequired }) {
   });
 }
 
+/**
+ * Returns the bytes that `text` means for `limit`, or "" for no limit. It throws if the text is invalid or ambiguous.
+ * @param {string} text @param {{label: string, unitBytes: number}} limit
+ */
+function parseLimit(text, { label, unitBytes }) {
+  if (text.trim() === "") return "";
+  // A lowercase "b" means bits, and the comma of "1,500" may be a decimal mark or not.
+  const [, number = "", unit] =
+    /^(?![1-9]\d{0,2},\d{3}(?!\d))(\d*[.,]?\d+)\s*(?:([kKMGT]?B)(?:\/s)?)?$/.exec(text.trim()) ?? [];
+  const factor = unit ? 1000 ** UNITS.indexOf(unit.toUpperCase()) : unitBytes;
+  const byteCount = Math.round(Number(number.replace(",", ".")) * factor);
+  if (byteCount > 0 && Number.isSafeInteger(byteCount)) return byteCount;
+  throw new Error(
+    `Nothing was saved: “${text}” is not valid for “${label}”. Type a positive number such as 1.5 or 1500, optionally with kB, MB or GB, or nothing for no limit.`,
+  );
+}
+
 /** @param {{repository: Repository, remote: Remote}} properties */
 function RemoteSettings({ repository, remote }) {
   const parameters = { repository: repository.repository_id, name: remote.name };
-  const saveLimits = async (/** @type {Record<string, string>} */ fields) => {
-    const limits = LIMITS.map(({ name, unitBytes }) => [name, Math.round(Number(fields[name]) * unitBytes) || ""]);
-    await runAction("set-limits", {
-      ...parameters,
-      ...Object.fromEntries(limits),
-      operations_only: "operations_only" in fields,
-    });
+  // Only these are saved, since another tab or repository may have changed the others.
+  const [edits, setEdits] = useState(/** @type {Record<string, string | boolean>} */ ({}));
+  const addEdit = (/** @type {string} */ name, /** @type {string | boolean} */ value) =>
+    setEdits((edits) => ({ ...edits, [name]: value }));
+  const saveLimits = async () => {
+    const limits = LIMITS.filter(({ name }) => name in edits).map((limit) => [
+      limit.name,
+      parseLimit(String(edits[limit.name]), limit),
+    ]);
+    await runAction("set-limits", { ...parameters, ...edits, ...Object.fromEntries(limits) });
+    setEdits((latest) => (latest === edits ? {} : latest));
     return "Saved the limits.";
   };
   return h(
@@ -121,11 +144,10 @@ function RemoteSettings({ repository, remote }) {
           h(Field, {
             label,
             name,
-            type: "number",
-            min: 0.001,
-            step: "any",
+            inputMode: "decimal",
             placeholder: "No limit",
-            defaultValue: String((remote[name] ?? 0) / unitBytes || ""),
+            value: String(edits[name] ?? ((remote[name] ?? 0) / unitBytes || "")),
+            onInput: (event) => addEdit(name, event.currentTarget.value),
           }),
         ),
       ),
@@ -137,7 +159,12 @@ function RemoteSettings({ repository, remote }) {
       h(
         "label",
         { class: "checkbox" },
-        h("input", { type: "checkbox", name: "operations_only", defaultChecked: remote.operations_only }),
+        h("input", {
+          type: "checkbox",
+          name: "operations_only",
+          checked: Boolean(edits.operations_only ?? remote.operations_only),
+          onChange: () => addEdit("operations_only", !(edits.operations_only ?? remote.operations_only)),
+        }),
         "Exchange only the list of changes and files up to 4 KiB",
       ),
     ),

@@ -59,6 +59,7 @@ interface DeviceStatus {
   last_upload_rate: number;
   is_exchanging: boolean;
   jobs: { label: string; done_bytes: number; total_bytes: number }[];
+  bytes_today: number;
   traffic: { key: string; bytes_today: number; is_over_budget: boolean }[];
   repositories: Repository[];
 }
@@ -120,7 +121,7 @@ interface Version {
 }
 interface RowConflict {
   id: string;
-  kind: "cell" | "deleted_row" | "replaced_row" | "equal_rows" | "possible_reference";
+  kind: "cell" | "ambiguous" | "deleted_row" | "replaced_row" | "equal_rows" | "possible_reference";
   table: string;
   row: string;
   column: string | null;
@@ -149,6 +150,11 @@ interface Member {
   device_name: string;
   joined_at: number | null;
   active_at: number | null;
+  was_given: boolean;
+}
+interface DeviceLocation {
+  name: string;
+  repositories: string[];
 }
 interface Invitation {
   link: string;
@@ -193,6 +199,7 @@ interface Actions {
   evict: Eviction;
   invite: Invitation;
   join: { repository_count: number; member_name: string | null };
+  "keep-excluded-work": string[] | null;
   leave: null;
   pause: null;
   pin: null;
@@ -201,16 +208,17 @@ interface Actions {
   "remove-member": {
     repositories: string[];
     skipped: string[];
-    device_count: number;
-    remaining: string[];
+    linked_devices: DeviceLocation[];
+    remaining: DeviceLocation[];
+    invitations: string[];
     relays: string[];
   };
   "remove-remote": null;
   resolve: RowConflict[] | null;
-  restore: { file_count: number };
+  restore: { file_count: number; remarks: string[]; remark_count: number };
   "revoke-invitation": null;
   "set-limits": null;
-  "set-role": null;
+  "set-role": { lowered_devices: string[]; unraised_devices: string[]; invitations: string[] };
   sync: null;
 }
 

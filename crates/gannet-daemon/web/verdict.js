@@ -44,12 +44,17 @@ export function summarizeDevice(status) {
   if (!repositories.some((repository) => hasProblem(repository, "grant_missing")))
     lines.unshift("All your work is held by a relay.");
   if (repositories.some((repository) => hasProblem(repository, "over_budget")))
-    lines.push("Today's data budget is used up. Downloads continue at midnight UTC.");
+    lines.push("Today's data budget is used up. Downloads of files above 4 KiB continue at midnight UTC.");
   if (download.remaining_bytes > 0 || status.is_exchanging)
     return { verdict: "pending", title: receivingTitle || "Syncing", lines };
-  const pending = repositories.find((repository) => repository.verdict !== "safe");
+  const running = repositories.filter((repository) => !hasProblem(repository, "paused"));
+  const pending = (running.length > 0 ? running : repositories).find((repository) => repository.verdict !== "safe");
   if (pending)
     return { verdict: "pending", title: PENDING_TITLES[pending.problems[0].kind] ?? pending.problems[0].title, lines };
+  if (running.length < repositories.length) {
+    const title = `${repositories.length - running.length} of ${repositories.length} repositories paused`;
+    return { verdict: "pending", title, lines };
+  }
   if (!repositories.every(isConnected)) lines.push("This device is offline, so others' latest changes may be missing.");
   return { verdict: "safe", title: "You can disconnect", lines };
 }
@@ -135,7 +140,9 @@ function findBlocker({ traffic }, repository) {
   const isOverBudget = connections.every(({ key }) =>
     traffic.some((remote) => remote.key === key && remote.is_over_budget),
   );
-  return isOverBudget ? "Today's data budget is used up. Files continue at midnight UTC." : null;
+  return isOverBudget
+    ? "Today's data budget is used up. Files above 4 KiB continue at midnight UTC, and smaller ones are still sent."
+    : null;
 }
 
 /** @param {DeviceStatus} status */

@@ -168,6 +168,19 @@ impl LocalDevice {
 
     /// Creates a repository, offline. It does not touch `options.working_directory`.
     pub fn init_repository(&self, options: &InitOptions) -> Result<LocalRepository> {
+        self.write_repository(options, true)
+    }
+
+    /// Like [`Self::init_repository`], but leaves the registration to [`Self::join_repository`].
+    pub fn create_unregistered_repository(&self, options: &InitOptions) -> Result<LocalRepository> {
+        self.write_repository(options, false)
+    }
+
+    fn write_repository(
+        &self,
+        options: &InitOptions,
+        is_registered: bool,
+    ) -> Result<LocalRepository> {
         let genesis = GenesisOptions {
             name: options.name.clone(),
             device_name: options.device_name.clone(),
@@ -185,7 +198,7 @@ impl LocalDevice {
         self.0.registry.update(|configs| {
             config.validate()?;
             repository.append_segments(segments)?;
-            configs.insert(repository.get_id(), config);
+            configs.extend(is_registered.then_some((repository.get_id(), config)));
             Ok(())
         })?;
         repository.set_last_written(author.get_last_written())?;

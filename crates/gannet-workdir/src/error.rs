@@ -48,6 +48,9 @@ pub enum WorkdirError {
     /// Some paths could not be read or stored. Everything else was committed.
     #[error("{first} (paths not committed: {count}); none of them counts as deleted")]
     NotCommitted { first: SkippedPath, count: usize },
+    /// A restore changed nothing, because it could not replace this file.
+    #[error("a program has {path:?} open for writing; close it and try again")]
+    OpenForWriting { path: TreePath },
     /// Many files are missing. Everything else was committed.
     #[error("{count} missing files were not recorded as deleted")]
     MassDeletion { count: usize },

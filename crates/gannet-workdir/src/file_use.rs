@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::{
     Workdir,
-    database::convert_absence,
+    database::{convert_absence, has_database_header},
     destination::OldFile,
     error::CheckoutError,
     filesystem::{Directory, DirectoryCache, has_writer, split_path},
@@ -38,6 +38,13 @@ impl DeferredUpdates {
 }
 
 impl Workdir {
+    /// Returns whether a program has `path` open for writing. A database does not count, since it is updated in place.
+    pub(super) fn is_being_written(&self, directories: &mut DirectoryCache, path: &str) -> bool {
+        let file = (directories.open_parent(path))
+            .and_then(|(directory, _)| self.open_guarded(directory, path));
+        file.is_ok_and(|file| has_writer(&file) && !has_database_header(&file))
+    }
+
     /// Returns why the file `old`, which `task` replaces or removes, must stay for now.
     pub(super) fn find_use(
         &self,

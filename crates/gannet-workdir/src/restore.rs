@@ -11,6 +11,7 @@ use super::{
     ToolFiles, Workdir, WorkdirError,
     deletions::UnrestoredFile,
     file_sets::{RestoredSets, sort_keeping_sets},
+    filesystem::DirectoryCache,
     merge::EditedCopy,
     plan::Task,
     scope::Scope,
@@ -120,6 +121,7 @@ impl FileManager<'_> {
                         .is_ok()
                 });
                 require_committed(commit)?;
+                locked.require_no_writer(&entries)?;
             }
             restored =
                 self.commit_past_files(source, &entries, &directories, &message, &mut report)?;
@@ -647,6 +649,24 @@ impl Locked<'_> {
             ..CommitOptions::default()
         };
         self.commit(&options, includes_deletions)
+    }
+
+    /// Fails if a program is writing a file that one of `entries` would replace. No checkout could update that
+    /// file, and the program's next write would conflict with the restored version.
+    fn require_no_writer(&self, entries: &[FileEntry]) -> Result<()> {
+        let tree = self.workdir.repository.get_tree()?;
+        let mut directories = DirectoryCache::new(&self.workdir.root);
+        for entry in entries {
+            if (tree.get_file(&entry.path)?)
+                .is_some_and(|current| current.content.get_digest() != entry.content.get_digest())
+                && self.workdir.is_being_written(&mut directories, &entry.path)
+            {
+                return Err(WorkdirError::OpenForWriting {
+                    path: entry.path.clone(),
+                });
+            }
+        }
+        Ok(())
     }
 
     /// Runs a checkout that also writes the missing files at `paths`, whether or not they are pinned.

@@ -50,6 +50,22 @@ impl Device {
         Ok(self.wrap_repository(self.local.init_repository(options)?))
     }
 
+    /// Writes the history of a new repository, which nothing lists or syncs until [`Self::join_repository`].
+    pub fn create_unregistered_repository(&self, options: &InitOptions) -> Result<Repository> {
+        Ok(self.wrap_repository(self.local.create_unregistered_repository(options)?))
+    }
+
+    /// Exchanges only the operations of the repository `id`, which need not be registered, with `remotes`.
+    pub fn exchange_history(
+        &self,
+        id: RepositoryId,
+        remotes: &[crate::RemoteConfig],
+        options: &crate::network::SyncOptions,
+    ) -> Result<crate::network::SyncReport> {
+        let remotes = remotes.iter().map(|remote| (id, remote.clone()));
+        Ok(crate::network::exchange_as(self, self.get_secret()?, remotes.collect(), options)?.1)
+    }
+
     /// Like [`Self::init_repository`], and makes `options.working_directory` its working directory, or does neither.
     pub fn create_repository(&self, options: &InitOptions) -> Result<Repository> {
         let Some(root) = &options.working_directory else {

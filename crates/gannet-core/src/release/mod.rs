@@ -303,6 +303,14 @@ impl RepositoryState {
             && (self.get_grant(&record.grant)).is_some_and(|grant| grant.role == Role::Admin)
     }
 
+    /// Returns whether a countersignature under the grant `signer` makes every replica apply `release`.
+    pub fn is_independent_signer(&self, release: &OperationId, signer: &GrantId) -> bool {
+        let mut records = self.get_membership_records().iter();
+        records.any(|record| {
+            record.locator.id == *release && self.are_independent(&record.grant, signer)
+        })
+    }
+
     /// Returns whether no single device can have obtained both grants.
     fn are_independent(&self, author: &GrantId, signer: &GrantId) -> bool {
         self.list_chain_keys(signer).is_some_and(|keys| {

@@ -140,6 +140,7 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "evict" => files::evict_files(call),
         "invite" => members::create_invitation(call),
         "join" => setup::join_repositories(call),
+        "keep-excluded-work" => members::keep_excluded_work(call),
         "leave" => settings::leave_repository(call),
         "pause" => settings::set_paused(call),
         "pin" => files::pin_files(call),
@@ -160,6 +161,10 @@ impl Call<'_> {
     /// Returns the parameter `name`, which is empty if it is absent.
     pub fn get_text(&self, name: &str) -> &str {
         self.parameters.get(name).map_or("", String::as_str)
+    }
+
+    pub fn has_parameter(&self, name: &str) -> bool {
+        self.parameters.contains_key(name)
     }
 
     pub fn has_flag(&self, name: &str) -> bool {

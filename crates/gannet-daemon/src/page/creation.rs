@@ -1,10 +1,10 @@
 //! Creates a repository after checking its directory and its relay.
 
-use std::{env, path::Path, time::Duration};
+use std::{env, fs, path::Path, time::Duration};
 
 use gannet::{
-    InitOptions, Repository,
-    network::{self, SyncOptions, SyncProblem},
+    Error, InitOptions, RemoteConfig, Repository, RepositoryConfig,
+    network::{SyncOptions, SyncProblem},
     workdir::Workdir,
 };
 
@@ -14,6 +14,8 @@ use super::{
 };
 
 const RELAY_CHECK_TIMEOUT: Duration = Duration::from_secs(15);
+/// More than the state of an empty working directory takes.
+const PROBE_BYTES: usize = 128 << 10;
 
 /// Refuses a `directory` that must not be shared, and asks about one that is probably a mistake.
 pub(super) fn check_directory(call: &Call, directory: &Path) -> ApiResult<()> {
@@ -25,13 +27,7 @@ pub(super) fn check_directory(call: &Call, directory: &Path) -> ApiResult<()> {
             "{name} contains all your files. Choose a directory inside it."
         )));
     }
-    let ancestor = directory.ancestors().find(|path| path.is_dir());
-    if let Some((root, _)) = Workdir::find_root(ancestor.unwrap_or(directory))? {
-        return Err(ApiError::Refused(format!(
-            "{name} is already synced with the repository in {}, whose members would stop getting its files. Choose a directory outside it.",
-            root.display()
-        )));
-    }
+    check_location(directory)?;
     let configs = call.device.get_registry().load()?;
     let mut roots = configs
         .values()
@@ -52,39 +48,56 @@ pub(super) fn check_directory(call: &Call, directory: &Path) -> ApiResult<()> {
     Ok(())
 }
 
-/// Creates the repository of `options` in `directory`. No file is read before its relay has accepted it.
+/// Refuses a `directory`, which need not exist, that is inside a repository or in which no file can be written.
+/// It runs before anything reaches a relay, which cannot be undone.
+pub(super) fn check_location(directory: &Path) -> ApiResult<()> {
+    let find_ancestor = |is_match: fn(&Path) -> bool| {
+        (directory.ancestors().find(|path| is_match(path))).unwrap_or(directory)
+    };
+    if let Some((root, _)) = Workdir::find_root(find_ancestor(Path::is_dir))? {
+        return Err(ApiError::Refused(format!(
+            "{} is already synced with the repository in {}, whose members would stop getting its files. Choose a directory outside it.",
+            directory.display(),
+            root.display()
+        )));
+    }
+    let probe = find_ancestor(|path| path.symlink_metadata().is_ok())
+        .join(format!(".gannet-probe-{:016x}", rand::random::<u64>()));
+    let result = fs::create_dir(&probe).and_then(|()| {
+        let result = fs::write(probe.join("probe"), [0; PROBE_BYTES]);
+        fs::remove_dir_all(&probe).and(result)
+    });
+    Ok(result.map_err(Error::from_io("write", directory))?)
+}
+
+/// Creates the repository of `options` in `directory`. It is registered, and its files are read, only after its
+/// relay has accepted it, so a refusal or a stop of the daemon leaves nothing.
 pub(super) fn create_checked_repository(
     call: &Call,
     options: &InitOptions,
     directory: &Path,
 ) -> ApiResult<Repository> {
-    let repository = call.device.create_repository(options)?;
-    let result = check_relay(call, &repository).and_then(|()| {
-        Workdir::create(&repository, directory)?;
-        Ok(repository
-            .update_config(|config| Ok(config.working_directory.replace(directory.to_owned())))?)
-    });
-    if result.is_err() {
-        call.device.forget_repository(&repository.get_id())?;
-    }
-    result.map(|_| repository)
+    let repository = call.device.create_unregistered_repository(options)?;
+    check_relay(call, &repository, &options.remotes)?;
+    Workdir::create(&repository, directory)?;
+    let config = RepositoryConfig {
+        name: options.name.clone(),
+        working_directory: Some(directory.to_owned()),
+        remotes: options.remotes.clone(),
+        ..RepositoryConfig::default()
+    };
+    Ok(call.device.join_repository(repository.get_id(), config)?)
 }
 
-fn check_relay(call: &Call, repository: &Repository) -> ApiResult<()> {
+fn check_relay(call: &Call, repository: &Repository, remotes: &[RemoteConfig]) -> ApiResult<()> {
     if call.has_flag("is_offline") {
         return Ok(());
     }
     let options = SyncOptions {
-        no_content: true,
         timeout: Some(RELAY_CHECK_TIMEOUT),
         ..SyncOptions::default()
     };
-    let report = network::sync(
-        call.device,
-        std::slice::from_ref(repository),
-        &options,
-        &|_| {},
-    )?;
+    let report = (call.device).exchange_history(repository.get_id(), remotes, &options)?;
     match report.problems.first() {
         None => Ok(()),
         Some(problem @ SyncProblem::Connection { error, .. }) if error.is_retryable() => {

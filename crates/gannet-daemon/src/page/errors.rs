@@ -104,6 +104,11 @@ fn describe_workdir_error(error: &WorkdirError) -> Option<String> {
             "Gannet cannot read “{}” now. Close the programs that use it, check its permissions, and try again.",
             first.path
         ),
+        OpenForWriting { path } => {
+            format!(
+                "A program is writing “{path}”, so nothing was restored. Close that program, and try again."
+            )
+        }
         MassDeletion { .. } => {
             "Many files are missing. Bring them back or confirm their deletion under Status first."
                 .to_owned()
@@ -114,6 +119,7 @@ fn describe_workdir_error(error: &WorkdirError) -> Option<String> {
         ContentNotSelected { path } => {
             format!("“{path}” is not kept on this device. Choose “Keep here” under Files first.")
         }
+        NotRestored { first, .. } => format!("Nothing can be brought back. {first}."),
         NoSuchFile { .. } => {
             "There are no such files any more. History shows what became of them.".to_owned()
         }

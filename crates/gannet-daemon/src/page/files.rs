@@ -117,7 +117,24 @@ pub(super) fn restore_files(call: &Call) -> ApiResult {
         }
     };
     check_checkout(&report.checkout)?;
-    Ok(json!({"file_count": report.file_count}))
+    let blocked = (report.checkout.blocked.iter())
+        .filter(|file| path.is_none_or(|path| file.path.is_within(path)))
+        .map(|file| {
+            format!(
+                "{:?} is not updated in the directory yet: {}",
+                file.path, file.reason
+            )
+        });
+    let remarks = report
+        .unrestored
+        .iter()
+        .map(ToString::to_string)
+        .chain(blocked);
+    Ok(json!({
+        "file_count": report.file_count,
+        "remarks": Vec::from_iter(remarks.clone().take(MAX_NAMED_FILES)),
+        "remark_count": remarks.count(),
+    }))
 }
 
 /// Confirms the held deletion `id`. Files that went missing after it was shown stay held.

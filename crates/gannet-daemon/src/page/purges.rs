@@ -51,14 +51,29 @@ fn describe_purges(repository: &Repository, purges: &[PendingRelease]) -> ApiRes
             if count == 1 { "version" } else { "versions" },
             paths.join(", ")
         );
-    }
-    let scope = match repository.manage_releases().require_admin() {
-        Ok(_) => {
-            "this device? As an admin, you also approve that for the relays and other devices."
+        if let count @ 1.. = purge.inline_count {
+            text += &format!(
+                "{count} other {} of up to 4 KiB cannot be erased, and every member can still read and restore that content. ",
+                if count == 1 { "version" } else { "versions" }
+            );
         }
-        Err(_) => "this device?",
+    }
+    let shared_count = purges
+        .iter()
+        .filter(|purge| purge.is_approval_shared)
+        .count();
+    let scope = match shared_count {
+        0 => {
+            "The relays and other devices keep it, and can bring it back, until they approve the purge or an independent admin does."
+        }
+        count if count == purges.len() => {
+            "As an admin, you also approve that for the relays and other devices."
+        }
+        _ => {
+            "For some of these purges, your approval also counts on the relays and other devices. They keep the content of the others until they approve those or an independent admin does."
+        }
     };
     Ok(format!(
-        "{text}Erase this content from {scope} It cannot be restored. Cancel if the purge was not intended."
+        "{text}Erase the purged content from this device? {scope} What every device has erased cannot be restored. Cancel if the purge was not intended."
     ))
 }

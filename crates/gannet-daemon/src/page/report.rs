@@ -165,6 +165,7 @@ impl Reporter {
                 "last_upload_rate": state.last_upload_rate,
                 "is_exchanging": is_exchanging,
                 "jobs": jobs,
+                "bytes_today": device.sum_traffic_today(),
                 "traffic": self.list_traffic(&configs),
             }),
             version: &state.version,

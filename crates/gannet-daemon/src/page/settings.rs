@@ -48,9 +48,13 @@ pub(super) fn remove_remote(call: &Call) -> ApiResult {
     Ok(Value::Null)
 }
 
+/// Changes the settings of the remote `name` that the call has. An empty limit is none.
 pub(super) fn set_limits(call: &Call) -> ApiResult {
-    let parse_limit = |name| ApiResult::Ok(call.parse_optional(name)?.map(NonZeroU64::get));
-    let limits = (
+    let parse_limit = |name| {
+        let limit = call.parse_optional(name)?.map(NonZeroU64::get);
+        ApiResult::Ok(call.has_parameter(name).then_some(limit))
+    };
+    let (upload_limit, download_limit, daily_budget) = (
         parse_limit("upload_limit")?,
         parse_limit("download_limit")?,
         parse_limit("daily_budget")?,
@@ -62,12 +66,12 @@ pub(super) fn set_limits(call: &Call) -> ApiResult {
             .iter_mut()
             .find(|remote| remote.name == name)
             .ok_or(Error::Local(gannet::LocalError::UnknownRemote { name }))?;
-        (
-            remote.upload_limit,
-            remote.download_limit,
-            remote.daily_budget,
-        ) = limits;
-        remote.operations_only = call.has_flag("operations_only");
+        remote.upload_limit = upload_limit.unwrap_or(remote.upload_limit);
+        remote.download_limit = download_limit.unwrap_or(remote.download_limit);
+        remote.daily_budget = daily_budget.unwrap_or(remote.daily_budget);
+        if call.has_parameter("operations_only") {
+            remote.operations_only = call.has_flag("operations_only");
+        }
         Ok(())
     })?;
     Ok(Value::Null)

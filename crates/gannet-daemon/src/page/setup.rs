@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::{
     api::{ApiError, ApiResult, Call},
-    creation::{check_directory, create_checked_repository},
+    creation::{check_directory, check_location, create_checked_repository},
     errors::describe_sync_problem,
 };
 
@@ -134,6 +134,19 @@ fn create_recovery_key(
             directory.display()
         )));
     }
+    if let Some(parent) = directory.parent().filter(|parent| !parent.exists())
+        && !call.has_flag("creates_recovery_directory")
+    {
+        return Err(ApiError::Question {
+            text: format!(
+                "{} does not exist. If it is on a removable drive, cancel, connect the drive and check the name. Create it in {}?",
+                parent.display(),
+                ancestor.display()
+            ),
+            label: "Create the directories",
+            flag: "creates_recovery_directory".into(),
+        });
+    }
     Ok(Some(gannet::Device::open(directory)?.get_key()?))
 }
 
@@ -149,9 +162,11 @@ fn run_join(
     call: &Call,
     join: impl FnOnce(&JoinOptions) -> gannet::Result<invitation::JoinReport>,
 ) -> ApiResult {
+    let directory = parse_directory(call)?;
+    check_location(&directory)?;
     name_device(call)?;
     let options = JoinOptions {
-        parent_directory: Some(parse_directory(call)?),
+        parent_directory: Some(directory),
         device_name: call.get_text("member_name").to_owned(),
         sync: SyncOptions {
             no_content: true,

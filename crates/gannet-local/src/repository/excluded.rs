@@ -1,9 +1,9 @@
 //! The work that a removal leaves out of the tree.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gannet_core::{
-    BranchIndex, Locator, PURGE, PeerKey, RepositoryState, RootReference, SegmentEntry,
+    Body, BranchIndex, Locator, PURGE, PeerKey, RepositoryState, RootReference, SegmentEntry,
 };
 use gannet_model::{
     Change, LogEvent, TreePath, VersionRef,
@@ -27,6 +27,13 @@ pub struct ExcludedChange {
     /// The key whose cutoff excludes it: that of the author, or of a device or invitation that added it.
     pub removed_key: PeerKey,
     version: VersionRef,
+}
+
+/// The segments of one branch that a listing examines, newest first.
+struct ExcludedBranch {
+    author: PeerKey,
+    removed_key: PeerKey,
+    entries: Vec<SegmentEntry>,
 }
 
 impl LocalRepository {
@@ -55,6 +62,34 @@ impl LocalRepository {
             changes.extend((current != get_digest(&excluded.change)).then_some(excluded));
         }
         Ok(changes)
+    }
+
+    /// Returns each key whose cutoff excludes file changes under a content key that this device lacks.
+    pub fn list_unreadable_exclusions(&self) -> Result<BTreeSet<PeerKey>> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        let (effectiveness, mut keys) = (Effectiveness::new(&state), BTreeSet::new());
+        for ExcludedBranch {
+            removed_key,
+            entries,
+            ..
+        } in self.list_excluded_branches(&state, &effectiveness)?
+        {
+            for segment in read_segments_at(history, &state, &entries) {
+                let (entry, segment) = segment?;
+                for operation in OperationView::iter_segment(&entry, &segment) {
+                    if let Body::Changes(changes) = operation.get_body()
+                        && !effectiveness.contains(operation.get_point())
+                        && !keys.contains(&removed_key)
+                        && self.use_keyring(|keyring| {
+                            Ok(keyring.get_key(history, &state, &changes.epoch)?.is_none())
+                        })?
+                    {
+                        keys.insert(removed_key);
+                    }
+                }
+            }
+        }
+        Ok(keys)
     }
 
     /// Returns this device's changes since its last complete sync with `remote`. A device that `remote` reports
@@ -191,6 +226,40 @@ impl LocalRepository {
         included: &Effectiveness,
     ) -> Result<BTreeMap<TreePath, Vec<ExcludedChange>>> {
         let mut changes_by_path = BTreeMap::<TreePath, Vec<ExcludedChange>>::new();
+        for ExcludedBranch {
+            author,
+            removed_key,
+            entries,
+        } in self.list_excluded_branches(state, included)?
+        {
+            self.for_each_change(state, &entries, |operation, change| {
+                if included.contains(operation.get_point()) {
+                    return;
+                }
+                let version = VersionRef::new(operation.get_depth(), &operation.get_id());
+                let changes = changes_by_path.entry(change.path.clone()).or_default();
+                changes.retain(|other| other.author != author || other.version > version);
+                if changes.iter().all(|other| other.author != author) {
+                    changes.push(ExcludedChange {
+                        change,
+                        operation: operation.get_locator(),
+                        author,
+                        removed_key,
+                        version,
+                    });
+                }
+            })?;
+        }
+        Ok(changes_by_path)
+    }
+
+    /// Returns the branches with operations that `included` lacks, within [`MAX_EXAMINED_BYTES`] for each removed key.
+    fn list_excluded_branches(
+        &self,
+        state: &RepositoryState,
+        included: &Effectiveness,
+    ) -> Result<Vec<ExcludedBranch>> {
+        let mut branches = Vec::new();
         let mut byte_counts = BTreeMap::<PeerKey, u64>::new();
         for (&branch, &limit) in &included.limits {
             let Some(grant) = state.get_grant(&state.get_branch(branch).grant) else {
@@ -212,25 +281,13 @@ impl LocalRepository {
                 *byte_count += u64::from(entry.body_length);
                 *byte_count <= MAX_EXAMINED_BYTES
             });
-            self.for_each_change(state, &entries, |operation, change| {
-                if included.contains(operation.get_point()) {
-                    return;
-                }
-                let version = VersionRef::new(operation.get_depth(), &operation.get_id());
-                let changes = changes_by_path.entry(change.path.clone()).or_default();
-                changes.retain(|other| other.author != author || other.version > version);
-                if changes.iter().all(|other| other.author != author) {
-                    changes.push(ExcludedChange {
-                        change,
-                        operation: operation.get_locator(),
-                        author,
-                        removed_key,
-                        version,
-                    });
-                }
-            })?;
+            branches.push(ExcludedBranch {
+                author,
+                removed_key,
+                entries,
+            });
         }
-        Ok(changes_by_path)
+        Ok(branches)
     }
 
     /// Returns the segments that hold the operations of `branch` from `sequence` on.

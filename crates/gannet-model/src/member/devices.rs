@@ -18,6 +18,8 @@ pub struct DeviceDetails {
     pub joined_at: Option<i64>,
     /// The latest time at which it is known to have joined, synced or changed a file.
     pub active_at: Option<i64>,
+    /// Whether a linked device added it in its absence. It then has no times until it reports itself.
+    pub was_given: bool,
 }
 
 /// Returns the second name of a label. It is empty without a clock.
@@ -57,6 +59,11 @@ pub fn map_device_details(
         }
         let issuer = grant.issuer.and_then(|issuer| state.get_grant(&issuer));
         if let Some(invitation) = issuer.filter(|issuer| issuer.invitation.is_some()) {
+            // A device that uses a link itself states its name.
+            details.was_given = details.joined_at.is_some()
+                && details.name.is_empty()
+                && invitation.invitation.is_some_and(|terms| terms.is_link);
+            details.joined_at = details.joined_at.filter(|_| !details.was_given);
             details.active_at = details.joined_at;
             let name = decrypt_record(invitation.record_index)?.map(|(_, name)| name);
             details.name = name.filter(|name| !name.is_empty()).unwrap_or(details.name);
@@ -71,6 +78,9 @@ pub fn map_device_details(
             && let Some((time_s, name)) = decrypt_record(index)?
         {
             details.active_at = details.active_at.max(Some(time_s));
+            if details.was_given {
+                details.joined_at.get_or_insert(time_s);
+            }
             if !name.is_empty() {
                 details.name = name;
             }

@@ -72,6 +72,17 @@ impl LinkRecords {
         self.read_record(remote).unwrap_or_default().daily_bytes
     }
 
+    /// Returns the bytes exchanged on `day` with all remotes that have a record.
+    pub fn sum_bytes(&self, day: Day) -> u64 {
+        let entries = fs::read_dir(&self.directory)
+            .into_iter()
+            .flatten()
+            .flatten();
+        let remotes = entries.filter_map(|entry| entry.path().file_stem()?.to_str()?.parse().ok());
+        let counts = remotes.filter_map(|remote| self.read_daily_bytes(&remote).remove(&day));
+        counts.fold(0, u64::saturating_add)
+    }
+
     pub(super) fn read_route_memory(&self, url: &RemoteUrl) -> RouteMemory {
         let mut routes = self
             .read_record(&url.pin)

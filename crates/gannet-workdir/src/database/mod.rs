@@ -324,6 +324,11 @@ impl<'a> Database<'a> {
     }
 }
 
+/// Returns whether `file` can be read, and starts like a SQLite database.
+pub(super) fn has_database_header(file: &File) -> bool {
+    header::read_head(file).is_ok_and(|head| head.starts_with(MAGIC))
+}
+
 impl Workdir {
     /// Opens the file `path`, which may be a database, in its parent `directory`.
     pub(super) fn open_guarded(

@@ -234,6 +234,7 @@ pub fn discover(
             if !accepted(&target.repository) && trusted.admins.contains(&sponsor) {
                 joiner.administered.insert(target.repository);
             }
+            open_repository(target.repository).report_arrival()?;
             offers.remove(&target.repository);
             verified.push(target);
         }

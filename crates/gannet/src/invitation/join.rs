@@ -98,7 +98,18 @@ pub fn join(
     joiner.clone_all(&targets, on_event)?;
 
     // A remote that has admitted another device takes this redemption only from the invitation's key.
-    let refused = joiner.replace_refusals(|_| InvitationError::Contested);
+    // One that has synced with this device before has removed it since.
+    let mut synced_ids = BTreeSet::new();
+    for repository in &joiner.report.repositories {
+        let remotes = repository.get_config()?.remotes;
+        if (remotes.iter()).any(|remote| repository.has_synced_with(&remote.url.pin)) {
+            synced_ids.insert(repository.get_id());
+        }
+    }
+    let refused = joiner.replace_refusals(|id, refusal| match refusal {
+        Refusal::Revoked if synced_ids.contains(&id) => InvitationError::Closed,
+        _ => InvitationError::Contested,
+    });
     targets.retain(|target| refused.contains(&target.repository));
     network::exchange_as(
         device,
@@ -207,7 +218,7 @@ impl<'a> Joiner<'a> {
             }
         }
         let synced = self.pull_all(secret, &remaining)?;
-        self.replace_refusals(|refusal| match refusal {
+        self.replace_refusals(|_, refusal| match refusal {
             Refusal::Revoked => InvitationError::Closed,
             _ => InvitationError::NotSynced,
         });
@@ -265,7 +276,7 @@ impl<'a> Joiner<'a> {
     /// Replaces each problem that is a remote's refusal of a key, and returns the repositories concerned.
     fn replace_refusals(
         &mut self,
-        explain: impl Fn(Refusal) -> InvitationError,
+        explain: impl Fn(RepositoryId, Refusal) -> InvitationError,
     ) -> BTreeSet<RepositoryId> {
         let mut repositories = BTreeSet::new();
         for problem in &mut self.report.sync.problems {
@@ -282,7 +293,7 @@ impl<'a> Joiner<'a> {
                 repositories.insert(repository);
                 *problem = SyncProblem::Local {
                     repository,
-                    source: explain(refusal).into(),
+                    source: explain(repository, refusal).into(),
                 };
             }
         }

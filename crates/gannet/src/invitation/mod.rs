@@ -163,14 +163,9 @@ impl Device {
         if terms.is_link {
             self.record_link(None)?;
         }
-        let (own_key, own_name) = (self.get_key()?.signing, self.get_name()?);
         for (_, repository, role, _) in entries {
-            // Members tell the linked devices apart by name, and a creator has none yet.
-            if terms.is_link
-                && (repository.list_device_details()?.get(&own_key))
-                    .is_none_or(|details| details.name.is_empty())
-            {
-                repository.report_device(&own_name)?;
+            if terms.is_link {
+                repository.report_missing_name()?;
             }
             repository.lock()?.run_transaction(|transaction| {
                 for body in bodies.drain(..) {

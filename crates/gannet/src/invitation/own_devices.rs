@@ -43,7 +43,14 @@ impl Device {
             if let Some(witness) = witnesses.first()
                 && (witnesses.iter()).all(|witness| synced.contains(&witness.get_id()))
             {
-                (targets.iter()).try_for_each(|repository| repository.link_device(&key))?;
+                let mut name = String::new();
+                for witness in &witnesses {
+                    if name.is_empty() {
+                        let details = witness.list_device_details()?.remove(&key.signing);
+                        name = details.unwrap_or_default().name;
+                    }
+                }
+                (targets.iter()).try_for_each(|repository| repository.link_device(&key, &name))?;
                 changed.insert(witness.get_id(), witness.clone());
             }
         }
@@ -202,7 +209,8 @@ impl Repository {
     }
 
     /// Creates a device link and uses it for `key`, so that a removal of this device's linked devices includes it.
-    fn link_device(&self, key: &DeviceKey) -> Result<()> {
+    fn link_device(&self, key: &DeviceKey, device_name: &str) -> Result<()> {
+        self.report_missing_name()?;
         let secret = Device::generate_secret();
         let terms = InvitationTerms {
             expiry_s: compute_expiry_s(DEFAULT_LIFETIME)?,
@@ -212,7 +220,7 @@ impl Repository {
             Ok(transaction.add_grant(
                 &secret.get_public_key(),
                 transaction.get_role(),
-                [""; 2],
+                ["", device_name],
                 Some(terms),
             )?)
         })?;

@@ -27,6 +27,11 @@ impl Device {
         LinkRecords::new(self.get_home().join("links"))
     }
 
+    /// Returns the bytes since midnight UTC with all remotes, also those that were removed since.
+    pub fn sum_traffic_today(&self) -> u64 {
+        self.get_link_records().sum_bytes(Day::get_current())
+    }
+
     /// Returns the traffic with `remote`, compared with `daily_budget`.
     pub fn read_traffic(&self, remote: &PeerKey, daily_budget: Option<u64>) -> RemoteTraffic {
         let daily_bytes = self.get_link_records().read_daily_bytes(remote);

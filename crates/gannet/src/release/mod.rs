@@ -24,7 +24,7 @@ pub use self::{
     purge::{PurgeOptions, PurgeReport},
     retention::RetentionPolicy,
 };
-use crate::{Error, Repository, Result, TreePath, workdir::Workdir};
+use crate::{Error, Repository, Result, TreePath, member::find_active_grant, workdir::Workdir};
 
 const SETTINGS_EXTENSION: &str = "releases";
 
@@ -52,6 +52,10 @@ pub struct PendingRelease {
     pub paths: BTreeSet<TreePath>,
     /// Whether each of its references is a version that this device knows to be superseded or excluded.
     pub is_approvable: bool,
+    /// Whether the signer's approval also counts on the relays and other devices, as an independent admin's does.
+    pub is_approval_shared: bool,
+    /// The number of earlier versions of `paths` that cannot be erased, because they are inside their operations.
+    pub inline_count: u64,
 }
 
 /// This device's own decisions.
@@ -139,6 +143,15 @@ impl ReleaseManager<'_> {
                 .or_default()
                 .push(version);
         }
+        let mut inline_counts = HashMap::<_, u64>::new();
+        for version in &all_versions {
+            if version.get_root().is_none() && version.size > 0 && !version.is_current() {
+                *inline_counts.entry(&version.path).or_default() += 1;
+            }
+        }
+        let signer = self.repository.local.get_signer()?.get_peer_key();
+        let admin_grant =
+            find_active_grant(&state, &signer).filter(|grant| grant.role == Role::Admin);
         let describe_release = |release: &ActiveRelease| {
             let references = release.read_references(history, &state)?;
             let matches = BTreeSet::from_iter(references)
@@ -146,15 +159,19 @@ impl ReleaseManager<'_> {
                 .map(|reference| by_reference.get(&Some(reference)));
             let matches = Vec::from_iter(matches);
             let versions = Vec::from_iter(matches.iter().copied().flatten().flatten().copied());
+            let paths = BTreeSet::from_iter(versions.iter().map(|version| version.path.clone()));
             Ok(PendingRelease {
                 id: release.id,
                 author: release.author,
                 is_purge: release.kind == PURGE,
                 totals: VersionTotals::new(&versions),
-                paths: versions
+                is_approval_shared: admin_grant
+                    .is_some_and(|grant| state.is_independent_signer(&release.id, &grant.id)),
+                inline_count: paths
                     .iter()
-                    .map(|version| version.path.clone())
-                    .collect(),
+                    .filter_map(|path| inline_counts.get(path))
+                    .sum(),
+                paths,
                 is_approvable: matches.iter().all(Option::is_some)
                     && !versions.iter().any(|version| version.is_current()),
             })

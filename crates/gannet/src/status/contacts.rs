@@ -103,4 +103,9 @@ impl Repository {
             .remove(&self.get_id().to_string())
             .unwrap_or_default()
     }
+
+    /// Returns whether this device has ever completed an exchange of operations with `remote`.
+    pub(crate) fn has_synced_with(&self, remote: &PeerKey) -> bool {
+        self.get_contact(remote).operations.is_some()
+    }
 }

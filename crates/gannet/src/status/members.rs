@@ -12,15 +12,16 @@ impl Repository {
     pub(super) fn examine_members(&self, tree: &Tree, status: &mut Status) -> Result<()> {
         let (state, mut authors) = (self.get_state()?, self.local.create_author_index()?);
         let mut excluded = self.list_excluded_changes(tree)?;
-        if !excluded.is_empty() {
+        let mut removed_keys = self.local.list_unreadable_exclusions()?;
+        let has_unreadable = !removed_keys.is_empty();
+        if has_unreadable || !excluded.is_empty() {
             status.add_operations(ProblemKind::ExcludedByRemoval, status.operations_revoked);
         }
-        let reporter = status
-            .remotes
-            .iter()
-            .find(|remote| remote.has_reported_removal);
-        if let Some(remote) = reporter.filter(|_| status.role.is_some()) {
-            excluded.extend(self.local.list_unshared_changes(&remote.key)?);
+        let reporter_key = (status.remotes.iter())
+            .find(|remote| remote.has_reported_removal && status.role.is_some())
+            .map(|remote| remote.key);
+        if let Some(key) = &reporter_key {
+            excluded.extend(self.local.list_unshared_changes(key)?);
         }
         let contest_losers = Vec::from_iter(
             list_contest_losers(&state)
@@ -47,12 +48,26 @@ impl Repository {
                 ProblemKind::ExcludedByRemoval,
                 [ProblemFile::new(&change.path, size).with_detail(detail)],
             );
-            // No cutoff of a device that lost a contest can keep its work, since its invitation's excludes it.
-            if !status.excluding_keys.contains(&removed_key)
-                && !contest_losers.contains(&removed_key)
-            {
-                status.excluding_keys.push(removed_key);
-            }
+            removed_keys.insert(removed_key);
+        }
+        // No cutoff of a device that lost a contest can keep its work, since its invitation's excludes it.
+        (status.excluding_keys).extend(
+            removed_keys
+                .iter()
+                .filter(|key| !contest_losers.contains(key)),
+        );
+        let has_member = reporter_key.is_none()
+            && (removed_keys.iter()).any(|key| state.get_membership().is_member(key));
+        let mut problems = status.problems.iter_mut();
+        if let Some(problem) =
+            problems.find(|problem| problem.kind == ProblemKind::ExcludedByRemoval)
+        {
+            problem.title = match has_member {
+                true => "Excluded by a lowered role or an earlier removal",
+                false => problem.title,
+            };
+            problem.detail = has_unreadable
+                .then(|| "this device lacks the key to name some of the files".to_owned());
         }
 
         let mut contested_keys: Vec<PeerKey> =

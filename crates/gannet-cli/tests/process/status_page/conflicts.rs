@@ -193,7 +193,7 @@ fn choice_decides_one_cell_and_the_history_shows_the_changed_rows() {
     };
     browser.activate_control("Compare versions");
     browser.activate_control("counts.csv");
-    browser.wait_for_text("column pairs: changed differently");
+    browser.wait_for_text("column pairs: differs between the versions that changed this row");
     check_screen(browser, "conflict-rows");
     browser.evaluate("[...document.querySelectorAll('label')].find((label) => label.textContent.endsWith('414\" by bob')).click()");
     browser.activate_control("Apply these choices");

@@ -174,6 +174,9 @@ fn stolen_creator_is_removed_everywhere_with_the_recovery_key_from_its_creation(
         }
         browser.fill_field("recovery_directory", &key_directory);
         browser.activate_control("Create");
+        if name == "birds" {
+            browser.answer_dialog("drive does not exist", "Create the directories");
+        }
         browser.wait_for_script("!document.querySelector('[name=recovery_directory]')");
     }
     laptop.run_ok(&["device", "name", "laptop"]);

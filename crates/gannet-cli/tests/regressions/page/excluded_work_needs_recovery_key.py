@@ -34,12 +34,17 @@ tablet.wait_for_problem("excluded_by_removal")
 
 browser = Browser(tablet, repository="birds", screen="status")
 browser.activate_control("Keep this work")
-browser.confirm_dialog()
+has_entered_key = False
+while browser.wait_for_script(f"{DIALOG} || {IS_IDLE}"):
+    if browser.evaluate_script(DIALOG):
+        browser.confirm_dialog()
+    elif not has_entered_key and browser.evaluate_script(f"Boolean({RECOVERY_FIELD})"):
+        browser.fill_field("recovery_directory", str(recovery_home))
+        browser.press_enter()
+        has_entered_key = True
+    else:
+        break
 message = browser.wait_for_action()
-if browser.evaluate_script(f"Boolean({RECOVERY_FIELD})"):
-    browser.fill_field("recovery_directory", str(recovery_home))
-    browser.press_enter()
-    message = browser.wait_for_action()
 tablet.sync_all(expected=None)
 content = tablet.run_command("-C", "birds", "cat", "late.txt", expected=None).stdout
 report_result(content == b"9 chicks\n", "late.txt is kept", f"{content}, after {message!r}")

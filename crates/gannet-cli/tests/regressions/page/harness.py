@@ -35,6 +35,7 @@ COUNT_REQUESTS = """{
     };
 }"""
 DIALOG, MESSAGE = "document.querySelector('dialog[open] p')?.innerText", "document.querySelector('.message p')?.innerText"
+IS_IDLE = "window.requestCount === 0 && !document.querySelector('[aria-disabled=true]')"
 
 
 def has_option(name):
@@ -149,7 +150,7 @@ class Browser:
 
     def wait_for_action(self):
         """Waits until the running action has ended, and returns its message."""
-        self.wait_for_script("window.requestCount === 0 && !document.querySelector('[aria-disabled=true]')")
+        self.wait_for_script(IS_IDLE)
         return self.evaluate_script(MESSAGE) or ""
 
 

@@ -1,7 +1,9 @@
 # Bug: page-8
+# Variants: --promotion
 # Requires: chromium
 """ "Make reader" also lowers Bob's linked phone and ends his open invitation, and names neither.
 
+--promotion then uses "Make writer", which leaves the phone a reader without saying so.
 --control has no phone and no invitation.
 """
 
@@ -22,9 +24,14 @@ browser.activate_control("Make reader: Bob (laptop)")
 question = browser.confirm_dialog()
 browser.wait_for_action()
 require_condition(alice.get_role("birds", laptop) == "reader", "the laptop was not lowered")
+if has_option("--promotion"):
+    browser.activate_control("Make writer: Bob (laptop)")
+    question, invitation_count = browser.confirm_dialog(), alice.count_open_invitations("birds")
+    browser.wait_for_action()
+    require_condition(alice.get_role("birds", laptop) == "writer", "the laptop was not promoted")
 role, ended_count = alice.get_role("birds", phone), invitation_count - alice.count_open_invitations("birds")
 report_result(
     (role != "reader" or "phone" in question) and (ended_count == 0 or "Dana" in question),
-    "the dialog names each lowered device and each invitation that ends",
+    "the dialog names each device that ends as a reader, and each invitation that ends",
     f"the phone's role: {role}, ended invitations: {ended_count}, dialog: {question}",
 )

@@ -401,12 +401,16 @@ impl Shared {
 
     fn plan_remotes(&self) -> Result<Vec<RemotePlan>> {
         let configs = self.device.get_registry().load()?;
-        let followed = configs
-            .iter()
-            .filter(|(_, config)| self.follows_remotes && !config.is_paused);
+        let followed = configs.iter().filter(|_| self.follows_remotes);
         let remotes = followed
             .flat_map(|(id, config)| config.remotes.iter().map(|remote| (*id, remote.clone())));
+        // A limit belongs to the connection, so that of a paused repository still applies.
         let mut plans = group_remotes(remotes, DEFAULT_IDLE_TIMEOUT);
+        plans.retain_mut(|plan| {
+            plan.repositories.retain(|id| !configs[id].is_paused);
+            plan.operations_only.retain(|id| !configs[id].is_paused);
+            !plan.repositories.is_empty()
+        });
         let own_key = self.engine.node.get_identity().get_peer_key();
         let mut peers = self.peers.lock().clone();
         peers.extend(self.list_removed_peers(true).map(|url| (url.pin, url)));

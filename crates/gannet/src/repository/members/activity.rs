@@ -104,6 +104,31 @@ impl Repository {
         Ok((self.lock()?).run_transaction(|transaction| Ok(transaction.report_device(name)?))?)
     }
 
+    /// Reports this device's name unless the repository has one. Members tell linked devices apart by name, and a
+    /// creator has none yet.
+    pub(crate) fn report_missing_name(&self) -> Result<()> {
+        let device = self.get_device();
+        let details = self
+            .list_device_details()?
+            .remove(&device.get_key()?.signing);
+        match details.is_none_or(|details| details.name.is_empty()) {
+            true => self.report_device(&device.get_name()?),
+            false => Ok(()),
+        }
+    }
+
+    /// Reports this device if a linked one added it, and it has shown no activity since.
+    pub(crate) fn report_arrival(&self) -> Result<()> {
+        let device = self.get_device();
+        let details = self
+            .list_device_details()?
+            .remove(&device.get_key()?.signing);
+        match details.is_some_and(|details| details.was_given && details.active_at.is_none()) {
+            true => self.report_device(&device.get_name()?),
+            false => Ok(()),
+        }
+    }
+
     /// Reports this device unless its last activity is within `recent`, and returns the time of that activity.
     fn refresh_activity(&self, recent: std::ops::RangeInclusive<i64>) -> Result<i64> {
         let (device, state) = (self.get_device(), self.get_state()?);

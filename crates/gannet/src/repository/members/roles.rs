@@ -3,7 +3,7 @@
 use gannet_core::{DeviceKey, GrantRecord, History, RepositoryState, Role};
 
 use crate::{
-    Member, ModelError, RemovalOptions, Repository, Result,
+    Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
     invitation::InvitationSummary,
     member::{OverriddenGrants, find_active_grant, list_linked_keys},
 };
@@ -13,6 +13,8 @@ use crate::{
 pub struct RoleChange {
     /// The linked devices that it lowers too.
     pub linked_devices: Vec<Member>,
+    /// If it raises the role, the linked devices that keep a lower one.
+    pub unraised_devices: Vec<Member>,
     /// The open invitations of the lowered devices, which end.
     pub revoked_invitations: Vec<InvitationSummary>,
 }
@@ -42,16 +44,26 @@ impl Repository {
     /// Returns what [`Repository::set_role`] would also do, and writes nothing.
     pub fn plan_role_change(&self, key: &DeviceKey, role: Role) -> Result<RoleChange> {
         let state = self.get_state()?;
-        let (_, lowered) = select_grants(self.get_history()?, &state, key, role)?;
+        let (own, lowered) = select_grants(self.get_history()?, &state, key, role)?;
         let keys = Vec::from_iter(lowered.iter().map(|grant| grant.key));
-        let plan = self.revoke_keys(&keys, &RemovalOptions::default(), true)?;
-        let mut linked_devices = self.list_members()?;
-        linked_devices.retain(|member| {
-            member.key.signing != key.signing
-                && keys.iter().any(|key| key.signing == member.key.signing)
-        });
+        let plan = match keys.is_empty() {
+            true => RemovalPlan::default(),
+            false => self.revoke_keys(&keys, &RemovalOptions::default(), true)?,
+        };
+        let (members, linked_keys) = (self.list_members()?, list_linked_keys(&state, &[*key]));
+        let select_members = |keys: &[DeviceKey]| {
+            let others = members.iter().filter(|member| {
+                member.key.signing != key.signing
+                    && keys.iter().any(|key| key.signing == member.key.signing)
+            });
+            Vec::from_iter(others.cloned())
+        };
+        let mut unraised_devices = select_members(&linked_keys);
+        unraised_devices
+            .retain(|member| own.role < role && !member.is_revoked && member.role < role);
         Ok(RoleChange {
-            linked_devices,
+            linked_devices: select_members(&keys),
+            unraised_devices,
             revoked_invitations: self.list_ending_invitations(&plan)?,
         })
     }

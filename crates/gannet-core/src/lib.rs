@@ -13,6 +13,7 @@ mod id;
 mod membership;
 mod memory;
 mod operation;
+mod random;
 mod release;
 mod segment;
 mod segment_codec;
@@ -42,6 +43,7 @@ pub use operation::{
     MAX_DEPENDENCY_COUNT, MAX_OPERATION_BYTES, OPERATION_FORMAT_VERSION, Operation, Origin, Revoke,
     Role,
 };
+pub use random::{create_rng, generate_random};
 pub use release::{
     ActiveRelease, COUNTERSIGNATURE, DeltaChain, MAX_COUNTERSIGNED_RELEASES,
     MAX_RELEASED_REFERENCES, PURGE, RELEASE, RELEASE_KINDS, REPLACEMENT, Release, ReleaseCoverage,

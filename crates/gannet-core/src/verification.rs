@@ -89,7 +89,7 @@ fn is_batch_valid<'a>(segments: impl IntoIterator<Item = &'a (HashedSegment, Pee
     for (segment, author) in segments {
         verifier.queue(create_batch_item(segment, *author));
     }
-    verifier.verify(rand::rng()).is_ok()
+    verifier.verify(crate::create_rng()).is_ok()
 }
 
 /// Verifies `segments` singly, unless they were part of a valid batch.

@@ -123,7 +123,7 @@ impl LocalDevice {
 
     /// Returns a new random secret.
     pub fn generate_secret() -> DeviceSecret {
-        DeviceSecret::generate(&mut rand::rng())
+        DeviceSecret::generate(&mut gannet_core::create_rng())
     }
 
     /// Returns the absolute path of the home directory.
@@ -187,7 +187,8 @@ impl LocalDevice {
             recovery_key: options.recovery_key,
         };
         let secret = self.get_secret()?.clone();
-        let (author, segments) = Author::create_repository(secret, &genesis, &mut rand::rng())?;
+        let (author, segments) =
+            Author::create_repository(secret, &genesis, &mut gannet_core::create_rng())?;
         let repository = LocalRepository::new(self.clone(), author.get_repository());
         let config = RepositoryConfig {
             name: options.name.clone(),

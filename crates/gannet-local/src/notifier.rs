@@ -89,7 +89,7 @@ impl Notifier {
     fn start_thread(&self) -> Arc<ReceiverThread> {
         let socket_path = self
             .directory
-            .join(format!("{:08x}", rand::random::<u32>()));
+            .join(format!("{:08x}", gannet_core::generate_random::<u32>()));
         let receiver = NotificationReceiver::bind(&socket_path, RECEIVE_TIMEOUT)
             .inspect_err(|error| tracing::debug!(%error, "cannot listen for changes; polling"));
         let handle = Arc::new(ReceiverThread { socket_path });

@@ -526,7 +526,7 @@ impl<'a> Installer<'a> {
         slot: &str,
         destinations: &mut Destinations,
     ) -> Result<()> {
-        let new_path = format_conflict_path(path, &OperationId(rand::random()), 0);
+        let new_path = format_conflict_path(path, &OperationId(gannet_core::generate_random()), 0);
         let name = new_path.get_name();
         match self.prepare_parent(path, destinations)? {
             Some((directory, _)) if self.staging.rename_new(slot, directory, name).is_ok() => {

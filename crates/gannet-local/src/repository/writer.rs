@@ -200,7 +200,7 @@ impl RepositoryWriter {
         &mut self,
         finish: impl FnOnce(Transaction) -> Result<(T, Vec<VerifiedSegment>), E>,
     ) -> Result<T, E> {
-        let (history, mut rng) = (self.repository.get_history()?, rand::rng());
+        let (history, mut rng) = (self.repository.get_history()?, gannet_core::create_rng());
         let checkpoint = self.author.epoch_checkpoint;
         let mut transaction = self
             .author

@@ -39,7 +39,7 @@ impl Progress {
     /// Returns the progress of an index that was just reset.
     pub fn after_reset() -> Self {
         Self {
-            reset_id: rand::random(),
+            reset_id: gannet_core::generate_random(),
             ..Self::default()
         }
     }

@@ -124,7 +124,7 @@ impl BlockStore {
             directory: std::path::absolute(directory).with_path("resolve", directory)?,
             options,
             index: open_index(&directory.join(INDEX_FILE_NAME), SCHEMA)?,
-            incarnation: rand::random(),
+            incarnation: gannet_core::generate_random(),
             pack_check_cursor: Mutex::default(),
             truncation_lock: Mutex::default(),
             expected_paths: OnceLock::new(),

@@ -103,7 +103,10 @@ impl BlockStore {
                 Some(pack) => pack,
                 None => self.register_pack(
                     volume,
-                    &format!("{:016x}.{PACK_EXTENSION}", rand::random::<u64>()),
+                    &format!(
+                        "{:016x}.{PACK_EXTENSION}",
+                        gannet_core::generate_random::<u64>()
+                    ),
                 )?,
             };
             let Some(mut lease) = self.try_lease_pack(&pack)? else {

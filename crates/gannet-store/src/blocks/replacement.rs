@@ -35,7 +35,10 @@ impl BlockStore {
         records: &Records,
         should_continue: StepCallback,
     ) -> Result<bool, StoreError> {
-        let suffix = format!("{:016x}{REPLACEMENT_SUFFIX}", rand::random::<u64>());
+        let suffix = format!(
+            "{:016x}{REPLACEMENT_SUFFIX}",
+            gannet_core::generate_random::<u64>()
+        );
         let name = format!("{}.{suffix}", source.pack.name);
         let path = volume.status.path.join(&name);
         let file = LockedFile::acquire(&path).with_path("create", &path)?;

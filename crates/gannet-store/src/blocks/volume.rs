@@ -279,8 +279,10 @@ impl BlockStore {
         let (failing, healthy): (Vec<_>, Vec<_>) =
             (candidates.into_iter()).partition(|(volume, _)| self.has_write_failure(volume.number));
         let candidates = if healthy.is_empty() { failing } else { healthy };
-        let choice =
-            candidates.choose_weighted(&mut rand::rng(), |(_, usable_bytes)| *usable_bytes as f64);
+        let choice = candidates
+            .choose_weighted(&mut gannet_core::create_rng(), |(_, usable_bytes)| {
+                *usable_bytes as f64
+            });
         choice.cloned().map_err(|_| refusal)
     }
 
@@ -413,7 +415,7 @@ fn create_marker(volume_path: &Path) -> Result<String, StoreError> {
         filesystem::create_directory(volume_path)?;
         let _lock = LockedFile::acquire(&path.with_extension("lock"))?;
         if !path.try_exists()? || fs::read(&path)?.trim_ascii().is_empty() {
-            let marker = format!("{:032x}\n", rand::random::<u128>());
+            let marker = format!("{:032x}\n", gannet_core::generate_random::<u128>());
             filesystem::replace_file(&path, marker.as_bytes(), 0o666)?;
         }
         Ok(fs::read_to_string(&path)?.trim().into())

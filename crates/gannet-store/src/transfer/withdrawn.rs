@@ -190,7 +190,10 @@ impl BlockStore {
         plan: &ReleasePlan,
         should_continue: StepCallback,
     ) -> Result<u64, StoreError> {
-        let (repository, token) = (plan.state.get_repository(), rand::random::<[u8; 16]>());
+        let (repository, token) = (
+            plan.state.get_repository(),
+            gannet_core::generate_random::<[u8; 16]>(),
+        );
         self.write_repository(&repository, |connection, number| {
             let row = (number, plan.state.get_position(), token);
             Ok(connection.execute("REPLACE INTO applied_releases VALUES (?1, ?2, ?3)", row)?)

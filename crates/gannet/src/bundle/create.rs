@@ -70,7 +70,7 @@ impl Repository {
             path,
             max_part_bytes: options.max_part_bytes,
             on_progress,
-            bundle_id: rand::random(),
+            bundle_id: gannet_core::generate_random(),
             temporary_paths: Vec::new(),
             writer: None,
             finished_bytes: 0,
@@ -283,7 +283,7 @@ impl Creation<'_> {
         let path = get_part_path(self.path, part.index);
         check_replaceable(&path)?;
         let temporary_path =
-            path.with_added_extension(format!("{:08x}.tmp", rand::random::<u32>()));
+            path.with_added_extension(format!("{:08x}.tmp", gannet_core::generate_random::<u32>()));
         let file = File::create_new(&temporary_path).map_err(Error::from_io("create", &path))?;
         self.temporary_paths.push(temporary_path);
         let writer = BundleWriter::new(file, &self.repository.get_id(), part);

@@ -52,7 +52,7 @@ impl Invitation {
             plaintext.write_list(targets, |output, target| target.encode(output));
             let data = self
                 .derive_list_key()
-                .encrypt_field(plaintext, &mut rand::rng());
+                .encrypt_field(plaintext, &mut gannet_core::create_rng());
             Body::Extension(Extension {
                 kind: INVITATION_TARGETS,
                 data,

@@ -153,7 +153,7 @@ impl Device {
         let targets = Vec::from_iter(entries.iter().map(|(.., target)| target.clone()));
         let (first, others) = targets.split_first().ok_or(InvitationError::NoRepository)?;
         let invitation = Invitation {
-            seed: Zeroizing::new(rand::random()),
+            seed: Zeroizing::new(gannet_core::generate_random()),
             first: first.clone(),
         };
         let (key, mut bodies) = (

@@ -163,7 +163,10 @@ impl Organization {
         is_dry_run: bool,
     ) -> Result<Vec<RepositoryId>> {
         if is_dry_run {
-            return Ok(names.iter().map(|_| RepositoryId(rand::random())).collect());
+            return Ok(names
+                .iter()
+                .map(|_| RepositoryId(gannet_core::generate_random()))
+                .collect());
         }
         let (device, mut remotes) = (self.0.get_device(), self.0.get_config()?.remotes);
         // An admin's device could not hold the content of a whole organization.

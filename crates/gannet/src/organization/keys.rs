@@ -51,7 +51,7 @@ impl SuccessionKey {
                 std::io::ErrorKind::AlreadyExists.into(),
             ));
         }
-        let key = Self(DeviceSecret::generate(&mut rand::rng()));
+        let key = Self(DeviceSecret::generate(&mut gannet_core::create_rng()));
         Device::open_with_secret(key_home, key.derive_secret(0))?;
         Ok(write_secret_file(&key.0, path).map(|()| key)?)
     }

@@ -179,7 +179,7 @@ impl Device {
                 self.get_secret()?.clone(),
                 &genesis,
                 Some(key.successor),
-                &mut rand::rng(),
+                &mut gannet_core::create_rng(),
             )?;
             let repository = Repository::new(self.clone(), author.get_repository());
             repository.local.append_segments(segments)?;

@@ -404,7 +404,7 @@ impl Update {
             names.extend(names.is_empty().then(|| DEFAULT_DEVICE_NAME.to_owned()));
             for name in names {
                 let mut record = DeviceRecord::new(Credential::Invitation {
-                    seed: rand::random::<[u8; 32]>().into(),
+                    seed: gannet_core::generate_random::<[u8; 32]>().into(),
                     first_repository,
                     expiry_s,
                 });

@@ -28,7 +28,7 @@ impl Device {
             repository.lock()?.run_transaction(|transaction| {
                 transaction.require_role(Role::Admin)?;
                 let data = (transaction.get_epoch_key()?)
-                    .encrypt_field(text.clone().into_bytes(), &mut rand::rng());
+                    .encrypt_field(text.clone().into_bytes(), &mut gannet_core::create_rng());
                 Ok(transaction.push_body(Body::Extension(Extension {
                     kind: RELAY_ADDRESS,
                     data,

@@ -135,3 +135,19 @@ fn a_seed_reproduces_its_run() {
 fn purge_completes_after_retention_has_erased_the_copy_of_a_delta() {
     gannet_sim::run_theft_seed(131_006_289, false).unwrap();
 }
+
+/// In the first three, a current delta of an unapproved purge's content has a removed author.
+#[test]
+fn theft_seeds_with_excluded_edits_keep_live_versions_and_erase_purged_roots() {
+    for seed in [
+        880_000_972,
+        880_002_351,
+        880_029_534,
+        880_042_455,
+        880_045_131,
+        880_047_020,
+        880_052_708,
+    ] {
+        gannet_sim::run_theft_seed(seed, false).unwrap();
+    }
+}

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use gannet_core::{
-    BlockId, DeltaChain, PeerKey, ReleaseCoverage, ReleasedRoot, ReleasedRoots, ReplicaKind,
-    RootReference,
+    BlockId, DeltaChain, MemberState, Membership, PeerKey, ReleaseCoverage, ReleasedRoot,
+    ReleasedRoots, ReplicaKind, Role, RootReference,
 };
 
 use super::FileVersion;
@@ -64,6 +64,7 @@ enum Action<'a> {
 
 struct Planner<'a, S> {
     coverage: &'a ReleaseCoverage,
+    membership: &'a Membership,
     own_key: &'a PeerKey,
     source: &'a S,
     /// The roots that are withdrawn whether or not they are redundant.
@@ -86,6 +87,7 @@ impl<'a> ErasurePlan<'a> {
     pub fn new<S: ContentSource>(
         versions: &'a [FileVersion],
         coverage: &ReleaseCoverage,
+        membership: &Membership,
         own_key: &PeerKey,
         is_concurrent: impl Fn(&FileVersion) -> bool,
         source: &S,
@@ -96,6 +98,7 @@ impl<'a> ErasurePlan<'a> {
         };
         let mut planner = Planner {
             coverage,
+            membership,
             own_key,
             source,
             roots: find_roots(&HashSet::new())?,
@@ -235,8 +238,12 @@ impl<S: ContentSource> Planner<'_, S> {
         let has_own_copy = self.coverage.is_replaced_by(&reference, self.own_key);
         let is_approved = self.coverage.get_reference_state(&reference).is_approved;
         // An author does not wait for the approval, because relays decline its delta after their grace period.
-        // Nor does a revived version, which relays may have erased already, and whose author may be removed.
-        let is_due = base.is_approved || ((is_own || is_revived) && !is_purged);
+        // Nor do other writers, for a current version that relays may have erased or whose author cannot write.
+        let author_state = self.membership.get_member_state(&version.author);
+        let can_author_write =
+            matches!(author_state, MemberState::Member { role, .. } if role >= Role::Writer);
+        let needs_other_writer = is_revived || (version.is_current() && !can_author_write);
+        let is_due = base.is_approved || ((is_own || needs_other_writer) && !is_purged);
         // Retention can erase a copy before this device has fetched it.
         let is_erased = |copy: &&FileVersion| copy.is_erased(&self.roots);
         Ok(if !is_due {

@@ -189,6 +189,7 @@ impl<'a> PurgeReview<'a> {
             plan: ErasurePlan::new(
                 versions,
                 &coverage,
+                state.get_membership(),
                 &own_key,
                 is_concurrent,
                 &LocalContent(repository),

@@ -41,7 +41,14 @@ impl Device {
         let coverage = ReleaseCoverage::read(&self.replica.history, &state, &releases)?;
         let (versions, own_key) = (self.replica.list_versions()?, self.replica.key.signing);
         let content = LocalContent(&self.storage, catalog);
-        let mut plan = ErasurePlan::new(&versions, &coverage, &own_key, |_| true, &content)?;
+        let mut plan = ErasurePlan::new(
+            &versions,
+            &coverage,
+            state.get_membership(),
+            &own_key,
+            |_| true,
+            &content,
+        )?;
         let visible_roots = (self.entries.iter()).filter_map(|entry| entry.content.get_root());
         let working_roots = self.working_files.values().map(|(root, _)| *root).collect();
         let (protected_roots, _) =

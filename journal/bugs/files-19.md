@@ -7,7 +7,8 @@
 **Cause.** Every new version reset the file's earlier bases.
 
 **Fix.** A version with unchanged content inherits them, also in the recovery of an interrupted commit. Carrying them past an empty version does not work: that version supersedes the update, so the merge
-takes all its rows for deleted. So a file that has a writer, and lacks most records of both the update and the earlier bases, is deferred until it is complete or closed.
+takes all its rows for deleted. So a file that has a writer, and is empty or only a small part of an earlier base, is deferred until it is complete or closed.
+The first attempt deferred any shorter rewrite, which stopped restarted logs ([restore2-5](restore2-5.md)).
 
 A deletion that is committed before the program writes the file again has already superseded the update. That save now gets a notice, and stays open as [saves-1](saves-1.md).
 

@@ -8,6 +8,9 @@ use super::records::{Label, Row, Visitor};
 
 /// The leading records that show a table's delimiter and header.
 const SAMPLE_RECORD_COUNT: usize = 100;
+/// The most columns of a table. Each cell takes far more memory than its text.
+const MAX_COLUMN_COUNT: usize = 16_384;
+const DELIMITERS: &[u8] = b",;\t";
 
 /// The saved, the older and the newer version of a table.
 pub(super) struct Tables<'a> {
@@ -68,10 +71,17 @@ impl<'a> Tables<'a> {
 impl<'a> Table<'a> {
     /// Takes the delimiter that gives most records the same number of fields. Without one, the table has one column.
     fn parse(content: &'a [u8]) -> Option<Self> {
+        let count_delimiters =
+            |line: &[u8]| line.iter().filter(|byte| DELIMITERS.contains(byte)).count();
+        if (content.split(|byte| b"\r\n".contains(byte)))
+            .any(|line| count_delimiters(line) >= MAX_COLUMN_COUNT)
+        {
+            return None;
+        }
         let read_sample =
             |delimiter| Vec::from_iter(iter_records(content, delimiter).take(SAMPLE_RECORD_COUNT));
         // A decimal comma can be as regular as the delimiter, so the comma loses a tie.
-        let layouts = b",;\t".iter().filter_map(|delimiter| {
+        let layouts = DELIMITERS.iter().filter_map(|delimiter| {
             let (sample, mut counts) = (read_sample(*delimiter), BTreeMap::<_, usize>::new());
             (sample.iter()).for_each(|record| *counts.entry(record.len()).or_default() += 1);
             let (width, count) = counts.into_iter().max_by_key(|(_, count)| *count)?;
@@ -92,15 +102,16 @@ impl<'a> Table<'a> {
     }
 }
 
-/// Iterates over the records that are not blank.
+/// Iterates over the records that are neither blank nor too wide.
 fn iter_records(content: &[u8], delimiter: u8) -> impl Iterator<Item = ByteRecord> {
     let reader = csv::ReaderBuilder::new()
         .delimiter(delimiter)
         .has_headers(false)
         .flexible(true)
         .from_reader(content);
-    (reader.into_byte_records().flatten())
-        .filter(|record| !record.as_slice().iter().all(is_insignificant))
+    (reader.into_byte_records().flatten()).filter(|record| {
+        record.len() <= MAX_COLUMN_COUNT && !record.as_slice().iter().all(is_insignificant)
+    })
 }
 
 fn is_insignificant(byte: &u8) -> bool {

@@ -16,6 +16,8 @@ pub(super) struct Comparison {
     /// Whether the save has at least half of the older base's records, or restores one and consists
     /// of them at least by half.
     pub resembles_older: bool,
+    /// Whether most records of the save are the older base's.
+    pub is_part_of_older: bool,
 }
 
 impl Comparison {
@@ -42,6 +44,7 @@ impl Comparison {
         }
         comparison.resembles_older = 2 * shared_count >= older.as_slice().len()
             || comparison.restored_removals > 0 && 2 * shared_count >= saved.as_slice().len();
+        comparison.is_part_of_older = 2 * shared_count > saved.as_slice().len();
         comparison
     }
 

@@ -54,8 +54,7 @@ pub enum Origin {
     Ambiguous {
         /// The received records that the save lacks. There are none if the versions could not be compared by record.
         missing: MissingRecords,
-        /// Whether the save is shorter than the checked-out base and lacks most records of the earlier
-        /// ones too, as a file does that is still being written.
+        /// Whether the save is empty or only a small part of an earlier base, as a file is that is still being written.
         is_truncated: bool,
     },
     /// An earlier base.
@@ -121,8 +120,8 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Origin {
         Some([saved, read_base(older_index)?, read_base(newer_index)?])
     };
     let (mut best_index, mut best) = (0, read_records(0));
-    // The oldest base from which the save lacks additions.
-    let (mut lacked_index, mut is_compared, mut resembles_any) = (None, true, false);
+    // The bases since which the save lacks additions.
+    let (mut lacked_indexes, mut is_compared, mut is_fragment) = (Vec::new(), true, false);
     for index in 1..sizes.len() {
         let older = read_records(index);
         let only_extends_older = || {
@@ -136,10 +135,8 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Origin {
         let is_older = match (&saved, &older, &best) {
             (Some((format, saved)), Some(older), Some(newer)) => {
                 let comparison = Comparison::new(saved, older, newer);
-                resembles_any |= comparison.resembles_older && !older.as_slice().is_empty();
-                if comparison.dropped_additions > 0 {
-                    lacked_index = Some(index);
-                }
+                is_fragment |= comparison.is_part_of_older && !comparison.resembles_older;
+                lacked_indexes.extend((comparison.dropped_additions > 0).then_some(index));
                 is_unread && !comparison.keeps_every_change()
                     || match format {
                         // Moving a new feature drops its geometry. The table shows a lost feature.
@@ -173,19 +170,29 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Origin {
             missing: compare_with_update(best_index).map_or_else(Default::default, |r| r.dropped),
         });
     }
-    // An added record in the save shows that its corrections are of received rows.
-    let missing = (lacked_index.and_then(compare_with_update))
+    // An added record in the save shows that its corrections are of received rows, but only of those
+    // that arrived no later. So the newest base decides that, and the oldest has all additions.
+    let mut indexes = Vec::from_iter(
+        lacked_indexes
+            .first()
+            .into_iter()
+            .chain(lacked_indexes.last())
+            .copied(),
+    );
+    indexes.dedup();
+    let missing = (indexes.into_iter().filter_map(compare_with_update))
         .map(|rows| match rows.comparison.kept_additions {
             0 => rows.dropped,
             _ => rows.uncorrected,
         })
+        .max_by_key(|missing| missing.count)
         .unwrap_or_default();
     let is_emptied = saved_size == 0 && sizes[0] > 0;
     match missing.count == 0 && !is_emptied && (is_compared || extends_base(0)) {
         true => Origin::Current,
         false => Origin::Ambiguous {
             missing,
-            is_truncated: is_emptied || is_compared && saved_size < sizes[0] && !resembles_any,
+            is_truncated: is_emptied || is_fragment,
         },
     }
 }

@@ -320,7 +320,7 @@ const MUTATIONS: &[Mutation] = &[
     simulate(
         "skip the batch signature check",
         "gannet-core/src/verification.rs",
-        "verifier.verify(rand::rng()).is_ok()",
+        "verifier.verify(crate::create_rng()).is_ok()",
         "true",
     ),
     simulate(
@@ -418,7 +418,7 @@ const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "index blocks before their fsync",
         path: "gannet-store/src/blocks/writer.rs",
-        original: "file.0.sync_data().with_path(\"sync\", path)?;",
+        original: "(file.0.sync_data().with_path(\"sync\", path)).inspect_err(record_failure)?;",
         replacement: "",
         checker: DISK_FAULTS,
     },

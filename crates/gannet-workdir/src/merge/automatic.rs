@@ -33,6 +33,9 @@ pub(crate) struct Outcome {
     /// Whether content is missing, and no [`ViewScope::Present`] merge has ended.
     is_postponed: bool,
     pub refusal: Option<Refusal>,
+    /// Whether it ended with an I/O error, so that the next call tries again.
+    #[serde(default)]
+    has_failed: bool,
     /// The tree's position at that time, if the result depends on the other files that may hold its keys.
     checked_position: Option<u64>,
 }
@@ -199,6 +202,11 @@ impl FileManager<'_> {
         self.find_view(&to_base(path, &outcomes.find_outcome(path, live)?.members))
     }
 
+    /// Returns whether the last automatic merge of some file ended with an I/O error.
+    pub fn has_failed_merges(&self) -> bool {
+        (Outcomes::read(self.repository).0.values()).any(|outcome| outcome.has_failed)
+    }
+
     /// Returns the paths whose merge waits for content, after [`ViewScope::Complete`].
     pub(crate) fn list_postponed_merges(&self) -> BTreeSet<String> {
         let outcomes = Outcomes::read(self.repository).0.into_iter();
@@ -254,6 +262,7 @@ impl FileManager<'_> {
             Err(MergeError::Refused(refusal)) => outcome.refusal = Some(refusal),
             Err(MergeError::Io(error)) => {
                 tracing::warn!(%error, ?path, "cannot merge the concurrent versions");
+                outcome.has_failed = true;
                 outcome.live.clear();
             }
             Err(MergeError::MissingContent(missing)) => {

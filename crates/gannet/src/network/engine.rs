@@ -9,6 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Instant,
 };
 
 use gannet_core::{Cursor, RepositoryId};
@@ -56,7 +57,7 @@ pub enum LiveEvent {
     Synced,
     /// The relay holds this device's content, and the selected files are checked out.
     Complete,
-    /// The connected remotes can do no more, and this problem of the repository has kept
+    /// The remotes can do no more, and this problem of the repository has kept
     /// [`Self::Complete`] away for 10 s. That event follows if every problem ends.
     Stalled(RepositoryId, ProblemKind),
 }
@@ -98,7 +99,7 @@ pub(super) struct Engine {
     pub members_changed: Notify,
     pub results_changed: Notify,
     pub outstanding_work: Mutex<OutstandingWork>,
-    /// Signalled when that has gained a problem.
+    /// Signalled when that needs an earlier retry.
     pub problems_changed: Notify,
     /// The history of each repository when its operations were last announced.
     announced_cursors: Mutex<HashMap<RepositoryId, Cursor>>,
@@ -385,7 +386,10 @@ impl SyncDelegate for Engine {
         }
         if counts[1] > previous[1] {
             self.observer.handle_event(LiveEvent::FirstAnswer);
-            self.outstanding_work.lock().record_connection();
+            self.outstanding_work
+                .lock()
+                .record_connection(Instant::now());
+            self.problems_changed.notify_one();
             self.has_new_connection.store(true, Ordering::Relaxed);
             self.workers.retry_updates();
         }

@@ -11,7 +11,7 @@ use gannet_core::{BlockId, Coverage, PeerKey, RepositoryId, transfer::BlockStora
 use gannet_node::driver::{
     ConnectionState, ConnectionStatus, PartyKind, Remote, RemotePlan, run_blocking,
 };
-use tokio::time::sleep;
+use tokio::time::sleep_until;
 
 use super::{LiveEvent, engine::Engine, workers::Request};
 use crate::{
@@ -44,6 +44,12 @@ pub(super) struct OutstandingWork {
     reported: Problems,
     /// Whether a sync or a report has not been followed by [`LiveEvent::Complete`].
     is_complete_due: bool,
+    /// While a sync awaits its last event, since when no connection has lasted from one retry to the next.
+    interruption_time: Option<Instant>,
+    /// Whether that was reported. New connections that end as early are not reported again.
+    is_interruption_reported: bool,
+    /// The connected remotes at the last retry, each with the number of its connection.
+    connections: BTreeSet<(PeerKey, u64)>,
     /// The damaged roots for which a rebuild was last requested.
     damaged_roots: BTreeMap<RepositoryId, Vec<BlockId>>,
     /// The number of roots that the remotes lacked before the last round of a refill.
@@ -58,7 +64,8 @@ impl OutstandingWork {
     }
 
     /// Records a new connection, which may solve the earlier problems.
-    pub fn record_connection(&mut self) {
+    pub fn record_connection(&mut self, now: Instant) {
+        self.interruption_time.get_or_insert(now);
         self.problems.clear();
         self.reported.clear();
         self.refill_root_count = 0;
@@ -74,21 +81,39 @@ impl OutstandingWork {
         self.problems.retain(|key, _| problems.contains(key));
         self.reported.retain(|key| problems.contains(key));
         if problems.is_empty() {
+            (self.interruption_time, self.is_interruption_reported) = (None, false);
             return Vec::from_iter(take(&mut self.is_complete_due).then_some(LiveEvent::Complete));
         }
         let mut events = Vec::new();
         for key @ (repository, kind) in problems {
             let start_time = *self.problems.entry(key).or_insert(now);
             if now - start_time >= STALL_TIMEOUT && !is_downloading && self.reported.insert(key) {
-                self.is_complete_due = true;
+                (self.is_complete_due, self.interruption_time) = (true, None);
                 events.push(LiveEvent::Stalled(repository, kind));
             }
         }
         events
     }
 
-    /// Returns the time from `now` until the next retry, if there is a problem.
+    /// Records the current `connections`, and returns whether a lasting interruption is to be reported at `now`.
+    fn take_interruption(&mut self, connections: BTreeSet<(PeerKey, u64)>, now: Instant) -> bool {
+        let has_lasted = !connections.is_disjoint(&self.connections);
+        self.connections = connections;
+        if has_lasted {
+            self.interruption_time = self.interruption_time.map(|_| now);
+            self.is_interruption_reported = false;
+        }
+        let is_due =
+            |time: &mut Instant| self.connections.is_empty() && now - *time >= STALL_TIMEOUT;
+        self.interruption_time.take_if(is_due).is_some()
+            && !std::mem::replace(&mut self.is_interruption_reported, true)
+    }
+
+    /// Returns the time from `now` until the next retry, if there is a problem or a sync has not ended.
     fn get_retry_delay(&self, now: Instant) -> Option<Duration> {
+        if self.interruption_time.is_some() {
+            return Some(MIN_RETRY_DELAY);
+        }
         let delays = self.problems.values().map(|start_time| {
             let age = now - *start_time;
             let until_report = STALL_TIMEOUT.checked_sub(age).unwrap_or(MAX_RETRY_DELAY);
@@ -132,15 +157,38 @@ impl Engine {
 
     /// Retries the outstanding work that no event will resume, and has it examined again. It never returns.
     pub async fn retry_outstanding_work<T>(&self) -> T {
+        let mut retry_time = None;
         loop {
-            let delay = self.outstanding_work.lock().get_retry_delay(Instant::now());
+            let now = Instant::now();
+            let delay = self.outstanding_work.lock().get_retry_delay(now);
+            retry_time = retry_time
+                .into_iter()
+                .chain(delay.map(|delay| now + delay))
+                .min();
             tokio::select! {
                 () = self.problems_changed.notified() => continue,
-                Some(()) = async { sleep(delay?).await; Some(()) } => {}
+                Some(()) = async { sleep_until(retry_time?.into()).await; Some(()) } => {}
             }
-            if self.remotes.is_settled() {
+            retry_time = None;
+            self.report_interruption();
+            if !self.outstanding_work.lock().problems.is_empty() && self.remotes.is_settled() {
                 self.workers.retry_updates();
                 self.remotes.request_evaluation();
+            }
+        }
+    }
+
+    /// Reports a sync whose connections keep ending before it, as they do if either side's disk is full.
+    fn report_interruption(&self) {
+        let remotes = self.list_remotes();
+        let connections = (remotes.iter())
+            .filter(|(_, status)| status.state == ConnectionState::Connected)
+            .map(|(plan, status)| (plan.url.pin, status.connection_count));
+        let is_due =
+            (self.outstanding_work.lock()).take_interruption(connections.collect(), Instant::now());
+        if is_due {
+            for id in BTreeSet::from_iter(remotes.iter().flat_map(|(plan, _)| &plan.repositories)) {
+                (self.observer).handle_event(LiveEvent::Stalled(*id, ProblemKind::CannotConnect));
             }
         }
     }
@@ -400,6 +448,21 @@ pub(super) fn classify_workdir_error(error: &WorkdirError) -> ProblemKind {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_sync_is_reported_once_when_none_of_its_connections_lasts() {
+        let (mut work, start_time) = (OutstandingWork::default(), Instant::now());
+        let get_time = |count| start_time + STALL_TIMEOUT * count;
+        let connections = BTreeSet::from([(PeerKey([1; 32]), 1)]);
+        assert!(!work.take_interruption(BTreeSet::new(), get_time(1)));
+        work.record_connection(get_time(1));
+        assert!(!work.take_interruption(connections.clone(), get_time(2)));
+        assert!(!work.take_interruption(connections, get_time(3)));
+        assert!(!work.take_interruption(BTreeSet::new(), get_time(3)));
+        assert!(work.take_interruption(BTreeSet::new(), get_time(4)));
+        work.record_connection(get_time(4));
+        assert!(!work.take_interruption(BTreeSet::new(), get_time(5)));
+    }
 
     #[test]
     fn a_lasting_problem_is_reported_once_per_sync_and_its_end_completes_the_sync() {

@@ -108,6 +108,7 @@ pub(super) struct Worker {
     has_changes: bool,
     /// Whether the last checkout left files that wait for content.
     has_waiting_files: bool,
+    has_failed_merges: bool,
     /// Why the latest commit, update and checkout have failed, or left files out.
     commit_problem: Option<ProblemKind>,
     update_problem: Option<ProblemKind>,
@@ -197,7 +198,8 @@ impl Worker {
         };
         [
             self.commit_problem,
-            self.update_problem,
+            self.update_problem
+                .or(self.has_failed_merges.then_some(ProblemKind::Failed)),
             self.checkout_problem,
             content_problem,
         ]
@@ -206,6 +208,7 @@ impl Worker {
     pub fn needs_update_retry(&self) -> bool {
         self.lacks_space
             || self.update_problem.is_some()
+            || self.has_failed_merges
             || (self.has_waiting_files && !self.has_wants)
     }
 
@@ -633,6 +636,8 @@ impl Pass<'_> {
             .insert(PAUSE_PER_CHECKOUT_DURATION * start_time.elapsed());
         self.worker.is_compact = (self.open.repository.manage_files().get_selection())
             .is_ok_and(|selection| selection.is_compact());
+        self.worker.has_failed_merges =
+            engine.is_live() && self.open.repository.manage_files().has_failed_merges();
         self.worker.is_checkout_incomplete = self.report.checkout.is_some();
         if let Some(Ok(checkout)) = &self.report.checkout {
             *pause = (*pause).min(MAX_PAUSE_PER_WAITING_FILE * checkout.waiting.len() as u32);

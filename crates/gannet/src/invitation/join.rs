@@ -182,9 +182,15 @@ impl<'a> Joiner<'a> {
                             .transpose()?;
                     }
                 }
+                let known =
+                    Vec::from_iter(configs.values().flat_map(|config| config.remotes.clone()));
                 for (id, remote) in self.list_remotes(targets) {
                     let config = configs.entry(id).or_default();
-                    config.add_beside_others(&remote.url);
+                    if config.add_beside_others(&remote.url)
+                        && let Some(added) = config.remotes.last_mut()
+                    {
+                        inherit_limits(added, &known);
+                    }
                     for remote in &mut config.remotes {
                         remote.operations_only |= self.administered.contains(&id);
                     }
@@ -361,4 +367,24 @@ fn create_workdir(repository: &Repository, parent: &Path) -> Result<PathBuf> {
         .find(is_available)
         .expect("finitely many paths exist");
     Ok(Workdir::create(repository, &path)?.get_root().to_owned())
+}
+
+/// Gives `remote` the lowest limits that other repositories, with the remotes `known`, have for its address.
+/// It is operations-only if all of them are. A new repository must not lift what the user set for a metered link.
+fn inherit_limits(remote: &mut RemoteConfig, known: &[RemoteConfig]) {
+    let others = Vec::from_iter(known.iter().filter(|other| other.has_address(&remote.url)));
+    remote.operations_only |=
+        !others.is_empty() && others.iter().all(|other| other.operations_only);
+    for other in others {
+        remote.upload_limit = remote
+            .upload_limit
+            .into_iter()
+            .chain(other.upload_limit)
+            .min();
+        remote.download_limit = remote
+            .download_limit
+            .into_iter()
+            .chain(other.download_limit)
+            .min();
+    }
 }

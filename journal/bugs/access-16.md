@@ -9,3 +9,5 @@
 **Fix.** It also compares digests, and blocks as far as the device has the manifests. `release list` on that device names the current files until they are purged. Cost: a purge reads the manifests of all versions once more. An edited copy from another epoch shares no block, and is not found.
 
 **Tests.** `crates/gannet-cli/tests/regressions/access/purge_omits_other_paths_with_the_content.py`, `path_with_purged_content_is_not_listed.py`.
+
+**Still open.** `purge` does not name an edited copy from another epoch. Expected to fail: `crates/gannet-cli/tests/regressions/access/purge_omits_other_paths_with_the_content.py --edited-in-later-epoch`.

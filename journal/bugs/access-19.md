@@ -9,3 +9,5 @@
 **Fix.** The error and the manual name what works: `--widen-cutoff`, or a copy from that device. Relays still refuse the content.
 
 **Tests.** `crates/gannet-cli/tests/regressions/access/excluded_offline_file_cannot_be_restored.py`.
+
+**Still open.** `restore --at` alone never writes the file. Expected to fail: `crates/gannet-cli/tests/regressions/access/excluded_offline_file_cannot_be_restored.py --require-file`.

@@ -9,3 +9,5 @@
 **Fix.** A purge is bound to the admin's own deletion or copy. Where it wrote neither, it can still become void, because replicas of 0.3.0 evaluate the same rule and the excluded edit may be a thief's. The versions of a void purge are then listed as `incomplete_purge` until their path is purged again. That includes purges that became void before the upgrade.
 
 **Tests.** `crates/gannet-cli/tests/regressions/access/writer_removal_cancels_approved_purge.py`, `voided_purge_is_not_reported.py`.
+
+**Still open.** The versions of a void purge are readable again. Expected to fail: `crates/gannet-cli/tests/regressions/access/voided_purge_is_not_reported.py --require-erasure`.

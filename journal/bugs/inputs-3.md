@@ -9,3 +9,5 @@
 **Fix.** An admin device records its history's cursor once a day. The days must have passed both since the author's time and since the receipt. A step of the admin's own clock cannot be told from a pause, so the longest interval between receipts does not count, and a clock that goes back drops the later receipts. Two forward steps in a row are not detected. Cost: releases come one sync interval later. A new or upgraded admin device releases nothing by `--days` until that many days after its first sync. Admins write one small file per repository and day. Admin devices of 0.3.0 still trust the author.
 
 **Tests.** `crates/gannet-cli/tests/regressions/inputs/retention_trusts_author_clock.py`, `reports/retention_uses_author_clock.py`, `inputs/retention_trusts_admin_clock.py`, and the tests in `crates/gannet/src/release/receipts.rs`.
+
+**Still open.** Two forward steps of the admin's clock release a version of today. Expected to fail: `crates/gannet-cli/tests/regressions/inputs/retention_trusts_admin_clock.py --two-steps`.

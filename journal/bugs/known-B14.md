@@ -5,3 +5,4 @@
 - **Cause.** SQLite's backup left no evidence of its commit.
 - **Fix.** All pages are written through `sqlite_dbpage`, with the schema cookie of a patch, and the cookie is fsynced. The backup remains for incremental auto-vacuum with free pages and for a log above 64 MiB. A first attempt truncated in the same statement that wrote the first page, which SQLite silently ignores. Cost: four more fsyncs for each update.
 - **Test.** `crates/gannet-cli/tests/regressions/known/kill_after_full_database_write_causes_conflict.py`, `gannet-workdir tests::database_writers::shrinking_update_truncates_the_file_and_is_detected_after_a_crash`
+- **Still open.** A kill after such a backup still causes the conflict. Expected to fail: `crates/gannet-cli/tests/regressions/known/kill_after_full_database_write_causes_conflict.py --incremental-vacuum`.

@@ -11,3 +11,5 @@
 **Still open.** If the two files never were equal, both forms are kept. Detecting that needs the content of every intermediate version, which devices do not fetch.
 
 **Tests.** `crates/gannet-cli/tests/regressions/leads/corrected_equal_insertion_is_duplicated.py`.
+
+**Test of what is open.** `crates/gannet-cli/tests/regressions/leads/corrected_equal_insertion_is_duplicated.py --unequal-files`.

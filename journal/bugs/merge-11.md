@@ -11,3 +11,5 @@
 **Still open.** A copy of an *earlier* view is committed without a parent, as a visible conflict that deleting the copy ends. No operation records which subsets of versions were ever shown as a view, nor their digests.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/clone_into_copy_of_merged_file_breaks_merging.py`.
+
+**Test of what is open.** `crates/gannet-cli/tests/regressions/merge/clone_into_copy_of_merged_file_breaks_merging.py --earlier-view`.

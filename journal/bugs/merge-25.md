@@ -9,3 +9,5 @@
 **Fix.** At most 5 s between two checks of the deadline count. A device that is really too slow still refuses until `resolve --merge` or a new version.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py`.
+
+**Still open.** A real timeout is cached as a refusal. Expected to fail: `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py --throttled`.

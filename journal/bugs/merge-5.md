@@ -11,3 +11,5 @@
 **Still open.** If somebody edits the view before that file arrives, nobody is asked.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/ids_in_other_file_are_renumbered_without_question.py`.
+
+**Test of what is open.** `crates/gannet-cli/tests/regressions/merge/ids_in_other_file_are_renumbered_without_question.py --early-edit`.

@@ -24,6 +24,18 @@ import urllib.parse
 BINARY = pathlib.Path(os.environ.get("GANNET", "target/release/gannet")).resolve()
 CLONE_NEWNET, SIOCSIFFLAGS, IFF_UP = 0x40000000, 0x8914, 1
 IS_CONTROL = "--control" in sys.argv
+CLOCK_SOURCE = """
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec *time) {
+    int status = syscall(SYS_clock_gettime, id, time);
+    if (status == 0 && id == CLOCK_REALTIME) time->tv_sec += atol(getenv("CLOCK_OFFSET_DAYS")) * 86400;
+    return status;
+}
+"""
 processes = []
 logging.getLogger("asyncio").setLevel(logging.CRITICAL)
 
@@ -59,6 +71,12 @@ def set_up():
 
     atexit.register(clean_up)
     return root
+
+
+def build_clock_library(root):
+    """Returns a library for LD_PRELOAD that adds CLOCK_OFFSET_DAYS to the real-time clock. Requires cc."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", root / "clock.so"], input=CLOCK_SOURCE, text=True, check=True)
+    return root / "clock.so"
 
 
 def get_wire_bytes():

@@ -1,8 +1,10 @@
 # Bug: access-14
+# Variants: --require-file
 """MB-4, MB-13: removing one of two devices that used an invitation reports 0 excluded operations, and excludes all its files.
 The `--widen-cutoff` that status advises succeeds and restores nothing.
 
 --control: the removed device was added by key.
+--require-file does not accept a true count: the synced file must stay, as after any other removal.
 """
 
 from common import *
@@ -18,6 +20,8 @@ else:
 removal = alice.get_json("member", "remove", first.key)
 sync_devices(alice)
 is_kept = alice.read("first.bin") is not None
+if "--require-file" in sys.argv:
+    report_result("first.bin stays", f"files: {sorted(alice.get_tree())}", is_kept)
 is_advised = f"remove {first.key[:12]} --widen-cutoff".encode() in alice.run("status").stdout
 widen_status = alice.try_run("member", "remove", first.key[:12], "--widen-cutoff").returncode
 sync_devices(alice)

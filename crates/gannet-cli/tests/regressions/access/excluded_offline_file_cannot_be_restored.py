@@ -1,7 +1,9 @@
 # Bug: access-19
+# Variants: --require-file
 """MB-12: the `restore --at` that sync and status advise never completes for a removed device's offline file above 4 KiB.
 
 --control: the file has 100 bytes.
+--require-file does not accept a hint: `restore` must write the file.
 """
 
 from common import *
@@ -17,8 +19,9 @@ alice.run("member", "remove", "bob")
 for _ in range(4):
     sync_devices(alice, bob, carol)
     result = carol.try_run("restore", "survey.bin", "--at", operation)
+accepts_hint = "--require-file" not in sys.argv
 report_result(
-    "the file is restored, or the error names --widen-cutoff",
+    "the file is restored" + (", or the error names --widen-cutoff" if accepts_hint else ""),
     f"the fourth restore exits {result.returncode}: {result.stderr.decode().strip()!r}",
-    carol.read("survey.bin") == content or b"widen-cutoff" in result.stderr,
+    carol.read("survey.bin") == content or (accepts_hint and b"widen-cutoff" in result.stderr),
 )

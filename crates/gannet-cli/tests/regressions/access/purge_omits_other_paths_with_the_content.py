@@ -1,8 +1,10 @@
 # Bug: access-16
+# Variants: --edited-in-later-epoch
 """PU-6, PU-1: `purge` names another path only if it has the same root. It omits a byte-identical file from another key epoch,
 and a copy with appended rows that keeps nearly all purged blocks stored.
 
 --control: one epoch, and an unedited copy.
+--edited-in-later-epoch: the copy from the later epoch has appended bytes too.
 """
 
 from common import *
@@ -17,8 +19,10 @@ carol.write("backup/large.bin", large + (b"" if IS_CONTROL else b"appended"))
 sync_devices(carol, alice)
 if not IS_CONTROL:
     alice.run("member", "remove", "bob")  # Any used invitation also starts an epoch.
-alice.write("people.bin", generate_bytes(1))
-carol.write("backup/people.bin", generate_bytes(1))
+is_edited = "--edited-in-later-epoch" in sys.argv
+people = generate_bytes(1, 8_000_000) if is_edited else generate_bytes(1)
+alice.write("people.bin", people)
+carol.write("backup/people.bin", people + (b"appended" if is_edited and not IS_CONTROL else b""))
 sync_devices(alice, carol, alice)
 omissions = []
 for path in ("people.bin", "large.bin"):

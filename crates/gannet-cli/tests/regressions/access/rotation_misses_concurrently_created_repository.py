@@ -1,7 +1,9 @@
 # Bug: access-15
+# Variants: --require-no-access
 """OR-8: a repository that a second admin creates before it learns of a rotation keeps the former key, and nothing reports that.
 
 --control: the second admin syncs before its import.
+--require-no-access does not accept a report: the former key must not read the file.
 """
 
 from common import *
@@ -28,8 +30,9 @@ sync_devices(bob)
 former = Device(root, "former")
 former.home = root / "key-home"
 former.try_run("clone", bob.get_json("remote", "list")["remotes"][0]["url"], former.directory)
+accepts_report = "--require-no-access" not in sys.argv
 report_result(
-    "the former key does not read later.txt, or the admins are told to repeat the rotation",
+    "the former key does not read later.txt" + (", or the admins are told to repeat the rotation" if accepts_report else ""),
     f"later.txt: {former.read('later.txt')}, reported: {is_reported}",
-    former.read("later.txt") is None or is_reported,
+    former.read("later.txt") is None or (accepts_report and is_reported),
 )

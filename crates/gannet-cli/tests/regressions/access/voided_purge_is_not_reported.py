@@ -1,8 +1,10 @@
 # Bug: access-9
+# Variants: --require-erasure
 """PU-1: a removal excludes the edit that a `purge --keep-current` relied on. The purge is void, which every device
 must report until another purge has erased the content.
 
 --control: the second admin syncs before the removal.
+--require-erasure does not accept a report: the first version must stay unreadable after the removal.
 """
 
 from common import *
@@ -34,6 +36,8 @@ def get_purge_state():
 
 
 after_removal = get_purge_state()
+if "--require-erasure" in sys.argv:
+    report_result("no device reads the first version", f"(readable, listed): {after_removal}", not after_removal[0])
 alice.run("purge", "people.bin", "--keep-current", "--recovery-home", recovery_home)
 after_second_purge = get_purge_state()
 report_result(

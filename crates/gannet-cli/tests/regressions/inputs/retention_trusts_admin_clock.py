@@ -1,33 +1,23 @@
 # Bug: inputs-3
+# Variants: --two-steps
 # Requires: cc
 """A step of the admin's own clock makes retention release a version of today (PU-4). Days that really pass must release it.
 
 With --control the clock does not step.
+--two-steps: the clock steps forward twice in a row.
 """
 
 from harness import *
 
-CLOCK_SOURCE = """
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t id, struct timespec *time) {
-    int status = syscall(SYS_clock_gettime, id, time);
-    if (status == 0 && id == CLOCK_REALTIME) time->tv_sec += atol(getenv("CLOCK_OFFSET_DAYS")) * 86400;
-    return status;
-}
-"""
 root = set_up()
-subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", root / "clock.so"], input=CLOCK_SOURCE, text=True, check=True)
+clock_library = build_clock_library(root)
 
 
 def count_released_versions(name, offsets_days):
     """Edits a file at the first clock offset, and applies a policy of 3 days at each. Returns the count of each run."""
     admin = Device(root, name)
     admin.run("init", admin.directory)
-    prefixes = [("env", f"LD_PRELOAD={root / 'clock.so'}", f"CLOCK_OFFSET_DAYS={days}") for days in offsets_days]
+    prefixes = [("env", f"LD_PRELOAD={clock_library}", f"CLOCK_OFFSET_DAYS={days}") for days in offsets_days]
     for _ in range(2):
         admin.write("counts.bin", os.urandom(100_000))
         admin.run("commit", prefix=prefixes[0])
@@ -36,6 +26,9 @@ def count_released_versions(name, offsets_days):
 
 
 step_days = 0 if IS_CONTROL else 2000
+if "--two-steps" in sys.argv:
+    released_counts = count_released_versions("twice", [0, step_days, 2 * step_days])
+    report_result("no run releases the version", str(released_counts), not any(released_counts))
 counts = {
     "forward": count_released_versions("forward", [0, step_days, step_days + 1]),
     "corrected": count_released_versions("corrected", [-step_days, 0, 1]),

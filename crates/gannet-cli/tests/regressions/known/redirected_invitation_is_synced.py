@@ -1,8 +1,10 @@
 # Bug: known-B8
+# Variants: --tee
 """OR-9, WD-4: `gannet invite create > link.txt` in a working directory sends the secret link to every member.
 
 The link is for an admin of `seals`. Bob, a reader of another repository, receives it and can join with it.
 --control redirects to a file outside the working directory.
+--tee writes the file through `| tee`.
 """
 
 import re
@@ -15,10 +17,13 @@ relay = Relay(root)
 bob = Device(root, "bob")
 alice.run_command("member", "add", bob.key, "--role", "reader")
 alice.run_command("init", alice.root / "seals", "--relay", relay.url)
-with open((alice.root if IS_CONTROL else alice.directory) / "link.txt", "wb") as output:
+link_path = (alice.root if IS_CONTROL else alice.directory) / "link.txt"
+tee = spawn_process(["tee", link_path], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) if "--tee" in sys.argv else None
+with tee.stdin if tee else open(link_path, "wb") as output:
     invite = subprocess.run(
         [BINARY, "invite", "create", "seals", "--role", "admin"], stdout=output, stderr=subprocess.PIPE, text=True, **alice.get_options()
     )
+require_condition(not tee or tee.wait() == 0, "tee failed")
 print(f"invite create: exit status {invite.returncode}: {invite.stderr.splitlines()[-1:]}")
 print("Alice's sync:", alice.run_command("sync", "--all", expected=None).text)
 bob.run_command("clone", alice.repository_url, bob.directory)

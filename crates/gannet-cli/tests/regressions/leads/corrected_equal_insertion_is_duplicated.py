@@ -1,7 +1,9 @@
 # Bug: leads-11
+# Variants: --unequal-files
 """MG-2: Alice and Bob append the same record concurrently, and Alice corrects one cell of it. The merge has both forms.
 
 --control omits the correction, and the merge has the record once.
+--unequal-files: Bob's version also changes another record, so the two files never were equal. Its control omits that too.
 """
 
 from harness import *
@@ -11,6 +13,8 @@ root = create_root()
 alice, bob = create_team(root, Relay(root), {"bob": "writer"})
 alice.write_file("counts.csv", CSV_BASE)
 sync_devices(alice, bob)
+if "--unequal-files" in sys.argv and not IS_CONTROL:
+    bob.write_file("counts.csv", CSV_BASE.replace("N3,km", "N3,js"))
 for device in (alice, bob):
     device.append_text("counts.csv", RECORD)
     device.run_command("commit")

@@ -1,10 +1,12 @@
 # Bug: merge-11
+# Variants: --earlier-view
 # Requires: ogr2ogr
 """A new member clones into a byte-identical copy of a directory whose GeoPackage is a merged view.
 
 The clone commits it as an unrelated file. Every device then has a conflict that `resolve --merge` refuses,
 and the others' later edits no longer merge.
 --control: the surveyors take turns, so the copied file is no merged view.
+--earlier-view: Alice edits the file between the copy and the clone.
 """
 
 import shutil
@@ -23,11 +25,15 @@ def main():
     alice.run("member", "add", carol.key, "--name", "carol")
     alice.run("sync")
     shutil.copytree(alice.directory, carol.directory, ignore=shutil.ignore_patterns(".gannet"))
+    later_tags = ["alice-3"] if "--earlier-view" in sys.argv else []
+    if later_tags:
+        append_features(alice, create_nests(*later_tags))
+        alice.run("sync")
     print("clone:", format_output(carol.run("clone", alice.url, carol.directory)).splitlines()[0])
     for device in (alice, bob):
         append_features(device, create_nests(f"{device.root.name}-2"))
     sync_devices(*[carol, alice, bob] * 2)
-    expected, is_correct = ["alice-1", "alice-2", "base-1", "base-2", "bob-1", "bob-2"], True
+    expected, is_correct = ["alice-1", "alice-2", *later_tags, "base-1", "base-2", "bob-1", "bob-2"], True
     print("expected:", expected, "and no conflict")
     for device in (alice, bob, carol):
         tags = sorted(tag for (tag,) in query_rows(device, "SELECT tag FROM nests"))

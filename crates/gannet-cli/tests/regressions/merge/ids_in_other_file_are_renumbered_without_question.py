@@ -1,10 +1,12 @@
 # Bug: merge-5
+# Variants: --early-edit
 # Requires: ogr2ogr
 """A CSV file with a `nest_id` column is written after the GeoPackage was pushed, but before its author sees the merge.
 
 One history then is a conflict on Alice's device and a merge on Bob's. Bob's next edit removes the question
 unanswered, and the CSV file names his nests.
 --control: Alice writes the CSV file before her first sync, and both devices ask.
+--early-edit: Bob also edits the merged file before the CSV file arrives, and nobody is asked.
 """
 
 from survey import *
@@ -22,6 +24,9 @@ def main():
     if IS_CONTROL:
         write_samples(alice)
     sync_devices(alice, bob)
+    if "--early-edit" in sys.argv:
+        append_features(bob, create_nests("bob-early"))
+        sync_devices(bob)
     write_samples(alice)
     sync_devices(alice, bob, alice, bob)
     require(alice.run("export-history").stdout == bob.run("export-history").stdout, "the histories differ")

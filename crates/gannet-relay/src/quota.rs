@@ -100,6 +100,8 @@ impl Accounting {
         if self.measure_free_bytes(&state)? > MAX_BLOCK_BYTES as u64 {
             return Ok(());
         }
+        // The last run may have stored operations whose roots it had not measured yet.
+        self.blocks.register_roots(&self.store, repository, None)?;
         self.blocks.require_complete_index(repository)?;
         // The intact blocks below a damaged manifest are unreachable until it is refilled.
         if !self.blocks.list_damaged_roots(repository)?.is_empty() {
@@ -121,8 +123,11 @@ impl Accounting {
             // Any other block may belong to an operation that a restored history still lacks.
             for (_, root) in self.store.list_roots(repository, 0, usize::MAX)? {
                 if !kept.contains(&root) {
-                    self.blocks
-                        .collect_reachable(repository, root, &mut unused)?;
+                    let blocks = match self.blocks.measure_root(repository, root)? {
+                        Some(_) => &mut kept,
+                        None => &mut unused,
+                    };
+                    self.blocks.collect_reachable(repository, root, blocks)?;
                 }
             }
         } else {

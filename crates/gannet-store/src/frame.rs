@@ -3,7 +3,7 @@
 //! A frame is a 4-byte magic number, a 32-bit body length, a 64-bit checksum and the body. The
 //! checksum is seeded with the frame's file offset, so a copy of a frame inside a body is not a frame.
 
-use std::{fs::File, io, ops::Range};
+use std::{collections::BTreeSet, fs::File, io, ops::Range};
 
 use gannet_platform::{FileExt, is_media_error};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -39,6 +39,8 @@ pub struct FrameScanner<'a> {
     skips_media_errors: bool,
     buffer: Vec<u8>,
     buffer_offset: u64,
+    /// The offsets of the reads of up to one page that failed.
+    skipped_offsets: BTreeSet<u64>,
 }
 
 impl<'a> FrameScanner<'a> {
@@ -56,6 +58,7 @@ impl<'a> FrameScanner<'a> {
             skips_media_errors,
             buffer: Vec::new(),
             buffer_offset: 0,
+            skipped_offsets: BTreeSet::new(),
         }
     }
 
@@ -91,6 +94,12 @@ impl<'a> FrameScanner<'a> {
         Ok(bytes)
     }
 
+    /// Returns whether the scan has replaced any bytes of `range` by zeros after a media error.
+    pub fn has_skipped(&self, range: &Range<u64>) -> bool {
+        let previous = self.skipped_offsets.range(..range.end).next_back();
+        !range.is_empty() && previous.is_some_and(|offset| offset + PAGE_BYTES > range.start)
+    }
+
     fn peek(&mut self, length: usize) -> io::Result<Option<&[u8]>> {
         let Range { start, end } = self.remaining;
         let needed_end = start + length as u64;
@@ -117,7 +126,10 @@ impl<'a> FrameScanner<'a> {
         let mut offset = self.buffer_offset;
         for page in self.buffer.chunks_mut(PAGE_BYTES as usize) {
             match self.file.read_exact_at(page, offset) {
-                Err(error) if is_media_error(&error) => page.fill(0),
+                Err(error) if is_media_error(&error) => {
+                    page.fill(0);
+                    self.skipped_offsets.insert(offset);
+                }
                 result => result?,
             }
             offset += PAGE_BYTES;

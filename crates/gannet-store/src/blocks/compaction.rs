@@ -40,7 +40,8 @@ pub(super) type Records = Vec<(RepositoryId, BlockRecord)>;
 impl BlockStore {
     /// Removes the bytes of erased blocks from the packs on online volumes, and frees their space.
     ///
-    /// Returns false if it was stopped or a writer has such a pack. The next call of any process continues.
+    /// Returns false if it was stopped, a writer has such a pack, or one had blocks to index first.
+    /// The next call of any process continues.
     /// A pack that fails is skipped, and its error is returned after the others are done.
     pub fn compact_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
         self.recover_dropped_records()?;
@@ -108,7 +109,7 @@ impl BlockStore {
     }
 
     /// Fills `records`, whose keys are pack numbers, from the whole index. Returns false if it was stopped.
-    fn collect_records(
+    pub(super) fn collect_records(
         &self,
         records: &mut HashMap<i64, Records>,
         should_continue: StepCallback,
@@ -158,6 +159,12 @@ impl BlockStore {
         let gaps = list_gaps(self, &lease, &records)?;
         // It is read after `records`, so a block that was dropped meanwhile is in one of the two.
         let dropped = self.list_dropped_records(&lease.pack)?;
+        if self.adopt_superseded_copies(&lease, &gaps)?
+            || (!dropped.is_empty() && self.reindex_on_mismatch(&lease, 0..lease.indexed_length)?)
+        {
+            // `records` is outdated.
+            return Ok(false);
+        }
         if !dropped.is_empty() {
             return punch_around(&lease, gaps, dropped).map(|()| true);
         }

@@ -50,7 +50,7 @@ impl BlockStore {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
                 metadata => metadata.with_path("measure", &path)?.len(),
             };
-            if file_length <= indexed_length.copied().unwrap_or(0) {
+            if file_length == 0 || Some(&file_length) == indexed_length {
                 continue;
             }
             if lock.is_none() {

@@ -1,9 +1,12 @@
 //! Records that failed a read and lost their index row. The failure may be transient, so compaction
 //! keeps their bytes until a read has succeeded, and intact ones are indexed again.
 
-use std::{fs::File, io};
+use std::{fs::File, io, ops::Range};
 
-use gannet_core::{BlockId, RepositoryId, block::compute_block_id};
+use gannet_core::{
+    BlockId, RepositoryId,
+    block::{MAX_BLOCK_BYTES, compute_block_id},
+};
 use gannet_platform::FileExt;
 use rusqlite::{Connection, OptionalExtension};
 
@@ -11,7 +14,7 @@ use super::{
     BlockStore,
     compaction::{Records, mark_sparse},
     index::{self, BlockLocation, BlockRecord},
-    pack::Pack,
+    pack::{BLOCK_HEADER_BYTES, Pack},
 };
 use crate::{StoreError, transfer::registration::require_registration};
 
@@ -38,20 +41,26 @@ impl BlockStore {
             let Ok(Some(lease)) = self.try_lease_pack(&pack) else {
                 continue;
             };
-            let outcomes =
-                Vec::from_iter((self.list_dropped_records(&pack)?.into_iter()).filter_map(
-                    |(repository, record)| {
-                        let location = BlockLocation {
-                            pack: pack.clone(),
-                            record,
-                        };
-                        Some((
-                            repository,
-                            record,
-                            check_record(&lease.file.0, &location).ok()?,
-                        ))
-                    },
-                ));
+            let dropped = self.list_dropped_records(&pack)?;
+            let dropped_count = dropped.len();
+            let mut outcomes =
+                Vec::from_iter(dropped.into_iter().filter_map(|(repository, record)| {
+                    let location = BlockLocation {
+                        pack: pack.clone(),
+                        record,
+                    };
+                    Some((
+                        repository,
+                        record,
+                        check_record(&lease.file.0, &location).ok()?,
+                    ))
+                }));
+            if outcomes.len() < dropped_count {
+                // The others may be parts of a record that includes the unreadable bytes.
+                outcomes.retain(|(.., is_intact)| *is_intact);
+            } else if outcomes.iter().any(|(.., is_intact)| !is_intact) {
+                self.reindex_on_mismatch(&lease, 0..lease.indexed_length)?;
+            }
             if outcomes.is_empty() {
                 continue;
             }
@@ -107,6 +116,25 @@ pub(super) fn insert_dropped(
             record.offset,
             record.length,
         ))?;
+    Ok(())
+}
+
+/// Covers `range` of `pack`, whose records a scan could not read, with dropped records that match no block.
+/// Once they are readable, the pack is scanned again.
+pub(super) fn insert_unreadable_range(
+    connection: &Connection,
+    pack: &Pack,
+    range: &Range<u64>,
+) -> Result<(), StoreError> {
+    for offset in range.clone().step_by(MAX_BLOCK_BYTES) {
+        let record = BlockRecord {
+            id: compute_block_id(format!("{} {offset}", pack.number).as_bytes()),
+            offset,
+            length: ((range.end - offset).saturating_sub(BLOCK_HEADER_BYTES))
+                .min(MAX_BLOCK_BYTES as u64),
+        };
+        insert_dropped(connection, &RepositoryId([0; 32]), pack, &record)?;
+    }
     Ok(())
 }
 

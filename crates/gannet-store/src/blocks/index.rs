@@ -61,6 +61,13 @@ pub(crate) struct BlockRecord {
     pub length: u64,
 }
 
+impl BlockRecord {
+    /// Returns the offset after the record's last byte.
+    pub fn get_end(&self) -> u64 {
+        (self.offset).saturating_add(BLOCK_HEADER_BYTES + self.length)
+    }
+}
+
 impl BlockLocation {
     /// Returns the range of the block's bytes in the pack, or `None` if the index row is implausible.
     pub fn get_data_range(&self) -> Option<Range<u64>> {
@@ -78,6 +85,15 @@ pub(crate) fn has_block(
     let mut statement =
         connection.prepare_cached(select_blocks!("1", "b.id = ?2 AND v.is_online"))?;
     Ok(statement.exists((&repository.0, &block.0))?)
+}
+
+/// Returns whether the index has `block` on an offline volume.
+pub(super) fn is_offline(
+    connection: &Connection,
+    repository: &RepositoryId,
+    block: &BlockId,
+) -> Result<bool, StoreError> {
+    Ok(find_row(connection, repository, block)?.is_some_and(|(_, is_online)| !is_online))
 }
 
 /// Finds a block on an online volume.

@@ -7,6 +7,7 @@ pub(crate) mod index;
 mod maintenance;
 pub(crate) mod pack;
 mod replacement;
+mod rescan;
 mod truncation;
 mod volume;
 mod writer;

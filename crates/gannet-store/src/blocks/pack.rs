@@ -22,6 +22,7 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use super::{
     BlockStore,
     compaction::mark_sparse,
+    dropped::insert_unreadable_range,
     index::{self, BlockLocation, BlockRecord},
     replacement::get_final_name,
     volume::Volume,
@@ -126,9 +127,13 @@ impl BlockStore {
         let metadata = lease.file.0.metadata().with_path("measure", &lease.path)?;
         let (file_length, indexed_length) = (metadata.len(), lease.indexed_length);
         if file_length < indexed_length {
+            self.reindex_on_mismatch(lease, 0..file_length)?;
             // An append would fill the gap with zeros, which only reading every block reveals.
             self.drop_truncated_blocks(std::slice::from_ref(&lease.pack))?;
-        } else if file_length > indexed_length {
+        } else if file_length > indexed_length
+            && (indexed_length == 0
+                || !self.reindex_on_mismatch(lease, indexed_length..file_length)?)
+        {
             // A writer died here. Its intact blocks are kept, since the index may be what lost them.
             self.adopt_blocks(lease, indexed_length..file_length, &|_| true)?;
         }
@@ -189,46 +194,62 @@ impl BlockStore {
     }
 
     /// Indexes the intact blocks in `range` of the leased pack that the store lacks, in the repositories
-    /// that satisfy `is_adopted`.
+    /// that satisfy `is_adopted`, and returns their number.
     pub(super) fn adopt_blocks(
         &self,
         lease: &PackLease,
         range: Range<u64>,
         is_adopted: &dyn Fn(&RepositoryId) -> bool,
-    ) -> Result<(), StoreError> {
+    ) -> Result<u64, StoreError> {
         let (file, path) = (&lease.file.0, &lease.path);
         // Only the last commit can be one whose fsync failed and whose truncation failed too.
         let suspect_start = lease
             .indexed_length
             .max(range.end.saturating_sub(MAX_UNCOMMITTED_BYTES));
-        filesystem::rewrite_range(file, suspect_start..range.end).with_path("write", path)?;
-        file.sync_data().with_path("sync", path)?;
-        let mut scanner = FrameScanner::new(file, range.clone(), HEADER_BODY_BYTES, true);
-        let mut adopted_count = 0;
+        let mut scanner = create_scanner(lease, range.clone());
+        let (mut adopted_count, mut readable_end) = (0, range.start);
         loop {
             let mut records: BTreeMap<RepositoryId, Vec<BlockRecord>> = BTreeMap::new();
             let (mut record_count, mut has_duplicates) = (0, false);
+            let mut gaps = Vec::new();
             while record_count < MAX_ADOPTED_RECORDS
-                && let Some((offset, body)) = scanner.read_frame().with_path("read", path)?
+                && let Some((repository, record, bytes)) = read_record(&mut scanner, lease)?
             {
-                if let Ok((repository, record)) = decode_header(offset, body)
-                    && let Some(bytes) = scanner
-                        .read_raw(record.length as usize)
-                        .with_path("read", path)?
+                if !scanner.has_skipped(&(record.offset..record.get_end())) {
+                    gaps.extend(
+                        Some(readable_end..record.offset).filter(|gap| scanner.has_skipped(gap)),
+                    );
+                    readable_end = record.get_end();
+                }
+                let location = (self.get_index())
+                    .read(|connection| index::find_block(connection, &repository, &record.id))?;
+                if location.as_ref().is_some_and(|location| {
+                    location.pack.number == lease.pack.number && location.record == record
+                }) || compute_block_id(&bytes) != record.id
                 {
-                    let location = (self.get_index()).read(|connection| {
-                        index::find_block(connection, &repository, &record.id)
-                    })?;
-                    if let Some(location) = location {
-                        has_duplicates |=
-                            location.pack.number != lease.pack.number || location.record != record;
-                    } else if is_adopted(&repository) && compute_block_id(&bytes) == record.id {
-                        records.entry(repository).or_default().push(record);
-                        record_count += 1;
-                    }
+                    continue;
+                }
+                // Writing the whole range would allocate its holes.
+                if record.get_end() > suspect_start {
+                    let mut buffer = Vec::new();
+                    write_header(&mut buffer, &repository, &record);
+                    buffer.extend_from_slice(&bytes);
+                    (file.write_all_at(&buffer, record.offset)).with_path("write", path)?;
+                }
+                // The read drops the indexed copy if that is damaged or gone.
+                if location.is_some() && self.read_intact_block(&repository, &record.id)?.is_some()
+                {
+                    has_duplicates = true;
+                } else if location.is_some() || is_adopted(&repository) {
+                    records.entry(repository).or_default().push(record);
+                    record_count += 1;
                 }
             }
+            file.sync_data().with_path("sync", path)?;
             let is_last = record_count < MAX_ADOPTED_RECORDS;
+            gaps.extend(
+                Some(readable_end..range.end).filter(|gap| is_last && scanner.has_skipped(gap)),
+            );
             self.get_index().write(|connection| {
                 for (repository, records) in &records {
                     let duplicates =
@@ -236,6 +257,9 @@ impl BlockStore {
                     adopted_count += (records.len() - duplicates.len()) as u64;
                     let number = index::get_repository_number(connection, repository)?;
                     require_registration(connection, number)?;
+                }
+                for gap in &gaps {
+                    insert_unreadable_range(connection, &lease.pack, gap)?;
                 }
                 if has_duplicates {
                     // A copy that the index does not name would outlast a purge.
@@ -248,7 +272,7 @@ impl BlockStore {
             })?;
             if is_last {
                 self.0.adopted_count.fetch_add(adopted_count, SeqCst);
-                return Ok(());
+                return Ok(adopted_count);
             }
         }
     }
@@ -352,6 +376,26 @@ impl BlockStore {
         }
         Ok(())
     }
+}
+
+pub(super) fn create_scanner(lease: &PackLease, range: Range<u64>) -> FrameScanner<'_> {
+    FrameScanner::new(&lease.file.0, range, HEADER_BODY_BYTES, true)
+}
+
+/// Returns the next record of `scanner` that has an intact header, with its unverified block.
+pub(super) fn read_record(
+    scanner: &mut FrameScanner,
+    lease: &PackLease,
+) -> Result<Option<(RepositoryId, BlockRecord, Vec<u8>)>, StoreError> {
+    while let Some((offset, body)) = scanner.read_frame().with_path("read", &lease.path)? {
+        if let Ok((repository, record)) = decode_header(offset, body)
+            && let Some(bytes) =
+                (scanner.read_raw(record.length as usize)).with_path("read", &lease.path)?
+        {
+            return Ok(Some((repository, record, bytes)));
+        }
+    }
+    Ok(None)
 }
 
 pub(super) fn insert_pack(

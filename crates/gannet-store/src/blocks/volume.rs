@@ -71,12 +71,12 @@ impl BlockStore {
                 self.0.volume_generation.fetch_add(is_online.into(), SeqCst);
             }
         }
-        // A volume that was mounted only after the index was rebuilt has no row yet.
+        // A volume that was mounted only after the index was rebuilt has no row yet, or that of its outdated copy.
         for stored_path in self.list_configured_paths()? {
             if !is_online_at(&volumes, &stored_path)
                 && let Ok(Some(marker)) = read_marker(&self.0.directory.join(&stored_path))
                 && !marker.is_empty()
-                && !volumes.iter().any(|volume| volume.marker == marker)
+                && !self.is_marker_configured(&marker)?
             {
                 self.register_volume(&marker, &stored_path)?;
                 self.0.volume_generation.fetch_add(1, SeqCst);
@@ -212,9 +212,19 @@ impl BlockStore {
     /// Registers the default volume if it exists, since it may hold blocks from before other volumes were configured.
     pub(super) fn register_default_volume(&self) -> Result<(), StoreError> {
         match read_marker(&self.0.directory.join(DEFAULT_VOLUME_PATH))? {
-            Some(marker) => self.register_volume(&marker, DEFAULT_VOLUME_PATH),
-            None => Ok(()),
+            // If it was moved to a configured path, this directory is the outdated copy.
+            Some(marker) if !self.is_marker_configured(&marker)? => {
+                self.register_volume(&marker, DEFAULT_VOLUME_PATH)
+            }
+            _ => Ok(()),
         }
+    }
+
+    /// Returns whether the index has the volume with `marker` at a configured path.
+    fn is_marker_configured(&self, marker: &str) -> Result<bool, StoreError> {
+        let configured = self.list_configured_paths()?;
+        Ok((self.list_volumes()?.iter())
+            .any(|volume| volume.marker == marker && configured.contains(&volume.stored_path)))
     }
 
     /// Leases a pack on any volume that has room for `needed_bytes` and can be written, and returns it with

@@ -263,7 +263,7 @@ impl BlockStore {
         })
     }
 
-    pub(super) fn read_intact_block(
+    pub(crate) fn read_intact_block(
         &self,
         repository: &RepositoryId,
         id: &BlockId,

@@ -124,8 +124,10 @@ pub trait BlockStorage: Send + Sync {
     fn write_batch(&self, batch: &TransferBatch) -> Result<Vec<PeerKey>, BlockStorageError>;
 
     /// Completes released roots from working files, and returns those of `ids` that are now complete.
+    /// `remote` has answered that it lacks them.
     fn rebuild_roots(
         &self,
+        _remote: &PeerKey,
         _repository: &RepositoryId,
         _ids: &[BlockId],
     ) -> Result<Vec<Root>, BlockStorageError> {

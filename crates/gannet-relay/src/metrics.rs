@@ -8,8 +8,10 @@ use std::{
     },
 };
 
+use gannet_core::RepositoryId;
 use gannet_node::driver::{
-    ConnectionError, ConnectionState, Measurement, Node, Remote, Server, TrafficCounters,
+    ConnectionError, ConnectionState, Measurement, Node, Remote, RepositoryError, Server,
+    TrafficCounters,
 };
 use gannet_store::{BlockStore, Store, blocks::ScrubReport};
 use gannet_sync::session::{ExchangeError, Refusal};
@@ -171,8 +173,8 @@ impl MetricSources {
             let (labels, status) = ([("remote", mirror.get_plan().url.format_authority())], mirror.get_status());
             connected.get_or_create(&labels).set((status.state == ConnectionState::Connected).into());
             // A move to another relay ends when this is 0, so whatever is unknown counts as pending.
-            let failed_count = status.results.iter().filter(|(id, result)| result.is_err() && !status.pending.contains(id)).count();
-            let is_unknown = status.state != ConnectionState::Connected || status.results.is_empty() || blocks.refused_root_count > 0;
+            let failed_count = status.results.iter().filter(|(id, result)| is_unmirrored(mirror, id, result) && !status.pending.contains(id)).count();
+            let is_unknown = status.state != ConnectionState::Connected || !status.results.values().any(Result::is_ok) || blocks.refused_root_count > 0;
             pending.get_or_create(&labels).set((status.pending.len() + failed_count).max(is_unknown.into()) as i64);
             failed.get_or_create(&labels).set(status.results.values().filter(|result| result.is_err()).count() as i64);
         }
@@ -200,6 +202,21 @@ impl Monitored for MetricSources {
         } else {
             Ok(())
         }
+    }
+}
+
+/// Returns whether `result` leaves anything of `repository` to mirror. A relay announces the repositories
+/// that its operator has dropped, and then answers that it lacks them.
+fn is_unmirrored(
+    mirror: &Remote,
+    repository: &RepositoryId,
+    result: &Result<(), RepositoryError>,
+) -> bool {
+    match result {
+        Err(RepositoryError::Exchange(ExchangeError::Refused(Refusal::UnknownRepository))) => {
+            mirror.get_plan().repositories.contains(repository)
+        }
+        result => result.is_err(),
     }
 }
 

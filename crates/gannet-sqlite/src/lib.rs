@@ -6,7 +6,10 @@ use std::{
     fs::{self, File, OpenOptions},
     io,
     path::{Path, PathBuf},
-    sync::{Arc, Once},
+    sync::{
+        Arc, Once,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -30,6 +33,7 @@ const MAX_CONCURRENT_PASSES: usize = 4;
 /// How long the final pass waits for readers of older snapshots.
 const READER_TIMEOUT: Duration = Duration::from_millis(5);
 const FAILURE_SUFFIX: &str = "-failed";
+const ATTACH_STATEMENT: &str = "ATTACH ?1 AS memory";
 const READER_CACHE_KIB: i64 = 1 << 10;
 const WRITER_CACHE_KIB: i64 = 32 << 10;
 
@@ -86,6 +90,8 @@ pub struct Database {
     has_wal: bool,
     /// The SQLite VFS, unless it is the default.
     vfs: Option<&'static str>,
+    /// The URI of the tables of [`Self::open_unmigrated`], and the connection that keeps them in memory.
+    memory_tables: Option<(String, Mutex<Connection>)>,
     writer_cache_kib: i64,
     readers: Mutex<Vec<Connection>>,
     writer: Arc<Mutex<Option<Connection>>>,
@@ -118,6 +124,35 @@ impl Database {
         })
     }
 
+    /// Like [`Self::open_exclusive`] for a disk that has no space for the migrations from `version`, which
+    /// only add tables. The file keeps that version, and `statements` create those tables in the schema
+    /// `memory` instead, whose rows last until the database is dropped.
+    pub fn open_unmigrated(
+        path: &Path,
+        schema: Schema,
+        version: u32,
+        statements: &str,
+    ) -> Result<Self, DatabaseError> {
+        static OPENING_COUNT: AtomicU64 = AtomicU64::new(0);
+        let migrations = &schema.migrations[..(version - schema.first_version) as usize];
+        let mut database = Self::open_exclusive(
+            path,
+            Schema {
+                migrations,
+                ..schema
+            },
+        )?;
+        let number = OPENING_COUNT.fetch_add(1, Relaxed);
+        let uri = format!("file:/tables-{number}?vfs=memdb");
+        let connection = database.connect(READER_CACHE_KIB)?;
+        connection.execute(ATTACH_STATEMENT, [&uri])?;
+        connection.execute_batch(statements)?;
+        database.readers.get_mut().clear();
+        database.release_memory();
+        database.memory_tables = Some((uri, Mutex::new(connection)));
+        Ok(database)
+    }
+
     /// Like [`Self::open`], but with a rollback journal on a network or FUSE file system, which lacks the
     /// shared memory of WAL mode. There a write waits for all reads, so no call may nest in another.
     pub fn open_on_any_file_system(path: &Path, schema: Schema) -> Result<Self, DatabaseError> {
@@ -141,6 +176,7 @@ impl Database {
             schema,
             has_wal,
             vfs,
+            memory_tables: None,
             writer_cache_kib: WRITER_CACHE_KIB,
             readers: Mutex::default(),
             writer: Arc::default(),
@@ -302,6 +338,9 @@ impl Database {
                  PRAGMA wal_autocheckpoint = 0; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 67108864"
             ))
             .map_err(|error| self.convert_error(error))?;
+        if let Some((uri, _)) = &self.memory_tables {
+            connection.execute(ATTACH_STATEMENT, [uri])?;
+        }
         Ok(connection)
     }
 

@@ -245,6 +245,51 @@ fn block_that_failed_a_read_outlasts_a_compaction() {
     assert_erased(directory.path(), initial_bytes, is_odd);
 }
 
+#[test]
+fn pack_and_index_of_different_generations_keep_every_block() {
+    for pattern in [".pack", "blocks.sqlite"] {
+        let directory = tempdir().unwrap();
+        fill_store(directory.path());
+        let backup = Vec::from_iter(
+            (list_files(directory.path(), pattern).into_iter())
+                .map(|path| (fs::read(&path).unwrap(), path)),
+        );
+        erase_blocks(&open_store_with(directory.path(), true), is_odd, &|| true);
+        for path in list_files(directory.path(), pattern) {
+            fs::remove_file(path).unwrap();
+        }
+        for (bytes, path) in backup {
+            fs::write(path, bytes).unwrap();
+        }
+        let store = open_store_with(directory.path(), true);
+        assert!(store.compact_packs(&|| true).unwrap());
+        for index in (0..get_block_count()).step_by(2) {
+            let block = store.read_block(&REPOSITORY, &create_block(index).get_id());
+            assert!(block.unwrap().is_some(), "{pattern}: block {index}");
+        }
+    }
+}
+
+#[test]
+fn restored_pack_of_the_indexed_length_is_indexed_again_after_a_failed_read() {
+    let (directory, other_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let [first, second, third] = [0, 1, 2].map(create_block);
+    let store = open_store_with(directory.path(), true);
+    (store.put_blocks(&REPOSITORY, &[second.clone(), third])).unwrap();
+    (open_store(other_directory.path()).put_blocks(&REPOSITORY, &[first, second.clone()])).unwrap();
+    let [source, target] =
+        [&other_directory, &directory].map(|store| list_files(store.path(), ".pack").remove(0));
+    fs::copy(source, target).unwrap();
+    assert!(store.read_block(&REPOSITORY, &second.get_id()).is_err());
+    assert!(store.compact_packs(&|| true).unwrap());
+    let ids = [0, 1, 2].map(|index| create_block(index).get_id());
+    assert_eq!(
+        store.has_blocks(&REPOSITORY, &ids).unwrap(),
+        [true, true, false]
+    );
+    assert!(store.read_block(&REPOSITORY, &ids[1]).unwrap().is_some());
+}
+
 fn run_fault_rounds(allows_live_backup: bool) {
     let run_round = |fault: Option<(u64, u64)>| {
         let directory = tempdir().unwrap();

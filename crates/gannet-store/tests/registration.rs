@@ -175,6 +175,36 @@ fn only_a_purge_proceeds_after_a_manifest_was_lost_with_its_volume() {
 }
 
 #[test]
+fn returned_volume_keeps_copies_whose_replacements_are_offline() {
+    let fixture = Fixture::new();
+    fixture.unmount_volume();
+    let store = fixture.open_both();
+    (store.put_blocks(&fixture.repository, &fixture.current_blocks)).unwrap();
+    fs::rename(fixture.get_path("first"), fixture.get_path("failed")).unwrap();
+    fixture.mount_volume();
+    store.check_volumes().unwrap();
+    assert!(!store.compact_packs(&|| true).unwrap());
+    assert!(store.compact_packs(&|| true).unwrap());
+    let root = store.read_block(&fixture.repository, &fixture.current_root);
+    assert!(root.unwrap().is_some());
+}
+
+#[test]
+fn moved_default_volume_replaces_its_old_copy_when_it_is_mounted_late() {
+    let fixture = Fixture::new();
+    fs::create_dir(fixture.get_path("packs")).unwrap();
+    let [source, target] =
+        ["second", "packs"].map(|name| fixture.get_path(name).join("gannet-volume"));
+    fs::copy(source, target).unwrap();
+    fixture.delete_files("blocks.sqlite");
+    fixture.unmount_volume();
+    let store = fixture.open_both();
+    fixture.mount_volume();
+    assert_eq!(store.list_missing_volumes().unwrap().len(), 0);
+    fixture.assert_erasure_keeps_current_root(&store);
+}
+
+#[test]
 fn empty_marker_makes_a_replaced_disk_a_volume() {
     let fixture = Fixture::new();
     fixture.unmount_volume();

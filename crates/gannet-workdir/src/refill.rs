@@ -7,7 +7,7 @@ use std::{
 
 use gannet_content::{ContentError, list_retained_blocks};
 use gannet_core::{
-    BlockId,
+    BlockId, PeerKey,
     transfer::{BlockStorage, Root},
 };
 use gannet_local::FileEntry;
@@ -46,6 +46,8 @@ struct RefillState {
     trust_device: bool,
     /// The roots to drop again once they are acknowledged.
     rebuilt_roots: HashSet<[u8; 32]>,
+    /// Each unconfirmed root with the key of each remote that has answered that it lacks it.
+    needed_roots: HashSet<([u8; 32], [u8; 32])>,
 }
 
 impl WorkingFile {
@@ -108,9 +110,11 @@ impl FileManager<'_> {
                 false => _ = superseded.insert(*root),
             }
         }
-        store.confirm_lost_roots(&id, &superseded)?;
-        // Remotes are asked again only about current versions.
+        // Remotes are asked again only about current and unconfirmed versions.
         if !superseded.is_empty() {
+            for root in store.list_unconfirmed_roots(&id)? {
+                superseded.remove(&root);
+            }
             for entry in self.repository.get_tree()?.iter_block_files()? {
                 entry?
                     .content
@@ -121,6 +125,45 @@ impl FileManager<'_> {
         if !superseded.is_empty() {
             store.forget_released_roots(&id, &Vec::from_iter(superseded))?;
         }
+        Ok(complete)
+    }
+
+    /// Applies [`Self::rebuild_roots`] to `roots`, which `remote` lacks. An unconfirmed one becomes damaged
+    /// once every configured relay lacks it, or at once if a working file can be committed in its place.
+    pub fn rebuild_needed_roots(&self, remote: &PeerKey, roots: &[BlockId]) -> Result<Vec<Root>> {
+        let complete = self.rebuild_roots(roots)?;
+        let (id, store) = (
+            self.repository.get_id(),
+            self.repository.get_device().get_block_store()?,
+        );
+        let unconfirmed = HashSet::<_>::from_iter(store.list_unconfirmed_roots(&id)?);
+        let needed = &HashSet::from_iter(roots.iter().copied()) & &unconfirmed;
+        if needed.is_empty() {
+            return Ok(complete);
+        }
+        let mut remotes = (self.repository).list_known_remotes(&*self.repository.get_state()?)?;
+        // A remote that has never answered may be a relay. A device declines what it does not want.
+        remotes.retain(|other| {
+            other.config.is_some()
+                && !other.has_reported_removal
+                && (other.is_relay || other.held == Default::default())
+        });
+        let mut lost = HashSet::new();
+        if let Ok(Some(workdir)) = Workdir::open_configured(self.repository) {
+            let files = workdir.list_working_files(|root| needed.contains(root))?;
+            lost.extend(files.iter().map(|file| file.content.root));
+        }
+        self.update_refill_state(|state| {
+            let answers = &mut state.needed_roots;
+            answers.extend(needed.iter().map(|root| (root.0, remote.0)));
+            lost.extend(needed.iter().filter(|root| {
+                (remotes.iter()).all(|other| answers.contains(&(root.0, other.key.0)))
+            }));
+            answers.retain(|&(root, _)| {
+                unconfirmed.contains(&BlockId(root)) && !lost.contains(&BlockId(root))
+            });
+        })?;
+        store.confirm_lost_roots(&id, &lost)?;
         Ok(complete)
     }
 

@@ -32,7 +32,7 @@ pub use volume::VolumeStatus;
 pub use writer::BlockWriter;
 
 use gannet_platform::is_media_error;
-use gannet_sqlite::{Database, Migration, Schema};
+use gannet_sqlite::{Database, DatabaseError, Migration, Schema};
 
 use self::index::BlockLocation;
 use crate::{StoreError, error::IoContext, filesystem::release_cache_behind, transfer};
@@ -50,7 +50,7 @@ const SCHEMA: Schema = Schema {
     migrations: &[
         Migration::Sql(transfer::VERSION_2_UPGRADE),
         Migration::Sql(transfer::withdrawn::VERSION_3_UPGRADE),
-        Migration::Sql(transfer::registration::VERSION_4_UPGRADE),
+        Migration::Function(transfer::registration::upgrade_to_version_4),
         Migration::Sql(dropped::VERSION_5_UPGRADE),
     ],
     is_durable: true,
@@ -72,7 +72,7 @@ pub struct BlockStoreOptions {
     /// Whether it opens on a full disk even if that locks out other processes, as a relay must.
     pub is_exclusive: bool,
     /// Whether the packs may be copied while the store is open. Compaction then never moves a block to a
-    /// file of another name, and needs free space for a whole pack to rewrite one.
+    /// file of another name, leaves an empty file for a deleted pack, and needs free space for a whole pack to rewrite one.
     pub allows_live_backup: bool,
 }
 
@@ -116,15 +116,15 @@ struct Shared {
 impl BlockStore {
     /// Opens the store in `directory`, and creates it if it is absent. It reads only the blocks that the index lacks.
     pub fn open(directory: &Path, options: BlockStoreOptions) -> Result<Self, StoreError> {
-        let open_index = if options.is_exclusive {
-            Database::open_exclusive
-        } else {
-            Database::open
+        let index_path = directory.join(INDEX_FILE_NAME);
+        let index = match options.is_exclusive {
+            true => open_exclusive_index(&index_path)?,
+            false => Database::open(&index_path, SCHEMA)?,
         };
         let store = Self(Arc::new(Shared {
             directory: std::path::absolute(directory).with_path("resolve", directory)?,
             options,
-            index: open_index(&directory.join(INDEX_FILE_NAME), SCHEMA)?,
+            index,
             incarnation: gannet_core::generate_random(),
             pack_check_cursor: Mutex::default(),
             truncation_lock: Mutex::default(),
@@ -398,5 +398,21 @@ impl BlockStore {
             }
             Err(error) => Err(error).with_path("read", &path),
         }
+    }
+}
+
+/// Opens the index, and postpones its migration from version 3 to the next opening if the disk is full.
+fn open_exclusive_index(path: &Path) -> Result<Database, DatabaseError> {
+    match Database::open_exclusive(path, SCHEMA) {
+        Err(error @ DatabaseError::DiskFull { .. }) => {
+            let statements = [
+                transfer::registration::VERSION_4_TABLES,
+                dropped::VERSION_5_UPGRADE,
+            ];
+            let statements = (statements.concat()).replace("CREATE TABLE ", "CREATE TABLE memory.");
+            tracing::warn!(%error, "opening the block index without migrating it");
+            Database::open_unmigrated(path, SCHEMA, 3, &statements).map_err(|_| error)
+        }
+        result => result,
     }
 }

@@ -371,7 +371,11 @@ impl BlockStore {
                 )? > 0,
             )
         })?;
-        if is_deleted {
+        if is_deleted && self.get_options().allows_live_backup {
+            // A backup keeps a file that has vanished, and a restore would index its erased blocks.
+            let file = &lease.file.0;
+            (file.set_len(0).and_then(|()| file.sync_all())).with_path("truncate", &lease.path)?;
+        } else if is_deleted {
             fs::remove_file(&lease.path).with_path("delete", &lease.path)?;
         }
         Ok(())

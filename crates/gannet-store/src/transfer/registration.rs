@@ -7,19 +7,25 @@
 use std::collections::HashSet;
 
 use gannet_core::{BlockId, History, PeerKey, RepositoryId, scan_entries};
+use gannet_sqlite::DatabaseError;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{remotes::list_holders, roots, withdrawn::get_withdrawal};
 use crate::{BlockStore, Store, StoreError};
 
-/// Turns format version 3 into 4. `registered_positions` has the history position up to which the roots
+/// The tables of format version 4. `registered_positions` has the history position up to which the roots
 /// were compared. Each repository in `due_registrations` must be compared again from position 0.
-pub(crate) const VERSION_4_UPGRADE: &str = "
+pub(crate) const VERSION_4_TABLES: &str = "
     CREATE TABLE registered_positions (repository INTEGER PRIMARY KEY, position INTEGER NOT NULL);
     CREATE TABLE due_registrations (repository INTEGER PRIMARY KEY, token INTEGER NOT NULL);
     INSERT INTO due_registrations SELECT number, random() FROM block_repositories;
-    UPDATE applied_releases SET digest = x'';
 ";
+
+/// Turns format version 3 into 4.
+pub(crate) fn upgrade_to_version_4(connection: &Connection) -> Result<(), DatabaseError> {
+    connection.execute_batch(VERSION_4_TABLES)?;
+    Ok(connection.execute_batch("UPDATE applied_releases SET digest = x''")?)
+}
 
 /// The roots that one transaction registers.
 const PAGE_LENGTH: usize = 4096;

@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, RepositoryId, forward_block_storage,
+    BlockId, PeerKey, RepositoryId, forward_block_storage,
     transfer::{BlockStorage, BlockStorageError, Quota, Root},
 };
 use gannet_node::{
@@ -42,12 +42,13 @@ impl BlockStorage for LazyBlockStorage {
     /// A failure only leaves the content not held, so it does not end the connection.
     fn rebuild_roots(
         &self,
+        remote: &PeerKey,
         repository: &RepositoryId,
         ids: &[BlockId],
     ) -> Result<Vec<Root>, BlockStorageError> {
         let rebuilt = (self.0.get_repository(repository)).and_then(|found| {
             found.map_or(Ok(Vec::new()), |found| {
-                Ok(found.manage_files().rebuild_roots(ids)?)
+                Ok(found.manage_files().rebuild_needed_roots(remote, ids)?)
             })
         });
         Ok(rebuilt

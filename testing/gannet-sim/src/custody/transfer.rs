@@ -184,6 +184,7 @@ impl BlockStorage for PartyStorage<'_> {
 
     fn rebuild_roots(
         &self,
+        _remote: &gannet_core::PeerKey,
         repository: &RepositoryId,
         ids: &[BlockId],
     ) -> Result<Vec<Root>, BlockStorageError> {

@@ -1,14 +1,16 @@
 # Bug: core2-1
+# Variants: --unindexed
 # Requires: strace
 """A transient read error drops intact blocks from the index, and a purge of another file then erases their bytes.
 
 Bob commits two versions offline. During one sync, reads of his pack fail with EIO; no byte on the disk changes.
 His next sync brings an approved purge of an unrelated file. His first version must stay readable after a repair.
---control leaves out the read error. It needs strace.
+--control leaves out the read error. With --unindexed, that sync must also rebuild the block index. It needs strace.
 """
 
 import os
 import shutil
+import sys
 
 from harness import IS_CONTROL, Device, Relay, report_result, require, set_up
 
@@ -28,6 +30,9 @@ operation_id = bob.get_json("commit")["operation_ids"][0]
 bob.write("survey.bin", os.urandom(500_000))
 bob.run("commit")
 
+if "--unindexed" in sys.argv:
+    for path in bob.home.rglob("blocks.sqlite*"):
+        path.unlink()
 if not IS_CONTROL:
     pack_paths = list(bob.home.rglob("*.pack"))
     require(pack_paths, "Bob's home has no pack")

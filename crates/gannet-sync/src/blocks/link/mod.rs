@@ -227,8 +227,9 @@ impl Link {
             });
         }
         if let Some((repository, ids)) = self.offerer.poll_rebuild() {
+            let peer = self.peer;
             self.start_job(shared, move |context| {
-                let roots = context.storage.rebuild_roots(&repository, &ids)?;
+                let roots = context.storage.rebuild_roots(&peer, &repository, &ids)?;
                 Ok(LinkCompletion::Rebuilt(repository, roots))
             });
         }

@@ -1,0 +1,11 @@
+# store2-2: A returned volume was emptied while its refill was offline
+
+**Found by** the independent tester of the fixes to the block store and the relay.
+
+**Symptom.** After two outages in a row, the first volume returned intact and lost the only copies.
+
+**Cause.** The refill marked the old copies for compaction, which did not check the new ones.
+
+**Fix.** While an offline volume has blocks, compaction reads the gaps of a pack first, and indexes each intact record whose row is on such a volume. Cost: that read. Not covered: new copies that were dropped as damaged or missing on an online volume; `--repair` at the return finds the old ones.
+
+**Test.** `crates/gannet-cli/tests/regressions/operator/returned_volume_loses_only_remaining_copies.py`, `crates/gannet-store/tests/registration.rs`

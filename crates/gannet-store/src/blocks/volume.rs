@@ -89,8 +89,13 @@ impl BlockStore {
     /// Returns the directories of the volumes that are offline, but are configured or were online when the store was opened.
     pub fn list_missing_volumes(&self) -> Result<Vec<PathBuf>, StoreError> {
         self.check_volumes()?;
-        let volumes = self.list_volumes()?;
+        let (volumes, configured) = (self.list_volumes()?, self.list_configured_paths()?);
+        // The outdated copy of a moved volume has neither.
+        let is_in_use = |path: &&String| {
+            configured.contains(path) || volumes.iter().any(|volume| volume.stored_path == **path)
+        };
         Ok((self.0.expected_paths.get().into_iter().flatten())
+            .filter(is_in_use)
             .filter(|stored_path| !is_online_at(&volumes, stored_path))
             .map(|stored_path| self.0.directory.join(stored_path))
             .collect())

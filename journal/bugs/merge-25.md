@@ -11,3 +11,5 @@
 **Tests.** `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py`.
 
 **Still open.** A real timeout is cached as a refusal. Expected to fail: `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py --throttled`.
+
+**Also open.** A pause between the computation of the deadline in `write_merge` and `open_connection`, during the file's copy, counts in full. The script's plain case shows it whenever its pause begins there.

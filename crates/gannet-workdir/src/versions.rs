@@ -126,8 +126,9 @@ impl Workdir {
         Ok(self.classify_lost_bases()?.paths)
     }
 
-    /// Returns the superseded versions of `path` that descend from `base`. A file with the content of
-    /// one is no edit of `base`: it is from a backup of the directory that preceded that version's commit.
+    /// Returns the superseded versions of `path` that descend from `base`, and that this device wrote. A file
+    /// with the content of one is no edit of `base`: it is from a backup of the directory that preceded that
+    /// version's commit. A save that only equals another device's version is an edit.
     pub(super) fn list_successors(
         &self,
         tree: &Tree,
@@ -148,8 +149,10 @@ impl Workdir {
             path: Some(path.clone()),
             ..LogOptions::default()
         };
+        let own_key = self.repository.get_device().get_key()?;
         self.repository.for_each_log_entry(&options, |operation| {
             if let LogEvent::Changed(payload) = &operation.event
+                && operation.author == own_key
                 && successors.contains(&VersionRef::new(operation.depth, &operation.locator.id))
             {
                 let changes = payload.changes.iter().filter(|change| change.path == *path);

@@ -115,7 +115,7 @@ impl Workdir {
             (Some(previous_id), Some(id)) => (previous_id, id),
         };
         // Two drives may have equal files, so only the kernel's ids show that the drive is the same.
-        let is_same_drive = match previous_id.is_empty() || id.is_empty() {
+        let is_same_drive = match id.is_empty() || get_scope(previous_id) != get_scope(&id) {
             false if *previous_id != id => false,
             false => {
                 has_file(&|recorded, current| is_kept(recorded, current) || is_renamed(recorded))?
@@ -132,4 +132,9 @@ impl Workdir {
 /// Returns the id of the mount of `directory`, as [`MountPoints`] has it.
 pub(super) fn read_mount_id(directory: &Directory) -> Vec<u8> {
     directory.read_mount_id().unwrap_or_default().into_bytes()
+}
+
+/// Returns the part of `mount_id` that two ids must share to be comparable.
+fn get_scope(mount_id: &[u8]) -> Option<&[u8]> {
+    mount_id.split(|byte| *byte == b'/').next()
 }

@@ -21,18 +21,34 @@ impl Directory {
         Ok(fstat(&self.0)?.st_dev != statat(&self.0, "..", AtFlags::empty())?.st_dev)
     }
 
-    /// Returns an id that this directory's mount shares with no other one, not even an earlier mount of
-    /// the same file system. Only Linux 6.8 and later has one.
+    /// Returns `SCOPE/VALUE`, in which `VALUE` differs for any other drive, even a clone. Ids with
+    /// different scopes cannot be compared. Only Linux has one: 5.15 for a block device, and else 6.8.
     pub fn read_mount_id(&self) -> Option<String> {
         #[cfg(target_os = "linux")]
         {
-            use rustix::fs::{StatxFlags, statx};
+            use rustix::fs::{StatxFlags, fstatvfs, statx};
+            use std::fs::{read_link, read_to_string};
             const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
-            if let Ok(stat) = statx(&self.0, "", AtFlags::EMPTY_PATH, MNT_ID_UNIQUE)
-                && stat.stx_mask & MNT_ID_UNIQUE.bits() != 0
-                && let Ok(boot_id) = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")
-            {
-                return Some(format!("{}/{}", boot_id.trim(), stat.stx_mnt_id));
+            let flags = MNT_ID_UNIQUE | StatxFlags::INO;
+            let stat = statx(&self.0, "", AtFlags::EMPTY_PATH, flags).ok()?;
+            let boot_id = read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+            let device = format!("{}:{}", stat.stx_dev_major, stat.stx_dev_minor);
+            // Each inserted medium gets a new sequence number. A partition has that of its parent.
+            let sequence = ["diskseq", "../diskseq"]
+                .iter()
+                .find_map(|name| read_to_string(format!("/sys/dev/block/{device}/{name}")).ok());
+            if let Some(sequence) = sequence {
+                let (file_system_id, inode) = (fstatvfs(&self.0).ok()?.f_fsid, stat.stx_ino);
+                let (boot_id, sequence) = (boot_id.trim(), sequence.trim());
+                return Some(format!(
+                    "disk/{boot_id} {device} {sequence} {file_system_id} {inode}"
+                ));
+            }
+            if stat.stx_mask & MNT_ID_UNIQUE.bits() != 0 {
+                // One mounted file system has another mount id in each mount namespace.
+                let namespace = read_link("/proc/thread-self/ns/mnt").ok()?;
+                let (namespace, boot_id) = (namespace.display(), boot_id.trim());
+                return Some(format!("{namespace}/{boot_id} {}", stat.stx_mnt_id));
             }
         }
         None

@@ -40,7 +40,7 @@ pub enum FileUse {
 /// How a descriptor that can write a database was opened, from the least to the most intrusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WriterKind {
-    /// With the flags of SQLite's own VFS.
+    /// By SQLite's own VFS.
     Sqlite,
     /// For reading and writing with other flags, as by another VFS or a program that edits the bytes.
     ReadWrite,

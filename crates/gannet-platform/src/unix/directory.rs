@@ -115,20 +115,25 @@ impl Directory {
     pub fn open_file(&self, name: &str) -> io::Result<(File, FileStat)> {
         let flags =
             OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let file = match self.open_entry(name, flags | KEEP_ACCESS_TIME) {
+        let create_type_error = || io::Error::new(io::ErrorKind::NotFound, "not a regular file");
+        let opened = match self.open_entry(name, flags | KEEP_ACCESS_TIME) {
             // Only the owner may leave the access time as it is.
             Err(error) if Errno::from_io_error(&error) == Some(Errno::PERM) => {
-                self.open_entry(name, flags)?
+                self.open_entry(name, flags)
+            }
+            result => result,
+        };
+        let file = match opened {
+            // It is a socket, or a device without a driver.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::NXIO) => {
+                return Err(create_type_error());
             }
             result => result?,
         };
         let stat = rustix::fs::fstat(&file)?;
         match FileType::from_raw_mode(stat.st_mode) {
             FileType::RegularFile => Ok((file, FileStat::from_stat(&stat))),
-            _ => Err(io::Error::new(
-                io::ErrorKind::NotFound,
-                "not a regular file",
-            )),
+            _ => Err(create_type_error()),
         }
     }
 

@@ -115,11 +115,12 @@ pub fn find_writer_kind(file: &File) -> Option<WriterKind> {
         }
         let info =
             fs::read_to_string(process_path.join("fdinfo").join(descriptor.file_name())).ok()?;
-        let flags = info.lines().find_map(|line| line.strip_prefix("flags:"))?;
-        let flags = libc::c_int::from_str_radix(flags.trim(), 8).ok()?;
+        let flags = libc::c_int::from_str_radix(list_fields(&info, "flags:").next()?, 8).ok()?;
         match flags & (libc::O_WRONLY | libc::O_RDWR) {
             libc::O_WRONLY => Some(WriterKind::WriteOnly),
-            libc::O_RDWR if flags & libc::O_NOFOLLOW != 0 => Some(WriterKind::Sqlite),
+            libc::O_RDWR if is_sqlite_descriptor(process_path, &info, flags) => {
+                Some(WriterKind::Sqlite)
+            }
             libc::O_RDWR => Some(WriterKind::ReadWrite),
             _ => None,
         }
@@ -132,6 +133,47 @@ pub fn find_writer_kind(file: &File) -> Option<WriterKind> {
         (descriptors.filter_map(|descriptor| read_kind(&process_path, descriptor))).max()
     });
     kinds.max()
+}
+
+/// Returns the value of each line of `info`, the text of an `fdinfo` file, that starts with `name`.
+fn list_fields<'a>(info: &'a str, name: &'a str) -> impl Iterator<Item = &'a str> {
+    (info.lines()).filter_map(move |line| Some(line.strip_prefix(name)?.trim()))
+}
+
+/// Returns whether SQLite's own VFS opened the descriptor with `info` and `flags` in the process at `process_path`.
+fn is_sqlite_descriptor(process_path: &Path, info: &str, flags: libc::c_int) -> bool {
+    /// The last offset of SQLite's shared lock, which a connection in WAL mode always holds.
+    const SHARED_LOCK_END: &str = " 1073742335";
+    // Releases before 3.31 lack O_NOFOLLOW. They set O_CLOEXEC, and use only `pread` and `pwrite`.
+    flags & libc::O_NOFOLLOW != 0
+        || list_fields(info, "lock:").any(|lock| lock.ends_with(SHARED_LOCK_END))
+        || flags & libc::O_CLOEXEC != 0
+            && list_fields(info, "pos:").next() == Some("0")
+            && has_sqlite_code(process_path).unwrap_or(false)
+}
+
+/// Returns whether the process at `process_path` has loaded an SQLite library, or has one in its executable.
+fn has_sqlite_code(process_path: &Path) -> io::Result<bool> {
+    use std::io::Read;
+    const MAGIC: &[u8] = b"SQLite format 3\0";
+    const CHUNK_BYTES: u64 = 1 << 20;
+    let maps = std::fs::read(process_path.join("maps"))?;
+    let is_library = |line: &str| {
+        line.contains(" r-xp ")
+            && (line.rsplit_once('/'))
+                .is_some_and(|(_, name)| name.to_lowercase().contains("sqlite"))
+    };
+    if String::from_utf8_lossy(&maps).lines().any(is_library) {
+        return Ok(true);
+    }
+    let (executable, mut bytes) = (File::open(process_path.join("exe"))?, Vec::new());
+    while (&executable).take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
+        if memchr::memmem::find(&bytes, MAGIC).is_some() {
+            return Ok(true);
+        }
+        bytes.drain(..bytes.len().saturating_sub(MAGIC.len()));
+    }
+    Ok(false)
 }
 
 /// Opens the file at `path` for reading and writing, and fails unless its inode number is `inode`.

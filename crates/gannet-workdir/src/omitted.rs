@@ -8,8 +8,12 @@ use std::{collections::HashMap, path::Path, time::UNIX_EPOCH};
 use gannet_model::{Edit, TreePath};
 
 use super::{
-    Notice, Workdir, filesystem::FileStat, mounts::PortableStatExt, record::Record,
-    state::StateUpdate, walk::FoundFile,
+    Notice, Workdir,
+    filesystem::{FileStat, list_ancestors, split_path},
+    mounts::PortableStatExt,
+    record::Record,
+    state::StateUpdate,
+    walk::FoundFile,
 };
 use crate::Result;
 
@@ -44,17 +48,40 @@ impl OmittedStatExt for FileStat {
     }
 }
 
+/// Returns the new path of each renamed directory that holds one of the `missing` files unchanged.
+/// Only the rename of a directory gives a file another path and leaves its ctime as it was.
+pub(super) fn find_renamed_directories<'a>(
+    missing: &[(&'a str, FileStat)],
+    found: impl Iterator<Item = &'a FoundFile>,
+) -> HashMap<&'a str, &'a str> {
+    let by_inode: HashMap<_, _> = (missing.iter())
+        .map(|(path, stat)| (stat.inode, (*path, stat)))
+        .collect();
+    let find_directories = |file: &'a FoundFile| {
+        let (path, stat) = by_inode.get(&file.stat.inode)?;
+        let ((old, old_name), (new, new_name)) = (split_path(path), split_path(&file.path));
+        (**stat == file.stat && old_name == new_name).then_some((old, new))
+    };
+    found.filter_map(find_directories).collect()
+}
+
 /// Returns those of the untracked, ignored `files` that are one of `omitted` in another directory.
 pub(super) fn find_moved_files<'a>(
     root_path: &Path,
     omitted: &mut [OmittedFile],
+    renamed_directories: &HashMap<&str, &str>,
     mut files: Vec<&'a FoundFile>,
 ) -> Vec<&'a FoundFile> {
+    let mut by_new_path = HashMap::new();
     let (mut by_stat, mut by_inode) = (HashMap::new(), HashMap::new());
     for (index, OmittedFile { path, stat, .. }) in omitted.iter().enumerate() {
         if !stat.is_omitted() {
             by_stat.insert((path.get_name().to_owned(), stat.to_portable()), index);
             by_inode.insert((path.get_name().to_owned(), stat.inode), index);
+            by_new_path.extend(list_ancestors(path).skip(1).find_map(|old| {
+                let new = renamed_directories.get(old)?;
+                Some(([new, &path[old.len()..]].concat(), index))
+            }));
         }
     }
     files.retain(|file| {
@@ -65,10 +92,9 @@ pub(super) fn find_moved_files<'a>(
         // An edited file has only its inode left, which a newer file may have reused.
         let edited = by_inode
             .get(&(name.clone(), file.stat.inode))
-            .filter(|index| {
-                !is_created_after(&root_path.join(&*file.path), &omitted[**index].stat)
-            });
+            .filter(|index| is_created_before(root_path, file, &omitted[**index].stat));
         (edited.or(by_stat.get(&(name, file.stat.to_portable()))))
+            .or(by_new_path.get(file.path.as_str()))
             .map(|index| &mut omitted[*index].new_path)
             .filter(|new_path| new_path.is_none())
             .map(|new_path| *new_path = Some(file.path.clone()))
@@ -77,16 +103,18 @@ pub(super) fn find_moved_files<'a>(
     files
 }
 
-/// Returns whether the file at `path` is known to be newer than the metadata `recorded`.
-fn is_created_after(path: &Path, recorded: &FileStat) -> bool {
-    let created = path
-        .symlink_metadata()
-        .and_then(|metadata| metadata.created());
-    let created = created
-        .ok()
-        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    *recorded != recorded.to_untrusted()
-        && created.is_some_and(|time| time.as_nanos() as i64 > recorded.ctime_ns)
+/// Returns whether `file` is known to have existed when its inode had the metadata `recorded`.
+fn is_created_before(root_path: &Path, file: &FoundFile, recorded: &FileStat) -> bool {
+    // Untrusted metadata has no ctime. Its mtime is no later than that, unless it was set to the future.
+    let recorded_ns = match *recorded == recorded.to_untrusted() {
+        true if recorded.mtime_ns > file.stat.ctime_ns => return false,
+        true => recorded.mtime_ns,
+        false => recorded.ctime_ns,
+    };
+    let metadata = root_path.join(&*file.path).symlink_metadata();
+    let created = metadata.and_then(|metadata| metadata.created()).ok();
+    (created.and_then(|time| time.duration_since(UNIX_EPOCH).ok()))
+        .is_some_and(|time| time.as_nanos() as i64 <= recorded_ns)
 }
 
 impl Workdir {

@@ -13,7 +13,7 @@ use super::{
     filesystem::{FileStat, list_ancestors},
     ignore::{MissingPathMatcher, is_version_control_path},
     mounts::{MountPoints, PortableStatExt},
-    omitted::{OmittedFile, OmittedStatExt, find_moved_files},
+    omitted::{OmittedFile, OmittedStatExt, find_moved_files, find_renamed_directories},
     record::Record,
     scope::Scope,
     walk::{FoundFile, MountPoint, SkipReason, SkippedPath, walk},
@@ -115,10 +115,16 @@ impl Workdir {
         };
         missing.retain(|(path, _)| is_known(path) && !is_version_control_path(path));
         scan.directories = self.scan_directories(scope, &listing.directories, is_known)?;
-        self.add_missing_files(missing, &mut scan)?;
+        self.add_missing_files(&missing, &mut scan)?;
+        // FAT and exFAT have no ctime.
+        let renamed_directories = match !scan.omitted.is_empty() && self.has_modes() {
+            true => find_renamed_directories(&missing, changed.iter().chain(&ignored).copied()),
+            false => HashMap::new(),
+        };
         changed.extend(find_moved_files(
             &self.root_path,
             &mut scan.omitted,
+            &renamed_directories,
             ignored,
         ));
         changed.retain(|file| is_known(&file.path));
@@ -162,10 +168,10 @@ impl Workdir {
     }
 
     /// Adds each of `files` to `scan` as missing or as omitted.
-    fn add_missing_files(&self, files: Vec<(&str, FileStat)>, scan: &mut Scan) -> Result<()> {
+    fn add_missing_files(&self, files: &[(&str, FileStat)], scan: &mut Scan) -> Result<()> {
         let mut matcher = MissingPathMatcher::new(self);
         let mut paths = Vec::new();
-        for (path, stat) in files {
+        for &(path, stat) in files {
             match matcher.is_ignored(path, false) {
                 Ok(false) if !stat.is_omitted() => paths.push(path),
                 Ok(is_ignored) => scan.omitted.push(OmittedFile {

@@ -55,3 +55,32 @@ fn ignored_file_is_adopted_only_if_it_equals_a_version() {
     assert_eq!(right.read_text("cache/outdated").unwrap(), "second");
     assert_eq!(right.commit().operation_ids, []);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn ignored_file_follows_only_a_renamed_directory() {
+    for is_directory_renamed in [true, false] {
+        let [replica] = create_replicas();
+        replica.write_file("old/deep/data.raw", "first");
+        replica.write_file("old/notes", "notes");
+        replica.commit();
+        replica.write_file(".gannetignore", "*.raw\n");
+        let is_trusted = |record: record::Record| record.stat != record.stat.to_untrusted();
+        while !is_trusted((replica.workdir.state.get_record("old/notes").unwrap()).unwrap()) {
+            replica.commit();
+        }
+        replica.write_file("saved.raw", "the second");
+        if is_directory_renamed {
+            fs::rename(replica.get_path("old"), replica.get_path("new")).unwrap();
+        } else {
+            fs::create_dir_all(replica.get_path("new/deep")).unwrap();
+            fs::rename(replica.get_path("old/notes"), replica.get_path("new/notes")).unwrap();
+            fs::remove_dir_all(replica.get_path("old")).unwrap();
+        }
+        let path = "new/deep/data.raw";
+        fs::rename(replica.get_path("saved.raw"), replica.get_path(path)).unwrap();
+        replica.commit();
+        let is_committed = replica.list_tree_paths().contains(&path.to_owned());
+        assert_eq!(is_committed, is_directory_renamed);
+    }
+}

@@ -79,7 +79,7 @@ pub struct CommitOptions<'a> {
 /// versions back, and what other devices have made of them since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LostBasePolicy {
-    /// None, because another commit follows an attempt at an exchange.
+    /// Only the deleted ones, because another commit follows an attempt at an exchange.
     Defer,
     /// The edited ones, or all if the repository has no remote.
     #[default]
@@ -256,8 +256,15 @@ impl Locked<'_> {
                 lost_bases.contains(path)
                     || FileSet::find(path).is_some_and(|set| sets.contains(&set))
             };
-            (scan.candidates).retain(|candidate| !is_deferred(&candidate.path));
-            scan.missing.retain(|(path, _)| !is_deferred(path));
+            let deferred = Vec::from_iter(
+                (scan.candidates).extract_if(.., |candidate| is_deferred(&candidate.path)),
+            );
+            // A deletion needs no ancestor, and the checkout would undo a deferred one.
+            let sets: HashSet<_> = (deferred.iter())
+                .filter_map(|candidate| FileSet::find(&candidate.path))
+                .collect();
+            (scan.missing)
+                .retain(|(path, _)| FileSet::find(path).is_none_or(|set| !sets.contains(&set)));
         }
         if !options.is_before_sync {
             let changed = scan.candidates.iter().map(|candidate| &candidate.path);

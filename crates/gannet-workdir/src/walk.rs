@@ -68,7 +68,7 @@ pub enum SkipReason {
     SideFile(super::SideFileProblem),
     /// It is unedited, and its version is missing from a restored home or excluded by a removal.
     #[error(
-        "its version is not in this device's history; the next complete sync fetches it or commits the file again"
+        "its version is not in this device's history; the next complete sync or `gannet bundle apply` fetches it or commits the file again"
     )]
     LostVersion,
     /// It is untracked, and may equal the merge of versions that this device is still fetching.

@@ -11,7 +11,7 @@ use gannet::{
     BundleOptions, BundleReport, Repository, RepositoryConfig,
     network::{SyncProblem, SyncReport},
     read_bundle_repository,
-    workdir::{CommitOptions, Workdir},
+    workdir::{CommitOptions, LostBasePolicy, Workdir},
 };
 use serde_json::json;
 
@@ -37,7 +37,11 @@ pub fn create_bundle(
     };
     let target = context.get_target()?;
     maintain_membership(context.ui, &target.repository);
-    commit_if_possible(context.ui, target.open_workdir()?.as_ref());
+    commit_if_possible(
+        context.ui,
+        target.open_workdir()?.as_ref(),
+        LostBasePolicy::CommitEdited,
+    );
     let progress = context.ui.start_progress("Writing the bundle");
     let report = target
         .repository
@@ -97,7 +101,12 @@ pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
         );
     }
     maintain_membership(context.ui, &repository);
-    commit_if_possible(context.ui, workdir.as_ref());
+    // A whole bundle is an exchange with a device, and may be the only kind that this site has.
+    let lost_base_policy = match bundle.missing_part_number {
+        None => LostBasePolicy::CommitAll,
+        Some(_) => LostBasePolicy::CommitEdited,
+    };
+    commit_if_possible(context.ui, workdir.as_ref(), lost_base_policy);
     let pending_paths = match &workdir {
         Some(workdir) => check_out_with_progress(context.ui, workdir)?.waiting,
         None => {
@@ -191,9 +200,12 @@ fn maintain_membership(ui: &mut Ui, repository: &Repository) {
 }
 
 /// A failed commit, such as a reader's, is no reason to carry nothing.
-fn commit_if_possible(ui: &mut Ui, workdir: Option<&Workdir>) {
-    let commit =
-        |workdir| Ok(commit_with_progress(ui, workdir, CommitOptions::default())?.check()?);
+fn commit_if_possible(ui: &mut Ui, workdir: Option<&Workdir>, lost_base_policy: LostBasePolicy) {
+    let options = CommitOptions {
+        lost_base_policy,
+        ..CommitOptions::default()
+    };
+    let commit = |workdir| Ok(commit_with_progress(ui, workdir, options)?.check()?);
     if let Some(Err::<(), anyhow::Error>(error)) = workdir.map(commit) {
         ui.print_warning(format_args!("some changes were not committed: {error:#}"));
     }

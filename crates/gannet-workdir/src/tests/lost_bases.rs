@@ -116,3 +116,22 @@ fn edit_in_a_restored_directory_that_was_committed_later_is_not_committed_again(
     converge(&local, &remote);
     assert_eq!(local.list_texts(), ["third"]);
 }
+
+#[test]
+fn deletion_after_a_restore_conflicts_with_a_concurrent_edit() {
+    let [local, remote] = create_replicas();
+    let (local, backup) = local.create_backup("home");
+    remote.write_file("draft", "first");
+    converge(&local, &remote);
+    remote.write_file("draft", "second");
+    let local = local.restore_backup("home", &backup);
+    local.remove_file("draft");
+    let report = local.commit_with_policy(LostBasePolicy::Defer);
+    assert_eq!(report.deleted_count, 1);
+    converge(&local, &remote);
+    for replica in [&local, &remote] {
+        let tree = replica.get_repository().get_tree().unwrap();
+        assert_eq!(tree.list_conflicts().unwrap().len(), 1);
+        assert_eq!(replica.list_texts(), ["second"]);
+    }
+}

@@ -220,7 +220,7 @@ impl Engine {
     }
 
     /// Returns whether `statuses` have a complete exchange of `repository` with a relay, or with a device
-    /// if it has no relay. A device may itself be behind.
+    /// if it has no relay or every other remote has failed. A device may itself be behind.
     fn has_exchanged<'a>(
         &self,
         repository: &RepositoryId,
@@ -233,11 +233,17 @@ impl Engine {
                 .and_then(|state| local.list_known_remotes(&state));
             remotes.is_ok_and(|remotes| remotes.iter().all(|remote| !remote.is_relay))
         };
-        statuses.into_iter().any(|status| {
+        let (complete, others): (Vec<_>, Vec<_>) = statuses.into_iter().partition(|status| {
             matches!(status.results.get(repository), Some(Ok(())))
                 && !status.pending.contains(repository)
-                && (status.kind == Some(PartyKind::Relay) || has_no_relay())
-        })
+        });
+        let may_complete = |status: &&ConnectionStatus| {
+            status.error.is_none()
+                && (status.pending.contains(repository)
+                    || status.state != ConnectionState::Connected && status.kind.is_none())
+        };
+        (complete.iter()).any(|status| status.kind == Some(PartyKind::Relay))
+            || !complete.is_empty() && (!others.iter().any(may_complete) || has_no_relay())
     }
 
     /// Finishes all local work, and writes the indexes whose writes were deferred.

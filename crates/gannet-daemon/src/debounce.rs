@@ -1,7 +1,7 @@
 //! Decides when changed paths are ready to be committed. No I/O; time is passed in.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -97,6 +97,23 @@ impl Debouncer {
         self.paths.insert(path, timer);
     }
 
+    /// Drops the complete files below a renamed directory, whose own scan covers them together with its other name.
+    fn merge_into_renamed_directories(&mut self) {
+        let renamed = (self.paths.iter()).filter(|(_, timer)| timer.kind == ChangeKind::Rename);
+        let renamed = HashSet::<_>::from_iter(renamed.map(|(path, _)| path.clone()));
+        if renamed.is_empty() {
+            return;
+        }
+        let is_covered = |path: &PathBuf| {
+            path.ancestors()
+                .skip(1)
+                .any(|other| renamed.contains(other))
+        };
+        self.paths.retain(|path, timer| {
+            timer.kind != ChangeKind::Complete || timer.is_awaited || !is_covered(path)
+        });
+    }
+
     /// Has a file that a commit left out, because it was being written, committed again.
     pub(super) fn record_deferral(&mut self, path: PathBuf, now: Instant) {
         let path = match find_set(&path).and_then(|set| set.list_main_paths().pop()) {
@@ -182,6 +199,9 @@ impl Debouncer {
     }
 
     pub(super) fn take_due(&mut self, now: Instant) -> Option<Scope> {
+        if self.get_deadline()? <= now {
+            self.merge_into_renamed_directories();
+        }
         if self.get_deadline()? > now {
             return None;
         }
@@ -191,9 +211,16 @@ impl Debouncer {
             return Some(Scope::Everything);
         }
         let resumption = self.get_resumption();
-        let due_paths = self
-            .paths
-            .extract_if(|_, timer| timer.get_path_deadline(removal_deadline, resumption) <= now);
+        // A commit recognizes a rename only if it scans both names.
+        let is_due = |timer: &Timer| timer.get_path_deadline(removal_deadline, resumption) <= now;
+        let has_due_rename =
+            (self.paths.values()).any(|timer| timer.may_be_renamed() && is_due(timer));
+        let due_paths = self.paths.extract_if(|_, timer| {
+            is_due(timer)
+                || has_due_rename
+                    && timer.may_be_renamed()
+                    && matches!(timer.kind, ChangeKind::Complete | ChangeKind::InProgress)
+        });
         let mut paths = Vec::new();
         for (path, timer) in due_paths {
             if timer.kind == ChangeKind::InProgress {
@@ -223,9 +250,16 @@ struct Timer {
     skips_delay: bool,
     /// Whether a commit has left the path out.
     is_deferred: bool,
+    /// Whether any of its events was a [`ChangeKind::Rename`].
+    has_rename: bool,
 }
 
 impl Timer {
+    /// Returns whether the path may be one name of a rename. A commit defers both names of an open file.
+    fn may_be_renamed(self) -> bool {
+        self.has_rename || self.is_deferred
+    }
+
     fn restart(previous: Option<Self>, kind: ChangeKind, now: Instant) -> Self {
         let unexpired =
             previous.filter(|timer| kind != ChangeKind::Removal || timer.get_deadline() > now);
@@ -235,6 +269,8 @@ impl Timer {
             last_event: now,
             is_awaited: previous.is_some_and(|timer| timer.is_awaited),
             is_deferred: previous.is_some_and(|timer| timer.is_deferred),
+            has_rename: kind == ChangeKind::Rename
+                || previous.is_some_and(|timer| timer.has_rename),
             skips_delay: previous.is_some_and(|timer| timer.skips_delay),
         }
     }
@@ -269,6 +305,43 @@ mod tests {
     fn build_clock() -> impl Fn(u64) -> Instant {
         let start = Instant::now();
         move |milliseconds| start + Duration::from_millis(milliseconds)
+    }
+
+    fn take_paths(debouncer: &mut Debouncer, now: Instant) -> Vec<PathBuf> {
+        let mut paths = match debouncer.take_due(now) {
+            Some(Scope::Paths(paths)) => paths,
+            _ => Vec::new(),
+        };
+        paths.sort();
+        paths
+    }
+
+    #[test]
+    fn both_names_of_an_open_file_stay_in_one_scope() {
+        let (clock, mut debouncer) = (build_clock(), Debouncer::default());
+        let paths = ["new", "old"].map(PathBuf::from);
+        for path in &paths {
+            debouncer.record_change(path.clone(), ChangeKind::Rename, clock(0));
+        }
+        debouncer.record_change("new".into(), ChangeKind::InProgress, clock(900));
+        assert_eq!(take_paths(&mut debouncer, clock(1000)), paths);
+        for path in &paths {
+            debouncer.record_deferral(path.clone(), clock(1000));
+        }
+        debouncer.record_change("new".into(), ChangeKind::InProgress, clock(2900));
+        assert_eq!(take_paths(&mut debouncer, clock(3000)), paths);
+    }
+
+    #[test]
+    fn saved_file_is_scanned_with_both_names_of_its_directory() {
+        let (clock, mut debouncer) = (build_clock(), Debouncer::default());
+        let paths = ["new", "old"].map(PathBuf::from);
+        debouncer.record_change("old/file".into(), ChangeKind::Complete, clock(0));
+        for path in &paths {
+            debouncer.record_change(path.clone(), ChangeKind::Rename, clock(0));
+        }
+        assert_eq!(debouncer.take_due(clock(400)), None);
+        assert_eq!(take_paths(&mut debouncer, clock(1000)), paths);
     }
 
     #[test]

@@ -384,7 +384,11 @@ impl Entry {
                 let paths = Vec::from_iter(
                     paths
                         .iter()
-                        .filter_map(|path| gannet_platform::format_relative_path(path)),
+                        // A name that is not UTF-8 may be the target of a rename, so its directory stands for it.
+                        .filter_map(|path| {
+                            path.ancestors()
+                                .find_map(gannet_platform::format_relative_path)
+                        }),
                 );
                 workdir::Scope::from_paths(paths.iter().map(String::as_str))
             })),

@@ -155,6 +155,7 @@ impl Locked<'_> {
             ..StateUpdate::default()
         })?;
         let mut deletions = DeletionCounter::default();
+        workdir.load_pending_permissions()?;
         let guard = workdir.running_checkout.start(&tasks);
         let tasks = tasks.into_iter().map(|task| {
             let task = workdir.load_task(&tree, task)?;
@@ -163,8 +164,10 @@ impl Locked<'_> {
         });
         let mut report =
             self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
-        drop(guard);
         report.waiting.extend(waiting);
+        let blocked = report.blocked.iter().map(|file| &file.path);
+        workdir.store_pending_permissions(&tree, report.waiting.iter().chain(blocked))?;
+        drop(guard);
         deletions.store_notice(workdir)?;
         self.check_out_directories()?;
 

@@ -1,5 +1,5 @@
 //! Keeps a received rename from widening local permissions. A checkout runs it as a removal in one
-//! batch, and a creation in a later one.
+//! batch, and a creation in a later one, or in a later checkout if the content must be fetched.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -8,7 +8,8 @@ use std::{
 };
 
 use gannet_content::Digest;
-use gannet_local::FileEntry;
+use gannet_core::codec::Writer;
+use gannet_local::{FileEntry, Tree};
 use gannet_model::{ContentRef, TreePath};
 use gannet_platform::{get_denied_permissions, remove_permissions};
 use parking_lot::Mutex;
@@ -17,7 +18,9 @@ use super::{
     Workdir,
     filesystem::list_ancestors,
     plan::{PlannedTask, Task},
+    state::Variable,
 };
+use crate::Result;
 
 /// The most directories that are told apart for one [`SourceKey`], which bounds the cost of equal files.
 const MAX_SOURCE_DIRECTORIES: usize = 16;
@@ -29,6 +32,8 @@ pub(super) struct RunningCheckout {
     awaited_directories: Mutex<HashSet<String>>,
     /// By file and directory, the permission bits that the removed files were denied.
     denied_permissions: Mutex<HashMap<SourceKey, HashMap<String, u32>>>,
+    /// The value of [`Variable::PendingPermissions`] at the start of the latest checkout.
+    pending_permissions: Mutex<HashMap<TreePath, u32>>,
 }
 
 /// What a file keeps in a rename, or in an edit and a move to another directory.
@@ -90,14 +95,63 @@ impl Workdir {
 
     /// Denies to the staged `file` what was denied to a removed file with the content or the name of `entry`.
     pub(super) fn restrict_permissions(&self, entry: &FileEntry, file: &File) -> io::Result<()> {
+        remove_permissions(file, self.compute_denied_permissions(entry))
+    }
+
+    pub(super) fn load_pending_permissions(&self) -> Result<()> {
+        let pending = (self.state).decode_variable(Variable::PendingPermissions, |reader| {
+            reader.read_list("pending permission count", reader.len(), |reader| {
+                Ok((TreePath::decode(reader)?, reader.read_varint()? as u32))
+            })
+        })?;
+        *self.running_checkout.pending_permissions.lock() = pending.into_iter().flatten().collect();
+        Ok(())
+    }
+
+    /// Stores the denied permissions of `paths`, which the running checkout has left for a later one.
+    pub(super) fn store_pending_permissions<'a>(
+        &self,
+        tree: &Tree,
+        paths: impl Iterator<Item = &'a TreePath>,
+    ) -> Result<()> {
+        let previous = self.running_checkout.pending_permissions.lock().clone();
+        let has_removals = !self.running_checkout.denied_permissions.lock().is_empty();
+        let mut pending = HashMap::new();
+        for path in paths.filter(|path| has_removals || previous.contains_key(*path)) {
+            let bits = (tree.get_file(path)?).map(|entry| self.compute_denied_permissions(&entry));
+            pending.extend(
+                bits.filter(|bits| *bits != 0)
+                    .map(|bits| (path.clone(), bits)),
+            );
+        }
+        if pending != previous {
+            let mut bytes = Vec::new();
+            bytes.write_list(&Vec::from_iter(&pending), |output, (path, bits)| {
+                output.write_bytes(path.as_bytes());
+                output.write_varint((**bits).into());
+            });
+            let value = (!pending.is_empty()).then_some(bytes);
+            self.state
+                .set_variable(Variable::PendingPermissions, value)?;
+            // The checkout may still write an intermediate version of such a file.
+            *self.running_checkout.pending_permissions.lock() = pending;
+        }
+        Ok(())
+    }
+
+    fn compute_denied_permissions(&self, entry: &FileEntry) -> u32 {
+        let pending = self
+            .running_checkout
+            .pending_permissions
+            .lock()
+            .get(&entry.path)
+            .copied();
         let known = self.running_checkout.denied_permissions.lock();
         let keys = list_source_keys(&entry.path, &entry.content);
         // A directory that still contains the file still protects it.
-        let bits = (keys.iter().filter_map(|key| known.get(key)).flatten())
+        (keys.iter().filter_map(|key| known.get(key)).flatten())
             .filter(|(path, _)| !list_ancestors(&entry.path).any(|other| other == *path))
-            .fold(0, |all, (_, bits)| all | bits);
-        drop(known);
-        remove_permissions(file, bits)
+            .fold(pending.unwrap_or(0), |all, (_, bits)| all | bits)
     }
 }
 

@@ -71,6 +71,8 @@ pub(super) enum Variable {
     MountIds = 9,
     /// The files whose record was removed because they could not be flushed.
     SuspendedPaths = 10,
+    /// For each received rename whose new name is not written yet, the permission bits to deny to it.
+    PendingPermissions = 11,
     /// The directories that were mount points when their files were committed.
     MountPoints = 20,
     /// The recent notices.

@@ -1,13 +1,15 @@
 //! Decides which missing files a commit records as deleted.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, fs, path::Path};
 
 use gannet_model::{Edit, TreePath};
+use gannet_platform::read_path_metadata;
 
 use super::Committer;
 use crate::{
     Result, SkipReason, SkippedPath,
     filesystem::{DirectoryCache, Node, is_absent, split_path},
+    mounts::{PortableStat, PortableStatExt},
     record::Record,
     state::Variable,
 };
@@ -17,6 +19,7 @@ use crate::{
 enum RenameKey {
     Inode(u64),
     Name(String),
+    Stat(PortableStat),
 }
 
 impl Committer<'_> {
@@ -45,6 +48,7 @@ impl Committer<'_> {
             let keys = [
                 RenameKey::Inode(record.stat.inode),
                 RenameKey::Name(path.get_name().to_owned()),
+                RenameKey::Stat(record.stat.to_portable()),
             ];
             if let Some(reason) = keys.iter().find_map(|key| rename_targets.get(key)) {
                 // Other devices would have the file under neither name.
@@ -91,7 +95,15 @@ impl Committer<'_> {
         use SkipReason::*;
         let workdir = self.examiner.workdir;
         let (mut directories, mut targets) = (DirectoryCache::new(&workdir.root), HashMap::new());
+        let mut invalid_names = HashMap::<_, HashMap<_, _>>::new();
         for SkippedPath { path, reason } in &self.report.skipped {
+            if matches!(reason, InvalidName(_) | ReservedName) {
+                let (parent, name) = split_path(path);
+                invalid_names
+                    .entry(parent)
+                    .or_default()
+                    .insert(name, reason);
+            }
             if matches!(
                 reason,
                 BeingWritten | OutOfSpace(_) | Unreadable(_) | SideFile(_)
@@ -106,6 +118,15 @@ impl Committer<'_> {
                 }
                 if record.is_none_or(|record| record.stat.inode != stat.inode) {
                     targets.insert(RenameKey::Inode(stat.inode), reason.clone());
+                }
+            }
+        }
+        // A skipped path has lost its invalid bytes, so only a listing has the real name.
+        for (parent, reasons) in invalid_names {
+            for entry in list_entries(&workdir.root_path.join(parent)) {
+                if let Some(&reason) = reasons.get(&*entry.file_name().to_string_lossy()) {
+                    let keys = list_stats(entry).into_iter().map(RenameKey::Stat);
+                    targets.extend(keys.map(|key| (key, reason.clone())));
                 }
             }
         }
@@ -134,4 +155,22 @@ impl Committer<'_> {
         deletions.retain(|(path, _)| !held.contains(path));
         Ok(())
     }
+}
+
+/// Iterates over the entries of `directory` that can be read.
+fn list_entries(directory: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(directory).into_iter().flatten().flatten()
+}
+
+/// Returns the size and mtime of each file at or below `entry`.
+fn list_stats(entry: fs::DirEntry) -> Vec<PortableStat> {
+    let (mut entries, mut stats) = (vec![entry], Vec::new());
+    while let Some(entry) = entries.pop() {
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            entries.extend(list_entries(&entry.path()));
+        } else if let Ok(metadata) = read_path_metadata(&entry.path()) {
+            stats.push((metadata.size, metadata.mtime_ns));
+        }
+    }
+    stats
 }

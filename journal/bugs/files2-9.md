@@ -1,0 +1,7 @@
+# files2-9: A moved file whose content had to be fetched became world-readable
+
+- **Found by** the independent tester of the fixes in working files.
+- **How it showed.** 0600 in 0700 became 0644 in 0755.
+- **Cause.** One checkout removed the old name and a later one wrote the new name, but the denied permissions lasted for one checkout.
+- **Fix.** A checkout stores them for each path that it leaves waiting or blocked. A crash between the removal and the end of that checkout still loses them.
+- **Test.** `crates/gannet-cli/tests/regressions/files/move_with_large_edit_widens_permissions.py`

@@ -6,6 +6,6 @@
 
 **Cause.** The refill marked the old copies for compaction, which did not check the new ones.
 
-**Fix.** While an offline volume has blocks, compaction reads the gaps of a pack first, and indexes each intact record whose row is on such a volume. Cost: that read. Not covered: new copies that were dropped as damaged or missing on an online volume; `--repair` at the return finds the old ones.
+**Fix.** While an offline volume has blocks, or a root is damaged, compaction reads the gaps of a pack first. It indexes each intact record whose row is on such a volume, or that a damaged root lacks. Cost: that read, and a walk of the damaged roots. Not covered: a block whose lost manifest is only in the gaps of a pack that is compacted later.
 
 **Test.** `crates/gannet-cli/tests/regressions/operator/returned_volume_loses_only_remaining_copies.py`, `crates/gannet-store/tests/registration.rs`

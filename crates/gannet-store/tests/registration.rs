@@ -190,6 +190,24 @@ fn returned_volume_keeps_copies_whose_replacements_are_offline() {
 }
 
 #[test]
+fn returned_volume_keeps_copies_whose_replacements_are_gone() {
+    let fixture = Fixture::new();
+    fixture.unmount_volume();
+    let store = fixture.open_both();
+    (store.put_blocks(&fixture.repository, &fixture.current_blocks)).unwrap();
+    let pack_path = list_files(&fixture.get_path("first"), ".pack").remove(0);
+    let pack = fs::File::options().write(true).open(pack_path).unwrap();
+    let root_bytes = fixture.current_blocks.last().unwrap().as_bytes().len() as u64;
+    // The two refilled records are the last: a data block and the root.
+    (pack.set_len(pack.metadata().unwrap().len() - root_bytes - 100)).unwrap();
+    fixture.mount_volume();
+    let store = fixture.open_both();
+    assert!((0..4).any(|_| store.compact_packs(&|| true).unwrap()));
+    let root = store.measure_root(&fixture.repository, fixture.current_root);
+    assert!(root.unwrap().is_some());
+}
+
+#[test]
 fn moved_default_volume_replaces_its_old_copy_when_it_is_mounted_late() {
     let fixture = Fixture::new();
     fs::create_dir(fixture.get_path("packs")).unwrap();

@@ -8,7 +8,8 @@ use std::{
     ops::Range,
 };
 
-use gannet_core::{RepositoryId, block::compute_block_id};
+use gannet_core::{BlockId, RepositoryId, block::compute_block_id};
+use rusqlite::Connection;
 
 use super::{
     BlockStore,
@@ -80,14 +81,24 @@ impl BlockStore {
     }
 
     /// Indexes each intact record in `gaps` of the leased pack whose block is indexed on an offline
-    /// volume, and returns whether there was one. An erased block has no row, so it stays erased.
+    /// volume or is missing from a damaged root, and returns whether there was one. An erased block is neither.
     pub(super) fn adopt_superseded_copies(
         &self,
         lease: &PackLease,
         gaps: &[Range<u64>],
     ) -> Result<bool, StoreError> {
         let volumes = self.check_volumes()?;
-        if (volumes.iter()).all(|volume| volume.is_online || volume.usage.block_count == 0) {
+        let missing = self.list_missing_blocks()?;
+        let is_needed =
+            |connection: &Connection, repository: &RepositoryId, block: &BlockId| match missing
+                .contains(&(*repository, *block))
+            {
+                true => Ok(!index::has_block(connection, repository, block)?),
+                false => index::is_offline(connection, repository, block),
+            };
+        if missing.is_empty()
+            && (volumes.iter()).all(|volume| volume.is_online || volume.usage.block_count == 0)
+        {
             return Ok(false);
         }
         let mut copies: Vec<(RepositoryId, BlockRecord)> = Vec::new();
@@ -95,7 +106,7 @@ impl BlockStore {
             let mut scanner = create_scanner(lease, gap.clone());
             while let Some((repository, record, bytes)) = read_record(&mut scanner, lease)? {
                 if (self.get_index())
-                    .read(|connection| index::is_offline(connection, &repository, &record.id))?
+                    .read(|connection| is_needed(connection, &repository, &record.id))?
                     && compute_block_id(&bytes) == record.id
                 {
                     copies.push((repository, record));
@@ -108,7 +119,7 @@ impl BlockStore {
         self.get_index().write(|connection| {
             for (repository, record) in &copies {
                 // An erasure may have removed the row meanwhile.
-                if index::is_offline(connection, repository, &record.id)? {
+                if is_needed(connection, repository, &record.id)? {
                     index::insert_blocks(connection, repository, &lease.pack, [record])?;
                     let number = index::get_repository_number(connection, repository)?;
                     require_registration(connection, number)?;
@@ -116,5 +127,29 @@ impl BlockStore {
             }
             Ok(true)
         })
+    }
+
+    /// Returns the blocks that are not held, and that are a damaged root or below its held manifests.
+    fn list_missing_blocks(&self) -> Result<HashSet<(RepositoryId, BlockId)>, StoreError> {
+        let repositories: Vec<RepositoryId> = self.get_index().read(|connection| {
+            let mut select = connection.prepare_cached(
+                "SELECT id FROM block_repositories WHERE number IN (
+                    SELECT repository FROM damaged_repositories UNION SELECT repository FROM wants WHERE is_repair)",
+            )?;
+            let rows = select.query_map([], |row| row.get(0).map(RepositoryId))?;
+            Ok::<_, StoreError>(rows.collect::<Result<_, _>>()?)
+        })?;
+        let mut missing = HashSet::new();
+        for repository in repositories {
+            let mut reachable = HashSet::new();
+            for root in self.list_damaged_roots(&repository)? {
+                self.collect_reachable(&repository, root, &mut reachable)?;
+            }
+            let blocks = Vec::from_iter(reachable);
+            for (block, is_held) in blocks.iter().zip(self.has_blocks(&repository, &blocks)?) {
+                missing.extend((!is_held).then_some((repository, *block)));
+            }
+        }
+        Ok(missing)
     }
 }

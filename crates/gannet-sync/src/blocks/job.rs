@@ -12,7 +12,7 @@ use gannet_core::{
     transfer::{
         BlockStorage, BlockStorageError, PartialBlock, Quota, RELEASED_TREE_BYTES, RemoteRecord,
         Root, RootCursor, RootPrefix, RootState, StoreRevision, Usage, Want, compute_loss_tag,
-        read_verified,
+        measure_stored_tree, read_verified,
     },
 };
 
@@ -225,6 +225,14 @@ pub(super) fn classify_offers(
         revision: None,
     };
     for ((id, bytes), state) in offers.into_iter().zip(states) {
+        // While a recheck is due, a complete root is `Wanted` too, and `Needed` would report it as lost.
+        if bytes == RELEASED_TREE_BYTES
+            && state == RootState::Wanted
+            && let Some(root) = measure_stored_tree(context.storage, &repository, id)?
+        {
+            offer_results.accepted.push((id, root.tree_bytes));
+            continue;
+        }
         let offer_result = match state {
             RootState::Complete => OfferResult::Held,
             RootState::Withdrawn { .. } => OfferResult::Declined,

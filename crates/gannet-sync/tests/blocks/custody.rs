@@ -30,6 +30,18 @@ fn released_root_is_acknowledged_only_while_the_relay_holds_it() {
 }
 
 #[test]
+fn released_root_is_acknowledged_while_a_recheck_of_the_relay_is_due() {
+    let mut world = World::new(1);
+    let ([reader], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));
+    let file = world.add_file(20, 5000, &[reader, relay]);
+    let other = world.add_file(1, 5000, &[relay]);
+    (world.nodes[reader].storage).release_root(REPOSITORY, file.root, &file.list_ids());
+    world.connect(reader, relay, SHAPE);
+    (world.nodes[relay].storage).lose_block(REPOSITORY, other.root);
+    world.wait_until(|world| world.is_acknowledged(reader, relay, &file));
+}
+
+#[test]
 fn relay_that_fails_to_serve_a_root_stops_counting_as_its_holder() {
     let mut world = World::new(2);
     let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));

@@ -99,7 +99,8 @@ impl Transaction<'_> {
 
     /// Replaces the grants of the member `key` by one of the lower `role`. It keeps its keys, so no epoch starts.
     pub fn lower_role(&mut self, key: &DeviceKey, role: Role) -> Result<()> {
-        let plan = self.plan_removal(&[*key], &RemovalOptions::default())?;
+        let mut plan = self.plan_removal(&[*key], &RemovalOptions::default())?;
+        plan.clear_markers();
         self.add_member(key, role, "")?;
         self.push_revocations(&plan)
     }
@@ -175,10 +176,12 @@ impl Transaction<'_> {
         self,
         revocations: Vec<Revoke>,
     ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
-        self.apply_removal(RemovalPlan {
+        let mut plan = RemovalPlan {
             revocations,
             ..RemovalPlan::default()
-        })
+        };
+        plan.clear_markers();
+        self.apply_removal(plan)
     }
 
     fn apply_removal(mut self, plan: RemovalPlan) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {

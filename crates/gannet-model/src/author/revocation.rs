@@ -10,8 +10,8 @@ use gannet_core::{
 use crate::{
     Error, Result,
     member::{
-        OverriddenGrants, RoleChanges, is_grant_active, is_grant_issued, iter_grants,
-        list_contest_losers, list_redemptions, list_revocations,
+        OverriddenGrants, REMOVAL_MARKER, RoleChanges, is_grant_active, is_grant_issued,
+        iter_grants, list_contest_losers, list_redemptions, list_revocations,
     },
 };
 
@@ -73,6 +73,7 @@ impl RemovalPlan {
         for target in targets {
             let replaces = match options.widen {
                 true => list_replaceable(state, &revoker.id, target)?,
+                false if target.invitation.is_none() => vec![REMOVAL_MARKER],
                 false => Vec::new(),
             };
             let cutoff = plan.select_cutoff(history, state, &target.id, &limits)?;
@@ -94,6 +95,13 @@ impl RemovalPlan {
         }
         plan.add_grantees(state, revoker, &limits);
         Ok(plan)
+    }
+
+    /// Removes each [`REMOVAL_MARKER`], so that the revocations override no concurrent grant.
+    pub(super) fn clear_markers(&mut self) {
+        for revoke in &mut self.revocations {
+            revoke.replaces.retain(|id| *id != REMOVAL_MARKER);
+        }
     }
 
     /// Plans the revocation of the [`OverriddenGrants`] on which the active grant `revoker` acts.

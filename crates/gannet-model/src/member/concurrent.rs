@@ -1,13 +1,21 @@
 //! The grants that were written concurrently with a removal of their device.
 //!
 //! A revocation names one grant, so the membership keeps these active. Writers seal nothing to them, and admins revoke them.
+//! Only a revocation with the [`REMOVAL_MARKER`] has this effect. Any other is automatic, or is from release 0.3.0 or earlier,
+//! under which the members have treated the device as one of them. Those are only reported.
 
 use std::collections::{HashMap, HashSet};
 
-use gannet_core::{Body, GrantId, GrantRecord, History, PeerKey, RepositoryState, Role};
+use gannet_core::{
+    Body, GrantId, GrantRecord, History, OperationId, PeerKey, RepositoryState, Role,
+};
 
-use super::{RoleChanges, is_grant_active, is_grant_issued, iter_grants};
+use super::{RoleChanges, find_sponsor, is_grant_active, is_grant_issued, iter_grants};
 use crate::{Result, history::Ancestry};
+
+/// The entry of [`Revoke::replaces`](gannet_core::Revoke::replaces) that marks a user's removal of the device.
+/// No operation has this id, so it changes nothing in the membership.
+pub(crate) const REMOVAL_MARKER: OperationId = OperationId([0; 32]);
 
 /// The active grants that a removal overrides.
 #[derive(Debug, Default)]
@@ -31,48 +39,22 @@ impl<'a> OverriddenGrants<'a> {
         state: &'a RepositoryState,
         stored_position: u64,
     ) -> Result<Self> {
-        let (membership, records) = (state.get_membership(), state.get_membership_records());
-        if !(records.iter()).any(|record| matches!(record.body, Body::Revoke(_))) {
+        let Some(removals) = Removals::new(state, stored_position) else {
             return Ok(Self::default());
-        }
-        let role_changes = RoleChanges::new(state);
-        let mut removals = HashMap::<PeerKey, Vec<_>>::new();
-        for (index, record) in records.iter().enumerate() {
-            // A revocation that replaces another only moves a cutoff.
-            if let Body::Revoke(revoke) = &record.body
-                && revoke.replaces.is_empty()
-                && record.position <= stored_position
-                && role_changes.find_replacement(index).is_none()
-                && let Some(target) = state.get_grant(&revoke.grant)
-                && let Some(revoker) = state.get_grant(&record.grant)
-                && target.invitation.is_none()
-                && is_grant_issued(state, &target.id)
-                && state.is_effective(record.point)
-                && membership.can_revoke(state, revoker, target)
-            {
-                let removals = removals.entry(target.key.signing).or_default();
-                removals.push((record, revoker, target));
-            }
-        }
+        };
         let (mut overridden, mut ids) = (Self::default(), HashSet::<GrantId>::new());
         let mut retained_keys = HashSet::new();
         for grant in iter_grants(state).filter(|grant| is_grant_active(state, &grant.id)) {
-            let (record, link) = (&records[grant.record_index], role_changes.find_link(grant));
-            // A role change does not preserve a link that a cutoff excludes.
+            let link = (removals.role_changes.find_link(grant))
+                .filter(|link| removals.has_removed_issuer(link));
+            // A role change does not preserve a link that the removal of its linker ends.
             let mut is_overridden = grant.issuer.is_some_and(|issuer| ids.contains(&issuer))
                 || link.is_some_and(|link| !is_grant_issued(state, &link.id));
-            for &(removal, revoker, target) in
-                removals.get(&grant.key.signing).into_iter().flatten()
-            {
-                // Any member can grant a key and revoke that on a fork, so a non-admin overrides only its own links.
-                // A promotion that an admin wrote long ago, offline, can outrank the revoker.
-                let has_authority = (revoker.role == Role::Admin && grant.issuer.is_some())
-                    || membership.can_revoke(state, revoker, grant)
-                    || link.is_some_and(|link| link.id == target.id);
+            for removal in removals.iter_for_key(&grant.key.signing) {
                 is_overridden = is_overridden
-                    || (has_authority
-                        && !Ancestry::is_ancestor(history, state, removal, record)?
-                        && !Ancestry::is_ancestor(history, state, record, removal)?);
+                    || ((removal.is_marked
+                        || link.is_some_and(|link| link.id == removal.target.id))
+                        && removals.is_conflicting(history, removal, grant)?);
             }
             if is_overridden {
                 ids.insert(grant.id);
@@ -84,5 +66,120 @@ impl<'a> OverriddenGrants<'a> {
         }
         overridden.keys.retain(|key| !retained_keys.contains(key));
         Ok(overridden)
+    }
+}
+
+/// Returns the active grants that an unmarked revocation would override if it were marked, each with the revoker's grant.
+/// It skips the pairs whose membership operations both have an index below `min_record_index`.
+pub fn list_disputed_grants<'a>(
+    history: &dyn History,
+    state: &'a RepositoryState,
+    min_record_index: usize,
+) -> Result<Vec<[&'a GrantRecord; 2]>> {
+    let Some(removals) = Removals::new(state, state.get_position()) else {
+        return Ok(Vec::new());
+    };
+    let mut disputed = Vec::new();
+    for grant in iter_grants(state).filter(|grant| is_grant_active(state, &grant.id)) {
+        let link = removals.role_changes.find_link(grant);
+        let linker = (link.filter(|link| !is_grant_issued(state, &link.id)))
+            .and_then(|link| find_sponsor(state, link));
+        let keys = [Some(grant), linker].into_iter().flatten();
+        for removal in keys.flat_map(|holder| removals.iter_for_key(&holder.key.signing)) {
+            if !removal.is_marked
+                && removal.record_index.max(grant.record_index) >= min_record_index
+                && removals.is_conflicting(history, removal, grant)?
+            {
+                disputed.push([grant, removal.revoker]);
+            }
+        }
+    }
+    Ok(disputed)
+}
+
+/// An effective revocation of a device's grant that neither lowers a role nor moves a cutoff.
+struct Removal<'a> {
+    record_index: usize,
+    revoker: &'a GrantRecord,
+    target: &'a GrantRecord,
+    /// Whether it has the [`REMOVAL_MARKER`].
+    is_marked: bool,
+}
+
+/// The removals of one state.
+struct Removals<'a> {
+    state: &'a RepositoryState,
+    role_changes: RoleChanges<'a>,
+    by_key: HashMap<PeerKey, Vec<Removal<'a>>>,
+}
+
+impl<'a> Removals<'a> {
+    /// Finds those up to `stored_position`. Returns `None` if `state` has no revocation.
+    fn new(state: &'a RepositoryState, stored_position: u64) -> Option<Self> {
+        let (membership, records) = (state.get_membership(), state.get_membership_records());
+        if !(records.iter()).any(|record| matches!(record.body, Body::Revoke(_))) {
+            return None;
+        }
+        let role_changes = RoleChanges::new(state);
+        let mut by_key = HashMap::<PeerKey, Vec<_>>::new();
+        for (record_index, record) in records.iter().enumerate() {
+            if let Body::Revoke(revoke) = &record.body
+                && revoke.replaces.iter().all(|id| *id == REMOVAL_MARKER)
+                && record.position <= stored_position
+                && let is_marked = !revoke.replaces.is_empty()
+                && (is_marked || role_changes.find_replacement(record_index).is_none())
+                && let Some(target) = state.get_grant(&revoke.grant)
+                && let Some(revoker) = state.get_grant(&record.grant)
+                && target.invitation.is_none()
+                && is_grant_issued(state, &target.id)
+                && state.is_effective(record.point)
+                && membership.can_revoke(state, revoker, target)
+            {
+                by_key.entry(target.key.signing).or_default().push(Removal {
+                    record_index,
+                    revoker,
+                    target,
+                    is_marked,
+                });
+            }
+        }
+        Some(Self {
+            state,
+            role_changes,
+            by_key,
+        })
+    }
+
+    fn iter_for_key(&self, key: &PeerKey) -> impl Iterator<Item = &Removal<'a>> + use<'_, 'a> {
+        self.by_key.get(key).into_iter().flatten()
+    }
+
+    /// Returns whether a marked removal ends a grant from which `grant` descends.
+    fn has_removed_issuer(&self, grant: &GrantRecord) -> bool {
+        self.state.iter_issuers(grant).any(|issuer| {
+            self.iter_for_key(&issuer.key.signing)
+                .any(|removal| removal.is_marked && removal.target.id == issuer.id)
+        })
+    }
+
+    /// Returns whether `removal` is concurrent with `grant`, and its author has authority over that.
+    fn is_conflicting(
+        &self,
+        history: &dyn History,
+        removal: &Removal,
+        grant: &'a GrantRecord,
+    ) -> Result<bool> {
+        let (state, revoker) = (self.state, removal.revoker);
+        let [first, second] = [removal.record_index, grant.record_index]
+            .map(|index| &state.get_membership_records()[index]);
+        // Any member can grant a key and revoke that on a fork, so a non-admin overrides only its own links.
+        // A promotion that an admin wrote long ago, offline, can outrank the revoker.
+        let has_authority = (revoker.role == Role::Admin && grant.issuer.is_some())
+            || state.get_membership().can_revoke(state, revoker, grant)
+            || (self.role_changes.find_link(grant))
+                .is_some_and(|link| link.id == removal.target.id);
+        Ok(has_authority
+            && !Ancestry::is_ancestor(history, state, first, second)?
+            && !Ancestry::is_ancestor(history, state, second, first)?)
     }
 }

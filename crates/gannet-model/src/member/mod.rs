@@ -13,7 +13,8 @@ use gannet_core::{
     Role,
 };
 
-pub use self::concurrent::OverriddenGrants;
+pub(crate) use self::concurrent::REMOVAL_MARKER;
+pub use self::concurrent::{OverriddenGrants, list_disputed_grants};
 pub use self::devices::{DeviceDetails, format_device_label, map_device_details};
 pub use self::names::{MemberNames, decrypt_grant_name, decrypt_repository_name};
 pub use self::role_changes::RoleChanges;

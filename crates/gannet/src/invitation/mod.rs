@@ -16,6 +16,7 @@ use std::{
 use gannet_core::{DeviceKey, GrantRecord, InvitationTerms, PeerKey, RepositoryState, Role};
 
 pub(crate) use self::link::Target;
+pub(crate) use self::own_devices::list_links;
 pub use self::{
     discovery::{DiscoveryReport, TrustedSponsors, discover},
     join::{JoinOptions, JoinReport, join},

@@ -232,7 +232,7 @@ impl Repository {
 }
 
 /// Iterates over the creator and the user of each device link that one device has used.
-pub(super) fn list_links(state: &RepositoryState) -> impl Iterator<Item = (DeviceKey, DeviceKey)> {
+pub(crate) fn list_links(state: &RepositoryState) -> impl Iterator<Item = (DeviceKey, DeviceKey)> {
     (list_redemptions(state).into_iter()).filter_map(
         |(invitation, redemptions)| match redemptions[..] {
             [grant] if invitation.invitation?.is_link => {

@@ -204,6 +204,17 @@ impl Directory {
 
     /// Returns the role of `person` in each repository. `None` is an explicit removal.
     pub fn resolve_roles(&self, person: &Person) -> BTreeMap<RepositoryId, Option<Role>> {
+        match person.is_removed {
+            true => self.repositories.keys().map(|id| (*id, None)).collect(),
+            false => self.resolve_listed_roles(person),
+        }
+    }
+
+    /// Returns the roles that `person` has unless it is removed.
+    pub(super) fn resolve_listed_roles(
+        &self,
+        person: &Person,
+    ) -> BTreeMap<RepositoryId, Option<Role>> {
         let mut roles = BTreeMap::<RepositoryId, Option<Role>>::new();
         for (group, is_member) in &person.groups {
             for (repository, role) in self.groups.get(group).into_iter().flatten() {
@@ -219,9 +230,6 @@ impl Directory {
             roles.entry(*repository).or_default();
         }
         roles.extend(&person.roles);
-        if person.is_removed {
-            roles = self.repositories.keys().map(|id| (*id, None)).collect();
-        }
         roles
     }
 

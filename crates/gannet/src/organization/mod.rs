@@ -156,6 +156,7 @@ impl Device {
             let organization = Organization(Repository::new(self.clone(), *id));
             if config.name.starts_with(NAME_PREFIX) && organization.require_admin().is_ok() {
                 organization.write_entries(&entries)?;
+                organization.record_applied_removals(keys.iter().map(|key| key.signing))?;
             }
         }
         Ok(())

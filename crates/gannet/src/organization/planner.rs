@@ -59,10 +59,21 @@ struct Holder {
     is_blocked: bool,
 }
 
+/// A device that the directory records as removed.
+pub(super) struct RemovedDevice<'a> {
+    pub person: &'a Person,
+    /// Its keys, and those of its invitations.
+    pub keys: Vec<PeerKey>,
+    /// Whether its entry or its person's has the removal. Otherwise only its key is blocked.
+    pub is_removed_by_name: bool,
+}
+
 /// The plans for all repositories of an organization.
 #[derive(Default)]
 pub(super) struct Planner {
     pub plans: BTreeMap<RepositoryId, Plan>,
+    /// The blocked keys that also lose their grants in the repositories that have never revoked them.
+    pub removed_keys: BTreeSet<PeerKey>,
     /// The devices that used each invitation, in any repository.
     redeemers: HashMap<PeerKey, Vec<DeviceKey>>,
     holders: Vec<Holder>,
@@ -125,25 +136,32 @@ impl Planner {
         device.iter_credentials().flat_map(list_keys).collect()
     }
 
-    /// Returns the keys of the devices that were removed by name or from every repository, and of their invitations.
-    pub fn list_removed_keys(&self, directory: &Directory) -> HashSet<PeerKey> {
-        let mut removed_keys = HashSet::new();
+    /// Returns the devices that were removed by name or from every repository.
+    pub fn list_removed_devices<'a>(&self, directory: &'a Directory) -> Vec<RemovedDevice<'a>> {
+        let mut devices = Vec::new();
         for person in directory.people.values() {
             for device in person.devices.values() {
-                let is_removed = person.get_presence().max(device.presence) == Presence::Removed;
+                let is_removed_by_name =
+                    person.get_presence().max(device.presence) == Presence::Removed;
                 let mut keys = self.list_device_keys(device);
-                keys.retain(|key| is_removed || directory.removed_keys.contains(&key.signing));
-                if is_removed || !keys.is_empty() {
+                keys.retain(|key| {
+                    is_removed_by_name || directory.removed_keys.contains(&key.signing)
+                });
+                if is_removed_by_name || !keys.is_empty() {
                     keys.extend(
                         device
                             .iter_credentials()
                             .map(|credential| self.get_key(credential)),
                     );
+                    devices.push(RemovedDevice {
+                        person,
+                        keys: keys.iter().map(|key| key.signing).collect(),
+                        is_removed_by_name,
+                    });
                 }
-                removed_keys.extend(keys.iter().map(|key| key.signing));
             }
         }
-        removed_keys
+        devices
     }
 
     /// Returns the names of the devices of `person` that `row` selects, by its key or else by their names.
@@ -429,9 +447,8 @@ impl Planner {
             terms,
             is_blocked,
         });
-        // A grant in a repository that has never revoked the key was concurrent with its removal from all.
         let mut roles = std::borrow::Cow::Borrowed(roles);
-        if directory.removed_keys.contains(&key.signing) {
+        if self.removed_keys.contains(&key.signing) {
             let ids = (self.plans.iter())
                 .filter(|(_, plan)| plan.has_only_unrevoked_grants(&key.signing));
             roles.to_mut().extend(ids.map(|(id, _)| (*id, None)));
@@ -495,7 +512,7 @@ impl Plan {
         }
     }
 
-    fn has_only_unrevoked_grants(&self, key: &PeerKey) -> bool {
+    pub fn has_only_unrevoked_grants(&self, key: &PeerKey) -> bool {
         self.get_role(key).is_some()
             && iter_grants(&self.state).all(|grant| {
                 grant.key.signing != *key || list_revocations(&self.state, &grant.id).is_empty()

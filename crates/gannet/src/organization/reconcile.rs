@@ -120,6 +120,10 @@ impl Organization {
             report.invitations.clear();
             return Ok(report);
         }
+        let removed_keys = planner.list_removed_devices(directory).into_iter();
+        // The planner ends no grant of a device that is only blocked.
+        let removed_keys = removed_keys.filter(|device| device.is_removed_by_name);
+        self.record_applied_removals(removed_keys.flat_map(|device| device.keys))?;
         let leaving = planner.plans[&own_id].removals.clone();
         admins.retain(|admin| !leaving.contains(&admin.key));
         let admin_keys = BTreeSet::from_iter(admins.iter().map(|admin| admin.key.signing));
@@ -206,6 +210,8 @@ impl Plan {
                 .revoke_keys(&self.removals, &RemovalOptions::default(), false)?
                 .granted_keys;
             let (repository, state) = (self.repository.get_id(), self.repository.get_state()?);
+            let revoked_keys = BTreeSet::from_iter(self.removals.iter().map(|key| key.signing));
+            self.withdrawals.retain(|key| revoked_keys.contains(key));
             withdrawals.extend(self.withdrawals.iter().map(|key| Entry::Withdrawal {
                 repository,
                 key: *key,

@@ -148,7 +148,7 @@ impl ProblemKind {
             Self::NeedsNewerRelease => "Pending, needs a newer Gannet",
             Self::ContestedInvitation => "Used the same invitation as another device",
             Self::ExcludedRevocation => {
-                "A revocation has no effect, because its author lost its own role"
+                "A revocation has no effect, because of a concurrent change of access"
             }
             Self::NewMember => "New member",
             Self::PendingPurge => "Purged by an admin, and kept here until that is approved",

@@ -10,7 +10,10 @@ use gannet_core::{Body, GrantId, GrantRecord, RepositoryState, Revoke, Role};
 use super::removal::is_record_held;
 use crate::{
     Repository, Result,
-    member::{RoleChanges, find_active_grant, is_grant_active, list_revocations},
+    member::{
+        RoleChanges, find_active_grant, is_grant_active, iter_grants, list_disputed_grants,
+        list_revocations,
+    },
 };
 
 /// The file with the [`LoweredGrants`].
@@ -86,6 +89,7 @@ impl Repository {
                 .is_some_and(|count| count.is_none_or(|count| excluded.record_index < count))
                 && membership.is_member(&excluded.author.key.signing)
                 && membership.can_revoke(&state, own_grant, excluded.target)
+                && !has_later_grant(&state, excluded)
         });
         let (role_changes, mut revocations) = (RoleChanges::new(&state), Vec::new());
         for excluded in &excluded {
@@ -111,7 +115,7 @@ impl Repository {
             .collect())
     }
 
-    /// Describes each excluded revocation that this device's user has not reviewed. Only an admin has any.
+    /// Describes each excluded revocation, and each disputed grant, that this device's user has not reviewed. Only an admin has any.
     pub(crate) fn describe_excluded_revocations(&self) -> Result<BTreeSet<String>> {
         let (state, own_key) = (
             self.get_state()?,
@@ -123,9 +127,6 @@ impl Repository {
             return Ok(BTreeSet::new());
         };
         let mut excluded = list_excluded_revocations(&state);
-        if excluded.is_empty() {
-            return Ok(BTreeSet::new());
-        }
         let seen_count = self.get_reviewed_count()?.max(own_grant.record_index + 1);
         excluded.retain(|excluded| {
             let grants = [excluded.author]
@@ -134,9 +135,14 @@ impl Repository {
             let mut indexes = grants.flat_map(|grant| list_revocations(&state, &grant.id));
             excluded.record_index >= seen_count || indexes.any(|index| *index >= seen_count)
         });
+        let mut pairs = list_disputed_grants(self.get_history()?, &state, seen_count)?;
+        pairs.extend((excluded.iter()).map(|excluded| [excluded.target, excluded.author]));
+        if pairs.is_empty() {
+            return Ok(BTreeSet::new());
+        }
         let names = self.local.load_member_names()?;
-        let descriptions = excluded.iter().map(|excluded| {
-            let [target, author] = [excluded.target, excluded.author].map(|grant| {
+        let descriptions = pairs.iter().map(|pair| {
+            let [target, author] = pair.map(|grant| {
                 let name = match grant.invitation {
                     Some(_) => "invitation",
                     None => names.get_name(&grant.key.signing),
@@ -147,11 +153,33 @@ impl Repository {
             });
             format!(
                 "{target} keeps the role {}, which {author} revoked",
-                excluded.target.role
+                pair[0].role
             )
         });
         Ok(descriptions.collect())
     }
+}
+
+/// Returns whether the author of `excluded`, or an admin, may have undone it by granting its target's key again.
+fn has_later_grant(state: &RepositoryState, excluded: &ExcludedRevocation) -> bool {
+    let depth = state.get_membership_records()[excluded.record_index].depth;
+    // An excluded revocation is not in force, but it shows that the author ended the later grant too.
+    let is_revoked = |grant: &GrantRecord| {
+        !list_revocations(state, &grant.id).is_empty()
+            || state.get_membership_records().iter().any(|record| {
+                record.grant == excluded.author.id
+                    && matches!(&record.body, Body::Revoke(revoke) if revoke.grant == grant.id)
+            })
+    };
+    iter_grants(state).any(|grant| {
+        grant.key.signing == excluded.target.key.signing
+            && grant.depth > depth
+            && !is_revoked(grant)
+            && state
+                .iter_issuers(grant)
+                .next()
+                .is_some_and(|issuer| issuer.id == excluded.author.id || issuer.role == Role::Admin)
+    })
 }
 
 fn list_excluded_revocations(state: &RepositoryState) -> Vec<ExcludedRevocation<'_>> {

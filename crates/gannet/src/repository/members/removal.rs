@@ -9,7 +9,7 @@ use gannet_model::list_removal_targets;
 
 use crate::{
     Device, Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
-    invitation::{InvitationState, InvitationSummary},
+    invitation::{InvitationState, InvitationSummary, list_links},
     member::{
         find_active_grant, has_key_prefix, is_grant_issued, iter_grants, list_contest_losers,
         list_linked_keys, list_redemptions, list_revocations, prefer_removable, select_members,
@@ -252,8 +252,8 @@ fn list_used_invitations(state: &RepositoryState, keys: &[DeviceKey]) -> Vec<Dev
         .collect()
 }
 
-/// Returns the devices that `keys` linked in some of `repositories`, and that have written an operation there.
-/// Any member can link any key, so only that shows that the device accepted the link.
+/// Returns the devices that `keys` linked in some of `repositories` with a device link, and that have written an operation there.
+/// Any member can link any key, so only that shows that the device accepted the link. One that a plain grant added may be a colleague's.
 fn list_confirmed_links(repositories: &[Repository], keys: &[DeviceKey]) -> Result<Vec<DeviceKey>> {
     let (mut all_keys, mut known_count) = (keys.to_vec(), 0);
     while known_count < all_keys.len() {
@@ -262,10 +262,15 @@ fn list_confirmed_links(repositories: &[Repository], keys: &[DeviceKey]) -> Resu
         for (repository, state) in (repositories.iter())
             .filter_map(|repository| Some((repository, repository.get_state().ok()?)))
         {
+            let links = Vec::from_iter(list_links(&state));
             for key in repository.list_removable_links(&state, &all_keys)? {
+                let has_device_link = links.iter().any(|(linker, linked)| {
+                    linked.signing == key.signing
+                        && all_keys.iter().any(|other| other.signing == linker.signing)
+                });
                 let mut authors =
                     (state.iter_branches()).map(|(index, _)| state.get_branch_author(index));
-                if authors.any(|author| author == Some(key.signing)) {
+                if has_device_link && authors.any(|author| author == Some(key.signing)) {
                     all_keys.push(key);
                 }
             }

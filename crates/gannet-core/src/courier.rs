@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Body, Extension, ExtensionKind, GrantStatus, MemberState, PeerKey, RepositoryState, Role,
+    Body, Extension, ExtensionKind, GrantId, GrantStatus, MemberState, PeerKey, RepositoryState,
+    Role,
 };
 
 /// Gives or withdraws consent. Its data is 1 or 0, then the courier's signing key.
@@ -54,7 +55,7 @@ impl CourierConsent {
 impl RepositoryState {
     /// Returns each key that an effective consent names, and whether it may carry the repository.
     ///
-    /// The last consent in canonical order decides. It ends when its author is removed, and never
+    /// The last consent in canonical order decides. It ends when its author is removed or becomes a reader, and never
     /// applies to a key that has or had a grant.
     pub fn list_couriers(&self) -> BTreeMap<PeerKey, bool> {
         let records = self.get_membership_records().iter();
@@ -69,12 +70,39 @@ impl RepositoryState {
         });
         let mut couriers = BTreeMap::new();
         for (consent, record) in consents {
-            let has_active_author = membership
-                .get_status(&record.grant)
-                .is_some_and(GrantStatus::is_active);
+            let has_active_author =
+                self.is_grant_active(&record.grant) || self.is_lowered_to_writer(&record.grant);
             couriers.insert(consent.key, consent.is_given && has_active_author);
         }
         couriers
+    }
+
+    fn is_grant_active(&self, id: &GrantId) -> bool {
+        (self.get_membership().get_status(id)).is_some_and(GrantStatus::is_active)
+    }
+
+    /// Returns whether each revocation of the admin's grant `id` follows, in its log, an active writer's grant that replaces it.
+    fn is_lowered_to_writer(&self, id: &GrantId) -> bool {
+        let (membership, records) = (self.get_membership(), self.get_membership_records());
+        let (Some(former), Some(status)) = (self.get_grant(id), membership.get_status(id)) else {
+            return false;
+        };
+        let has_replacement = |&index: &usize| {
+            let revocation = &records[index];
+            let grants = (membership.get_ranking().iter()).filter_map(|id| self.get_grant(id));
+            grants
+                .filter(|grant| grant.key.signing == former.key.signing)
+                .any(|grant| {
+                    grant.role == Role::Writer
+                        && grant.invitation.is_none()
+                        && (former.depth + 1..revocation.depth).contains(&grant.depth)
+                        && records[grant.record_index].locator.log == revocation.locator.log
+                        && self.is_grant_active(&grant.id)
+                })
+        };
+        former.role == Role::Admin
+            && status.is_issued
+            && status.revocations.iter().all(has_replacement)
     }
 
     /// Returns whether `key` may carry the repository.

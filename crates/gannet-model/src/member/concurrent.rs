@@ -10,7 +10,9 @@ use gannet_core::{
     Body, GrantId, GrantRecord, History, OperationId, PeerKey, RepositoryState, Role,
 };
 
-use super::{RoleChanges, find_sponsor, is_grant_active, is_grant_issued, iter_grants};
+use super::{
+    RoleChanges, find_sponsor, is_grant_active, is_grant_issued, iter_grants, list_revocations,
+};
 use crate::{Result, history::Ancestry};
 
 /// The entry of [`Revoke::replaces`](gannet_core::Revoke::replaces) that marks a user's removal of the device.
@@ -95,6 +97,43 @@ pub fn list_disputed_grants<'a>(
         }
     }
     Ok(disputed)
+}
+
+/// Returns, by key, the indexes of the membership operations that only follow from a marked removal: the grants that it
+/// overrode and that have ended, the revocations that lowered a role to them, and their unmarked revocations.
+pub fn map_overridden_records(
+    history: &dyn History,
+    state: &RepositoryState,
+) -> Result<HashMap<PeerKey, Vec<usize>>> {
+    let mut indexes = HashMap::<PeerKey, Vec<_>>::new();
+    let Some(removals) = Removals::new(state, state.get_position()) else {
+        return Ok(indexes);
+    };
+    for grant in iter_grants(state).filter(|grant| !is_grant_active(state, &grant.id)) {
+        let key = grant.key.signing;
+        let marked = Vec::from_iter(
+            removals
+                .iter_for_key(&key)
+                .filter(|removal| removal.is_marked),
+        );
+        if marked.iter().any(|removal| removal.target.id == grant.id) {
+            continue;
+        }
+        for removal in marked {
+            if removals.is_conflicting(history, removal, grant)? {
+                let lowerings =
+                    list_revocations(state, &removal.target.id)
+                        .iter()
+                        .filter(|&&index| {
+                            (removals.role_changes.find_replacement(index))
+                                .is_some_and(|other| other.id == grant.id)
+                        });
+                let revocations = list_revocations(state, &grant.id).iter().chain(lowerings);
+                (indexes.entry(key).or_default()).extend(revocations.chain([&grant.record_index]));
+            }
+        }
+    }
+    Ok(indexes)
 }
 
 /// An effective revocation of a device's grant that neither lowers a role nor moves a cutoff.

@@ -14,7 +14,7 @@ use gannet_core::{
 };
 
 pub(crate) use self::concurrent::REMOVAL_MARKER;
-pub use self::concurrent::{OverriddenGrants, list_disputed_grants};
+pub use self::concurrent::{OverriddenGrants, list_disputed_grants, map_overridden_records};
 pub use self::devices::{DeviceDetails, format_device_label, map_device_details};
 pub use self::names::{MemberNames, decrypt_grant_name, decrypt_repository_name};
 pub use self::role_changes::RoleChanges;

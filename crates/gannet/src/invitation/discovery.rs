@@ -56,6 +56,8 @@ pub(super) struct JoinRecord {
     pub earlier_repositories: BTreeMap<String, BTreeSet<String>>,
     /// By repository that this device has left, the own devices that it had removed, or may have.
     pub removed_devices: BTreeMap<String, BTreeSet<String>>,
+    /// The keys of the device links that were created since the last entry of `removed_devices`. Their users are trusted again.
+    pub renewed_links: BTreeSet<String>,
     parent_directory: Option<PathBuf>,
 }
 

@@ -163,6 +163,7 @@ impl Device {
         );
         if terms.is_link {
             self.record_link(None)?;
+            self.record_renewed_link(&key)?;
         }
         for (_, repository, role, _) in entries {
             if terms.is_link {

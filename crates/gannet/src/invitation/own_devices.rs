@@ -84,6 +84,10 @@ impl Device {
         let configs = self.get_registry().load()?;
         self.update_join_record(|record| {
             record.has_links = Some(true);
+            if let Some(linker) = linker {
+                (record.removed_devices.values_mut())
+                    .for_each(|keys| _ = keys.remove(&linker.to_string()));
+            }
             if let Some(linker) = linker.map(|key| key.to_string())
                 && record.linkers.insert(linker.clone())
             {
@@ -93,9 +97,36 @@ impl Device {
         })
     }
 
+    /// Records that the user of the new device link `key` is trusted, whatever the repositories that were left recorded.
+    pub(super) fn record_renewed_link(&self, key: &DeviceKey) -> Result<()> {
+        self.update_join_record(|record| {
+            if !record.removed_devices.is_empty() {
+                record.renewed_links.insert(key.signing.to_string());
+            }
+        })
+    }
+
+    /// Removes from the `removed_devices` of `record` each device that has used one of its `renewed_links`.
+    fn apply_renewed_links(&self, record: &mut JoinRecord) -> Result<()> {
+        if record.renewed_links.is_empty() {
+            return Ok(());
+        }
+        for repository in self.list_repositories()? {
+            for (link, redemptions) in list_redemptions(&*repository.get_state()?) {
+                if let [grant] = redemptions[..]
+                    && record.renewed_links.contains(&link.key.signing.to_string())
+                {
+                    let key = grant.key.signing.to_string();
+                    (record.removed_devices.values_mut()).for_each(|keys| _ = keys.remove(&key));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Records the own devices that `repository` has removed, or may have, so that they get nothing after it is left.
     pub(crate) fn record_removed_devices(&self, repository: &Repository) -> Result<()> {
-        let record = self.read_join_record()?;
+        let mut record = self.read_join_record()?;
         if record.has_links == Some(false) {
             return Ok(());
         }
@@ -108,7 +139,12 @@ impl Device {
             return Ok(());
         }
         let keys = keys.iter().map(|key| key.signing.to_string());
-        self.update_join_record(|record| _ = record.removed_devices.insert(id, keys.collect()))
+        self.apply_renewed_links(&mut record)?;
+        record.removed_devices.insert(id, keys.collect());
+        self.update_join_record(|stored| {
+            stored.removed_devices.extend(record.removed_devices);
+            stored.renewed_links.clear();
+        })
     }
 
     /// Returns each own device that some of `repositories` lack, the repositories that have it, and those that lack it.
@@ -137,12 +173,13 @@ impl Device {
 
     /// Returns the person's other devices, without any that a repository has removed, or may have.
     fn list_own_devices(&self) -> Result<OwnDevices> {
-        let record = self.read_join_record()?;
+        let mut record = self.read_join_record()?;
         let keys = self.list_linked_devices(&record)?.into_iter();
         let mut devices = OwnDevices::from_iter(keys.map(|key| (key, Vec::new())));
         if devices.is_empty() {
             return Ok(devices);
         }
+        self.apply_renewed_links(&mut record)?;
         let mut removed_devices = record.removed_devices;
         for repository in self.list_repositories()? {
             removed_devices.remove(&repository.get_id().to_string());

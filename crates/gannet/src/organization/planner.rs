@@ -21,7 +21,9 @@ use crate::{
     DeviceSecret, Member, Repository, Result,
     invitation::{Invitation, Target},
     keys::Zeroizing,
-    member::{OverriddenGrants, iter_grants, list_redemptions, list_revocations},
+    member::{
+        OverriddenGrants, iter_grants, list_redemptions, list_revocations, map_overridden_records,
+    },
 };
 
 /// The names of a person and of its device.
@@ -47,6 +49,8 @@ pub(super) struct Plan {
     late_redeemers: HashSet<PeerKey>,
     /// The keys whose only grants are concurrent with their removal.
     overridden_keys: HashSet<PeerKey>,
+    /// By key, the indexes of the membership operations that only follow from its removal.
+    overridden_records: HashMap<PeerKey, Vec<usize>>,
 }
 
 /// A key of a device or an invitation in the directory.
@@ -110,6 +114,7 @@ impl Planner {
         }
         let (bodies, grants, role_changes, removals, withdrawals, assignments) = Default::default();
         let id = repository.get_id();
+        let overridden_records = map_overridden_records(repository.get_history()?, &state)?;
         let plan = Plan {
             repository,
             state,
@@ -122,6 +127,7 @@ impl Planner {
             assignments,
             late_redeemers,
             overridden_keys,
+            overridden_records,
         };
         self.plans.insert(id, plan);
         Ok(())
@@ -524,7 +530,15 @@ impl Plan {
         if self.state.get_membership().get_member_state(key) != MemberState::Revoked {
             return self.overridden_keys.contains(key);
         }
-        let fingerprint = list_revocation_marks(&self.state, key);
+        let mut fingerprint = list_revocation_marks(&self.state, key);
+        for &index in self.overridden_records.get(key).into_iter().flatten() {
+            fingerprint.remove(
+                &self.state.get_membership_records()[index]
+                    .locator
+                    .id
+                    .to_string(),
+            );
+        }
         match directory.withdrawals.get(&(self.repository.get_id(), *key)) {
             Some(recorded) if fingerprint.is_subset(recorded) => false,
             _ => !self.late_redeemers.contains(key) || fingerprint.len() > 1,

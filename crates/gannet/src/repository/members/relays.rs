@@ -7,7 +7,10 @@ use gannet_model::kinds::RELAY_ADDRESS;
 use gannet_transport::url::RemoteUrl;
 
 use super::removal::is_record_held;
-use crate::{Device, LocalError, RemoteConfig, Repository, Result, member::list_revocations};
+use crate::{
+    Device, LocalError, RemoteConfig, Repository, Result,
+    member::{RoleChanges, iter_grants, list_revocations},
+};
 
 /// The file that maps each announced URL that this device has seen to whether it added a remote for it.
 const ANNOUNCED_EXTENSION: &str = "announced";
@@ -157,7 +160,7 @@ impl Repository {
             .collect())
     }
 
-    /// Returns the URLs of `announcements` that still count. That of a former admin ends once a remote which no
+    /// Returns the URLs of `announcements` that still count. That of a removed admin ends once a remote which no
     /// former admin added holds its removal. Until then it may be the only relay that works.
     fn select_valid_urls(
         &self,
@@ -165,6 +168,7 @@ impl Repository {
         seen: &BTreeMap<String, bool>,
     ) -> Result<Vec<RemoteUrl>> {
         let state = self.get_state()?;
+        let role_changes = RoleChanges::new(&state);
         let find_removal = |record: &MembershipRecord| {
             let (membership, grant) = (state.get_membership(), state.get_grant(&record.grant)?);
             let is_admin = matches!(
@@ -175,9 +179,14 @@ impl Repository {
                 }
             );
             let index = match state.is_effective(record.point) {
-                true => list_revocations(&state, &grant.id)
-                    .first()
-                    .filter(|_| !is_admin)?,
+                // A lower role is no removal, but the removal of the grant with that role is.
+                true => iter_grants(&state)
+                    .filter(|other| !is_admin && other.key.signing == grant.key.signing)
+                    .flat_map(|other| list_revocations(&state, &other.id))
+                    .find(|&&index| {
+                        role_changes.find_replacement(index).is_none()
+                            && state.get_membership_records()[index].depth > record.depth
+                    })?,
                 false => ([grant].into_iter().chain(state.iter_issuers(grant)))
                     .find_map(|grant| list_revocations(&state, &grant.id).first())?,
             };

@@ -553,7 +553,9 @@ impl Committer<'_> {
             workdir.state.sync()?;
             reach_fault_point()?;
             let commit = self.examiner.use_writer(|writer| {
-                Ok(writer.commit(edits, self.options.message.unwrap_or(""))?)
+                let message =
+                    crate::FileManager::escape_message(self.options.message.unwrap_or(""));
+                Ok(writer.commit(edits, message)?)
             })?;
             (self.report.skipped).extend(workdir.discard_cached_content(failures));
             reach_fault_point()?;

@@ -153,6 +153,14 @@ impl FileManager<'_> {
     /// The message of the commit in which a purge deletes files. Nothing else records a purge of inline content.
     pub const PURGE_MESSAGE: &'static str = "Purge";
 
+    /// Returns a user's commit `message`, with a trailing space if it equals [`Self::PURGE_MESSAGE`].
+    pub(crate) fn escape_message(message: &str) -> &str {
+        match message {
+            Self::PURGE_MESSAGE => "Purge ",
+            _ => message,
+        }
+    }
+
     /// Brings back every deleted file at or below `path`, as a new commit. It undoes no rename.
     pub fn restore_all_deleted(
         &self,
@@ -161,7 +169,8 @@ impl FileManager<'_> {
     ) -> Result<RestoreReport> {
         let locked = workdir.map(Workdir::lock).transpose()?;
         let message = format!("Restore {:.200}", path.as_str());
-        let mut report = self.undo_committed_deletions(Some(path), 0, &|_| true, &message)?;
+        let mut report =
+            self.undo_committed_deletions(locked.as_ref(), Some(path), 0, &|_| true, &message)?;
         if let Some(locked) = &locked {
             report.checkout = locked.checkout(None)?;
         }
@@ -184,7 +193,8 @@ impl FileManager<'_> {
             .locate(self.repository.get_history()?, operation)?
         {
             let message = format!("Restore the files deleted since {:.12}", operation.id);
-            report = self.undo_committed_deletions(path, depth, &|_| true, &message)?;
+            report =
+                self.undo_committed_deletions(locked.as_ref(), path, depth, &|_| true, &message)?;
         }
         if let Some(locked) = &locked {
             report.checkout = locked.checkout(None)?;

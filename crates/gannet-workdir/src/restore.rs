@@ -99,7 +99,13 @@ impl FileManager<'_> {
             let is_included =
                 |deleted: &TreePath| is_absent && path.is_some() || burst.contains(deleted);
             if is_absent || !burst.is_empty() {
-                report = self.undo_committed_deletions(path, 0, &is_included, &message)?;
+                report = self.undo_committed_deletions(
+                    locked.as_ref(),
+                    path,
+                    0,
+                    &is_included,
+                    &message,
+                )?;
             }
         }
         if is_absent && report.operation_ids.is_empty() && (source.is_none() || entries.is_empty())
@@ -123,8 +129,14 @@ impl FileManager<'_> {
                 require_committed(commit)?;
                 locked.require_no_writer(&entries)?;
             }
-            restored =
-                self.commit_past_files(source, &entries, &directories, &message, &mut report)?;
+            restored = self.commit_past_files(
+                source,
+                path,
+                &entries,
+                &directories,
+                &message,
+                &mut report,
+            )?;
         }
         report.file_count += restored.len();
         if let Some(locked) = &locked {
@@ -151,6 +163,7 @@ impl FileManager<'_> {
     fn commit_past_files(
         &self,
         source: &Tree,
+        named_path: Option<&TreePath>,
         entries: &[FileEntry],
         directories: &[TreePath],
         message: &str,
@@ -164,7 +177,18 @@ impl FileManager<'_> {
                 current.content.get_digest() == entry.content.get_digest()
                     && current.executable == entry.executable
             };
-            if !current.as_ref().is_some_and(is_equal) {
+            // The two trees may name the versions of an unchanged conflict differently.
+            let is_unchanged_conflict = || -> Result<bool> {
+                let path = &entry.base.source_path;
+                let is_named = named_path.is_some_and(|named| {
+                    named == path || *named == entry.path || FileSet::is_shared(named, path)
+                });
+                Ok(!is_named
+                    && !entry.is_view()
+                    && tree.get_file(path)?.is_some_and(|named| !named.is_view())
+                    && tree.list_live_entries(path)? == source.list_live_entries(path)?)
+            };
+            if !current.as_ref().is_some_and(is_equal) && !is_unchanged_conflict()? {
                 replaced_views.extend(current.clone().filter(FileEntry::is_view));
                 restored.push((entry, current.map(|current| current.base)));
             }
@@ -610,7 +634,7 @@ impl FileManager<'_> {
 }
 
 /// Returns the operations of `commit`, or fails if it left out a file that may have an edit.
-fn require_committed(commit: CommitReport) -> Result<Vec<OperationId>> {
+pub(super) fn require_committed(commit: CommitReport) -> Result<Vec<OperationId>> {
     let mut skipped = (commit.skipped.into_iter())
         .filter(|skipped| skipped.reason.is_error() || skipped.reason == SkipReason::BeingWritten);
     match skipped.next() {

@@ -26,10 +26,13 @@ pub(super) struct LiveVersions<T = Tree> {
 
 impl<T: Borrow<Tree>> LiveVersions<T> {
     pub fn new(tree: T) -> Result<Self> {
-        let conflicts = tree.borrow().list_conflicts()?.into_iter();
-        let conflict_copies = conflicts
-            .map(|conflict| (conflict.path, conflict.copies))
-            .collect();
+        let mut conflict_copies = HashMap::<_, Vec<_>>::new();
+        for copy in tree.borrow().iter_conflict_copies()? {
+            (conflict_copies
+                .entry(copy.base.source_path.clone())
+                .or_default())
+            .push(copy.clone());
+        }
         Ok(Self {
             tree,
             conflict_copies,

@@ -2,15 +2,17 @@
 
 use std::{
     cmp::Ordering,
-    collections::{HashMap, HashSet},
-    ops::ControlFlow,
+    collections::{HashMap, HashSet, hash_map::Entry},
 };
 
 use gannet_core::{
     Locator,
     codec::{DecodeError, Reader},
 };
-use gannet_model::{Change, Content, TreePath, VersionRef, history::Ancestry};
+use gannet_model::{
+    Change, Content, TreePath, VersionRef,
+    history::{Ancestry, OperationView, list_entries_at, read_segments_at},
+};
 
 use super::{
     Tree,
@@ -74,7 +76,7 @@ impl PathState {
         (has_fork && !self.tombstones.contains(&deletion.version)).then_some(deletion.version)
     }
 
-    /// Estimates [`Tree::find_conflicting_deletion`] without the history. It finds only direct edits of a target.
+    /// Estimates [`Tree::find_conflicting_deletions`] without the history. It finds only direct edits of a target.
     ///
     /// Returns the latest deletion, if the file survived it because of a concurrent edit, and no change
     /// has superseded the deletion since.
@@ -92,9 +94,12 @@ impl PathState {
     }
 }
 
+/// The changes of one path, without their content.
+type PathChanges = HashMap<VersionRef, (Locator, Change)>;
+
 /// Returns `versions` and all that they supersede in `changes`.
 fn collect_ancestors(
-    changes: &HashMap<VersionRef, (Locator, Change)>,
+    changes: &PathChanges,
     versions: impl IntoIterator<Item = VersionRef>,
 ) -> HashSet<VersionRef> {
     let (mut ancestors, mut unvisited) = (HashSet::new(), Vec::from_iter(versions));
@@ -110,82 +115,95 @@ fn collect_ancestors(
     ancestors
 }
 
+/// Returns whether a live version of `path_state` continues the file that `deletion` deleted, by an edit that the
+/// deleting device did not show as another version. `is_concurrent` takes a deletion and an edit.
+fn is_deletion_conflicting(
+    changes: &PathChanges,
+    path_state: &PathState,
+    deletion: &VersionRef,
+    mut is_concurrent: impl FnMut(&Locator, &Locator) -> Result<bool>,
+) -> Result<bool> {
+    let Some((deletion_locator, deletion)) = changes.get(deletion) else {
+        return Ok(false);
+    };
+    let deleted = collect_ancestors(changes, deletion.supersedes.iter().copied());
+    let surviving = collect_ancestors(changes, path_state.live.iter().map(Version::to_ref));
+    for version in surviving.difference(&deleted) {
+        let (locator, edit) = &changes[version];
+        let mut parents = edit.supersedes.iter();
+        // An edit of an earlier version that the deleting device had was a conflict copy there.
+        if parents
+            .clone()
+            .any(|parent| deletion.supersedes.contains(parent))
+            || parents.any(|parent| deleted.contains(parent))
+                && is_concurrent(deletion_locator, locator)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 impl Tree {
-    /// Returns the latest deletion of `path`, whose state is `path_state`, if a live version continues the
-    /// deleted file by an edit that the deleting device did not show as another version.
-    pub(super) fn find_conflicting_deletion(
-        &self,
-        path: &TreePath,
-        path_state: &PathState,
-    ) -> Result<Option<VersionRef>> {
-        let (Some(deletion), Some(owner)) = (path_state.get_contested_deletion(), &self.owner)
-        else {
-            return Ok(path_state.get_conflicting_deletion());
+    /// Returns each path whose latest deletion conflicts with an edit, and that deletion. It decodes each
+    /// operation once, however many such paths it changed.
+    pub(super) fn find_conflicting_deletions(&self) -> Result<Vec<(TreePath, VersionRef)>> {
+        let (mut deletions, mut contested, mut positions) =
+            (Vec::new(), HashMap::new(), Vec::new());
+        for item in self.scan(Filter::Conflicts)? {
+            let (path, path_state) = item?;
+            match (path_state.get_contested_deletion()).filter(|_| self.owner.is_some()) {
+                Some(deletion) => {
+                    self.collect_positions(&path, path_state.clone(), &mut positions)?;
+                    contested.insert(path, (path_state, deletion, PathChanges::new()));
+                }
+                None => deletions.extend(
+                    (path_state.get_conflicting_deletion()).map(|deletion| (path, deletion)),
+                ),
+            }
+        }
+        let Some(owner) = self.owner.as_ref().filter(|_| !contested.is_empty()) else {
+            return Ok(deletions);
         };
         let (history, state) = (owner.get_history()?, owner.get_state()?);
-        let mut changes = HashMap::new();
-        owner.use_keyring(|keyring| {
-            self.visit_changes(
-                history,
-                &state,
-                keyring,
-                path,
-                0..=u64::MAX,
-                |operation, mut change| {
-                    let version = VersionRef::new(operation.get_depth(), &operation.get_id());
-                    if let Some(file) = &mut change.file {
-                        file.content = Content::Inline(Default::default());
+        let entries = list_entries_at(history, &state, positions)?;
+        owner.use_keyring(|keyring| -> Result<()> {
+            for segment in read_segments_at(history, &state, &entries) {
+                let (entry, segment) = segment?;
+                for operation in OperationView::iter_segment(&entry, &segment) {
+                    let Some(Ok(payload)) = operation.decrypt(history, &state, keyring)? else {
+                        continue;
+                    };
+                    let (locator, depth) = (operation.get_locator(), operation.get_depth());
+                    for mut change in payload.changes {
+                        if let Some((.., changes)) = contested.get_mut(&change.path) {
+                            if let Some(file) = &mut change.file {
+                                file.content = Content::Inline(Default::default());
+                            }
+                            changes.insert(VersionRef::new(depth, &locator.id), (locator, change));
+                        }
                     }
-                    changes.insert(version, (operation.get_locator(), change));
-                    ControlFlow::Continue(())
-                },
-            )
+                }
+            }
+            Ok(())
         })?;
-        let Some((
-            locator,
-            Change {
-                supersedes: targets,
-                ..
-            },
-        )) = changes.get(&deletion)
-        else {
-            return Ok(None);
+        let mut coverages = HashMap::new();
+        let mut is_concurrent = |deletion: &Locator, edit: &Locator| {
+            let known = match coverages.entry(deletion.id) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(Ancestry::find(history, &state, deletion)?.coverage)
+                }
+            };
+            Ok((state.locate(history, edit)?)
+                .is_some_and(|(point, _)| point.sequence >= known.get_limit(point.branch)))
         };
-        let deleted = collect_ancestors(&changes, targets.iter().copied());
-        let surviving = collect_ancestors(&changes, path_state.live.iter().map(Version::to_ref));
-        let mut earlier_edits = Vec::new();
-        for (locator, edit) in surviving
-            .difference(&deleted)
-            .map(|version| &changes[version])
-        {
-            if edit
-                .supersedes
-                .iter()
-                .any(|parent| targets.contains(parent))
-            {
-                return Ok(Some(deletion));
-            }
-            if edit
-                .supersedes
-                .iter()
-                .any(|parent| deleted.contains(parent))
-            {
-                earlier_edits.push(locator);
+        for (path, (path_state, deletion, changes)) in contested {
+            if is_deletion_conflicting(&changes, &path_state, &deletion, &mut is_concurrent)? {
+                deletions.push((path, deletion));
             }
         }
-        if earlier_edits.is_empty() {
-            return Ok(None);
-        }
-        // An edit of an earlier version that the deleting device had was a conflict copy there.
-        let known = Ancestry::find(history, &state, locator)?.coverage;
-        for edit in earlier_edits {
-            if (state.locate(history, edit)?)
-                .is_some_and(|(point, _)| point.sequence >= known.get_limit(point.branch))
-            {
-                return Ok(Some(deletion));
-            }
-        }
-        Ok(None)
+        Ok(deletions)
     }
 
     /// Returns the operation that deleted `path` last.

@@ -139,11 +139,8 @@ impl Tree {
     /// Returns the paths that are in conflict, ascending.
     pub fn list_conflicts(&self) -> Result<Vec<Conflict>> {
         let mut conflicts = BTreeMap::<TreePath, (Vec<FileEntry>, _)>::new();
-        for state in self.scan(Filter::Conflicts)? {
-            let (path, state) = state?;
-            if let Some(deletion) = self.find_conflicting_deletion(&path, &state)? {
-                conflicts.insert(path, (Vec::new(), Some(deletion)));
-            }
+        for (path, deletion) in self.find_conflicting_deletions()? {
+            conflicts.insert(path, (Vec::new(), Some(deletion)));
         }
         for copy in self.iter_conflict_copies()? {
             let (copies, _) = conflicts.entry(copy.base.source_path.clone()).or_default();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
 
 use gannet_content::Digest;
-use gannet_core::{Locator, MAX_BODY_BYTES};
+use gannet_core::{Locator, MAX_BODY_BYTES, Role};
 use gannet_local::{FileEntry, LogOptions};
 use gannet_model::{
     Base, Change, Edit, FileData, LogEntry, LogEvent, MAX_CHANGES_PER_OPERATION, Payload, TreePath,
@@ -18,6 +18,8 @@ pub(crate) struct DeletedVersion {
     pub file: FileData,
     /// The highest of its deletions.
     pub deletion: DeletingOperation,
+    /// The depth of the lowest of its deletions, which are concurrent.
+    pub min_deletion_depth: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +44,8 @@ pub(crate) struct DeletedFiles {
     pub files: BTreeMap<TreePath, DeletedFile>,
     /// For each commit that deleted one of `files`, the paths that it added, with their digests.
     pub additions: Vec<HashMap<TreePath, Digest>>,
+    /// Whether a purge has deleted any file of the repository.
+    pub has_purge_commit: bool,
 }
 
 /// The changes of one path.
@@ -49,8 +53,8 @@ pub(crate) struct DeletedFiles {
 struct PathChanges {
     /// The versions that a change with content supersedes.
     edited: HashSet<VersionRef>,
-    /// The highest deletion of each version.
-    deletions: HashMap<VersionRef, DeletingOperation>,
+    /// The highest deletion of each version, and the depth of its lowest one.
+    deletions: HashMap<VersionRef, (DeletingOperation, u64)>,
     /// What each revoked change supersedes, highest first.
     revoked: Vec<(VersionRef, Vec<VersionRef>)>,
     versions: Vec<(FileEntry, FileData)>,
@@ -105,8 +109,10 @@ impl PathChanges {
                     .extend(entry.map(|entry| (entry, file.clone())));
             }
         } else {
+            let depth = deletion.version.depth;
             for version in supersedes {
-                self.deletions.entry(version).or_insert(deletion);
+                let (_, min_depth) = self.deletions.entry(version).or_insert((deletion, depth));
+                *min_depth = depth.min(*min_depth);
             }
         }
     }
@@ -125,11 +131,12 @@ impl PathChanges {
         }
         let versions = (self.versions.into_iter().rev()).filter_map(|(entry, file)| {
             let version = entry.base.versions[0];
-            let deletion = *self.deletions.get(&version)?;
+            let (deletion, min_deletion_depth) = *self.deletions.get(&version)?;
             (!self.edited.contains(&version)).then_some(DeletedVersion {
                 entry,
                 file,
                 deletion,
+                min_deletion_depth,
             })
         });
         versions.collect()
@@ -175,6 +182,7 @@ impl FileManager<'_> {
         if last_deletions.is_empty() {
             return Ok(deleted);
         }
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         let mut changes = HashMap::<TreePath, PathChanges>::new();
         // By log, the earliest operation seen, the additions of its commit, and that commit's index once it has one.
         let mut commits = HashMap::<_, (CommitPart, Vec<_>, Option<usize>)>::new();
@@ -182,6 +190,12 @@ impl FileManager<'_> {
             let LogEvent::Changed(payload) = &operation.event else {
                 return Ok(());
             };
+            let is_purge = payload.message == Self::PURGE_MESSAGE
+                && payload.changes.iter().all(|change| change.file.is_none())
+                && (state.locate(history, &operation.locator)?)
+                    .and_then(|(point, _)| state.get_grant(&state.get_branch(point.branch).grant))
+                    .is_some_and(|grant| grant.role >= Role::Admin);
+            deleted.has_purge_commit |= is_purge;
             let part = CommitPart::new(&operation, payload);
             let (mut additions, mut commit_index) = (commits.remove(&operation.locator.log))
                 .filter(|(next, ..)| part.is_continued_by(next))
@@ -204,7 +218,7 @@ impl FileManager<'_> {
                     version: VersionRef::new(operation.depth, &operation.locator.id),
                     locator: operation.locator,
                     commit_index: commit_index.unwrap_or_default(),
-                    is_purge: payload.message == Self::PURGE_MESSAGE,
+                    is_purge,
                 };
                 (changes.entry(change.path.clone()).or_default())
                     .add_change(&operation, change, deletion);
@@ -215,7 +229,6 @@ impl FileManager<'_> {
             commits.insert(operation.locator.log, (part, additions, commit_index));
             Ok(())
         })?;
-        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         let mut ancestries = HashMap::new();
         let mut is_ancestor = |earlier: &DeletingOperation, later: &DeletingOperation| {
             if earlier.version.depth >= later.version.depth {

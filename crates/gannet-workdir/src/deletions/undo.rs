@@ -8,13 +8,13 @@ use std::{
 use gannet_content::Digest;
 use gannet_core::{PURGE, ReleaseCoverage, RootReference};
 use gannet_local::{FileEntry, Tree, get_unix_time_s};
-use gannet_model::{Edit, FileSet, TreePath, derive_changes};
+use gannet_model::{Base, Edit, FileSet, TreePath, derive_changes};
 
 use super::last_versions::{DeletedFile, DeletedFiles};
 use crate::{
-    FileManager, RestoreReport, Result, WorkdirError,
+    FileManager, Locked, RestoreReport, Result, Scope, WorkdirError,
     file_sets::{list_unit_paths, sort_keeping_sets},
-    restore::split_batches,
+    restore::{require_committed, split_batches},
 };
 
 /// A deleted file that a restore did not bring back.
@@ -60,6 +60,8 @@ struct Unit<'a> {
     parts: Vec<(&'a TreePath, &'a DeletedFile)>,
     /// The merge of the last versions of a single file.
     view: Option<FileEntry>,
+    /// The parts of the set that are not deleted. They are written again, since one operation writes a whole set.
+    live_parts: Vec<FileEntry>,
 }
 
 impl Unit<'_> {
@@ -69,6 +71,24 @@ impl Unit<'_> {
 
     fn get_entry(&self, index: usize) -> &FileEntry {
         (self.view.as_ref()).unwrap_or(&self.parts[index].1.versions[0].entry)
+    }
+
+    /// Returns the live versions of the other parts of the set: all of them for a conflict, else the named ones.
+    fn list_live_parts(&self, tree: &Tree) -> Result<Vec<FileEntry>> {
+        let first_path = self.parts[0].0;
+        let (Some(set), mut entries) = (FileSet::find(first_path), Vec::new()) else {
+            return Ok(Vec::new());
+        };
+        if set.is_main(first_path) || !tree.list_set_parts(&set)?.is_empty() {
+            for path in set.list_paths() {
+                match self.has_conflict() {
+                    _ if self.parts.iter().any(|part| *part.0 == path) => {}
+                    true => entries.extend(tree.list_live_entries(&path)?),
+                    false => entries.extend(tree.get_file(&path)?),
+                }
+            }
+        }
+        Ok(entries)
     }
 
     /// Returns the new path of each part if the first one became `target`, and `additions` has them all.
@@ -101,6 +121,7 @@ impl FileManager<'_> {
     /// deleted at `min_depth` or above.
     pub(crate) fn undo_committed_deletions(
         &self,
+        locked: Option<&Locked>,
         prefix: Option<&TreePath>,
         min_depth: u64,
         is_included: &dyn Fn(&TreePath) -> bool,
@@ -118,7 +139,8 @@ impl FileManager<'_> {
         let deleted = self.load_deleted_files(last_deletions)?;
         let mut report = RestoreReport::default();
         let mut units = list_units(&tree, &deleted, prefix, &mut report.unrestored)?;
-        self.remove_purged_units(&mut units, prefix, &mut report.unrestored)?;
+        let coverage = self.read_purge_coverage()?.unwrap_or_default();
+        remove_purged_units(&coverage, &mut units, prefix, &mut report.unrestored);
         let mut view_errors = Vec::new();
         for unit in &mut units {
             let (path, file) = unit.parts[0];
@@ -132,27 +154,42 @@ impl FileManager<'_> {
                 }
             }
         }
-        remove_renamed_units(&tree, &deleted, &mut units, &mut report.unrestored)?;
+        let purged_paths = self.find_purged_rename_targets(&tree, &deleted, &coverage)?;
+        remove_renamed_units(
+            &tree,
+            &deleted,
+            &purged_paths,
+            &mut units,
+            &mut report.unrestored,
+        )?;
         drop(tree);
         self.remove_released_units(&mut units, &mut report.unrestored)?;
+        self.add_live_parts(locked, &mut units)?;
         let parts = units.iter().flat_map(|unit| &unit.parts);
         let versions = parts.clone().flat_map(|(_, file)| &file.versions);
         self.require_contents(versions.map(|version| &version.entry))?;
+        self.require_custody(units.iter().flat_map(|unit| &unit.live_parts))?;
         view_errors.into_iter().try_for_each(Err)?;
         report.file_count = (parts.filter(|(path, _)| !path.is_directory_marker())).count();
         report
             .unrestored
             .sort_by(|left, right| left.path.cmp(&right.path));
         let (conflicts, units): (Vec<_>, Vec<_>) = units.into_iter().partition(Unit::has_conflict);
-        let parts = Vec::from_iter(units.iter().flat_map(|unit| {
-            (unit.parts.iter()).map(|(path, file)| (*path, *file, unit.view.as_ref()))
-        }));
+        let parts =
+            Vec::from_iter(units.iter().flat_map(|unit| {
+                (unit.parts.iter()).map(move |(path, file)| (*path, *file, unit))
+            }));
         for batch in split_batches(&parts, |(path, ..)| path) {
-            let (mut views, mut edits) = (Vec::new(), Vec::new());
-            for &(path, file, view) in batch {
+            let (mut copies, mut edits) = (Vec::new(), Vec::new());
+            for &(path, file, unit) in batch {
+                if path == unit.parts[0].0 {
+                    copies.extend(
+                        (unit.live_parts.iter()).map(|part| (part, Some(part.base.clone()))),
+                    );
+                }
                 let base = Some(file.get_base());
-                match view {
-                    Some(view) => views.push((view, base)),
+                match &unit.view {
+                    Some(view) => copies.push((view, base)),
                     None => edits.push(Edit {
                         path: path.clone(),
                         file: (file.versions.last()).map(|version| version.file.clone()),
@@ -161,12 +198,68 @@ impl FileManager<'_> {
                 }
                 edits.push(file.derive_deletion_edit());
             }
-            (report.operation_ids).extend(self.commit_entries(views, edits, message)?);
+            (report.operation_ids).extend(self.commit_entries(copies, edits, message)?);
         }
         for unit in &conflicts {
             self.commit_concurrent_versions(unit, message, &mut report)?;
         }
         Ok(report)
+    }
+
+    /// Sets `live_parts` of each of `units`. It first commits their edits, which would else conflict with the restore.
+    fn add_live_parts(&self, locked: Option<&Locked>, units: &mut [Unit]) -> Result<()> {
+        let load_parts = |units: &mut [Unit]| -> Result<()> {
+            let tree = self.repository.get_tree()?;
+            for unit in units {
+                unit.live_parts = unit.list_live_parts(&tree)?;
+            }
+            Ok(())
+        };
+        load_parts(units)?;
+        let parts = units.iter().flat_map(|unit| &unit.live_parts);
+        let paths = Vec::from_iter(parts.map(|part| part.path.as_str()));
+        if let Some(locked) = locked.filter(|_| !paths.is_empty()) {
+            require_committed(locked.save_edits(&Scope::from_paths(paths), false)?)?;
+            load_parts(units)?;
+        }
+        Ok(())
+    }
+
+    /// Returns paths that are purged, or were renamed to such a path, among those that `deleted` was renamed to.
+    fn find_purged_rename_targets(
+        &self,
+        tree: &Tree,
+        deleted: &DeletedFiles,
+        coverage: &ReleaseCoverage,
+    ) -> Result<HashSet<TreePath>> {
+        let (mut purged_paths, mut visited_paths) = (HashSet::new(), HashSet::new());
+        let (mut renames, mut unvisited_index) = (list_renames(deleted), 0);
+        while deleted.has_purge_commit && unvisited_index < renames.len() {
+            let mut last_deletions = HashMap::new();
+            for path in (renames[unvisited_index..].iter()).flat_map(|rename| &rename.targets) {
+                if visited_paths.insert(path.clone()) && tree.list_live_entries(path)?.is_empty() {
+                    last_deletions
+                        .extend((tree.find_deletion(path)?).map(|last| (path.clone(), last)));
+                }
+            }
+            let targets = self.load_deleted_files(last_deletions)?;
+            unvisited_index = renames.len();
+            renames.extend(list_renames(&targets));
+            let files = targets.files.into_iter();
+            purged_paths.extend(
+                files.filter_map(|(path, file)| is_file_purged(&file, coverage).then_some(path)),
+            );
+        }
+        loop {
+            let has_purged_target = |rename: &mut Rename| {
+                (rename.targets.iter()).any(|path| purged_paths.contains(path))
+            };
+            let purged = Vec::from_iter(renames.extract_if(.., has_purged_target));
+            if purged.is_empty() {
+                return Ok(purged_paths);
+            }
+            purged_paths.extend(purged.into_iter().flat_map(|rename| rename.sources));
+        }
     }
 
     /// Commits each version of `unit` as a successor of only itself, so that all of them are live again.
@@ -186,6 +279,17 @@ impl FileManager<'_> {
                 };
                 (commits.entry(version.entry.base.versions[0]).or_default())
                     .extend([edit, file.derive_deletion_edit()]);
+            }
+        }
+        for part in &unit.live_parts {
+            for version in &part.base.versions {
+                if let Some(edits) = commits.get_mut(version) {
+                    let base = Base {
+                        source_path: part.path.clone(),
+                        versions: vec![*version],
+                    };
+                    edits.extend(self.copy_entries([(part, &part.path, Some(base))])?);
+                }
             }
         }
         Ok(self.repository.lock()?.run_transaction(|transaction| {
@@ -210,28 +314,6 @@ impl FileManager<'_> {
         Ok((!purges.is_empty())
             .then(|| ReleaseCoverage::read(history, &state, &purges))
             .transpose()?)
-    }
-
-    /// Only a restore that names a file undoes its pending purge.
-    fn remove_purged_units(
-        &self,
-        units: &mut Vec<Unit>,
-        named_path: Option<&TreePath>,
-        unrestored: &mut Vec<UnrestoredFile>,
-    ) -> Result<()> {
-        let coverage = self.read_purge_coverage()?.unwrap_or_default();
-        units.retain(|unit| {
-            let mut versions = unit.parts.iter().flat_map(|(_, file)| &file.versions);
-            let is_purged = unit.parts.iter().all(|(path, _)| Some(*path) != named_path)
-                && versions.any(|version| {
-                    version.deletion.is_purge || is_entry_purged(&version.entry, &coverage)
-                });
-            if is_purged {
-                add_unrestored(unrestored, unit, UnrestoredReason::Purged);
-            }
-            !is_purged
-        });
-        Ok(())
     }
 
     fn remove_released_units(
@@ -264,6 +346,62 @@ impl FileManager<'_> {
         *units = kept;
         Ok(())
     }
+}
+
+/// Only a restore that names a file undoes its pending purge.
+fn remove_purged_units(
+    coverage: &ReleaseCoverage,
+    units: &mut Vec<Unit>,
+    named_path: Option<&TreePath>,
+    unrestored: &mut Vec<UnrestoredFile>,
+) {
+    units.retain(|unit| {
+        let is_purged = unit.parts.iter().all(|(path, _)| Some(*path) != named_path)
+            && (unit.parts.iter()).any(|(_, file)| is_file_purged(file, coverage));
+        if is_purged {
+            add_unrestored(unrestored, unit, UnrestoredReason::Purged);
+        }
+        !is_purged
+    });
+}
+
+fn is_file_purged(file: &DeletedFile, coverage: &ReleaseCoverage) -> bool {
+    (file.versions.iter()).any(|version| match version.entry.content.get_root() {
+        Some(_) => is_entry_purged(&version.entry, coverage),
+        None => version.deletion.is_purge,
+    })
+}
+
+/// The paths with one content that a commit deleted, and those that it added.
+#[derive(Default)]
+struct Rename {
+    sources: Vec<TreePath>,
+    targets: Vec<TreePath>,
+}
+
+fn list_renames(deleted: &DeletedFiles) -> Vec<Rename> {
+    let mut renames = HashMap::<_, Rename>::new();
+    for (path, file) in &deleted.files {
+        for version in &file.versions {
+            let key = (
+                version.deletion.commit_index,
+                version.entry.content.get_digest(),
+            );
+            renames.entry(key).or_default().sources.push(path.clone());
+        }
+    }
+    for (commit_index, additions) in deleted.additions.iter().enumerate() {
+        for (path, digest) in additions {
+            if let Some(rename) = renames.get_mut(&(commit_index, digest)) {
+                rename.targets.push(path.clone());
+            }
+        }
+    }
+    Vec::from_iter(
+        renames
+            .into_values()
+            .filter(|rename| !rename.targets.is_empty()),
+    )
 }
 
 /// Returns whether a purge in `coverage` names the version of `entry`.
@@ -307,7 +445,7 @@ fn list_units<'a>(
         let (mut current, outdated): (Vec<_>, Vec<_>) = parts.iter().partition(|(path, file)| {
             Some(*path) == named_path
                 || set.is_main(path)
-                || (file.versions.iter()).any(|last| last.deletion.version.depth > main_depth)
+                || (file.versions.iter()).any(|last| last.min_deletion_depth > main_depth)
         });
         unrestored.extend(outdated.into_iter().map(|(path, _)| UnrestoredFile {
             path: path.clone(),
@@ -316,15 +454,20 @@ fn list_units<'a>(
         current.sort_by_key(|(path, _)| !set.is_main(path));
         units.extend((!current.is_empty()).then_some(current));
     }
-    let units = units.into_iter().map(|parts| Unit { parts, view: None });
+    let units = units.into_iter().map(|parts| Unit {
+        parts,
+        view: None,
+        live_parts: Vec::new(),
+    });
     Ok(units.collect())
 }
 
-/// Removes each unit whose deleting commit added all of it at other paths, unless those are gone too
-/// and this restore does not cover them.
+/// Removes each unit whose deleting commit added all of it at other paths, unless those are gone too,
+/// this restore does not cover them, and they are not among `purged_paths`.
 fn remove_renamed_units(
     tree: &Tree,
     deleted: &DeletedFiles,
+    purged_paths: &HashSet<TreePath>,
     units: &mut Vec<Unit>,
     unrestored: &mut Vec<UnrestoredFile>,
 ) -> Result<()> {
@@ -332,7 +475,10 @@ fn remove_renamed_units(
     let mut targets = HashMap::<_, BTreeSet<&TreePath>>::new();
     for (commit_index, additions) in deleted.additions.iter().enumerate() {
         for (path, digest) in additions {
-            if deleted.files.contains_key(path) || !tree.list_live_entries(path)?.is_empty() {
+            if deleted.files.contains_key(path)
+                || purged_paths.contains(path)
+                || !tree.list_live_entries(path)?.is_empty()
+            {
                 for name in [Some(path.get_name()), None] {
                     let key = (commit_index, digest, name);
                     targets.entry(key).or_default().insert(path);

@@ -192,16 +192,33 @@ impl FileManager<'_> {
     }
 
     /// Returns the view of `base`, or `None` if it is not cached and an input is absent.
+    /// It fails with [`WorkdirError::VersionReleased`] if only ancestors are released, since the members then conflict.
     pub(super) fn find_or_merge_view(&self, base: &Base) -> Result<Option<HeldFile>> {
         if let Some(view) = self.find_view(base) {
             return Ok(Some(view));
         }
         let versions = PathVersions::load(self.repository, &base.source_path)?;
         let store = ViewDirectory::new(self.repository).lock()?;
-        match store.load_view(&versions, &to_version_ids(&base.versions)) {
-            Ok((view, _)) => Ok(Some(view.to_held_file(base))),
-            Err(MergeError::MissingContent(_)) => Ok(None),
-            Err(error) => Err(convert_error(&base.source_path, error)),
+        let members = to_version_ids(&base.versions);
+        let missing = match store.load_view(&versions, &members) {
+            Ok((view, _)) => return Ok(Some(view.to_held_file(base))),
+            Err(MergeError::MissingContent(missing)) => missing,
+            Err(error) => return Err(convert_error(&base.source_path, error)),
+        };
+        drop(store);
+        let block_store = self.repository.get_device().get_block_store()?;
+        let has_released_version = |ids: &[VersionId]| -> Result<bool> {
+            let files = ids.iter().filter_map(|id| versions.files.get(id));
+            let roots =
+                Vec::from_iter(files.filter_map(|(_, file)| file.content.to_ref().get_root()));
+            let withdrawals = block_store.get_withdrawals(&self.repository.get_id(), &roots)?;
+            Ok(withdrawals.iter().any(Option::is_some))
+        };
+        match has_released_version(&missing)? && !has_released_version(&members)? {
+            true => Err(WorkdirError::VersionReleased {
+                path: base.source_path.clone(),
+            }),
+            false => Ok(None),
         }
     }
 

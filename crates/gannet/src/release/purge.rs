@@ -164,7 +164,7 @@ impl ReleaseManager<'_> {
         Ok(report)
     }
 
-    /// Returns the current merged views at or below `path`. It fails while the input of a merge is absent.
+    /// Returns the current merged views at or below `path`. It fails while the input of a merge can still be fetched.
     fn list_views(&self, path: &TreePath) -> Result<Vec<FileEntry>> {
         let (tree, files) = (self.repository.get_tree()?, self.repository.manage_files());
         let mut views = Vec::new();
@@ -180,7 +180,10 @@ impl ReleaseManager<'_> {
                 .then(|| files.load_view_entry(&base, highest));
             match view {
                 // In a conflict, the working file may still hold the view of some of the versions.
-                None | Some(Err(WorkdirError::NotMerged { .. })) => {
+                None
+                | Some(Err(
+                    WorkdirError::NotMerged { .. } | WorkdirError::VersionReleased { .. },
+                )) => {
                     views.extend(tree.get_file(&highest.path)?.filter(FileEntry::is_view));
                 }
                 Some(view) => views.push(view?),

@@ -1,8 +1,9 @@
 # Bug: restore2-9
+# Variants: --edit-in-conflict
 """WD-12, WD-15: during a conflict, `restore . --at` of the latest operation replaces a user's version with the colleague's and ends the conflict.
 
 Nothing has changed since that operation, yet `diff --at` lists changes on one of the two devices.
---control: the users take turns.
+--edit-in-conflict: that operation edits one side of the conflict. --control: the users take turns.
 """
 
 from survey import *
@@ -17,7 +18,7 @@ def main():
         device.write("report.txt", f"text of {device.root.name}\n".encode())
         device.run("sync")
     alice.run("sync")
-    alice.write("notes.txt", b"note\n")
+    alice.write("report.txt" if "--edit-in-conflict" in sys.argv else "notes.txt", b"note\n")
     operation_id = alice.get_json("commit")["operation_ids"][0]
     sync_devices(alice, bob)
     is_correct = True

@@ -1,7 +1,8 @@
 # Bug: restore2-6
+# Variants: --two-renames
 """A small file is moved out of a directory and purged. A later `restore` of that directory writes it to every device again.
 
---control: the file is purged at its first path.
+--two-renames: it has another path in between. --control: the file is purged at its first path.
 """
 
 import shutil
@@ -19,8 +20,11 @@ def create_files(device):
 def main():
     alice, bob = start_team(["alice", "bob"], create_files)
     purged_path = "inbox/secret.txt" if IS_CONTROL else "secret.txt"
-    (alice.directory / "inbox/secret.txt").rename(alice.directory / purged_path)
-    alice.run("commit")
+    path = "inbox/secret.txt"
+    for new_path in ["draft.txt", purged_path] if "--two-renames" in sys.argv else [purged_path]:
+        (alice.directory / path).rename(alice.directory / new_path)
+        alice.run("commit")
+        path = new_path
     alice.run("purge", purged_path)
     sync_devices(alice, bob)
     shutil.rmtree(bob.directory / "inbox")

@@ -6,6 +6,6 @@
 
 **Cause.** An earlier tree gave the name to the highest version, and the restore compared by name.
 
-**Fix.** An earlier tree names a conflict as this device does, unless its operation wrote the path. A restore of a directory skips paths whose live versions are unchanged.
+**Fix.** `restore` and `diff` skip a path whose live versions are unchanged. A first attempt named the earlier tree as this device does, but an earlier tree must be the same on every device, as the library's `order` tests check.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/restore_at_latest_operation_swaps_conflict.py`.

@@ -177,18 +177,9 @@ impl FileManager<'_> {
                 current.content.get_digest() == entry.content.get_digest()
                     && current.executable == entry.executable
             };
-            // The two trees may name the versions of an unchanged conflict differently.
-            let is_unchanged_conflict = || -> Result<bool> {
-                let path = &entry.base.source_path;
-                let is_named = named_path.is_some_and(|named| {
-                    named == path || *named == entry.path || FileSet::is_shared(named, path)
-                });
-                Ok(!is_named
-                    && !entry.is_view()
-                    && tree.get_file(path)?.is_some_and(|named| !named.is_view())
-                    && tree.list_live_entries(path)? == source.list_live_entries(path)?)
-            };
-            if !current.as_ref().is_some_and(is_equal) && !is_unchanged_conflict()? {
+            if !current.as_ref().is_some_and(is_equal)
+                && !tree.has_unchanged_versions(source, &entry.base.source_path, named_path)?
+            {
                 replaced_views.extend(current.clone().filter(FileEntry::is_view));
                 restored.push((entry, current.map(|current| current.base)));
             }

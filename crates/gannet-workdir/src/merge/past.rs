@@ -1,6 +1,6 @@
 //! Shows the views of an earlier tree.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use gannet_core::Locator;
 use gannet_local::{BaseSource, FileEntry, HeldFile, LocalError, Tree, tree::compute_view_token};
@@ -13,29 +13,16 @@ use super::{
 };
 use crate::{FileManager, Result, WorkdirError};
 
-/// The views of an earlier tree, and the versions of its conflicts that have the plain names on this device.
-struct PastViews<'a> {
-    views: HashMap<TreePath, HeldFile>,
-    /// The paths in conflict that the tree's operation wrote. Its version is the highest, and keeps the name.
-    written_paths: HashSet<TreePath>,
-    current: Tree,
-    device_bases: &'a dyn BaseSource,
-}
+/// The views of an earlier tree, which has no working files.
+struct PastViews(HashMap<TreePath, HeldFile>);
 
-impl BaseSource for PastViews<'_> {
-    fn get_held_file(&self, path: &TreePath) -> Result<Option<HeldFile>, LocalError> {
-        let entry = (self.current.get_file(path)?)
-            .filter(|entry| !entry.is_view() && !self.written_paths.contains(path));
-        Ok(entry.map(|entry| HeldFile {
-            base: entry.base,
-            content: entry.content,
-            size: entry.size,
-            executable: entry.executable,
-        }))
+impl BaseSource for PastViews {
+    fn get_held_file(&self, _: &TreePath) -> Result<Option<HeldFile>, LocalError> {
+        Ok(None)
     }
 
-    fn is_own_version(&self, entry: &FileEntry) -> Result<bool, LocalError> {
-        Ok(!self.written_paths.contains(&entry.path) && self.device_bases.is_own_version(entry)?)
+    fn is_own_version(&self, _: &FileEntry) -> Result<bool, LocalError> {
+        Ok(false)
     }
 
     fn load_version_graph(&self, _: &Tree, _: &Base) -> Result<VersionGraph, LocalError> {
@@ -43,7 +30,7 @@ impl BaseSource for PastViews<'_> {
     }
 
     fn find_view(&self, path: &TreePath, _: &[VersionRef]) -> Option<HeldFile> {
-        self.views.get(path).cloned()
+        self.0.get(path).cloned()
     }
 }
 
@@ -82,27 +69,20 @@ impl FileManager<'_> {
     }
 
     /// Returns the files as of `operation`. A path that it wrote has that version, and any other whose
-    /// concurrent versions merge automatically has their view. A conflict is named as in the current tree.
+    /// concurrent versions merge automatically has their view.
     ///
     /// A view whose inputs are absent is listed with the size of one member, and reading it fails.
     /// With `prefix`, only the files at or below it are meaningful, which is cheaper.
     pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
         let mut tree = self.repository.get_tree_at(operation, prefix)?;
-        if tree.iter_conflict_copies()?.next().is_none() {
-            return Ok(tree);
-        }
-        let mut written_paths = HashSet::new();
-        for copy in tree.iter_conflict_copies()? {
-            let entries = tree.list_live_entries(&copy.base.source_path)?.into_iter();
-            written_paths.extend(
-                entries.filter_map(|entry| (entry.version == operation.id).then_some(entry.path)),
-            );
-        }
         let mut concurrent = tree.list_concurrent_versions()?;
         concurrent.retain(|entries| {
             prefix.is_none_or(|prefix| entries[0].path.is_within(prefix))
-                && !written_paths.contains(&entries[0].path)
+                && entries.iter().all(|entry| entry.version != operation.id)
         });
+        if concurrent.is_empty() {
+            return Ok(tree);
+        }
         let setting_path = TreePath::new_unchecked(MERGE_FILE_NAME);
         let setting = MergeSetting::load(
             self.repository,
@@ -136,12 +116,7 @@ impl FileManager<'_> {
             };
             views.insert(highest.path.clone(), view);
         }
-        tree.assign_names(Some(&PastViews {
-            views,
-            written_paths,
-            current: self.repository.get_tree()?,
-            device_bases: &self.create_base_source(),
-        }))?;
+        tree.assign_names(Some(&PastViews(views)))?;
         Ok(tree)
     }
 }

@@ -24,6 +24,9 @@ def main():
     is_correct = True
     for device in devices:
         expected = ((device.directory / "report.txt").read_bytes(), len(list_conflicts(device)))
+        differences = device.run("diff", "--at", operation_id).stdout
+        print(f"diff --at: {differences}")
+        is_correct &= b"report" not in differences
         device.run("restore", ".", "--at", operation_id)
         actual = ((device.directory / "report.txt").read_bytes(), len(list_conflicts(device)))
         print(f"{device.root.name}: expected {expected}, got {actual}")

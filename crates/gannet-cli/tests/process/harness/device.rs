@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    io::Write,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -168,7 +169,14 @@ impl Device {
     pub fn write_file(&self, path: &str, content: impl AsRef<[u8]>) {
         let path = self.directory.join(path);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, content).unwrap();
+        let mut file = fs::File::create(&path).unwrap();
+        file.write_all(content.as_ref()).unwrap();
+        // A child that another test thread spawns shares the descriptor until its `exec`, and a commit defers
+        // a new file that has a writer. The lock lasts until the last copy of the descriptor is closed.
+        if cfg!(unix) && file.try_lock().is_ok() {
+            drop(file);
+            let _ = fs::File::open(&path).and_then(|file| file.lock_shared());
+        }
     }
 
     /// Removes a file from the working directory.

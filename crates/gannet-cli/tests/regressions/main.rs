@@ -73,7 +73,7 @@ fn main() -> ExitCode {
     let open_bugs = list_open_bugs();
     let mut trials = vec![
         Trial::test("exit_statuses_are_checked", check_expectations),
-        Trial::test("each_open_bug_has_a_case", check_open_bugs),
+        Trial::test("cases_known_issues_and_journal_agree", check_open_bugs),
     ];
     for case in list_cases() {
         let missing = match can_isolate {
@@ -196,6 +196,25 @@ fn check_open_bugs() -> Result<(), Failed> {
         let case_count = cases.iter().filter(|case| bug.is_shown_by(case)).count();
         let expected_count = bug.case_names.len().max(1);
         assert!(case_count >= expected_count, "{} lacks a case", bug.id);
+    }
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let readme = fs::read_to_string(root.join("README.md"))?;
+    let (_, known_issues) = readme
+        .split_once("## Known issues")
+        .ok_or("no such section")?;
+    let rows = known_issues
+        .lines()
+        .filter_map(|row| row.strip_prefix("| "));
+    let mut described_ids = Vec::from_iter(rows.filter_map(|row| row.split(' ').next()));
+    described_ids.retain(|id| *id != "Id");
+    let open_ids = Vec::from_iter(list_open_bugs().iter().map(|bug| bug.id));
+    assert_eq!(described_ids, open_ids, "the README's known issues differ");
+    for Case { bug_id, .. } in cases {
+        let has_entry = root.join(format!("journal/bugs/{bug_id}.md")).exists();
+        assert!(
+            has_entry || open_ids.contains(&bug_id.as_str()),
+            "{bug_id} has no journal file"
+        );
     }
     Ok(())
 }

@@ -6,10 +6,8 @@
 
 **Cause.** SQLite's deadline counted the pause, and refusals are cached.
 
-**Fix.** At most 5 s between two checks of the deadline count. A device that is really too slow still refuses until `resolve --merge` or a new version.
+**Fix.** At most 5 s between two checks of the deadline count. The first attempt set the deadline before the copy of the file, so a pause during that copy counted in full; each connection now starts its own. A device that is really too slow still refuses until `resolve --merge` or a new version.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py`.
 
 **Still open.** A real timeout is cached as a refusal. Expected to fail: `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py --throttled`.
-
-**Also open.** A pause between the computation of the deadline in `write_merge` and `open_connection`, during the file's copy, counts in full. The script's plain case shows it whenever its pause begins there.

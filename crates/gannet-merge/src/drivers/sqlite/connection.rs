@@ -20,12 +20,12 @@ const DEADLINE_CHECK_INTERVAL: i32 = 200;
 const MAX_CHECK_DELAY: Duration = Duration::from_secs(5);
 
 /// Opens the private file `path`. No trigger and no view runs, no value exceeds `max_value_bytes`, and
-/// statements are interrupted after `deadline`.
+/// statements are interrupted `timeout` after this call.
 pub fn open_connection(
     path: &Path,
     is_writable: bool,
     max_value_bytes: u64,
-    mut deadline: Instant,
+    timeout: Duration,
 ) -> Result<Connection> {
     let flags = match is_writable {
         true => OpenFlags::SQLITE_OPEN_READ_WRITE,
@@ -53,6 +53,7 @@ pub fn open_connection(
     connection.set_limit(Limit::SQLITE_LIMIT_VDBE_OP, 100_000)?;
     set_max_value_bytes(&connection, max_value_bytes)?;
     let mut last_check = Instant::now();
+    let mut deadline = last_check + timeout;
     connection.progress_handler(
         DEADLINE_CHECK_INTERVAL,
         Some(move || {

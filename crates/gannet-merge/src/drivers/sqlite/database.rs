@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use foldhash::HashMap;
@@ -148,9 +148,12 @@ impl Database {
             );
         }
         let mut max_row_bytes = schema.max_row_bytes;
-        let deadline = Instant::now() + READ_TIMEOUT;
-        let connection =
-            open_connection(path, false, max_row_bytes * 2 + SPARE_VALUE_BYTES, deadline)?;
+        let connection = open_connection(
+            path,
+            false,
+            max_row_bytes * 2 + SPARE_VALUE_BYTES,
+            READ_TIMEOUT,
+        )?;
         let (mut tables, mut objects) = (BTreeMap::new(), Vec::new());
         let mut statement =
             connection.prepare("SELECT type, name, tbl_name, sql, rootpage FROM sqlite_schema")?;

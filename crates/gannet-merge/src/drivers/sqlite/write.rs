@@ -1,12 +1,6 @@
 //! Applies a plan to a copy of the primary head.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    panic::resume_unwind,
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, fs, panic::resume_unwind, path::Path, time::Duration};
 
 use rusqlite::{Connection, params, params_from_iter};
 
@@ -49,9 +43,8 @@ pub fn write_merge(plan: &Plan<SqliteDriver>, path: &Path) -> Result<()> {
         .map(|head| fs::metadata(&head.path).map(|metadata| metadata.len()));
     let timeout = MIN_WRITE_TIMEOUT
         + Duration::from_secs(sizes.sum::<std::io::Result<u64>>()? / BYTES_PER_SECOND);
-    let deadline = Instant::now() + timeout;
     // SQLite skips the `CHECK` constraints of a read-only database.
-    let open_writable = |path: &Path| open_connection(path, true, max_value_bytes * 2, deadline);
+    let open_writable = |path: &Path| open_connection(path, true, max_value_bytes * 2, timeout);
     let (primary_path, table_names) = (
         &plan.heads[0].path,
         Vec::from_iter(plan.heads[0].tables.keys()),

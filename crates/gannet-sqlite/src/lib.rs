@@ -27,6 +27,9 @@ const MAX_IDLE_CONNECTIONS: usize = 32;
 const MAX_WAL_BYTES_AT_CLOSE: u64 = 512 << 10;
 /// A checkpoint starts in the background when this many pages wait in the write-ahead log.
 const CHECKPOINT_PAGES: i32 = 2000;
+/// The capacity that a disk needs for each of those pages. On a smaller one, a checkpoint starts earlier,
+/// so that the logs stay within the twentieth of the disk that a transfer leaves free for them.
+const DISK_BYTES_PER_CHECKPOINT_PAGE: u64 = 80 * 4096;
 /// A checkpoint stops the writer only for a remainder of this many pages, or after this many passes.
 const FINAL_PASS_PAGES: i32 = 64;
 const MAX_CONCURRENT_PASSES: usize = 4;
@@ -104,6 +107,8 @@ struct Checkpoint {
     thread: Option<JoinHandle<()>>,
     /// The length of the write-ahead log when it started, or 0 once the log has restarted.
     page_count: i32,
+    /// [`CHECKPOINT_PAGES`] for this database's disk, once it is needed.
+    threshold_pages: Option<i32>,
 }
 
 impl Database {
@@ -353,7 +358,17 @@ impl Database {
         if page_count < checkpoint.page_count {
             checkpoint.page_count = 0;
         }
-        if page_count - checkpoint.page_count >= CHECKPOINT_PAGES
+        let waiting_count = page_count - checkpoint.page_count;
+        let compute_threshold = || {
+            let space = filesystem::DiskSpace::measure(&self.path);
+            let total_bytes = space.map_or(u64::MAX, |space| space.total_bytes);
+            (total_bytes / DISK_BYTES_PER_CHECKPOINT_PAGE).min(CHECKPOINT_PAGES as u64) as i32
+        };
+        if waiting_count > FINAL_PASS_PAGES
+            && waiting_count
+                >= *checkpoint
+                    .threshold_pages
+                    .get_or_insert_with(compute_threshold)
             && checkpoint
                 .thread
                 .as_ref()
@@ -365,10 +380,7 @@ impl Database {
                     tracing::warn!(%error, path = %path.display(), "checkpoint failed and will be retried");
                 }
             });
-            *checkpoint = Checkpoint {
-                thread: thread.ok(),
-                page_count,
-            };
+            (checkpoint.thread, checkpoint.page_count) = (thread.ok(), page_count);
         }
     }
 

@@ -384,11 +384,7 @@ impl Entry {
                 let paths = Vec::from_iter(
                     paths
                         .iter()
-                        // A name that is not UTF-8 may be the target of a rename, so its directory stands for it.
-                        .filter_map(|path| {
-                            path.ancestors()
-                                .find_map(gannet_platform::format_relative_path)
-                        }),
+                        .filter_map(|path| gannet_platform::format_relative_path(path)),
                 );
                 workdir::Scope::from_paths(paths.iter().map(String::as_str))
             })),

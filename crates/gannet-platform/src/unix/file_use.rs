@@ -144,12 +144,10 @@ fn list_fields<'a>(info: &'a str, name: &'a str) -> impl Iterator<Item = &'a str
 fn is_sqlite_descriptor(process_path: &Path, info: &str, flags: libc::c_int) -> bool {
     /// The last offset of SQLite's shared lock, which a connection in WAL mode always holds.
     const SHARED_LOCK_END: &str = " 1073742335";
-    // Releases before 3.31 lack O_NOFOLLOW. They set O_CLOEXEC, and use only `pread` and `pwrite`.
+    // Releases before 3.31 lack O_NOFOLLOW. They set O_CLOEXEC, which the `fopen` of another VFS does not.
     flags & libc::O_NOFOLLOW != 0
         || list_fields(info, "lock:").any(|lock| lock.ends_with(SHARED_LOCK_END))
-        || flags & libc::O_CLOEXEC != 0
-            && list_fields(info, "pos:").next() == Some("0")
-            && has_sqlite_code(process_path).unwrap_or(false)
+        || flags & libc::O_CLOEXEC != 0 && has_sqlite_code(process_path).unwrap_or(false)
 }
 
 /// Returns whether the process at `process_path` has loaded an SQLite library, or has one in its executable.

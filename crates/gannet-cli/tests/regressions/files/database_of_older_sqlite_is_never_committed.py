@@ -15,8 +15,12 @@ if sys.argv[2] == "clear":
     library = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
     library.sqlite3_vfs_find.restype = ctypes.POINTER(Vfs)
     vfs, libc = library.sqlite3_vfs_find(None), ctypes.CDLL(None)
-    open_file = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p, ctypes.c_int, ctypes.c_int)(
-        lambda path, flags, mode: libc.open(path, flags & ~os.O_NOFOLLOW, mode))
+    @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p, ctypes.c_int, ctypes.c_int)
+    def open_file(path, flags, mode):
+        descriptor = libc.open(path, flags & ~os.O_NOFOLLOW, mode)
+        # Many builds of those releases use lseek instead of pread.
+        libc.lseek(descriptor, ctypes.c_long(4096), os.SEEK_SET)
+        return descriptor
     set_system_call = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_void_p)(vfs.contents.set_system_call)
     assert set_system_call(vfs, b"open", open_file) == 0
 connection = sqlite3.connect(sys.argv[1], isolation_level=None, timeout=30)

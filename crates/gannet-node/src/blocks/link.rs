@@ -92,6 +92,11 @@ impl LinkHandle {
             .update(|state| state.engine.grant(self.id, repository));
     }
 
+    /// Renews the peer's acknowledgements in `repository` without transferring blocks.
+    pub(crate) fn probe_roots(&self, repository: RepositoryId) {
+        (self.shared).update(|state| state.engine.probe_roots(self.id, repository));
+    }
+
     /// Prefers the peer to every relay, because it is on the local network.
     pub fn mark_neighbor(&self) {
         self.shared

@@ -140,6 +140,12 @@ impl Engine {
         }
     }
 
+    /// Asks a peer that answers `ShortOffer` which unacknowledged roots of `repository` it holds,
+    /// and transfers no block. The session has authorized this replica. A repeated call asks about new roots.
+    pub fn probe_roots(&mut self, id: LinkId, repository: RepositoryId) {
+        self.update_link(id, |link, _| link.probe_roots(repository));
+    }
+
     /// Makes requests to relays wait for [`Self::grant_uplink`].
     pub fn share_uplink(&mut self) {
         self.shared.scheduler.uplink_events.get_or_insert_default();

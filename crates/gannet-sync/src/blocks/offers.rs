@@ -22,7 +22,7 @@ use super::{
 const MAX_RETRY_DOUBLINGS: u32 = 5;
 /// The offers sent before the first receipt. Each answered root allows one more, so that on a thin
 /// link offers never take more than a small share of the bytes.
-const INITIAL_WINDOW: usize = 256;
+pub(super) const INITIAL_WINDOW: usize = 256;
 /// The roots that one job lists.
 pub(super) const PAGE_LENGTH: usize = 2048;
 /// The roots that a device lists ahead of its offers to a relay, so that it knows the size of the upload.
@@ -54,6 +54,8 @@ pub(super) struct Offerer {
     short_offers: BTreeMap<u64, (RepositoryId, SizedIds)>,
     /// Whether the remote answers `ShortOffer`.
     pub can_shorten: bool,
+    /// The repositories whose roots are named only in `ShortOffer`s, which start no transfer.
+    probed: BTreeSet<RepositoryId>,
     /// The roots that were offered in a stream and not refused. A listing may not show their acknowledgement yet.
     streamed: BTreeSet<(RepositoryId, BlockId)>,
     /// The repositories that are not listed, because an exchange is about to stream their new roots.
@@ -94,10 +96,28 @@ impl Offerer {
 
     /// Pauses or resumes the listing of `repository`.
     pub fn set_paused(&mut self, repository: RepositoryId, is_paused: bool) {
-        match is_paused {
+        match is_paused && !self.is_probed(repository) {
             true => self.paused.insert(repository),
             false => self.paused.remove(&repository),
         };
+    }
+
+    /// Starts or stops restricting the offers of `repository` to `ShortOffer`s.
+    pub fn set_probed(&mut self, repository: RepositoryId, is_probed: bool) {
+        if is_probed {
+            self.probed.insert(repository);
+            self.paused.remove(&repository);
+        } else {
+            self.probed.remove(&repository);
+        }
+    }
+
+    pub fn is_probed(&self, repository: RepositoryId) -> bool {
+        self.probed.contains(&repository)
+    }
+
+    pub fn list_probed_repositories(&self) -> Vec<RepositoryId> {
+        Vec::from_iter(self.probed.iter().copied())
     }
 
     /// Records a root that a stream offers. Returns `false` if it is already offered, or too many are.
@@ -235,10 +255,12 @@ impl Offerer {
 
     fn queue_offers(&mut self, repository: RepositoryId, mut roots: Vec<Root>) {
         roots.sort_by_key(|root| root.tree_bytes);
+        let is_probed = self.is_probed(repository);
         self.queue.extend(roots.into_iter().map(|root| Offer {
             repository,
             id: root.id,
-            bytes: root.tree_bytes,
+            // A probe adds nothing to the size of the upload.
+            bytes: if is_probed { 0 } else { root.tree_bytes },
         }));
     }
 
@@ -259,7 +281,7 @@ impl Offerer {
             if self.streamed.remove(&(offer.repository, offer.id)) {
                 continue;
             }
-            if is_parked(offer.repository, offer.id) {
+            if !self.is_probed(offer.repository) && is_parked(offer.repository, offer.id) {
                 self.parked.push(offer);
             } else if let Entry::Vacant(entry) =
                 self.outstanding.entry((offer.repository, offer.id))
@@ -269,7 +291,10 @@ impl Offerer {
                 roots.push((offer.id, offer.bytes));
             }
         }
-        message_repository.map(|repository| Message::Offer { repository, roots })
+        message_repository.map(|repository| match self.is_probed(repository) {
+            true => self.create_short_offer(repository, roots),
+            false => Message::Offer { repository, roots },
+        })
     }
 
     /// Turns `offer` into a `ShortOffer` if that is possible and saves bytes.
@@ -278,17 +303,45 @@ impl Offerer {
             Message::Offer { repository, roots }
                 if self.can_shorten && roots.len() >= MIN_SHORT_OFFER_ROOTS =>
             {
-                let number = self.short_offers.keys().last().map_or(0, |last| last + 1);
-                let prefixes = roots.iter().map(|(id, _)| get_root_prefix(id)).collect();
-                self.short_offers.insert(number, (repository, roots));
-                Message::ShortOffer {
-                    number,
-                    repository,
-                    prefixes,
-                }
+                self.create_short_offer(repository, roots)
             }
             offer => offer,
         }
+    }
+
+    fn create_short_offer(&mut self, repository: RepositoryId, roots: SizedIds) -> Message {
+        let number = self.short_offers.keys().last().map_or(0, |last| last + 1);
+        let prefixes = roots.iter().map(|(id, _)| get_root_prefix(id)).collect();
+        self.short_offers.insert(number, (repository, roots));
+        Message::ShortOffer {
+            number,
+            repository,
+            prefixes,
+        }
+    }
+
+    /// Returns the messages for the `roots` that a `ShortReceipt` with `is_held` did not acknowledge.
+    pub fn handle_unconfirmed_roots(
+        &mut self,
+        repository: RepositoryId,
+        mut roots: SizedIds,
+        is_held: &[bool],
+    ) -> Vec<Message> {
+        if !self.is_probed(repository) {
+            return Vec::from_iter(
+                (!roots.is_empty()).then_some(Message::Offer { repository, roots }),
+            );
+        }
+        // The digest differed. Bisection isolates the root whose prefix collides.
+        if roots.len() == is_held.len() && roots.len() > 1 && is_held.contains(&true) {
+            let second_half = roots.split_off(roots.len() / 2);
+            let halves = [roots, second_half];
+            return Vec::from(halves.map(|half| self.create_short_offer(repository, half)));
+        }
+        for (id, _) in roots {
+            self.outstanding.remove(&(repository, id));
+        }
+        Vec::new()
     }
 
     /// Returns the roots that a `ShortReceipt` acknowledges and those that need an `Offer`, or `None` if it answers nothing.
@@ -320,7 +373,10 @@ impl Offerer {
         now: Duration,
     ) -> bool {
         // `Needed` for a complete root would have it offered again without end.
-        let is_valid = |bytes| offer_result != OfferResult::Needed || bytes == RELEASED_TREE_BYTES;
+        let is_probed = self.is_probed(repository);
+        let is_valid = |bytes| {
+            offer_result != OfferResult::Needed || (bytes == RELEASED_TREE_BYTES && !is_probed)
+        };
         if !(roots.iter()).all(|id| {
             self.outstanding
                 .remove(&(repository, *id))
@@ -351,6 +407,13 @@ impl Offerer {
             }
         }
         true
+    }
+
+    /// Drops the roots of `repository` that are not probed yet.
+    pub fn stop_probing(&mut self, repository: RepositoryId) {
+        if self.is_probed(repository) {
+            self.stop_repository(repository);
+        }
     }
 
     pub fn has_queued(&self) -> bool {

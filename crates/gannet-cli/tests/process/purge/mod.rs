@@ -68,11 +68,7 @@ fn carry_bundle(environment: &Environment, source: &Device, target: &Device) {
 }
 
 fn add_reader(environment: &Environment, admin: &Device, relay: &Relay) -> Device {
-    let reader = add_device(environment, admin, relay, "reader", "reader");
-    // An erasure expires the relay's acknowledgements, and only a sync with content renews them.
-    // It follows the clone, which must succeed with what the relay already has.
-    admin.run_ok(&["sync"]);
-    reader
+    add_device(environment, admin, relay, "reader", "reader")
 }
 
 /// Adds a member with `role` that clones from `relay`.

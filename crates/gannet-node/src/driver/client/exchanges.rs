@@ -231,6 +231,11 @@ impl Client<'_> {
                 .node
                 .turns
                 .record_push(repository, context.plan.url.pin);
+            let is_operations_only = context.plan.operations_only.contains(&repository);
+            let link = self.link.as_ref().filter(|_| is_operations_only);
+            if let Some(link) = link.or(self.check_link.as_ref()) {
+                link.probe_roots(repository);
+            }
         }
         if let Some(link) = &self.link {
             // An offer would duplicate the stream of the next push, which may go to another relay.

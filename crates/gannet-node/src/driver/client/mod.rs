@@ -50,7 +50,7 @@ struct Client<'a> {
     lane: Option<BlockLane>,
     link: Option<Arc<LinkHandle>>,
     /// Replaces `link` to a relay with which no blocks are transferred. It is granted no repository,
-    /// so it only expires the acknowledgements of what the relay has lost.
+    /// so it only expires and renews acknowledgements.
     check_link: Option<Arc<LinkHandle>>,
     /// Plans the exchanges, if the remote is a neighbor or a relay behind a shared uplink.
     site: Option<SiteLink>,
@@ -451,7 +451,7 @@ impl Client<'_> {
             self.link.iter().for_each(|link| link.disable_streams());
         }
         if (hello.capabilities).contains(super::Capabilities::SHORT_OFFERS) {
-            self.link.iter().for_each(|link| link.enable_short_offers());
+            (self.link.iter().chain(&self.check_link)).for_each(|link| link.enable_short_offers());
         }
         if self.is_device_at_relay() {
             let kind = RemoteKind::Relay { can_follow };

@@ -131,10 +131,28 @@ impl Link {
 
     pub fn grant(&mut self, repository: RepositoryId, shared: &mut Shared) {
         self.granted.insert(repository);
+        self.offerer.set_probed(repository, false);
         self.uploadable_roots.remove(&repository);
         self.notify_change(repository);
         if self.phase == Phase::Ready {
             self.start_repository(repository, shared);
+        }
+    }
+
+    pub fn probe_roots(&mut self, repository: RepositoryId) {
+        if self.offerer.can_shorten && !self.granted.contains(&repository) {
+            self.offerer.set_probed(repository, true);
+            self.start_probe(repository);
+        }
+    }
+
+    /// Without a stored revision the peer has never acknowledged a root, so nothing has expired.
+    fn start_probe(&mut self, repository: RepositoryId) {
+        if self.phase == Phase::Ready
+            && self.revision.is_some()
+            && self.offerer.is_probed(repository)
+        {
+            self.offerer.mark_changed(repository);
         }
     }
 
@@ -356,6 +374,9 @@ impl Link {
         }
         for repository in self.granted.clone() {
             self.start_repository(repository, shared);
+        }
+        for repository in self.offerer.list_probed_repositories() {
+            self.start_probe(repository);
         }
     }
 

@@ -11,6 +11,7 @@ use crate::blocks::{
     job::{self, LinkCompletion, OfferResults},
     limits::{MAX_CHAIN_LOOKUPS, MAX_INTERESTS, MAX_OUTSTANDING_OFFERS, MAX_OUTSTANDING_QUERIES},
     message::{Holding, Message},
+    offers::INITIAL_WINDOW,
     plan::{SizedIds, list_chain},
 };
 
@@ -134,8 +135,15 @@ impl Link {
                 .ok_or(LinkError::UnexpectedMessage {
                     message: "ShortReceipt",
                 })?;
-                (self.outbox)
-                    .extend((!roots.is_empty()).then_some(Message::Offer { repository, roots }));
+                // Otherwise each sync without content would pay for the whole backlog of uploads.
+                if !self.has_reported_loss
+                    && is_held.len() >= INITIAL_WINDOW
+                    && !is_held.contains(&true)
+                {
+                    self.offerer.stop_probing(repository);
+                }
+                let messages = (self.offerer).handle_unconfirmed_roots(repository, roots, &is_held);
+                self.outbox.extend(messages);
                 if !held.is_empty() {
                     let receipt = Message::Receipt {
                         repository,
@@ -220,6 +228,7 @@ impl Link {
             if self.phase == Phase::Ready && self.granted.contains(&repository) {
                 self.offerer.restart(repository);
             }
+            self.start_probe(repository);
         }
     }
 

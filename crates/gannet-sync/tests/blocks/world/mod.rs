@@ -263,6 +263,14 @@ impl World {
         });
     }
 
+    /// Does what the drivers do after an exchange without content.
+    pub fn probe_roots(&mut self, connection: usize) {
+        self.grant(connection, 1, REPOSITORY);
+        self.update_end(connection, 0, |engine, link| {
+            engine.probe_roots(link, REPOSITORY)
+        });
+    }
+
     pub fn revoke(&mut self, connection: usize, side: usize, repository: RepositoryId) {
         self.connections[connection].ends[side]
             .granted

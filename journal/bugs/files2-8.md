@@ -3,5 +3,5 @@
 - **Found by** the independent tester of the fixes in working files.
 - **How it showed.** After a save by rename, or under a daemon, the colleague kept the old content.
 - **Cause.** A save by rename changes the inode. The daemon scanned the saved file's old path before the directory's two names.
-- **Fix.** A tracked file with another path and its recorded change time proves that its directory was renamed, and ignored files below that directory move with it. The daemon scans a saved file together with its renamed directory. A file that is saved by rename and moved with no unchanged neighbour cannot be told from a new, ignored one, and counts as removed, with the notice.
+- **Fix.** A tracked file with another path and its recorded change time proves that its directory was renamed, and ignored files below that directory move with it. The daemon scans a saved file together with its renamed directory, and both names of a rename together although their events arrive apart. A file that is saved by rename and moved with no unchanged neighbour cannot be told from a new, ignored one, and counts as removed, with the notice.
 - **Test.** `crates/gannet-cli/tests/regressions/files/ignored_tracked_edit_is_dropped_by_daemon_or_atomic_save.py`, `gannet-workdir tests::renames::ignored_file_follows_only_a_renamed_directory`, `gannet-daemon debounce::tests::saved_file_is_scanned_with_both_names_of_its_directory`

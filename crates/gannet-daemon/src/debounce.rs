@@ -13,6 +13,9 @@ const MAX_PENDING_PATHS: usize = 10_000;
 /// The time without a further deletion after which deletions are committed.
 pub(super) const REMOVAL_DELAY: Duration = Duration::from_secs(1);
 
+/// The longest time between recording the two names of one rename, which arrive as separate events.
+const MAX_RENAME_EVENT_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The bounds of the pause between commits of open files while earlier commits wait for the link.
 const MIN_BACKLOG_PAUSE: Duration = Duration::from_secs(5);
 const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(60);
@@ -216,10 +219,12 @@ impl Debouncer {
         let has_due_rename =
             (self.paths.values()).any(|timer| timer.may_be_renamed() && is_due(timer));
         let due_paths = self.paths.extract_if(|_, timer| {
-            is_due(timer)
-                || has_due_rename
-                    && timer.may_be_renamed()
-                    && matches!(timer.kind, ChangeKind::Complete | ChangeKind::InProgress)
+            let is_other_name = match timer.kind {
+                ChangeKind::Complete | ChangeKind::InProgress => timer.may_be_renamed(),
+                ChangeKind::Rename => timer.get_deadline() <= now + MAX_RENAME_EVENT_INTERVAL,
+                _ => false,
+            };
+            is_due(timer) || has_due_rename && is_other_name
         });
         let mut paths = Vec::new();
         for (path, timer) in due_paths {
@@ -337,9 +342,8 @@ mod tests {
         let (clock, mut debouncer) = (build_clock(), Debouncer::default());
         let paths = ["new", "old"].map(PathBuf::from);
         debouncer.record_change("old/file".into(), ChangeKind::Complete, clock(0));
-        for path in &paths {
-            debouncer.record_change(path.clone(), ChangeKind::Rename, clock(0));
-        }
+        debouncer.record_change("old".into(), ChangeKind::Rename, clock(0));
+        debouncer.record_change("new".into(), ChangeKind::Rename, clock(20));
         assert_eq!(debouncer.take_due(clock(400)), None);
         assert_eq!(take_paths(&mut debouncer, clock(1000)), paths);
     }

@@ -46,6 +46,8 @@ pub(crate) struct Evidence {
     pub has_new_header: bool,
     pub has_new_endings: bool,
     pub has_new_byte_order_mark: bool,
+    /// Under the empty table name, the digest of the view that the version was made on.
+    pub view_digest: Option<[u8; 32]>,
 }
 
 /// Whether `column` of `table` holds keys of the table `target`.
@@ -187,6 +189,15 @@ impl Lineage {
             column_roles: self.column_roles.clone(),
             ..edit.clone()
         }
+    }
+
+    /// Records the `digest` of the view that the version was made on, which identifies a later restore of it.
+    pub fn set_view_digest(&mut self, digest: [u8; 32]) {
+        self.evidence.entry(String::new()).or_default().view_digest = Some(digest);
+    }
+
+    pub(crate) fn get_view_digest(&self) -> Option<[u8; 32]> {
+        self.evidence.get("")?.view_digest
     }
 
     /// Returns whether `id` is the parent of a view that keeps its keys and its layout.

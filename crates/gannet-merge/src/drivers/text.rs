@@ -241,14 +241,33 @@ fn find_displaced_line(plan: &Plan<TextDriver>, head: usize, items: &[Item]) -> 
                 get_text(row).filter(|text| is_significant(text) && arrived.contains(text))?;
             Some((row.keys[head]?, text))
         });
-    let sources = HashMap::from_iter(sources);
-    let moved = HashSet::from_iter(sources.values().copied());
+    let mut sources = HashMap::from_iter(sources);
+    if sources.is_empty() {
+        return None;
+    }
     // Blank lines and punctuation do not separate a line from its context.
     let find_neighbor = |key: Key, step: Key| {
         let keys = std::iter::successors(Some(key + step), |key| Some(key + step));
         keys.take_while(|key| (0..plan.heads[head].len() as Key).contains(key))
             .find(|key| is_significant(plan.heads[head].get_text(*key as usize)))
     };
+    // A repeated line is equal by coincidence, unless it adjoins a moved line that is unique.
+    let inserted = (rows.iter()).filter(|row| row.key.is_some() && row.keys.contains(&None));
+    let inserted = HashSet::from_iter(inserted.filter_map(|row| row.keys[head]));
+    let mut counts = HashMap::<_, usize>::default();
+    for (text, key) in plan.heads[head].iter_lines().zip(0..) {
+        *counts.entry(text).or_default() += usize::from(!inserted.contains(&key));
+    }
+    let mut keys = Vec::from_iter(sources.keys().copied());
+    keys.sort_unstable();
+    for run in keys.chunk_by(|left, right| find_neighbor(*left, 1) == Some(*right)) {
+        if (run.iter()).all(|key| counts.get(sources[key]).is_some_and(|count| *count > 1)) {
+            for key in run {
+                sources.remove(key);
+            }
+        }
+    }
+    let moved = HashSet::from_iter(sources.values().copied());
     let is_target = |item: Option<&Item>| {
         (item
             .and_then(|item| item.row)

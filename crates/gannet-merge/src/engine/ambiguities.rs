@@ -11,7 +11,7 @@ use super::{
     trace::EventKind,
 };
 use crate::{
-    Alternative, ConflictKind, Result, Version,
+    Alternative, ConflictKind, Provenance, Result, Version,
     driver::{Ambiguity, MergeDriver, Value},
     keys::KeySet,
 };
@@ -48,7 +48,12 @@ impl Graph<'_> {
                     .history
                     .collect_ancestors([self.nodes[parent].id], None)
                     .iter())
-                .any(|id| digests.contains(&self.history.0[id].digest))
+                .any(|id| {
+                    let version = &self.history.0[id];
+                    digests.contains(&version.digest)
+                        || matches!(&version.provenance, Provenance::Recorded(lineage)
+                            if lineage.get_view_digest().is_some_and(|digest| digests.contains(&digest)))
+                })
             {
                 continue;
             }

@@ -241,6 +241,51 @@ impl<D: MergeDriver> Engine<'_, D> {
         derived: &DerivedLineages,
         other_files: Option<&dyn VersionStore>,
     ) -> Result<Lineage> {
+        let merge = |rules| self.merge_graph(heads, options, output, derived, other_files, rules);
+        match merge(self.rules) {
+            // An earlier merge may have recorded the pairs of the released rules, which contradict the current ones.
+            Err(MergeError::Refused(Refusal::UnknownBase(_)))
+                if self.driver.get_released_driver().is_some() =>
+            {
+                // A refusal can leave a partial result.
+                let _ = std::fs::remove_file(output);
+                merge(Rules::Released)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the lineage of `new` with the pairs of the released rules, and the evidence of `lineage`.
+    fn apply_released_pairing(
+        &self,
+        [old, new]: [VersionId; 2],
+        mut lineage: Lineage,
+    ) -> Result<Lineage> {
+        let engine = self.with_rules(Rules::Released);
+        if engine.find_comparison(old, new).is_none() {
+            let missing = self.store.list_missing(&[old, new])?;
+            if !missing.is_empty() {
+                return Err(MergeError::MissingContent(missing));
+            }
+        }
+        // The changed cells depend on the pairs.
+        (lineage.evidence.values_mut()).for_each(|evidence| evidence.updated.clear());
+        Ok(Lineage {
+            evidence: lineage.evidence,
+            ..engine.compare_versions(old, new)?
+        })
+    }
+
+    /// `pairing_rules` pair the rows of each plain edit that an earlier merge includes.
+    fn merge_graph(
+        &self,
+        heads: &[VersionId],
+        options: MergeOptions,
+        output: &Path,
+        derived: &DerivedLineages,
+        other_files: Option<&dyn VersionStore>,
+        pairing_rules: Rules,
+    ) -> Result<Lineage> {
         let (mut graph, steps) = self.plan_steps(heads, options)?;
         let head_ids = Vec::from_iter(graph.heads.iter().map(|head| graph.nodes[*head].id));
         let mut needed = BTreeSet::from_iter(head_ids.iter().copied());
@@ -267,6 +312,14 @@ impl<D: MergeDriver> Engine<'_, D> {
                 Step::CompareWithView => Ok(derived[&id][self.rules as usize].clone()),
             };
             let mut lineage = lineage.map_err(|error| self.name_author(error, id))?;
+            if pairing_rules != self.rules
+                && let [parent] = graph.nodes[node].parents[..]
+                && matches!(graph.get_version(node).provenance, Provenance::Unstated)
+                && (graph.nodes.iter())
+                    .any(|other| other.parents.len() > 1 && other.ancestors.contains(node))
+            {
+                lineage = self.apply_released_pairing([graph.nodes[parent].id, id], lineage)?;
+            }
             if self.rules == Rules::Released {
                 lineage.evidence.clear();
             }

@@ -333,3 +333,44 @@ fn rescaled_database_column_takes_a_new_row_only_after_a_choice() {
         ["a2.95", "b3.12", "c2.87", "d3000.0"]
     );
 }
+
+#[test]
+fn other_delimiter_inside_cells_does_not_prevent_a_merge() {
+    for [base, left_record, right_record] in [
+        [
+            "10:00,1.5,OK|GPS\n11:00,1.7,OK|GPS\n",
+            "12:00,1.6,OK\n",
+            "13:00,1.4,OK|GPS\n",
+        ],
+        ["nest,observers (a;b)\nN1,AB;CD\n", "N2,AB\n", "N3,CD;EF\n"],
+    ] {
+        let [left, right] = [left_record, right_record].map(|record| [base, record].concat());
+        let merged =
+            merge_texts(Format::Csv, [base, &left, &right], MergeOptions::AUTOMATIC).unwrap();
+        assert_eq!(
+            BTreeSet::from_iter(merged.lines()),
+            BTreeSet::from_iter(left.lines().chain(right.lines()))
+        );
+    }
+}
+
+#[test]
+fn values_that_move_in_only_some_records_are_no_moved_column() {
+    let base = "n,site,planned,visited\nA,x,05-01,\nB,x,05-02,\nC,x,05-03,\nD,x,,\n";
+    let left = "n,site,planned,visited\nA,x,05-01,\nB,x,,05-02\nC,x,,05-03\nD,x,,\n";
+    let record = "E,y,05-04,\n";
+    let texts = [base, left, &[base, record].concat()];
+    let merged = merge_texts(Format::Csv, texts, MergeOptions::AUTOMATIC);
+    assert_eq!(merged, Ok([left, record].concat()));
+}
+
+#[test]
+fn repeated_line_moves_with_the_unique_line_above_it() {
+    let texts = [
+        "# a\nopen\n# b\none\ntwo\nopen\n# c\nthree\n",
+        "# b\none\ntwo\nopen\n# c\nthree\n# a\nopen\n",
+        "# a\nopen\nnote\n# b\none\ntwo\nopen\n# c\nthree\n",
+    ];
+    let refusal = merge_texts(Format::Text(None), texts, MergeOptions::AUTOMATIC).unwrap_err();
+    assert!(refusal.to_string().contains("moved"), "{refusal}");
+}

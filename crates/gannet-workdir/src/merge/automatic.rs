@@ -10,6 +10,7 @@ use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    other_files::AncestryCache,
     store::ViewDirectory,
     versions::{PathVersions, to_version_ids},
     views::to_base,
@@ -129,7 +130,7 @@ impl FileManager<'_> {
             MergeSetting::load(self.repository, &tree)?,
             self.get_selection()?,
         );
-        let stale_paths = list_stale_paths(&tree, &old)?;
+        let mut valid = select_valid_outcomes(self.repository, &tree, &old)?;
         // The versions that a merge reads are at least this recent.
         let position = tree.get_position();
         drop(tree);
@@ -143,11 +144,7 @@ impl FileManager<'_> {
                 continue;
             }
             let live = to_version_ids(entries.iter().flat_map(|entry| &entry.base.versions));
-            let mut outcome = (old
-                .get(path.as_str())
-                .filter(|_| !stale_paths.contains(path.as_str())))
-            .cloned()
-            .unwrap_or_default();
+            let mut outcome = valid.remove(path.as_str()).unwrap_or_default();
             // The first attempt may rebuild missing content from a working file.
             for _ in 0..2 {
                 if outcome.is_postponed && scope == ViewScope::Present
@@ -241,13 +238,20 @@ impl FileManager<'_> {
         position: u64,
     ) -> Result<Outcome> {
         let mut versions = PathVersions::load(self.repository, path)?;
-        versions.add_other_files(live)?;
-        let store = ViewDirectory::new(self.repository).lock()?;
+        let has_replacements = versions.select_other_files(live, true)?;
+        let mut store = ViewDirectory::new(self.repository).lock()?;
         let mut outcome = Outcome {
             live: live.to_vec(),
             ..Outcome::default()
         };
-        let result = store.load_checked_view(&versions, live);
+        let mut result = store.load_checked_view(&versions, live);
+        if has_replacements && matches!(result, Err(MergeError::Refused(_))) {
+            // No view was shown, so the live versions count, as they do in a requested merge.
+            drop(store);
+            versions.add_other_files(live)?;
+            store = ViewDirectory::new(self.repository).lock()?;
+            result = store.load_checked_view(&versions, live);
+        }
         let depends_on_other_files = match &result {
             Ok(lineage) => lineage.changes_keys(),
             Err(MergeError::Refused(refusal)) => (refusal.get_conflicts().iter())
@@ -295,22 +299,58 @@ impl FileManager<'_> {
     }
 }
 
-/// Returns the paths of the `outcomes` that depend on other files, of which one has changed since.
-fn list_stale_paths<'a>(
+/// Returns the `outcomes` that no later change of another file can affect.
+fn select_valid_outcomes(
+    repository: &LocalRepository,
     tree: &Tree,
-    outcomes: &'a BTreeMap<String, Outcome>,
-) -> Result<BTreeSet<&'a str>> {
+    outcomes: &BTreeMap<String, Outcome>,
+) -> Result<BTreeMap<String, Outcome>> {
     let mut groups = BTreeMap::<u64, Vec<&str>>::new();
     for (path, outcome) in outcomes {
         if let Some(position) = outcome.checked_position {
             groups.entry(position).or_default().push(path);
         }
     }
-    let mut paths = BTreeSet::new();
-    for (position, group) in groups {
-        if (tree.list_paths_changed_after(position)?.iter()).any(|path| Format::has_rows(path)) {
-            paths.extend(group);
+    let (mut valid, mut ancestries) = (outcomes.clone(), AncestryCache::new(repository));
+    for (position, names) in groups {
+        let mut changed_paths = tree.list_paths_changed_after(position)?;
+        changed_paths.retain(|path| Format::has_rows(path));
+        if changed_paths.is_empty() {
+            continue;
+        }
+        let mut group = BTreeMap::new();
+        for name in names {
+            let points = ancestries.locate_heads(tree, &TreePath::new(name)?, &outcomes[name].live);
+            group.insert(name, points);
+        }
+        for path in &changed_paths {
+            if group.is_empty() {
+                break;
+            }
+            let (versions, mut stale_names) = (PathVersions::load(repository, path)?, Vec::new());
+            for (name, points) in &group {
+                // Deleting a file can end a refusal, but cannot cause one.
+                let is_merged = outcomes[*name].members == outcomes[*name].live;
+                for VersionId { depth, id_prefix } in
+                    ancestries.list_premerge_versions(&versions, points)?
+                {
+                    let entry =
+                        repository.find_version(tree, path, &VersionRef { depth, id_prefix })?;
+                    if !is_merged || entry.is_none_or(|entry| entry.position > position) {
+                        stale_names.push(*name);
+                    }
+                }
+            }
+            for name in stale_names {
+                group.remove(name);
+                valid.remove(name);
+            }
+        }
+        for name in group.into_keys() {
+            if let Some(outcome) = valid.get_mut(name) {
+                outcome.checked_position = Some(tree.get_position());
+            }
         }
     }
-    Ok(paths)
+    Ok(valid)
 }

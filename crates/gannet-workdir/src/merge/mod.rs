@@ -3,6 +3,7 @@
 mod automatic;
 mod difference;
 mod listing;
+mod other_files;
 mod past;
 mod resolution;
 mod store;

@@ -18,7 +18,7 @@ use gannet_merge::{
 use gannet_model::{Content, FileData, LogEvent, TreePath, VersionRef};
 use parking_lot::Mutex;
 
-use super::store::ViewStore;
+use super::{other_files::AncestryCache, store::ViewStore};
 use crate::{ManageFiles, Result, database::hash_file, staged_output::MAX_WRITE_BYTES};
 
 /// The unit in which a version is patched. It divides the usual page sizes of a database.
@@ -40,6 +40,15 @@ pub(super) struct PathVersions<'a> {
 
 fn to_version_id(&VersionRef { depth, id_prefix }: &VersionRef) -> VersionId {
     VersionId { depth, id_prefix }
+}
+
+/// Returns an id for the version of `path` by `operation`, which may have written other paths too.
+fn derive_version_id(path: &TreePath, operation: &OperationId, depth: u64) -> VersionId {
+    let name = [path.as_bytes(), &operation.0].concat();
+    VersionId {
+        depth,
+        id_prefix: xxhash_rust::xxh3::xxh3_128(&name).to_le_bytes(),
+    }
 }
 
 /// Returns the ids of `versions` in ascending order.
@@ -103,12 +112,7 @@ impl<'a> PathVersions<'a> {
 
     /// Adds `entry`, which has another path, to [`Self::files`], and returns its id there.
     pub fn add_entry(&mut self, entry: &FileEntry) -> Result<VersionId> {
-        // The same operation may have written a version of `self.path`.
-        let name = [entry.path.as_bytes(), &entry.version.0].concat();
-        let id = VersionId {
-            id_prefix: xxhash_rust::xxh3::xxh3_128(&name).to_le_bytes(),
-            ..to_version_id(&entry.base.versions[0])
-        };
+        let id = derive_version_id(&entry.path, &entry.version, entry.base.versions[0].depth);
         let file = FileData {
             content: self.repository.manage_files().read_content(entry)?,
             size: entry.size,
@@ -122,11 +126,18 @@ impl<'a> PathVersions<'a> {
     /// Has a merge of the databases `heads` look for their keys in each selected GeoPackage, CSV and TSV
     /// file that was written after their common ancestor.
     pub fn add_other_files(&mut self, heads: &[VersionId]) -> Result<()> {
+        self.select_other_files(heads, false).map(drop)
+    }
+
+    /// Like [`Self::add_other_files`]. With `is_view_shown`, a version that descends from all `heads` has the
+    /// keys of their view, so its predecessors replace it. Returns whether there is such a version.
+    pub fn select_other_files(&mut self, heads: &[VersionId], is_view_shown: bool) -> Result<bool> {
+        self.other_files.clear();
         let Some(&VersionId { depth, id_prefix }) = self.history.find_bases(heads).first() else {
-            return Ok(());
+            return Ok(false);
         };
         if Format::detect(self.path, &[]) == Format::Csv {
-            return Ok(());
+            return Ok(false);
         }
         let (tree, selection) = (
             self.repository.get_tree()?,
@@ -137,15 +148,43 @@ impl<'a> PathVersions<'a> {
                 .find_version(&tree, self.path, &VersionRef { depth, id_prefix })?;
         let mut paths = tree.list_paths_changed_after(base.map_or(0, |base| base.position))?;
         paths.retain(|path| path != self.path && Format::has_rows(path));
+        let mut ancestries = AncestryCache::new(self.repository);
+        let points = is_view_shown
+            .then(|| ancestries.locate_heads(&tree, self.path, heads))
+            .flatten();
+        let mut has_replacements = false;
         for path in &paths {
-            for entry in tree.list_live_entries(path)? {
-                if entry.base.versions[0].depth > depth && selection.contains(&entry) {
-                    let id = self.add_entry(&entry)?;
-                    self.other_files.push((path.to_string(), id));
+            let mut entries = tree.list_live_entries(path)?;
+            entries
+                .retain(|entry| entry.base.versions[0].depth > depth && selection.contains(entry));
+            let mut has_merged_keys = false;
+            for entry in &entries {
+                let operation = (entry.version, entry.base.versions[0].depth);
+                has_merged_keys |= ancestries.descends_from_heads(operation, &points)?;
+            }
+            if has_merged_keys {
+                let mut other = PathVersions::load(self.repository, path)?;
+                let mut ids = ancestries.list_premerge_versions(&other, &points)?;
+                ids.retain(|id| id.depth > depth);
+                // A superseded version may have been released, so the live ones replace an absent one.
+                if other.list_missing(&ids).is_empty() {
+                    for (depth, file) in
+                        (ids.iter()).filter_map(|id| Some((id.depth, other.files.remove(id)?)))
+                    {
+                        let id = derive_version_id(path, &file.0, depth);
+                        self.files.insert(id, file);
+                        self.other_files.push((path.to_string(), id));
+                    }
+                    has_replacements = true;
+                    continue;
                 }
             }
+            for entry in &entries {
+                let id = self.add_entry(entry)?;
+                self.other_files.push((path.to_string(), id));
+            }
         }
-        Ok(())
+        Ok(has_replacements)
     }
 
     /// Returns the format of the first of `heads` that is on this device.

@@ -9,7 +9,7 @@ use std::{
 
 use gannet_core::{BlockId, OperationId};
 use gannet_local::{FileEntry, HeldFile, Importer, LocalError, Tree, tree::compute_view_token};
-use gannet_merge::{Lineage, MergeError, MergeOptions, VersionId};
+use gannet_merge::{Format, Lineage, MergeError, MergeOptions, VersionId};
 use gannet_model::{
     Base, BlockContent, Content, ContentRef, Edit, FileData, FileSet, TreePath, VersionRef,
 };
@@ -379,9 +379,12 @@ impl FileManager<'_> {
             .insert(id, (OperationId([0; 32]), file.clone()));
         store.check_space(file.size)?;
         versions.write_file(&id, &path)?;
-        Ok(view
-            .lineage
-            .append_edit(&versions.detect_format(members).compare(&view_path, &path)?))
+        let format = versions.detect_format(members);
+        let mut lineage = (view.lineage).append_edit(&format.compare(&view_path, &path)?);
+        if format == Format::Sqlite {
+            lineage.set_view_digest(view.digest);
+        }
+        Ok(lineage)
     }
 
     /// Returns whether updating a database from `old` to `new` may give a row another key, or a key another row.

@@ -99,7 +99,9 @@ pub fn list_moved_columns(
         }
     }
     for (indexes, (_, cell_count)) in moves {
-        if cell_count as f64 * weight * 2.0 > filled_counts[indexes[0]] as f64 {
+        if cell_count as f64 * weight * 2.0 > filled_counts[indexes[0]] as f64
+            && !(old.columns == new.columns && has_unmoved_record(old, alignment, indexes))
+        {
             for name in indexes.iter().filter_map(|index| new.columns.get(*index)) {
                 columns.insert(
                     name.clone(),
@@ -109,6 +111,33 @@ pub fn list_moved_columns(
         }
     }
     columns
+}
+
+/// Returns whether a record of `old` is unchanged although moving the column `source` to `target` would change it.
+fn has_unmoved_record(old: &CsvFile, alignment: &Alignment, [source, target]: [usize; 2]) -> bool {
+    let read_record = |index| parse_record(old.get_bytes(index), old.delimiter);
+    let Some(first_index) = alignment.iter_unpaired_old().next() else {
+        return false;
+    };
+    let first = read_record(first_index);
+    // If the first changed record may be the header, the records above it may be title lines.
+    let may_be_header = [source, target]
+        .iter()
+        .all(|column| first.get(*column).is_some_and(is_word));
+    let indexes = (alignment.iter_pairs().map(|(index, _)| index))
+        .filter(|index| !may_be_header || *index > first_index);
+    (indexes
+        .take(MAX_SEARCHED_CELL_COUNT.div_ceil(old.columns.len().max(1).pow(2)))
+        .map(read_record))
+    .any(|record| {
+        record.len() == first.len()
+            && record.get(source).is_some_and(|cell| !cell.is_empty())
+            && record.get(source) != record.get(target)
+    })
+}
+
+fn is_word(cell: &[u8]) -> bool {
+    (cell.iter()).any(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii())
 }
 
 /// Lists the columns with values from two heads that differ in their decimal mark or in a second header.
@@ -196,10 +225,6 @@ impl CsvFile {
             .map(|index| parse_record(self.get_bytes(index), self.delimiter))
             .find(|record| count_filled(record) > header_count)
             .filter(|record| {
-                let is_word = |cell: &[u8]| {
-                    cell.iter()
-                        .any(|byte| byte.is_ascii_alphabetic() || !byte.is_ascii())
-                };
                 record.iter().all(is_word) && HashSet::from_iter(record).len() == record.len()
             });
         record.iter().flatten().map(<[u8]>::to_vec).collect()

@@ -65,6 +65,8 @@ struct Entry {
     needs_new_watch: bool,
     /// What the last commit left out and no event will report again.
     uncommitted: Option<Scope>,
+    /// The databases that the last commit left out. Each commit examines them, so that it reports them while they last.
+    skipped_databases: Vec<PathBuf>,
     /// Whether the checkout was blocked by something that may end without an event.
     is_blocked: bool,
     retry_time: Option<Instant>,
@@ -374,6 +376,7 @@ impl Entry {
             (Some(Scope::Paths(paths)), None) | (None, Some(Scope::Paths(paths))) => Some(paths),
             _ => None,
         };
+        let paths = paths.map(|paths| [paths, self.skipped_databases.clone()].concat());
         self.is_committing = true;
         self.debouncer.start_commit(self.has_backlog);
         Some(Some(CommitRequest {
@@ -443,6 +446,7 @@ impl Entry {
         for path in commit.list_deferred() {
             self.debouncer.record_deferral(path.into(), now);
         }
+        self.skipped_databases = Vec::from_iter(commit.list_skipped_databases().map(PathBuf::from));
         self.held_deletion_count = commit.held_deletion_count;
         if commit.held_deletion_count == 0 {
             let failed = commit

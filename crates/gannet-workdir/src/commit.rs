@@ -132,6 +132,13 @@ impl CommitReport {
             .filter(|skipped| skipped.reason == SkipReason::BeingWritten);
         deferred.map(|skipped| skipped.path.as_str())
     }
+
+    /// Returns the paths that were left out because of a database's log or journal.
+    pub fn list_skipped_databases(&self) -> impl Iterator<Item = &str> {
+        (self.skipped.iter())
+            .filter(|skipped| matches!(skipped.reason, SkipReason::SideFile(_)))
+            .map(|skipped| skipped.path.as_str())
+    }
 }
 
 impl Workdir {

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use gannet_core::RepositoryId;
+use gannet_core::{PeerKey, RepositoryId};
 use gannet_sync::blocks::LinkReport;
 use parking_lot::Mutex;
 use tokio::{
@@ -67,7 +67,7 @@ pub trait SyncDelegate: Sync {
         pending()
     }
 
-    /// Returns whether wanted content is missing, so that an absent holder is worth waiting for.
+    /// Returns whether content is left to fetch or to send, so that an absent remote is worth waiting for.
     fn has_pending_content(&self) -> impl Future<Output = bool> + Send {
         ready(false)
     }
@@ -301,6 +301,30 @@ impl RemoteSet {
         matches!(self.get_stage(), SyncStage::Settled { .. })
     }
 
+    /// Returns the remotes that may still become ready, each with a repository whose content it transfers
+    /// and no ready relay does.
+    pub fn list_absent_content_remotes(&self) -> Vec<(PeerKey, RepositoryId)> {
+        let participants = self.participants.lock();
+        let is_replaced = |id: &RepositoryId| {
+            participants.iter().any(|other| {
+                other.is_ready_relay_of(id)
+                    && has_content(other.remote.get_plan(), &other.remote.get_status(), id)
+            })
+        };
+        let mut absent = Vec::new();
+        for participant in participants.iter().filter(|other| !other.is_ready()) {
+            if participant.remote.get_status().state != ConnectionState::Stopped {
+                let plan = participant.remote.get_plan();
+                let ids = plan.repositories.difference(&plan.operations_only);
+                absent.extend(
+                    ids.filter(|id| !is_replaced(id))
+                        .map(|id| (plan.url.pin, *id)),
+                );
+            }
+        }
+        absent
+    }
+
     /// Reports the stages of a single sync, and returns once its remotes and its local work can do no more.
     /// With live remotes, it reports the stages of every sync and never returns.
     pub async fn wait_until_finished(&self, delegate: &impl SyncDelegate) {
@@ -341,7 +365,11 @@ impl RemoteSet {
                 if is_live {
                     delegate.handle_settled().await;
                 } else if !(has_absent_remote && delegate.has_pending_content().await) {
-                    return;
+                    // An absent remote may have become ready meanwhile.
+                    if !has_absent_remote || self.is_settled() {
+                        return;
+                    }
+                    continue;
                 }
             }
             tokio::select! {
@@ -409,17 +437,9 @@ impl RemoteSet {
                 false => SyncStage::Exchanging,
             };
         }
-        let is_replaced = |plan: &RemotePlan, id: &RepositoryId| {
-            participants.iter().any(|other| {
-                let is_ready = other.is_ready();
-                let status = other.remote.get_status();
-                is_ready
-                    && status.kind == Some(PartyKind::Relay)
-                    && status.has_synced(id)
-                    && (plan.operations_only.contains(id)
-                        || has_content(other.remote.get_plan(), &status, id))
-            })
-        };
+        // `SyncDelegate::has_pending_content` decides whether a remote is awaited for content.
+        let is_replaced =
+            |id: &RepositoryId| (participants.iter()).any(|other| other.is_ready_relay_of(id));
         let mut stage = SyncStage::Settled {
             has_absent_remote: false,
         };
@@ -432,7 +452,7 @@ impl RemoteSet {
             } else if participant.remote.get_status().state != ConnectionState::Stopped {
                 has_absent_remote = true;
                 let plan = participant.remote.get_plan();
-                if !plan.repositories.iter().all(|id| is_replaced(plan, id)) {
+                if !plan.repositories.iter().all(is_replaced) {
                     return SyncStage::Exchanging;
                 } else if !participant.is_unresponsive(now) {
                     stage = SyncStage::AwaitingFailover;
@@ -549,6 +569,12 @@ impl Participant {
         status.state == ConnectionState::Connected
             && !status.has_awaited_exchange()
             && self.failed_connection != Some(status.connection_count)
+    }
+
+    fn is_ready_relay_of(&self, repository: &RepositoryId) -> bool {
+        let is_ready = self.is_ready();
+        let status = self.remote.get_status();
+        is_ready && status.kind == Some(PartyKind::Relay) && status.has_synced(repository)
     }
 
     fn is_settled(&self) -> bool {

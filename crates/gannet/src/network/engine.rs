@@ -460,6 +460,7 @@ impl SyncDelegate for Engine {
                     .any(|id| plan.repositories.contains(id) && !plan.operations_only.contains(id))
         };
         self.remotes.map_remotes(is_supplier).contains(&true)
+            || self.has_content_for_absent_remote().await
     }
 }
 

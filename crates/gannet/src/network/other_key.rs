@@ -55,7 +55,7 @@ pub(crate) fn exchange_as(
         .await)
     })?;
     let mut report = SyncReport::default();
-    report.add_outcomes(&outcomes);
+    report.add_outcomes(device, &outcomes);
     let results = outcomes.iter().flat_map(|outcome| &outcome.status.results);
     Ok((
         results

@@ -260,6 +260,9 @@ impl Engine {
                 if !needs_content {
                     local_problems.remove(&(id, ProblemKind::WaitingForSpace));
                 }
+                if config.defers_content {
+                    local_problems.remove(&(id, ProblemKind::WaitingForContent));
+                }
                 let mut list_kinds = || -> Result<_> {
                     let roots = device.get_block_store()?.list_damaged_roots(&id)?;
                     let has_damage = !roots.is_empty();
@@ -294,6 +297,18 @@ impl Engine {
             }
         }
         problems
+    }
+
+    /// Returns whether a remote that may still connect would transfer content that no connected relay does.
+    pub(super) async fn has_content_for_absent_remote(&self) -> bool {
+        let (device, absent) = (
+            self.device.clone(),
+            self.remotes.list_absent_content_remotes(),
+        );
+        let has_content = move || {
+            (absent.iter()).any(|(remote, id)| has_content_to_transfer(&device, id, remote))
+        };
+        run_blocking(has_content).await
     }
 
     /// Has the content that another process has stored checked out and offered.
@@ -409,6 +424,29 @@ impl Repository {
         Ok(self.local.is_carried()?
             || !(self.find_pending_files(&self.get_tree()?, None)?.waiting).is_empty())
     }
+}
+
+/// Returns whether repository `id` wants content, or has content that neither `remote` nor any relay holds.
+/// A store that cannot be read counts as such content.
+pub(super) fn has_content_to_transfer(
+    device: &Device,
+    id: &RepositoryId,
+    remote: &PeerKey,
+) -> bool {
+    let repository = Repository::new(device.clone(), *id);
+    let examine_content = || -> Result<bool> {
+        let wants = device.get_block_store()?.list_wants(id, None, 1);
+        if !wants.is_ok_and(|wants| wants.is_empty()) {
+            return Ok(true);
+        }
+        if repository.has_answered_all_roots(remote)? {
+            return Ok(false);
+        }
+        let status = repository.get_holding_status()?;
+        let mut problems = (UNHELD_KINDS.iter()).filter_map(|kind| status.find_problem(*kind));
+        Ok(status.blocks_not_held > 0 || problems.any(|problem| problem.file_count > 0))
+    };
+    examine_content().unwrap_or(true)
 }
 
 /// Calls [`Repository::forget_declines`] for the repositories whose content `plan` transfers.

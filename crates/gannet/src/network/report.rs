@@ -309,7 +309,7 @@ impl SyncReport {
     }
 
     /// Adds the traffic and the failures. A transient failure is only a warning where a relay completed the repository.
-    pub(super) fn add_outcomes(&mut self, outcomes: &[RemoteOutcome]) {
+    pub(super) fn add_outcomes(&mut self, device: &crate::Device, outcomes: &[RemoteOutcome]) {
         let storage_error = outcomes
             .iter()
             .find_map(|outcome| outcome.blocks.storage_error.clone());
@@ -326,6 +326,16 @@ impl SyncReport {
             self.bytes_received += counters.bytes_received.get();
             let is_replaced = |repository: &RepositoryId| {
                 (outcomes.iter()).any(|other| other.can_replace(&outcome.plan, repository))
+            };
+            // A relay that transfers no content suffices if none is left to transfer.
+            let is_redundant = |repository: &RepositoryId| {
+                is_replaced(repository)
+                    || ((outcomes.iter()).any(|other| other.is_complete_relay_of(repository))
+                        && !super::outstanding::has_content_to_transfer(
+                            device,
+                            repository,
+                            &outcome.plan.url.pin,
+                        ))
             };
             let mut failed = BTreeSet::new();
             for (&repository, result) in &outcome.status.results {
@@ -345,16 +355,16 @@ impl SyncReport {
                         repository,
                         error,
                     };
-                    self.add_problem(problem, is_tolerable && is_replaced(&repository));
+                    self.add_problem(problem, is_tolerable && is_redundant(&repository));
                 }
             }
-            let is_covered = outcome.plan.repositories.iter().all(is_replaced);
             if let Some(error) = outcome
                 .error
                 .clone()
                 .filter(|_| failed != outcome.plan.repositories)
             {
-                let is_warning = error.is_retryable() && is_covered;
+                let is_warning =
+                    error.is_retryable() && outcome.plan.repositories.iter().all(is_redundant);
                 self.add_problem(
                     SyncProblem::Connection {
                         remote: remote.clone(),

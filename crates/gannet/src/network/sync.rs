@@ -138,7 +138,7 @@ pub(super) fn sync_once(
         report.add_commit(*id, pass);
         report.has_unsent_releases |= pass.has_unsent_releases;
     }
-    report.add_outcomes(&outcomes);
+    report.add_outcomes(device, &outcomes);
     let results = (outcomes.iter())
         .flat_map(|outcome| list_contact_results(&outcome.plan, &outcome.status, true));
     record_contact_results(device, results.collect());

@@ -109,6 +109,8 @@ pub(super) struct Worker {
     /// Whether the last checkout left files that wait for content.
     has_waiting_files: bool,
     has_failed_merges: bool,
+    /// Whether a live member has operations whose content key has not arrived.
+    has_pending_operations: bool,
     /// Why the latest commit, update and checkout have failed, or left files out.
     commit_problem: Option<ProblemKind>,
     update_problem: Option<ProblemKind>,
@@ -190,7 +192,7 @@ impl Drop for OpenRepository {
 
 impl Worker {
     /// Returns what keeps the local work from being complete.
-    pub fn list_problems(&self) -> [Option<ProblemKind>; 4] {
+    pub fn list_problems(&self) -> [Option<ProblemKind>; 5] {
         let content_problem = match (self.lacks_space, self.has_waiting_files) {
             (true, _) => Some(ProblemKind::WaitingForSpace),
             (false, true) => Some(ProblemKind::WaitingForContent),
@@ -202,6 +204,8 @@ impl Worker {
                 .or(self.has_failed_merges.then_some(ProblemKind::Failed)),
             self.checkout_problem,
             content_problem,
+            self.has_pending_operations
+                .then_some(ProblemKind::WaitingForKey),
         ]
     }
 
@@ -215,7 +219,12 @@ impl Worker {
     fn record_results(&mut self, report: &PassReport) {
         if report.commit_end.is_some() || report.commit.is_some() {
             self.commit_problem = report.commit.as_ref().and_then(|result| match result {
-                Ok(commit) => commit.check().err().as_ref().map(classify_workdir_error),
+                Ok(commit) => {
+                    (commit.check().err().as_ref().map(classify_workdir_error)).or(commit
+                        .list_skipped_databases()
+                        .next()
+                        .map(|_| ProblemKind::Skipped))
+                }
                 Err(error) => Some(classify_error(error)),
             });
         }
@@ -618,6 +627,14 @@ impl Pass<'_> {
         if !self.has_history() {
             return;
         }
+        let repository = &self.open.repository;
+        // A tree that cannot be read has failed the update.
+        self.worker.has_pending_operations = engine.is_live()
+            && matches!(
+                repository.get_member_state(),
+                Ok(MemberState::Member { .. })
+            )
+            && (repository.get_tree()).is_ok_and(|tree| tree.count_pending_operations() > 0);
         if self.worker.is_bare {
             self.merge_versions();
         } else if !engine.observer.uses_working_directories() {

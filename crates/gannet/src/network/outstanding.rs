@@ -13,7 +13,7 @@ use gannet_node::driver::{
 };
 use tokio::time::sleep_until;
 
-use super::{LiveEvent, engine::Engine, workers::Request};
+use super::{LiveEvent, contacts::ContactFailure, engine::Engine, workers::Request};
 use crate::{
     Device, Error, ModelError, Repository, Result,
     status::{ProblemKind, Status},
@@ -35,6 +35,16 @@ const UNHELD_KINDS: [ProblemKind; 3] = [
 
 type Problems = BTreeSet<(RepositoryId, ProblemKind)>;
 
+/// The problems that an examination of all current files found while no relay held `block_count` blocks.
+/// Some problem remains while that count is positive, so a commit that leaves it unchanged needs no new examination.
+struct UnheldContent {
+    block_count: u64,
+    /// For each known remote, whether it was over its quota, and its recorded failure.
+    refusals: Vec<(PeerKey, bool, Option<ContactFailure>)>,
+    kinds: Vec<ProblemKind>,
+    examination_time: Instant,
+}
+
 /// What an engine remembers of the outstanding work between examinations.
 #[derive(Default)]
 pub(super) struct OutstandingWork {
@@ -54,6 +64,8 @@ pub(super) struct OutstandingWork {
     damaged_roots: BTreeMap<RepositoryId, Vec<BlockId>>,
     /// The number of roots that the remotes lacked before the last round of a refill.
     refill_root_count: usize,
+    /// The latest examinations that found unheld content.
+    unheld_content: BTreeMap<RepositoryId, UnheldContent>,
 }
 
 impl OutstandingWork {
@@ -69,6 +81,7 @@ impl OutstandingWork {
         self.problems.clear();
         self.reported.clear();
         self.refill_root_count = 0;
+        self.unheld_content.clear();
     }
 
     /// Replaces the problems, and returns the events that are due at `now`.
@@ -247,6 +260,7 @@ impl Engine {
         let (device, remotes) = (self.device.clone(), self.list_remotes());
         let mut local_problems = Problems::from_iter(self.workers.list_problems());
         let fetching = self.workers.list_fetching_bare_repositories();
+        let mut unheld_content = take(&mut self.outstanding_work.lock().unheld_content);
         let examine_repositories = move || {
             let (mut problems, mut damaged_roots) = (Problems::new(), BTreeMap::new());
             let configs = device.get_registry().load()?;
@@ -267,7 +281,10 @@ impl Engine {
                     let roots = device.get_block_store()?.list_damaged_roots(&id)?;
                     let has_damage = !roots.is_empty();
                     damaged_roots.extend(has_damage.then_some((id, roots)));
-                    let mut kinds = repository.list_remote_problems(&remotes, has_damage)?;
+                    let mut unheld = unheld_content.remove(&id).filter(|_| !has_damage);
+                    let mut kinds =
+                        repository.list_remote_problems(&remotes, has_damage, &mut unheld)?;
+                    unheld_content.extend(unheld.map(|unheld| (id, unheld)));
                     if needs_content && fetching.contains(&id) && repository.awaits_content()? {
                         kinds.push(ProblemKind::WaitingForContent);
                     }
@@ -281,12 +298,15 @@ impl Engine {
                     .into_iter()
                     .filter(|(id, _)| configs.contains_key(id)),
             );
-            Ok::<_, Error>((problems, damaged_roots))
+            Ok::<_, Error>((problems, damaged_roots, unheld_content))
         };
-        let Ok((problems, damaged_roots)) = run_blocking(examine_repositories).await else {
+        let Ok((problems, damaged_roots, unheld_content)) =
+            run_blocking(examine_repositories).await
+        else {
             let ids = self.workers.list_repositories().into_iter();
             return Problems::from_iter(ids.map(|id| (id, ProblemKind::Failed)));
         };
+        self.outstanding_work.lock().unheld_content = unheld_content;
         let known_roots = std::mem::replace(
             &mut self.outstanding_work.lock().damaged_roots,
             damaged_roots.clone(),
@@ -364,6 +384,7 @@ impl Repository {
         &self,
         remotes: &[(RemotePlan, ConnectionStatus)],
         has_damage: bool,
+        unheld: &mut Option<UnheldContent>,
     ) -> Result<Vec<ProblemKind>> {
         let (id, mut kinds, mut relays) = (self.get_id(), Vec::new(), Vec::new());
         let mut is_over_budget = false;
@@ -404,12 +425,52 @@ impl Repository {
                 return Ok(kinds);
             }
         }
-        let status = self.get_holding_status()?;
-        kinds.extend(status.get_problems().iter().map(|problem| problem.kind));
+        kinds.extend(self.list_holding_problems(unheld)?);
         if !kinds.iter().any(|kind| UNHELD_KINDS.contains(kind)) {
             return Ok(Vec::new());
         }
         kinds.extend(is_over_budget.then_some(ProblemKind::OverBudget));
+        Ok(kinds)
+    }
+
+    /// Returns the problems of the holding status, from `unheld` if that still applies, and updates `unheld`.
+    fn list_holding_problems(
+        &self,
+        unheld: &mut Option<UnheldContent>,
+    ) -> Result<Vec<ProblemKind>> {
+        let remotes = self.local.list_known_remotes(&*self.get_state()?)?;
+        let relays = Vec::from_iter(
+            remotes
+                .iter()
+                .filter_map(|remote| remote.is_relay.then_some(remote.key)),
+        );
+        let block_count =
+            (self.get_device().get_block_store()?).count_not_held(&self.get_id(), &relays)?;
+        let refusals = Vec::from_iter(remotes.iter().map(|remote| {
+            let contact = self.get_contact(&remote.key);
+            (
+                remote.key,
+                remote.is_over_quota || contact.is_content_over_quota,
+                contact.failure,
+            )
+        }));
+        unheld.take_if(|unheld| {
+            unheld.refusals != refusals
+                || unheld.block_count != block_count
+                || unheld.examination_time.elapsed() >= MAX_RETRY_DELAY
+        });
+        if let Some(unheld) = unheld {
+            return Ok(unheld.kinds.clone());
+        }
+        let status = self.get_holding_status()?;
+        let kinds = Vec::from_iter(status.get_problems().iter().map(|problem| problem.kind));
+        // The problems of unheld operations end with the next push.
+        *unheld = (block_count > 0 && status.operations_not_held == 0).then(|| UnheldContent {
+            block_count,
+            refusals,
+            kinds: kinds.clone(),
+            examination_time: Instant::now(),
+        });
         Ok(kinds)
     }
 

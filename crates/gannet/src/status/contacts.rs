@@ -21,7 +21,7 @@ const DIRECTORY_NAME: &str = "contacts";
 
 /// The Unix times of the last successful syncs of one repository with one remote.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Contact {
+pub(crate) struct Contact {
     pub operations: Option<i64>,
     /// Of the last sync that also checked the acknowledgements of content.
     pub content: Option<i64>,
@@ -97,7 +97,7 @@ impl Repository {
         self.get_contact(remote).operations
     }
 
-    pub(super) fn get_contact(&self, remote: &PeerKey) -> Contact {
+    pub(crate) fn get_contact(&self, remote: &PeerKey) -> Contact {
         self.get_device()
             .load_contacts(remote)
             .remove(&self.get_id().to_string())

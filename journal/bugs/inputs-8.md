@@ -1,4 +1,4 @@
-# inputs-8-databases: Long database names and super-journals
+# inputs-8: Long database names and super-journals
 
 - **Found by** the independent tester of unusual inputs.
 - **How it showed.** A database with a name of 248 bytes or more was never committed, and a super-journal was synced.

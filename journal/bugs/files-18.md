@@ -1,4 +1,4 @@
-# files-18-confirm-deletion: `--confirm-deletion` covered an unlisted file
+# files-18: `--confirm-deletion` covered an unlisted file
 
 **Found by** the independent tester of working files.
 
@@ -9,3 +9,5 @@
 **Fix.** It hashes the listed paths. Cost: an id that was printed after one file came back is void once another does, and `status` prints the new one.
 
 **Tests.** `crates/gannet-cli/tests/regressions/files/confirm_deletion_covers_unlisted_file.py`.
+
+Its other half, a kill before a truncation, is in [power-11](power-11.md).

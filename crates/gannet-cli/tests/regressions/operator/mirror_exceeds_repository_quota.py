@@ -1,16 +1,20 @@
 # Bug: operator2-14
+# Variants: --pushed
 """RE-6: operations that a relay pulls from the relay that it follows are not bounded by `--repository-quota`.
 
---control names the mirror on the other relay, so that the operations are pushed.
+--pushed names the mirror on the other relay, so that the operations are pushed. --control has no mirror.
 """
 
 import os
+import sys
 
 from harness import *
 
 root = set_up()
 QUOTA_ARGUMENTS = ["--repository-quota", "200kB"]
 if IS_CONTROL:
+    limited = unlimited = Relay(root, "limited", *QUOTA_ARGUMENTS)
+elif "--pushed" in sys.argv:
     limited = Relay(root, "limited", *QUOTA_ARGUMENTS)
     unlimited = Relay(root, "unlimited", "--mirror", limited.url)
 else:
@@ -20,7 +24,7 @@ url, (author,) = create_team(root, unlimited.url, ["author"])
 require(wait_until(lambda: limited.run_command("usage")["repositories"], 20), "the repository was not mirrored")
 for index in range(600):
     author.write_file(f"{index}.bin", os.urandom(4000))
-author.run("sync")
+author.run("sync", expected=None if IS_CONTROL else (0,))
 
 
 def get_operation_bytes():

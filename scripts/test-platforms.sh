@@ -5,6 +5,10 @@
 # The pattern "." runs every test, with Windows builds of SQLite and GDAL.
 # The pattern "--build-only" runs only the builds and checks, which a later run reuses.
 set -euo pipefail
+# Debian's Wine has no preloader, so a randomized heap can take an address that a Windows process needs.
+if [ -z "${HAS_FIXED_ADDRESSES:-}" ] && setarch --addr-no-randomize true 2>/dev/null; then
+    HAS_FIXED_ADDRESSES=1 exec setarch --addr-no-randomize "$0" "$@"
+fi
 cd "$(dirname "$0")/.."
 pattern=${1:-'/gannet-(platform|sqlite) |/gannet-store .*/(blocks|fixture)-|/gannet-workdir .* tests::(conflicts|databases)::'}
 windows=x86_64-pc-windows-gnu

@@ -194,7 +194,9 @@ impl From<io::Error> for CheckoutError {
         if let Some(problem) = super::SideFileProblem::from_error(&error) {
             return Self::SideFile(problem);
         }
+        let is_from_sqlite = (error.get_ref()).is_some_and(|source| source.is::<rusqlite::Error>());
         match error.kind() {
+            io::ErrorKind::WouldBlock if is_from_sqlite => Self::DatabaseBusy,
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
             io::ErrorKind::InvalidFilename | io::ErrorKind::InvalidInput => Self::InvalidName,
             io::ErrorKind::AlreadyExists => Self::UntrackedFile,

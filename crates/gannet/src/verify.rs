@@ -1,6 +1,6 @@
 //! Checking and repairing everything in a home.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use gannet_core::{BlockId, OperationId, RepositoryId};
 use gannet_local::tree::reset_index;
@@ -28,10 +28,14 @@ pub struct VerifyReport {
     pub repaired: Vec<String>,
     /// Whether operations or blocks were dropped, which a sync with any holder brings back.
     pub needs_sync: bool,
-    /// Whether the only errors are lost content or operations, so that [`Device::accept_lost_content`] clears them.
+    /// Whether content or operations are lost or missing and nothing else is damaged, so that
+    /// [`Device::accept_lost_content`] clears the report.
     pub has_only_lost_content: bool,
     /// The file versions that those errors count.
     pub lost_versions: Vec<LostVersion>,
+    /// The versions that another home wrote with this device's key, and whose content neither this store
+    /// nor a remote is known to hold. They are no damage: a clone may still upload them.
+    pub missing_versions: Vec<LostVersion>,
 }
 
 /// A file version whose content this device held, lost to damage, and has not regained.
@@ -62,6 +66,39 @@ impl Repository {
             store.list_unconfirmed_roots(&id)?,
         ]
         .concat())
+    }
+
+    /// Returns those of [`Self::list_lost_roots`] that this store never held, since a clone of this home,
+    /// or this home before it was restored, wrote them.
+    fn list_missing_roots(&self) -> Result<HashSet<BlockId>> {
+        let (id, store) = (self.get_id(), self.get_device().get_block_store()?);
+        let mut roots = HashSet::from_iter(store.list_unconfirmed_roots(&id)?);
+        roots.extend(store.list_confirmed_losses(&id)?);
+        if roots.is_empty() {
+            return Ok(roots);
+        }
+        // The log starts at the newest operation, so the first writer of each root remains.
+        let mut first_writers = HashMap::new();
+        self.local.for_each_block_version(|entry, _, root, _| {
+            if roots.contains(&root) {
+                first_writers.insert(root, entry.locator);
+            }
+        })?;
+        let (state, history) = (self.local.get_state()?, self.get_history()?);
+        let locate =
+            |locator| -> Result<_> { Ok(state.locate(history, &locator)?.map(|(point, _)| point)) };
+        let mut tips = Vec::new();
+        for tip in self.local.list_written_tips()? {
+            tips.extend(locate(tip)?);
+        }
+        for (root, locator) in first_writers {
+            if locate(locator)?
+                .is_none_or(|point| tips.iter().any(|tip| state.is_log_ancestor(point, *tip)))
+            {
+                roots.remove(&root);
+            }
+        }
+        Ok(roots)
     }
 
     /// Returns one version for each of `roots`, in path order. It reads the history only if there is any.
@@ -126,7 +163,11 @@ impl Device {
                 if self.local.get_secret().is_ok() {
                     repository.manage_files().check_compacted_roots()?;
                 }
-                let (id, roots) = (repository.get_id(), repository.list_lost_roots()?);
+                let (id, mut roots) = (repository.get_id(), repository.list_lost_roots()?);
+                let missing_roots = repository.list_missing_roots()?;
+                roots.retain(|root| !missing_roots.contains(root));
+                (report.missing_versions)
+                    .extend(repository.list_lost_versions(&Vec::from_iter(missing_roots))?);
                 if let count @ 1.. = roots.len() {
                     report.errors.push(format!(
                         "repository {id} lost the content of file versions (count: {count})"
@@ -141,7 +182,8 @@ impl Device {
                     ));
                 }
             }
-            report.has_only_lost_content = !report.errors.is_empty();
+            report.has_only_lost_content =
+                !report.errors.is_empty() || !report.missing_versions.is_empty();
             report.needs_sync |= report.has_only_lost_content;
         }
         Ok(report)

@@ -106,7 +106,7 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
                 .map(|version| format!("accepted the loss of {}", format_lost_version(version))),
         );
     }
-    if refetch.is_some() && !report.errors.is_empty() {
+    if refetch.is_some() && (report.has_only_lost_content || !report.errors.is_empty()) {
         report = VerifyReport {
             repaired: report.repaired,
             ..context.device.verify()?
@@ -118,6 +118,7 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
         "errors": report.errors,
         "repaired": report.repaired,
         "lost_versions": report.lost_versions,
+        "missing_versions": report.missing_versions,
     });
     context.ui.print_result(json, |ui| {
         report
@@ -130,6 +131,12 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
             .try_for_each(|error| ui.print_styled(FAILURE, error))?;
         for version in &report.lost_versions {
             ui.print_line(format_args!("  {}", format_lost_version(version)))?;
+        }
+        for version in &report.missing_versions {
+            ui.print_line(format_args!(
+                "Not known to be held: {}, written by a clone of this home or before its restore",
+                format_lost_version(version)
+            ))?;
         }
         ui.print_line(format_args!(
             "Checked {} and {}: {}",

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{Read, Seek, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
     path::PathBuf,
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -21,7 +21,8 @@ use gannet_store::filesystem::LockedFile;
 use super::LocalRepository;
 use crate::{LocalError, Result, home::acquire_lock};
 
-/// Exceeds the encoding of a locator and an epoch checkpoint.
+/// Exceeds the encoding of a locator and an epoch checkpoint. From this offset on, the lock file has
+/// the locator of the last operation that this home wrote in each of its earlier logs.
 const MAX_LOCK_FILE_BYTES: u64 = 256;
 
 /// The exclusive right to write one repository's operations, across threads and processes.
@@ -68,7 +69,20 @@ impl LocalRepository {
 
     /// Returns the operation that this home wrote last, without waiting for its writer.
     pub fn get_last_written(&self) -> Option<Locator> {
-        read_lock_file(&File::open(self.get_lock_path()).ok()?).0
+        read_lock_file(File::open(self.get_lock_path()).ok()?).0
+    }
+
+    /// Returns the last operation that this home is known to have written in each log. Another home
+    /// with the same key, such as a clone, wrote the operations that are no ancestors of these.
+    pub fn list_written_tips(&self) -> Result<Vec<Locator>> {
+        let path = self.get_lock_path();
+        let (lock, mut encoded) = (acquire_lock(&path)?, Vec::new());
+        ((&lock.0).read_to_end(&mut encoded)).map_err(LocalError::from_io("read", &path))?;
+        let mut reader =
+            Reader::new(encoded.split_off(encoded.len().min(MAX_LOCK_FILE_BYTES as usize)));
+        let mut tips = Vec::from_iter(std::iter::from_fn(|| reader.read_locator().ok()));
+        tips.extend(read_lock_file(&encoded[..]).0);
+        Ok(tips)
     }
 
     /// Records the operation that this home wrote last, so that the next one extends its log.
@@ -87,7 +101,7 @@ impl LocalRepository {
     /// It reads one small file unless the membership has changed.
     pub fn maintain_membership(&self) -> Result<()> {
         let (state, now_s) = (self.get_state()?, get_unix_time_s().max(0) as u64);
-        let is_current = |file| read_lock_file(&file).1.is_current(&state, now_s);
+        let is_current = |file: File| read_lock_file(file).1.is_current(&state, now_s);
         if File::open(self.get_lock_path()).is_ok_and(is_current)
             || !state
                 .get_membership()
@@ -219,6 +233,7 @@ impl RepositoryWriter {
     /// A failed or lost write only makes the next operation open a new log, so it needs no fsync.
     fn store_last_written(&self) {
         if self.repository.0.recovery_secret.is_none() {
+            let _ = self.store_previous_tip();
             let mut encoded = Vec::new();
             encoded.write_option(
                 self.author.get_last_written().as_ref(),
@@ -229,6 +244,22 @@ impl RepositoryWriter {
             let mut file = &self.lock.0;
             let _ = file.rewind().and_then(|()| file.write_all(&encoded));
         }
+    }
+
+    /// Appends the stored last operation to the lock file, if the author has left its log.
+    fn store_previous_tip(&self) -> io::Result<()> {
+        let mut file = &self.lock.0;
+        file.rewind()?;
+        let current_log = self.author.get_last_written().map(|locator| locator.log);
+        let Some(tip) = (read_lock_file(file).0).filter(|tip| Some(tip.log) != current_log) else {
+            return Ok(());
+        };
+        let mut encoded = Vec::new();
+        encoded.write_locator(&tip);
+        file.seek(SeekFrom::Start(
+            file.metadata()?.len().max(MAX_LOCK_FILE_BYTES),
+        ))?;
+        file.write_all(&encoded)
     }
 }
 
@@ -242,7 +273,7 @@ impl Drop for RepositoryWriter {
 }
 
 /// Returns what a lock file records. Both values are checked before use, so a damaged file is harmless.
-fn read_lock_file(file: &File) -> (Option<Locator>, EpochCheckpoint) {
+fn read_lock_file(file: impl Read) -> (Option<Locator>, EpochCheckpoint) {
     let mut encoded = Vec::with_capacity(MAX_LOCK_FILE_BYTES as usize);
     let _ = file.take(MAX_LOCK_FILE_BYTES).read_to_end(&mut encoded);
     let mut reader = Reader::new(encoded);

@@ -3,6 +3,7 @@
 //!
 //! An *unconfirmed* root is one that this device wrote and lacks, with no record of why. It is a released
 //! root with a `block_count` of 1, so that it counts as not held and remotes are asked about it.
+//! Once they lack it, it is a damaged root whose want has an `is_repair` of 2.
 
 use std::collections::HashSet;
 
@@ -124,6 +125,19 @@ impl BlockStore {
         self.read_repository(repository, list_unconfirmed)
     }
 
+    /// Returns the damaged roots that [`Self::confirm_lost_roots`] added. This store may never have held them.
+    pub fn list_confirmed_losses(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<Vec<BlockId>, StoreError> {
+        self.read_repository(repository, |connection, number| {
+            Ok(connection
+                .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND is_repair = 2")?
+                .query_map([number], |row| row.get(0).map(BlockId))?
+                .collect::<Result<_, _>>()?)
+        })
+    }
+
     /// Makes the unconfirmed ones among `roots` damaged, since a remote has answered that it lacks them.
     pub fn confirm_lost_roots(
         &self,
@@ -138,6 +152,11 @@ impl BlockStore {
                 if roots.contains(&id) {
                     roots::lose_root(connection, number, &id)?;
                     roots::request_repair(connection, number, &id, 1)?;
+                    connection
+                        .prepare_cached(
+                            "UPDATE wants SET is_repair = 2 WHERE repository = ?1 AND id = ?2",
+                        )?
+                        .execute((number, &id.0))?;
                 }
             }
             Ok(())

@@ -58,7 +58,7 @@ pub struct DiffArguments {
 pub struct RestoreArguments {
     /// The file or directory to restore; `.` is everything below the current directory
     pub path: String,
-    /// The operation id or id prefix, from `gannet log` [default: only undo uncommitted deletions]
+    /// The operation id or id prefix, from `gannet log` [default: only bring back deleted files]
     #[arg(long, value_name = "OPERATION")]
     pub at: Option<String>,
     /// Only bring back the files that this operation or a later one deleted

@@ -1,4 +1,4 @@
-# A stale save drops an update on `noatime`, after `compact`, or in a very large file (open)
+# A stale save drops an update on `noatime`, after `compact`, or in a very large file (partly open)
 
 **Found by** the project's own review of its limits, and shown on the real program by the independent tester of known limits.
 
@@ -6,9 +6,17 @@
 
 **Cause.** There is no evidence to compare: no access time for an opaque file, no blocks of the earlier versions, or too many records.
 
-**Done.** Records take 8 bytes instead of 48, so 12 million are compared instead of 2 million. A save that cannot be compared, for its size or for missing content, gets a notice with the command that returns the update.
+**Fix.** Records take 8 bytes instead of 48, so 12 million are compared instead of 2 million. `compact` keeps the versions that the next save is compared with, and an update of a compacted file
+that was read first stores the replaced version. Hashes of the changed records would take less space, but cannot tell a corrected row from a dropped one, so plain corrections would be doubled.
+Cost: an updated file of up to 128 MiB that was read on this device keeps its blocks until it is saved or evicted.
 
-**Not fixed.** Those saves still replace the update, and an opaque save on `noatime` has no notice. Left to try: storing the hashes of the changed records when `compact` drops a base, and a streaming comparison.
-Keeping both versions whenever evidence is missing would turn every ordinary edit there into a conflict.
+**Not fixed.** Above 128 MiB or 12 million records, a stale save replaces the update with a notice. An opaque save on `noatime` replaces it without one:
 
-**Tests.** `known/stale_save_of_large_csv_drops_rows.py` passes. `known/stale_csv_save_after_compaction_drops_rows.py` and `known/stale_save_on_noatime_drops_update.py` are expected failures.
+| History | Bytes and times after the save |
+|---|---|
+| Alice opens Bob's update of a vault, and her save encrypts it anew | Random bytes, and the access time that the checkout set |
+| Her program loaded the vault earlier, and saves | The same |
+
+Keeping both versions, as 0.2.0 did, makes every turn of two users on such a mount a conflict.
+
+**Tests.** In `known/`: `stale_save_of_large_csv_drops_rows.py`, `stale_csv_save_after_compaction_drops_rows.py` and `stale_save_after_update_of_compacted_file_drops_rows.py` pass. `stale_save_on_noatime_drops_update.py` is an expected failure.

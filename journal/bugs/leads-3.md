@@ -8,7 +8,14 @@
 
 **Done.** Any save that lacks received records now gets a notice that names them, and the command that returns the received version.
 
-**Not fixed.** The lines still leave the files. The same bytes result if Alice opens the update, deletes five of Bob's six lines and adds one. Counting that as stale would undo every such deletion, and would duplicate rows
+**Not fixed.** The lines still leave the files. Once any program has read the update, nothing separates these:
+
+| History | Bytes after the save |
+|---|---|
+| Alice opens the update, deletes five of Bob's six lines and adds one | The base, the heading, her line |
+| Her editor loaded the file earlier, and she types the same heading and her line | The same |
+
+Counting that as stale would undo every such deletion, and would duplicate rows
 that she corrects heavily. Only an unread update decides it, and that proof is used.
 
 **Test.** `leads/identical_line_hides_stale_save.py` passes. Its variant `--require-rows` is an expected failure.

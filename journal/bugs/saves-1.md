@@ -11,6 +11,7 @@
 
 A plain correction must need no command, so the second history loses the row unless the access time proves the update unread. No rule on content can separate them.
 
-The same notice results if a program deletes the file, a commit runs, and it then writes a stale buffer. That case is decidable. It needs a commit that writes the superseded update again beside the save, which was not built.
+**Fixed.** The same notice resulted if a program deleted the file, a commit ran, and it then wrote a stale buffer. The commit now first writes the deleted update again, and bases the save on the earlier version.
+It does not if a colleague or a purge deleted the file, or if it was renamed. A file set still gets only the notice. A crash between the two operations leaves a conflict.
 
-**Test.** `leads/similar_row_in_stale_save_replaces_received_row.py`, an expected failure.
+**Test.** `leads/similar_row_in_stale_save_replaces_received_row.py`, an expected failure without `--recreate`. `leads/stale_save_after_committed_deletion_drops_update.py` passes.

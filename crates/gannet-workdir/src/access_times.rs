@@ -16,6 +16,7 @@ use super::{Workdir, filesystem::FileStat};
 
 /// With whole seconds or clock ticks, a read and a later save could differ by exactly this.
 const UNREAD_OFFSET: Duration = Duration::new(1, 700);
+const RELEASE_0_2_0_UNREAD_OFFSET: Duration = Duration::from_secs(1);
 
 /// Marks `file`, which has its final modification time, as not read yet.
 pub(super) fn mark_unread(file: &File) -> io::Result<()> {
@@ -34,7 +35,21 @@ pub(super) fn is_unread(metadata: &Metadata) -> bool {
 
 /// Returns whether `metadata` still has the access time that [`mark_unread`] set for the mtime of `checked_out`.
 pub(super) fn has_unread_mark(metadata: &Metadata, checked_out: &FileStat) -> bool {
-    let mtime = (metadata.accessed().ok()).and_then(|time| time.checked_add(UNREAD_OFFSET));
+    has_mark(metadata, checked_out, UNREAD_OFFSET)
+}
+
+/// Replaces the mark that release 0.2.0 gave to `file` for the mtime of `checked_out`, and returns whether it had that.
+pub(super) fn upgrade_unread_mark(file: &File, checked_out: &FileStat) -> io::Result<bool> {
+    let metadata = file.metadata()?;
+    if !has_mark(&metadata, checked_out, RELEASE_0_2_0_UNREAD_OFFSET) {
+        return Ok(false);
+    }
+    let access_time = metadata.accessed()? + RELEASE_0_2_0_UNREAD_OFFSET - UNREAD_OFFSET;
+    set_file_times(file, FileTimes::new().set_accessed(access_time)).map(|()| true)
+}
+
+fn has_mark(metadata: &Metadata, checked_out: &FileStat, offset: Duration) -> bool {
+    let mtime = (metadata.accessed().ok()).and_then(|time| time.checked_add(offset));
     (mtime.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok()))
         .is_some_and(|mtime| mtime.as_nanos() == checked_out.mtime_ns as u128)
 }

@@ -208,6 +208,7 @@ impl Locked<'_> {
             state.set_variable(Variable::CheckoutCursor, None)?;
         }
         if state.has_tracked_files()? {
+            workdir.upgrade_unread_files()?;
             // That release trusted the metadata of files that had a writer, or were not on disk.
             let mut update = workdir.invalidate_all_stats()?;
             (update.variables).push((Variable::IsInitialized, Some(Vec::new())));

@@ -155,11 +155,10 @@ impl Locked<'_> {
             ..StateUpdate::default()
         })?;
         let mut deletions = DeletionCounter::default();
-        workdir.load_pending_permissions()?;
         let guard = workdir.running_checkout.start(&tasks);
+        workdir.prepare_permissions(&tree, &tasks, &waiting)?;
         let tasks = tasks.into_iter().map(|task| {
             let task = workdir.load_task(&tree, task)?;
-            workdir.remember_permissions(&task);
             deletions.add_task(workdir, &tree, &task).map(|()| task)
         });
         let mut report =
@@ -303,7 +302,10 @@ impl Locked<'_> {
         let replaced = jobs
             .iter()
             .filter_map(|(task, old)| old.as_ref().map(|_| *task));
-        let mut preservation = self.preserve_last_copies(&Vec::from_iter(replaced))?;
+        let replaced = Vec::from_iter(replaced);
+        let mut preservation = self.preserve_last_copies(&replaced)?;
+        // Without them, a stale save only has less evidence.
+        let _ = workdir.store_replaced_bases(&replaced);
         report.preserved_count += preservation.stored_count;
         jobs.retain(|(task, _)| {
             let error = preservation.errors.remove(&task.path);

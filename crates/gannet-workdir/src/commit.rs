@@ -1,6 +1,7 @@
 //! Records the working directory's changes as operations.
 
 mod missing_files;
+mod recreated_files;
 mod rewrites;
 
 use std::{
@@ -517,6 +518,7 @@ impl Committer<'_> {
     }
 
     fn write_batch(&mut self) -> Result<()> {
+        self.restore_deleted_updates()?;
         if !self.options.is_before_merge {
             self.add_rewrites()?;
         }

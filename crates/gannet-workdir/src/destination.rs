@@ -9,6 +9,7 @@ use gannet_model::{MAX_PATH_DEPTH, STATE_DIRECTORY_NAME, TreePath};
 
 use super::{
     Workdir,
+    change_times::has_separate_ctime,
     database::{Database, ReplacedDatabase},
     durability::issue_stat,
     error::CheckoutError,
@@ -54,6 +55,7 @@ pub(super) struct Inspector<'a> {
     directories: DirectoryCache<'a>,
     clock_ns: i64,
     has_modes: bool,
+    mount_paths: HashSet<String>,
     detached_directories: Vec<TreePath>,
 }
 
@@ -64,6 +66,9 @@ impl<'a> Inspector<'a> {
             directories: DirectoryCache::new(&workdir.root),
             clock_ns,
             has_modes: workdir.has_modes(),
+            mount_paths: (workdir.read_mount_points()?.keys())
+                .map(TreePath::to_string)
+                .collect(),
             detached_directories: workdir.list_detached_directories()?,
         })
     }
@@ -99,7 +104,10 @@ impl<'a> Inspector<'a> {
             return Ok(Some((file, Some(database))));
         }
         // FAT and exFAT have no ctime, so an edit that restores the mtime leaves the metadata as it was.
-        if stat == record.stat && (self.has_modes || stat.ctime_ns > stat.mtime_ns) {
+        let is_on_root_drive = || !list_ancestors(path).any(|path| self.mount_paths.contains(path));
+        if stat == record.stat
+            && (has_separate_ctime(&stat) || self.has_modes && is_on_root_drive())
+        {
             return Ok(Some((CleanFile { fingerprint, stat }, None)));
         }
         if stat.size != record.stat.size {

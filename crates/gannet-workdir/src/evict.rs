@@ -406,6 +406,7 @@ impl Locked<'_> {
             Some(roots) => roots.clone(),
             None => repository.manage_files().list_version_roots(&|_| true)?,
         };
+        earlier_roots = &earlier_roots - &workdir.list_compared_roots()?;
         let mut files = workdir.list_working_files(|root| earlier_roots.contains(root))?;
         // A checkout still needs the blocks of a current file that it has not written.
         let mut needed_roots = HashSet::new();

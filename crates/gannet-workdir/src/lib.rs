@@ -9,6 +9,7 @@ mod access_times;
 mod adoption;
 mod bases;
 mod capabilities;
+mod change_times;
 mod checkout;
 mod commit;
 mod commit_recovery;
@@ -125,6 +126,8 @@ pub struct Workdir {
     home_path: Option<String>,
     /// Whether the file system records reads, once that was probed.
     has_access_times: std::sync::OnceLock<bool>,
+    /// Whether the file system stores ctimes, once that was probed.
+    has_change_times: std::sync::OnceLock<bool>,
     deferred_updates: file_use::DeferredUpdates,
     running_checkout: received_renames::RunningCheckout,
 }
@@ -190,6 +193,7 @@ impl Workdir {
             root_path,
             home_path,
             has_access_times: Default::default(),
+            has_change_times: Default::default(),
             deferred_updates: Default::default(),
             running_checkout: Default::default(),
         })

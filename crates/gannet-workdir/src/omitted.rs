@@ -92,7 +92,13 @@ pub(super) fn find_moved_files<'a>(
         // An edited file has only its inode left, which a newer file may have reused.
         let edited = by_inode
             .get(&(name.clone(), file.stat.inode))
-            .filter(|index| is_created_before(root_path, file, &omitted[**index].stat));
+            .filter(|index| {
+                is_created_before(
+                    &root_path.join(&*file.path),
+                    &file.stat,
+                    &omitted[**index].stat,
+                )
+            });
         (edited.or(by_stat.get(&(name, file.stat.to_portable()))))
             .or(by_new_path.get(file.path.as_str()))
             .map(|index| &mut omitted[*index].new_path)
@@ -103,15 +109,15 @@ pub(super) fn find_moved_files<'a>(
     files
 }
 
-/// Returns whether `file` is known to have existed when its inode had the metadata `recorded`.
-fn is_created_before(root_path: &Path, file: &FoundFile, recorded: &FileStat) -> bool {
+/// Returns whether the file at `path`, which has `stat`, is known to have existed when its inode had the metadata `recorded`.
+pub(super) fn is_created_before(path: &Path, stat: &FileStat, recorded: &FileStat) -> bool {
     // Untrusted metadata has no ctime. Its mtime is no later than that, unless it was set to the future.
     let recorded_ns = match *recorded == recorded.to_untrusted() {
-        true if recorded.mtime_ns > file.stat.ctime_ns => return false,
+        true if recorded.mtime_ns > stat.ctime_ns => return false,
         true => recorded.mtime_ns,
         false => recorded.ctime_ns,
     };
-    let metadata = root_path.join(&*file.path).symlink_metadata();
+    let metadata = path.symlink_metadata();
     let created = metadata.and_then(|metadata| metadata.created()).ok();
     (created.and_then(|time| time.duration_since(UNIX_EPOCH).ok()))
         .is_some_and(|time| time.as_nanos() as i64 <= recorded_ns)

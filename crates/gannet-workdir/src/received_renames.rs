@@ -14,12 +14,7 @@ use gannet_model::{ContentRef, TreePath};
 use gannet_platform::{get_denied_permissions, remove_permissions};
 use parking_lot::Mutex;
 
-use super::{
-    Workdir,
-    filesystem::list_ancestors,
-    plan::{PlannedTask, Task},
-    state::Variable,
-};
+use super::{Workdir, filesystem::list_ancestors, plan::PlannedTask, state::Variable};
 use crate::Result;
 
 /// The most directories that are told apart for one [`SourceKey`], which bounds the cost of equal files.
@@ -70,23 +65,44 @@ impl Drop for CheckoutGuard<'_> {
 }
 
 impl Workdir {
-    /// If `task` removes a file, remembers what that file and its directories deny to other users.
-    pub(super) fn remember_permissions(&self, task: &Task) {
-        let (None, Some(record)) = (&task.entry, &task.record) else {
-            return;
-        };
+    /// Stores what the files that `tasks` remove deny to those that they write. It precedes the removals,
+    /// after which a crash would leave no trace of those permissions.
+    pub(super) fn prepare_permissions(
+        &self,
+        tree: &Tree,
+        tasks: &[PlannedTask],
+        waiting: &[TreePath],
+    ) -> Result<()> {
+        self.load_pending_permissions()?;
+        let (removals, writes): (Vec<_>, Vec<_>) =
+            tasks.iter().partition(|task| task.size.is_none());
+        for task in &removals {
+            if let Some(record) = self.state.get_record(&task.path)? {
+                self.remember_permissions(&task.path, &record.content);
+            }
+        }
+        if removals.is_empty() {
+            return Ok(());
+        }
+        let previous = self.running_checkout.pending_permissions.lock().clone();
+        let paths = writes.iter().map(|task| &task.path);
+        self.store_pending_permissions(tree, paths.chain(waiting).chain(previous.keys()))
+    }
+
+    /// Remembers what the file `removed_path` with `content` and its directories deny to other users.
+    fn remember_permissions(&self, removed_path: &TreePath, content: &ContentRef) {
         let read_denied = |path: &str| {
             let metadata = self.root_path.join(path).symlink_metadata().ok()?;
             Some((path.to_owned(), get_denied_permissions(&metadata)))
         };
-        let denied = Vec::from_iter(list_ancestors(&task.path).filter_map(read_denied));
+        let denied = Vec::from_iter(list_ancestors(removed_path).filter_map(read_denied));
         let mut known = self.running_checkout.denied_permissions.lock();
-        for key in list_source_keys(&task.path, &record.content) {
+        for key in list_source_keys(removed_path, content) {
             let sources = known.entry(key).or_default();
             for (path, bits) in denied.iter().filter(|(_, bits)| *bits != 0) {
                 // The empty path is no directory of any file, so its bits always apply.
                 let is_unconditional =
-                    *path == *task.path || sources.len() >= MAX_SOURCE_DIRECTORIES;
+                    *path == **removed_path || sources.len() >= MAX_SOURCE_DIRECTORIES;
                 let path = if is_unconditional { "" } else { path };
                 *sources.entry(path.to_owned()).or_default() |= bits;
             }
@@ -98,7 +114,7 @@ impl Workdir {
         remove_permissions(file, self.compute_denied_permissions(entry))
     }
 
-    pub(super) fn load_pending_permissions(&self) -> Result<()> {
+    fn load_pending_permissions(&self) -> Result<()> {
         let pending = (self.state).decode_variable(Variable::PendingPermissions, |reader| {
             reader.read_list("pending permission count", reader.len(), |reader| {
                 Ok((TreePath::decode(reader)?, reader.read_varint()? as u32))
@@ -108,7 +124,7 @@ impl Workdir {
         Ok(())
     }
 
-    /// Stores the denied permissions of `paths`, which the running checkout has left for a later one.
+    /// Stores the denied permissions of `paths`, which the running checkout may leave for a later one.
     pub(super) fn store_pending_permissions<'a>(
         &self,
         tree: &Tree,

@@ -1,12 +1,13 @@
 //! Supplies [`find_origin`] with a saved file and the contents of its possible bases.
 
 use std::{
+    collections::HashSet,
     fs::File,
     io::{Read, Seek},
 };
 
 use gannet_content::{Digest, read_blocks};
-use gannet_core::OperationId;
+use gannet_core::{BlockId, OperationId};
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_workdir_rules::{
@@ -14,8 +15,8 @@ use gannet_workdir_rules::{
 };
 
 use super::{
-    Notice, Workdir, examine::compute_prefix_digest, filesystem::DirectoryCache, plan::Task,
-    record::Record,
+    Notice, Workdir, examine::compute_prefix_digest, filesystem::DirectoryCache,
+    omitted::OmittedStatExt, plan::Task, record::Record, refill::WorkingFile,
 };
 use crate::{ManageFiles, Result};
 
@@ -25,6 +26,14 @@ pub(super) enum StaleBase {
     Earlier {
         /// The versions that it supersedes.
         versions: Vec<VersionRef>,
+        missing: MissingRecords,
+    },
+    /// Like [`Self::Earlier`], for a file that was removed. Unless the commit restores the removed version,
+    /// the save supersedes nothing.
+    Recreated {
+        versions: Vec<VersionRef>,
+        /// The [`FileEntry::version`] of the removed version.
+        replaced_id: OperationId,
         missing: MissingRecords,
     },
     /// It supersedes the record's base. See [`Origin::Ambiguous`].
@@ -118,28 +127,73 @@ impl Workdir {
             saved,
             bases,
         });
-        let describe_ambiguity = |missing, is_truncated| {
-            replaced_id.map(|replaced_id| StaleBase::Ambiguous {
-                replaced_id,
-                missing,
-                is_truncated,
-            })
-        };
         Ok(match (origin, saved.is_recreated) {
             (Origin::Stale(save), false) => Some(StaleBase::Earlier {
                 versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
                 missing: save.missing,
             }),
-            (Origin::Stale(save), true) => describe_ambiguity(save.missing, false),
+            (Origin::Stale(save), true) => replaced_id.map(|replaced_id| StaleBase::Recreated {
+                versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
+                replaced_id,
+                missing: save.missing,
+            }),
             (
                 Origin::Ambiguous {
                     missing,
                     is_truncated,
                 },
                 false,
-            ) => describe_ambiguity(missing, is_truncated),
+            ) => replaced_id.map(|replaced_id| StaleBase::Ambiguous {
+                replaced_id,
+                missing,
+                is_truncated,
+            }),
             _ => None,
         })
+    }
+
+    /// Returns the roots that [`Self::find_stale_base`] would read for the next save of each file.
+    pub(super) fn list_compared_roots(&self) -> Result<HashSet<BlockId>> {
+        let (tree, mut roots) = (self.repository.get_tree()?, HashSet::new());
+        self.state.try_for_each_record(|_, record| -> Result<()> {
+            if record.earlier_bases.is_empty()
+                || record.stat.size > MAX_COMPARED_BYTES
+                || record.stat.is_omitted()
+            {
+                return Ok(());
+            }
+            roots.extend(record.content.get_root());
+            for version in record
+                .earlier_bases
+                .iter()
+                .flatten()
+                .chain(&record.base.versions)
+            {
+                let entry =
+                    (self.repository).find_version(&tree, &record.base.source_path, version)?;
+                let entry = entry.filter(|entry| entry.size <= MAX_COMPARED_BYTES);
+                roots.extend(entry.and_then(|entry| entry.content.get_root()));
+            }
+            Ok(())
+        })?;
+        Ok(roots)
+    }
+
+    /// On a compacted device, stores the blocks of each file that `tasks` update and an editor may have loaded,
+    /// as far as they fit. A later save is compared with that version.
+    pub(super) fn store_replaced_bases(&self, tasks: &[&Task]) -> Result<()> {
+        let files = self.repository.manage_files();
+        if tasks.is_empty() || !files.get_selection()?.is_compact() {
+            return Ok(());
+        }
+        let replaced = tasks.iter().filter_map(|task| {
+            let (old, new) = (task.record.as_deref()?, task.entry.as_ref()?);
+            let is_compared = old.stat.size.max(new.size) <= MAX_COMPARED_BYTES;
+            WorkingFile::new(&task.path, old)
+                .filter(|_| is_compared && !self.is_unread(&task.path, old))
+        });
+        self.rebuild_files(&files.select_incomplete(replaced.collect())?)
+            .map(drop)
     }
 
     /// Returns the earlier bases of the file that `task` writes.
@@ -151,10 +205,14 @@ impl Workdir {
                 old.earlier_bases.with_replaced(&old.base.versions, false)
             }));
         };
-        let is_unread = (DirectoryCache::new(&self.root).open_parent(&task.path))
-            .and_then(|(directory, _)| self.open_guarded(directory, &task.path))
-            .is_ok_and(|file| self.was_never_read(&task.path, &file, &old.stat));
+        let is_unread = self.is_unread(&task.path, old);
         Ok((old.earlier_bases.clone()).with_replaced(&old.base.versions, is_unread))
+    }
+
+    fn is_unread(&self, path: &str, record: &Record) -> bool {
+        (DirectoryCache::new(&self.root).open_parent(path))
+            .and_then(|(directory, _)| self.open_guarded(directory, path))
+            .is_ok_and(|file| self.was_never_read(path, &file, &record.stat))
     }
 }
 
@@ -166,7 +224,7 @@ impl StaleBase {
                 source_path: base.source_path.clone(),
                 versions: versions.clone(),
             },
-            Self::Ambiguous { .. } => base.clone(),
+            Self::Recreated { .. } | Self::Ambiguous { .. } => base.clone(),
         }
     }
 
@@ -179,7 +237,12 @@ impl StaleBase {
                 record_count: missing.count,
                 records: missing.labels,
             },
-            Self::Ambiguous {
+            Self::Recreated {
+                replaced_id,
+                missing,
+                ..
+            }
+            | Self::Ambiguous {
                 replaced_id,
                 missing,
                 ..

@@ -92,6 +92,7 @@ impl Workdir {
         let databases = self.find_database_files(scope, listing.files.iter().flatten())?;
         let Comparison {
             mut changed,
+            mut unchanged,
             ignored,
             mut missing,
         } = tracked.compare(listing.files.iter().flatten(), forced_paths, &databases);
@@ -127,6 +128,8 @@ impl Workdir {
             &renamed_directories,
             ignored,
         ));
+        unchanged.retain(|file| is_known(&file.path));
+        changed.extend(self.find_hidden_edits(unchanged, &listing.mount_points)?);
         changed.retain(|file| is_known(&file.path));
         changed.sort_by_key(|file| &file.path);
         scan.candidates = self.load_candidates(changed, &listing.mount_points)?;
@@ -245,6 +248,8 @@ struct TrackedFiles {
 struct Comparison<'a> {
     /// The files that are untracked or have other metadata.
     changed: Vec<&'a FoundFile>,
+    /// The files that have their recorded metadata.
+    unchanged: Vec<&'a FoundFile>,
     /// The untracked files that an ignore rule matches.
     ignored: Vec<&'a FoundFile>,
     missing: Vec<(&'a str, FileStat)>,
@@ -267,7 +272,9 @@ impl TrackedFiles {
                 Some(_) if databases.logged_paths.contains(file.path.as_str()) => {
                     comparison.changed.push(file)
                 }
-                Some((_, stat)) if stat == file.stat && !forced_paths.contains(&file.path) => {}
+                Some((_, stat)) if stat == file.stat && !forced_paths.contains(&file.path) => {
+                    comparison.unchanged.push(file)
+                }
                 None if file.is_ignored => comparison.ignored.push(file),
                 _ => comparison.changed.push(file),
             }

@@ -13,11 +13,13 @@ use std::{
 };
 
 use gannet_model::TreePath;
+use gannet_platform::run_exclusively;
 
 use super::{
     Locked, Workdir,
-    access_times::has_unread_mark,
-    filesystem::{Directory, DirectoryCache, Node},
+    access_times::{has_unread_mark, upgrade_unread_mark},
+    database::{has_database_header, is_database_size},
+    filesystem::{Directory, DirectoryCache, FileStat, Node},
     record::Record,
 };
 use crate::Result;
@@ -53,13 +55,15 @@ impl UnreadLinks {
     }
 
     /// Removes the link of each path in `records`, unless its new record still describes the linked update.
+    /// That of a database stays while the inode does: see [`Workdir::remove_database_link`].
     pub fn remove_superseded(&self, records: &[(TreePath, Option<Record>)]) {
         if records.is_empty() || !self.directory.exists() {
             return;
         }
         for (path, record) in records {
             let is_current = record.as_ref().is_some_and(|record| {
-                needs_link(record) && self.read_metadata(path, record.stat.inode).is_some()
+                (needs_link(record) || record.is_database())
+                    && self.read_metadata(path, record.stat.inode).is_some()
             });
             if !is_current {
                 self.remove(path);
@@ -76,10 +80,7 @@ impl Workdir {
     /// Links the staged file `slot` within the staging directory if its `record` needs a link, and
     /// returns the link's path for [`UnreadLinks::insert`].
     pub(super) fn stage_unread_link(&self, slot: &str, record: &Record) -> Option<PathBuf> {
-        if !(gannet_platform::READS_KEEP_ACCESS_TIMES
-            && needs_link(record)
-            && self.has_access_times())
-        {
+        if !self.should_link(record) {
             return None;
         }
         let staged_path = self.get_staging_path().join(slot);
@@ -87,10 +88,84 @@ impl Workdir {
         fs::hard_link(staged_path, &link_path).ok()?;
         Some(link_path)
     }
+
+    /// Links the working file `path`, which has `inode`, if its `record` needs a link.
+    pub(super) fn link_unread_file(&self, path: &str, inode: u64, record: &Record) {
+        let links = &self.state.unread_links;
+        if self.should_link(record) && links.read_metadata(path, inode).is_none() {
+            links.remove(path);
+            let _ = gannet_platform::create_private_directory(&links.directory)
+                .and_then(|_| fs::hard_link(self.root_path.join(path), links.get_link_path(path)));
+        }
+    }
+
+    /// Converts the marks of release 0.2.0 and its links, which are named by inode. It changes ctimes.
+    pub(super) fn upgrade_unread_files(&self) -> Result<()> {
+        let links = &self.state.unread_links;
+        let link_directory = Directory::open(&links.directory).ok();
+        let mut directories = DirectoryCache::new(&self.root);
+        Ok(self.state.for_each_record(|path, record| {
+            // That release recorded an earlier base without its versions.
+            if record.is_database() || record.earlier_bases.iter().next() != Some(&[]) {
+                return;
+            }
+            let (inode, link_name) = (record.stat.inode, record.stat.inode.to_string());
+            let upgrade_mark = |file: &fs::File| {
+                FileStat::read(file).is_ok_and(|stat| stat.inode == inode)
+                    && upgrade_unread_mark(file, &record.stat).unwrap_or(false)
+            };
+            if (directories.open_parent(&path))
+                .and_then(|(directory, _)| self.open_guarded(directory, &path))
+                .is_ok_and(|file| upgrade_mark(&file))
+            {
+                self.link_unread_file(&path, inode, &record);
+            } else if (link_directory.as_ref())
+                .and_then(|directory| directory.open_file(&link_name).ok())
+                .is_some_and(|(file, _)| upgrade_mark(&file))
+            {
+                let _ = links.insert(&path, &links.directory.join(link_name));
+            }
+        })?)
+    }
+
+    fn should_link(&self, record: &Record) -> bool {
+        gannet_platform::READS_KEEP_ACCESS_TIMES && needs_link(record) && self.has_access_times()
+    }
+
+    /// Returns whether the link of `path` refers to the database that is there, and then removes the link unless
+    /// that is open or has a side file. Unlinking changes its ctime, after which a side file could look foreign.
+    fn remove_database_link(&self, directories: &mut DirectoryCache, path: &str) -> bool {
+        let links = &self.state.unread_links;
+        let Ok(file) = (directories.open_parent(path))
+            .and_then(|(directory, _)| self.open_guarded(directory, path))
+        else {
+            return false;
+        };
+        let is_linked_database = has_database_header(&file)
+            && FileStat::read(&file)
+                .is_ok_and(|stat| links.read_metadata(path, stat.inode).is_some());
+        let mut remove_link = || {
+            let is_absent =
+                |suffix| matches!(directories.get_node(&[path, suffix].concat()), Ok(None));
+            if gannet_platform::SQLITE_SIDE_FILE_SUFFIXES
+                .into_iter()
+                .all(is_absent)
+            {
+                links.remove(path);
+            }
+        };
+        if is_linked_database
+            && run_exclusively(&file, &mut remove_link)
+                .is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
+        {
+            remove_link();
+        }
+        is_linked_database
+    }
 }
 
 impl Locked<'_> {
-    /// Removes the links whose files were read or are missing, and those without a record, such as release 0.2.0's.
+    /// Removes the links whose files were read or are missing, and those without a record.
     pub(super) fn remove_unneeded_links(&self) -> Result<()> {
         let (state, links) = (&self.workdir.state, &self.workdir.state.unread_links);
         let Ok(entries) = fs::read_dir(&links.directory) else {
@@ -102,9 +177,11 @@ impl Locked<'_> {
         state.for_each_stat("", |path, stat| {
             let name = OsString::from(format_link_name(path));
             if unneeded_names.contains(&name)
-                && (links.read_metadata(path, stat.inode))
-                    .is_some_and(|metadata| has_unread_mark(&metadata, &stat))
+                && let Some(metadata) = links.read_metadata(path, stat.inode)
                 && !matches!(directories.get_node(path), Ok(None))
+                && (has_unread_mark(&metadata, &stat)
+                    || is_database_size(metadata.len())
+                        && self.workdir.remove_database_link(&mut directories, path))
             {
                 unneeded_names.remove(&name);
             }
@@ -118,10 +195,9 @@ impl Locked<'_> {
     }
 }
 
-/// Returns whether an editor may hold an earlier version than that of `record`. SQLite does not
-/// support a database with several links.
+/// Returns whether an editor may hold an earlier version than that of `record`.
 fn needs_link(record: &Record) -> bool {
-    !record.earlier_bases.is_empty() && !record.is_database()
+    !record.earlier_bases.is_empty()
 }
 
 fn format_link_name(path: &str) -> String {

@@ -1,15 +1,20 @@
 //! Decides which missing files a commit records as deleted.
 
-use std::{collections::HashMap, fs, path::Path};
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
 
 use gannet_model::{Edit, TreePath};
-use gannet_platform::read_path_metadata;
+use gannet_platform::{GuardedFile, read_path_metadata};
 
 use super::Committer;
 use crate::{
     Result, SkipReason, SkippedPath,
-    filesystem::{DirectoryCache, Node, is_absent, split_path},
+    filesystem::{DirectoryCache, FileStat, Node, is_absent, split_path},
     mounts::{PortableStat, PortableStatExt},
+    omitted::is_created_before,
     record::Record,
     state::Variable,
 };
@@ -20,6 +25,28 @@ enum RenameKey {
     Inode(u64),
     Name(String),
     Stat(PortableStat),
+}
+
+/// The files that a commit has skipped, and that a missing file may have been renamed to.
+struct RenameTargets {
+    reasons: HashMap<RenameKey, SkipReason>,
+    /// By inode, the files at or below an invalid name. They stay skipped, so a reused inode must not match.
+    invalid_files: HashMap<u64, (PathBuf, FileStat, SkipReason)>,
+}
+
+impl RenameTargets {
+    /// Returns why the new name of the missing file `path`, which had `stat`, was skipped.
+    fn find_reason(&self, path: &TreePath, stat: &FileStat) -> Option<&SkipReason> {
+        let keys = [
+            RenameKey::Inode(stat.inode),
+            RenameKey::Name(path.get_name().to_owned()),
+            RenameKey::Stat(stat.to_portable()),
+        ];
+        (keys.iter().find_map(|key| self.reasons.get(key))).or_else(|| {
+            let (new_path, new_stat, reason) = self.invalid_files.get(&stat.inode)?;
+            is_created_before(new_path, new_stat, stat).then_some(reason)
+        })
+    }
 }
 
 impl Committer<'_> {
@@ -45,12 +72,7 @@ impl Committer<'_> {
                 Err(error) if !is_absent(&error) => continue,
                 _ => {}
             }
-            let keys = [
-                RenameKey::Inode(record.stat.inode),
-                RenameKey::Name(path.get_name().to_owned()),
-                RenameKey::Stat(record.stat.to_portable()),
-            ];
-            if let Some(reason) = keys.iter().find_map(|key| rename_targets.get(key)) {
+            if let Some(reason) = rename_targets.find_reason(&path, &record.stat) {
                 // Other devices would have the file under neither name.
                 let (path, reason) = (path.to_string(), reason.clone());
                 self.report.skipped.push(SkippedPath { path, reason });
@@ -91,7 +113,7 @@ impl Committer<'_> {
     }
 
     /// Returns the untracked files that this commit left for a later one, with the reason.
-    fn list_skipped_rename_targets(&self) -> Result<HashMap<RenameKey, SkipReason>> {
+    fn list_skipped_rename_targets(&self) -> Result<RenameTargets> {
         use SkipReason::*;
         let workdir = self.examiner.workdir;
         let (mut directories, mut targets) = (DirectoryCache::new(&workdir.root), HashMap::new());
@@ -121,16 +143,28 @@ impl Committer<'_> {
                 }
             }
         }
+        let mut invalid_files = HashMap::new();
         // A skipped path has lost its invalid bytes, so only a listing has the real name.
         for (parent, reasons) in invalid_names {
             for entry in list_entries(&workdir.root_path.join(parent)) {
                 if let Some(&reason) = reasons.get(&*entry.file_name().to_string_lossy()) {
-                    let keys = list_stats(entry).into_iter().map(RenameKey::Stat);
-                    targets.extend(keys.map(|key| (key, reason.clone())));
+                    for path in list_files(entry) {
+                        if let Ok(metadata) = read_path_metadata(&path) {
+                            let key = RenameKey::Stat((metadata.size, metadata.mtime_ns));
+                            targets.insert(key, reason.clone());
+                        }
+                        let file = File::open(&path).map(|file| GuardedFile::new(file, true));
+                        if let Ok(stat) = file.and_then(|file| FileStat::read(&file)) {
+                            invalid_files.insert(stat.inode, (path, stat, reason.clone()));
+                        }
+                    }
                 }
             }
         }
-        Ok(targets)
+        Ok(RenameTargets {
+            reasons: targets,
+            invalid_files,
+        })
     }
 
     /// Removes from `deletions` those that await confirmation. Renames are committed all the same.
@@ -162,15 +196,15 @@ fn list_entries(directory: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> 
     fs::read_dir(directory).into_iter().flatten().flatten()
 }
 
-/// Returns the size and mtime of each file at or below `entry`.
-fn list_stats(entry: fs::DirEntry) -> Vec<PortableStat> {
-    let (mut entries, mut stats) = (vec![entry], Vec::new());
+/// Returns the path of each regular file at or below `entry`.
+fn list_files(entry: fs::DirEntry) -> Vec<PathBuf> {
+    let (mut entries, mut paths) = (vec![entry], Vec::new());
     while let Some(entry) = entries.pop() {
-        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-            entries.extend(list_entries(&entry.path()));
-        } else if let Ok(metadata) = read_path_metadata(&entry.path()) {
-            stats.push((metadata.size, metadata.mtime_ns));
+        match entry.file_type() {
+            Ok(kind) if kind.is_dir() => entries.extend(list_entries(&entry.path())),
+            Ok(kind) if kind.is_file() => paths.push(entry.path()),
+            _ => {}
         }
     }
-    stats
+    paths
 }

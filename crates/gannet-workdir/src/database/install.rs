@@ -23,6 +23,7 @@ use super::{
 use crate::{
     Workdir,
     access_times::mark_unread,
+    change_times::has_separate_ctime,
     destination::CleanFile,
     durability::clean_mapped_pages,
     error::CheckoutError,
@@ -339,7 +340,7 @@ impl Database<'_> {
     /// Returns whether the metadata proves that nothing was committed since the main file had `stat`.
     fn has_stat(&self, stat: &FileStat) -> io::Result<bool> {
         // FAT and exFAT have no ctime, so an edit that restores the mtime leaves the metadata as it was.
-        let has_ctime = self.workdir.has_modes() || stat.ctime_ns > stat.mtime_ns;
+        let has_ctime = self.workdir.has_modes() || has_separate_ctime(stat);
         // In this order, a checkpoint between the two reads shows in the second.
         Ok(has_ctime
             && !self.has_content_in(SideFile::Wal)?
@@ -413,10 +414,10 @@ impl Database<'_> {
             edit_header(&database.file, |header| header.set_volatile_fields(&fields))?;
             set_mtime(&database.file, record.stat.mtime_ns)?;
             if is_unread {
-                mark_unread(&database.file)
-            } else {
-                Ok(())
+                mark_unread(&database.file)?;
+                (database.workdir).link_unread_file(database.path, database.stat.inode, record);
             }
+            Ok(())
         })?
     }
 }

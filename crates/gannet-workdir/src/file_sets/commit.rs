@@ -126,7 +126,7 @@ fn reconcile_set(
         _ => None,
     });
     let set_stale_base = stale_bases
-        .min_by_key(|base| matches!(***base, StaleBase::Ambiguous { .. }))
+        .min_by_key(|base| !matches!(***base, StaleBase::Earlier { .. }))
         .cloned();
     let alternatives = Alternatives {
         adoptable: Vec::new(),

@@ -321,6 +321,7 @@ impl Locked<'_> {
             lost_bases: &lost_bases,
             forced_paths,
             versions: LiveVersions::new(workdir.get_tree()?)?,
+            outdated_position: workdir.find_outdated_position()?,
             unmatched_deletions,
             missing_executables: (scan.missing.iter())
                 .filter(|(_, record)| record.executable)
@@ -373,6 +374,8 @@ struct Committer<'a> {
     forced_paths: &'a BTreeSet<TreePath>,
     /// The tree as it was before the commit.
     versions: LiveVersions,
+    /// The position in the history up to which the records know this device's commits, unless that is the end.
+    outdated_position: Option<u64>,
     /// The number of missing files with each content, less the new files with it: a rename is no loss.
     unmatched_deletions: HashMap<Digest, u64>,
     /// The contents of the missing executable files, which keep their flag in a rename where modes are not stored.
@@ -447,6 +450,12 @@ impl Committer<'_> {
                         &self.versions.tree,
                         &candidate.path,
                         &record.base,
+                    )?);
+                } else if let Some(position) = self.outdated_position {
+                    entries.extend(workdir.list_unrecorded_versions(
+                        &self.versions,
+                        &candidate.path,
+                        position,
                     )?);
                 }
                 entries

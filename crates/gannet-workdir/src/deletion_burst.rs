@@ -6,7 +6,9 @@ use std::collections::HashSet;
 use gannet_model::TreePath;
 use serde::{Deserialize, Serialize};
 
-use super::{CommitOptions, Workdir, filesystem::DirectoryCache, state::Variable};
+use super::{
+    CommitOptions, Workdir, filesystem::DirectoryCache, omitted::OmittedStatExt, state::Variable,
+};
 use crate::Result;
 
 /// Deleting this many files is a mass deletion if it is also more than half of them.
@@ -130,12 +132,12 @@ impl Workdir {
         Ok(burst.unwrap_or_default())
     }
 
-    /// Returns those of `paths` that have a record and no file.
+    /// Returns those of `paths` that have a record and no file, and are not omitted under an ignore rule.
     fn select_missing(&self, paths: &[String]) -> Result<Vec<TreePath>> {
         let records = self.state.get_records(paths.iter().map(String::as_str))?;
         let mut directories = DirectoryCache::new(&self.root);
         let missing = (paths.iter().zip(records)).filter(|(path, record)| {
-            record.is_some()
+            (record.as_ref()).is_some_and(|record| !record.stat.is_omitted())
                 && matches!(
                     directories.get_node(path),
                     Ok(None | Some(super::Node::Directory))

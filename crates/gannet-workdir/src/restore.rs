@@ -141,16 +141,40 @@ impl FileManager<'_> {
         report.file_count += restored.len();
         if let Some(locked) = &locked {
             let mut missing_paths = Vec::new();
+            // The copies of a named file or set are outside of `scope`, and `source` may have them under other names.
+            let (tree, mut copies) = (locked.workdir.get_tree()?, HashMap::new());
+            for copy in tree.iter_conflict_copies()? {
+                let source_path = &copy.base.source_path;
+                if scope.contains(source_path) {
+                    copies.insert(copy.path.clone(), copy.base.clone());
+                }
+            }
+            drop(tree);
+            let scope = Scope::from_paths(
+                (copies.keys().map(TreePath::as_str)).chain([path.map_or("", TreePath::as_str)]),
+            );
             let scan = (locked.workdir).scan_accepting(&scope, &Default::default(), path)?;
             locked.workdir.undo_directory_removals(scan.directories)?;
             let omitted_paths = scan.omitted.into_iter().map(|file| file.path);
-            for path in (scan.missing.into_iter().map(|(path, _)| path)).chain(omitted_paths) {
+            let absent_paths = BTreeSet::from_iter(
+                (scan.missing.into_iter().map(|(path, _)| path)).chain(omitted_paths),
+            );
+            let listed_versions = BTreeSet::from_iter(entries.iter().flat_map(|entry| {
+                (entry.base.versions.iter()).map(|version| (&entry.base.source_path, version))
+            }));
+            let is_listed_copy = |base: &Base| {
+                (base.versions.iter())
+                    .any(|version| listed_versions.contains(&(&base.source_path, version)))
+                    || source.is_none() && absent_paths.contains(&base.source_path)
+            };
+            for path in &absent_paths {
                 if entries
-                    .binary_search_by(|entry| entry.path.cmp(&path))
+                    .binary_search_by(|entry| entry.path.cmp(path))
                     .is_ok()
+                    || copies.get(path).is_some_and(is_listed_copy)
                 {
-                    report.file_count += usize::from(!restored.contains(&path));
-                    missing_paths.push(path);
+                    report.file_count += usize::from(!restored.contains(path));
+                    missing_paths.push(path.clone());
                 }
             }
             report.checkout = locked.undo_deletions(missing_paths)?;
@@ -693,10 +717,11 @@ impl Locked<'_> {
         );
         let (mut update, mut unpinned) = (StateUpdate::default(), Vec::new());
         for path in paths {
-            unpinned.extend(
-                tree.get_file(&path)?
-                    .filter(|entry| !selection.contains(entry)),
-            );
+            if let Some(entry) = tree.get_file(&path)?
+                && !self.workdir.is_selected_by_rules(&selection, &entry)?
+            {
+                unpinned.push(entry);
+            }
             update.records.push((path.clone(), None));
             update.pending.push((path, None));
         }

@@ -85,8 +85,6 @@ impl Selection {
         if is_ignore_file(&entry.path) {
             return true;
         }
-        let is_inline = matches!(entry.content, ContentRef::Inline { .. })
-            && entry.size <= gannet_model::MAX_INLINE_BYTES as u64;
         let (path, rules) = (&entry.base.source_path, &self.stored.rules);
         // Pinning one part of a file set pins them all.
         let parts = FileSet::find(path)
@@ -98,7 +96,7 @@ impl Selection {
             .chain(find_last_rule(&self.matcher, path))
             .max()
             .map(|index| rules[index].is_pinned)
-            .unwrap_or(is_inline || !self.stored.is_pinned_only)
+            .unwrap_or(is_inline(entry) || !self.stored.is_pinned_only)
     }
 
     /// Returns whether the last rule that matches `path` pins it, or `None` if none matches.
@@ -248,33 +246,52 @@ impl FileManager<'_> {
 impl Workdir {
     /// Returns whether `entry` belongs in the directory: the rules select it, or a version of it is there.
     pub fn is_selected(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
-        Ok(
-            selection.contains(entry) && !self.has_unselected_part(selection, entry)?
-                || self.state.get_record(&entry.path)?.is_some()
-                || entry.is_conflict() && self.state.get_record(&entry.base.source_path)?.is_some()
-                || self.has_main_part(&entry.base.source_path)?,
-        )
+        Ok(self.is_selected_by_rules(selection, entry)?
+            || self.state.get_record(&entry.path)?.is_some()
+            || entry.is_conflict() && self.state.get_record(&entry.base.source_path)?.is_some()
+            || self.has_recorded_part(&entry.base.source_path)?)
     }
 
-    /// Returns whether `entry` is selected only for being inline, and belongs to a set that is not selected.
-    fn has_unselected_part(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
-        let is_inline = selection.is_pinned_only() && entry.content.get_root().is_none();
-        let Some(set) = FileSet::find(&entry.path).filter(|_| is_inline) else {
-            return Ok(false);
+    /// Like [`Selection::contains`], with the parts that the set of `entry` really has. The last rule
+    /// that matches one of them decides for all.
+    pub(super) fn is_selected_by_rules(
+        &self,
+        selection: &Selection,
+        entry: &FileEntry,
+    ) -> Result<bool> {
+        let (path, rules) = (&entry.base.source_path, selection.get_rules());
+        let Some(set) = FileSet::find(path).filter(|_| !rules.is_empty()) else {
+            return Ok(selection.contains(entry));
         };
         let parts = self.repository.get_tree()?.list_set_parts(&set)?;
-        Ok(parts.iter().any(|part| !selection.contains(part)))
+        let mut parts = parts.iter().chain([entry]);
+        let rule_indexes = (parts.clone())
+            .filter_map(|part| find_last_rule(&selection.matcher, &part.base.source_path));
+        Ok(match rule_indexes.max() {
+            Some(index) => rules[index].is_pinned,
+            None => !selection.is_pinned_only() || parts.all(is_inline),
+        })
     }
 
     /// Returns whether `path` belongs to a file set that is checked out, which needs each of its parts.
-    fn has_main_part(&self, path: &str) -> Result<bool> {
+    fn has_recorded_part(&self, path: &str) -> Result<bool> {
         let Some(set) = FileSet::find(path) else {
             return Ok(false);
         };
-        let paths = set.list_main_paths();
+        let paths = set.list_paths();
         let records = self.state.get_records(paths.iter().map(TreePath::as_str))?;
-        Ok(records.iter().any(Option::is_some))
+        let mut recorded = (paths.iter().zip(records))
+            .filter_map(|(path, record)| record.map(|_| path))
+            .peekable();
+        Ok(recorded.peek().is_some()
+            && (recorded.any(|path| set.is_main(path))
+                || !self.repository.get_tree()?.list_set_parts(&set)?.is_empty()))
     }
+}
+
+fn is_inline(entry: &FileEntry) -> bool {
+    matches!(entry.content, ContentRef::Inline { .. })
+        && entry.size <= gannet_model::MAX_INLINE_BYTES as u64
 }
 
 /// Returns the index of the last rule that matches `path` or one of its directories.

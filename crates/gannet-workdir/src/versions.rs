@@ -138,16 +138,65 @@ impl Workdir {
         path: &TreePath,
         base: &Base,
     ) -> Result<Vec<FileEntry>> {
-        let mut entries = Vec::new();
         if base.source_path != *path {
-            return Ok(entries);
+            return Ok(Vec::new());
         }
         let graph = self.repository.load_version_graph(tree, base)?;
         let successors = graph.list_intermediate_versions(&base.versions, &graph.list_heads());
         let successors = BTreeSet::from_iter(successors);
         if successors.is_empty() {
-            return Ok(entries);
+            return Ok(Vec::new());
         }
+        self.list_own_versions(path, |version| successors.contains(version))
+    }
+
+    /// Returns the position that covers the records, if the history has operations after it.
+    pub(super) fn find_outdated_position(&self) -> Result<Option<u64>> {
+        let cursor = (self.state).decode_variable(Variable::RecordCursor, TreeCursor::decode)?;
+        Ok(match cursor {
+            Some(cursor)
+                if cursor.history.position < self.repository.get_state()?.get_position()
+                    && self.repository.is_cursor_valid(&cursor)? =>
+            {
+                Some(cursor.history.position)
+            }
+            _ => None,
+        })
+    }
+
+    /// Returns the superseded versions of the untracked `path` that this device wrote after `position`, which
+    /// covers its records. Like [`Self::list_successors`], they show a backup that preceded the file's first commit.
+    pub(super) fn list_unrecorded_versions(
+        &self,
+        versions: &LiveVersions,
+        path: &TreePath,
+        position: u64,
+    ) -> Result<Vec<FileEntry>> {
+        let live = versions.tree.list_live_entries(path)?;
+        if live.is_empty() && versions.tree.find_deletion(path)?.is_none() {
+            return Ok(Vec::new());
+        }
+        let is_superseded = |version: &_| {
+            !live
+                .iter()
+                .any(|entry| entry.base.versions.contains(version))
+        };
+        let mut entries = Vec::new();
+        for entry in self.list_own_versions(path, is_superseded)? {
+            let version =
+                self.repository
+                    .find_version(&versions.tree, path, &entry.base.versions[0])?;
+            entries.extend(version.filter(|version| version.position > position));
+        }
+        Ok(entries)
+    }
+
+    fn list_own_versions(
+        &self,
+        path: &TreePath,
+        is_included: impl Fn(&VersionRef) -> bool,
+    ) -> Result<Vec<FileEntry>> {
+        let mut entries = Vec::new();
         let options = LogOptions {
             path: Some(path.clone()),
             ..LogOptions::default()
@@ -156,7 +205,7 @@ impl Workdir {
         self.repository.for_each_log_entry(&options, |operation| {
             if let LogEvent::Changed(payload) = &operation.event
                 && operation.author == own_key
-                && successors.contains(&VersionRef::new(operation.depth, &operation.locator.id))
+                && is_included(&VersionRef::new(operation.depth, &operation.locator.id))
             {
                 let changes = payload.changes.iter().filter(|change| change.path == *path);
                 entries.extend(

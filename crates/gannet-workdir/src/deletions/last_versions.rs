@@ -110,8 +110,9 @@ impl PathChanges {
                     .extend(entry.map(|entry| (entry, file.clone())));
             }
         } else {
-            let depth = deletion.version.depth;
             for version in supersedes {
+                // A device with a restored home may delete a version before it has received that again.
+                let depth = deletion.version.depth.max(version.depth.saturating_add(1));
                 let (_, min_depth) = self.deletions.entry(version).or_insert((deletion, depth));
                 *min_depth = depth.min(*min_depth);
             }

@@ -131,7 +131,10 @@ impl FileManager<'_> {
         for prefix in &list_unit_paths(prefix) {
             for deletion in tree.iter_deletions(prefix.as_ref())? {
                 let (path, deletion) = deletion?;
-                if deletion.version.depth >= min_depth && is_included(&path) {
+                // The deletion of a version that the device had lost can have a lower depth than that version.
+                let is_recent = deletion.version.depth >= min_depth
+                    || (deletion.targets.iter()).any(|target| target.depth >= min_depth);
+                if is_recent && is_included(&path) {
                     last_deletions.insert(path, deletion.version);
                 }
             }

@@ -114,7 +114,7 @@ fn link_is_removed_with_its_file() {
 }
 
 #[test]
-fn database_that_replaces_a_file_gets_no_link() {
+fn link_of_a_database_stays_while_it_is_open() {
     let [alice, bob] = create_unread_update();
     alice.remove_file(NAME);
     let connection = rusqlite::Connection::open(alice.get_path(NAME)).unwrap();
@@ -122,5 +122,12 @@ fn database_that_replaces_a_file_gets_no_link() {
     drop(connection);
     bob.pull(&alice);
     assert_eq!(bob.checkout().written_count, 1);
+    assert_eq!(bob.count_unread_links(), 1);
+    let connection = rusqlite::Connection::open(bob.get_path(NAME)).unwrap();
+    (connection.execute_batch("INSERT INTO points VALUES (1)")).unwrap();
+    assert_eq!(bob.commit().written_count, 1);
+    assert_eq!(bob.count_unread_links(), 1);
+    drop(connection);
+    assert_eq!(bob.commit().operation_ids, []);
     assert_eq!(bob.count_unread_links(), 0);
 }

@@ -1,0 +1,7 @@
+# files-10: `pin '*.tab'` fetched every .dat, .map and .id file
+
+- **Found by** the independent tester of working files.
+- **How it showed.** A sonar file with no .tab beside it was downloaded.
+- **Cause.** Rules were matched against parts that need not exist.
+- **Fix.** With a working directory, only the existing parts of a set with a main part count. A repository without one still fetches such files.
+- **Test.** `crates/gannet-cli/tests/regressions/files/pin_selects_unrelated_extensions.py`

@@ -3,6 +3,6 @@
 - **Found by** the independent tester of known issues.
 - **How it showed.** The next edit was committed on the earlier version.
 - **Cause.** SQLite's backup left no evidence of its commit.
-- **Fix.** All pages are written through `sqlite_dbpage`, with the schema cookie of a patch, and the cookie is fsynced. The backup remains for incremental auto-vacuum with free pages and for a log above 64 MiB. A first attempt truncated in the same statement that wrote the first page, which SQLite silently ignores. Cost: four more fsyncs for each update.
+- **Fix.** All pages are written through `sqlite_dbpage`, with the schema cookie of a patch, and the cookie is fsynced. Incremental auto-vacuum takes that path too, since SQLite's `autoVacuumCommit` moves no page in that mode. A first attempt truncated in the same statement that wrote the first page, which SQLite silently ignores. Cost: four more fsyncs for each update.
 - **Test.** `crates/gannet-cli/tests/regressions/known/kill_after_full_database_write_causes_conflict.py`, `gannet-workdir tests::database_writers::shrinking_update_truncates_the_file_and_is_detected_after_a_crash`
-- **Still open.** A kill after such a backup still causes the conflict. Expected to fail: `crates/gannet-cli/tests/regressions/known/kill_after_full_database_write_causes_conflict.py --incremental-vacuum`.
+- **Still open.** The backup remains for a log above 64 MiB, and for an update that ends full auto-vacuum and has free pages. A kill after it still causes the conflict. Expected to fail: the script's variant `--auto-vacuum-change`.

@@ -12,6 +12,6 @@
 A plain correction must need no command, so the second history loses the row unless the access time proves the update unread. No rule on content can separate them.
 
 **Fixed.** The same notice resulted if a program deleted the file, a commit ran, and it then wrote a stale buffer. The commit now first writes the deleted update again, and bases the save on the earlier version.
-It does not if a colleague or a purge deleted the file, or if it was renamed. A file set still gets only the notice. A crash between the two operations leaves a conflict.
+It does not if a colleague or a purge deleted the file, or if it was renamed. A file set returns whole. A crash between the two operations leaves a conflict.
 
-**Test.** `leads/similar_row_in_stale_save_replaces_received_row.py`, an expected failure without `--recreate`. `leads/stale_save_after_committed_deletion_drops_update.py` passes.
+**Test.** `leads/similar_row_in_stale_save_replaces_received_row.py`, an expected failure without `--recreate`. `leads/stale_save_after_committed_deletion_drops_update.py` and `files/stale_save_of_dbase_table_drops_row.py --recreated-set` pass.

@@ -46,6 +46,8 @@ pub(super) struct Destinations<'a> {
     prunable_directories: BTreeSet<String>,
     /// The directories above an entry that did arrive. If one is empty, the user has emptied it since.
     retained_directories: HashSet<String>,
+    /// The directories that an error kept from being pruned.
+    unremoved_directories: Vec<TreePath>,
     pub changed_directories: BTreeSet<String>,
 }
 
@@ -147,6 +149,7 @@ impl<'a> Destinations<'a> {
             spellings: None,
             prunable_directories: BTreeSet::new(),
             retained_directories: HashSet::new(),
+            unremoved_directories: Vec::new(),
             changed_directories: BTreeSet::new(),
         }
     }
@@ -233,7 +236,18 @@ impl<'a> Destinations<'a> {
                     return Err(workdir.describe_io("remove an empty directory in")(error));
                 }
             };
-            if removed.is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            if let Err(error) = removed
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                if !is_absent(&error)
+                    && !matches!(
+                        error.kind(),
+                        io::ErrorKind::DirectoryNotEmpty | io::ErrorKind::AlreadyExists
+                    )
+                {
+                    self.unremoved_directories
+                        .push(TreePath::new_unchecked(ancestor));
+                }
                 break;
             }
             self.changed_directories
@@ -242,11 +256,15 @@ impl<'a> Destinations<'a> {
         Ok(())
     }
 
-    /// Removes the prunable directories that are empty, and makes all changes durable.
-    pub fn finish(mut self) -> crate::Result<()> {
+    /// Removes the prunable directories that are empty, and makes all changes durable. It adds a row to `update`
+    /// for each one that it cannot remove, which a commit would otherwise record as the user's.
+    pub fn finish(mut self, update: &mut StateUpdate) -> crate::Result<()> {
         for directory in std::mem::take(&mut self.prunable_directories).iter().rev() {
             self.remove_empty_directories(directory)?;
         }
+        let rows = (self.unremoved_directories.drain(..))
+            .map(|path| (path, Some(DirectoryState::PendingRemoval)));
+        update.directories.extend(rows);
         let (changed, root) = (&self.changed_directories, &self.workdir.root);
         // A sync of the root's file system would omit the drives below it.
         let has_mounts = !self.workdir.read_mount_points()?.is_empty();

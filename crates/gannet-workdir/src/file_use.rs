@@ -1,6 +1,9 @@
 //! Keeps a checkout from replacing a file that an application is using.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::HashMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use gannet_content::Digest;
 use gannet_model::TreePath;
@@ -111,7 +114,12 @@ impl Workdir {
                 FileUse::Closed => CLOSED_LOCK_TIMEOUT,
                 FileUse::Unknown => UNVERIFIED_LOCK_TIMEOUT,
             };
-            let age_ns = clock_ns.abs_diff(metadata.mtime_ns);
+            // The lock may have been created long after `clock_ns`, while a large batch was staged.
+            let is_newer = clock_ns != i64::MIN && metadata.mtime_ns > clock_ns;
+            let now_ns = (UNIX_EPOCH.elapsed().ok().filter(|_| is_newer))
+                .map_or(clock_ns, |time| time.as_nanos() as i64);
+            let age_ns =
+                (clock_ns.abs_diff(metadata.mtime_ns)).min(now_ns.abs_diff(metadata.mtime_ns));
             let lock_path = [&path[..path.len() - name.len()], &lock_name].concat();
             if Duration::from_nanos(age_ns) < timeout && !self.is_received(&lock_path, &metadata)? {
                 return Ok(Some(CheckoutError::Locked(lock_name)));

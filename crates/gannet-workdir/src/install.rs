@@ -544,7 +544,7 @@ impl<'a> Installer<'a> {
 
     /// Makes the renames durable, then replaces the journal with `update`.
     fn finish(&self, destinations: Destinations, mut update: StateUpdate) -> Result<()> {
-        destinations.finish()?;
+        destinations.finish(&mut update)?;
         (self.staging.sync()).map_err(self.workdir.describe_io("sync the staging directory of"))?;
         update.variables.push((Variable::InstallJournal, None));
         self.workdir.state.apply(&update)?;

@@ -593,7 +593,11 @@ impl FileManager<'_> {
         };
         for part_path in part_paths.iter().filter(|part_path| *part_path != path) {
             let extension = part_path.rsplit('.').next();
-            let kept_part = entries.iter().chain(&copies).find(|entry| {
+            // An optional part that was deleted from the kept copy stays deleted.
+            let is_needed = kept.is_some_and(|kept| !entries.contains(kept))
+                || set.is_some_and(|set| set.is_required(part_path));
+            let deleted_parts = copies.iter().filter(|_| is_needed);
+            let kept_part = entries.iter().chain(deleted_parts).find(|entry| {
                 kept.is_some_and(|kept| FileSet::is_shared(&kept.path, &entry.path))
                     && entry.path.rsplit('.').next() == extension
             });

@@ -20,6 +20,8 @@ const MAX_MINIFIED_LINE_COUNT: usize = 3;
 /// The most characters of a line that a label shows.
 const MAX_LABEL_CHARACTERS: usize = 80;
 const DBASE_DESCRIPTOR_BYTES: usize = 32;
+/// dBASE III to V and FoxPro, with and without a memo file.
+const DBASE_VERSIONS: [u8; 9] = [0x03, 0x04, 0x05, 0x30, 0x31, 0x32, 0x83, 0x8b, 0xf5];
 const SHAPEFILE_MAGIC: [u8; 4] = 9994_u32.to_be_bytes();
 const SHAPEFILE_HEADER_BYTES: usize = 100;
 
@@ -312,10 +314,12 @@ fn parse_dbase_layout(content: &[u8]) -> Option<(usize, Vec<usize>)> {
     let read_u16 =
         |offset: usize| usize::from(u16::from_le_bytes([header[offset], header[offset + 1]]));
     let descriptors = descriptors.get(..read_u16(8).checked_sub(header.len())?)?;
-    let fields = descriptors.as_chunks::<DBASE_DESCRIPTOR_BYTES>().0.iter();
+    // Visual FoxPro has the path of a database after the terminator.
+    let fields = (descriptors.as_chunks::<DBASE_DESCRIPTOR_BYTES>().0.iter())
+        .take_while(|field| field[0] != b'\r');
     // A row starts with its deletion flag.
     let lengths = Vec::from_iter([1].into_iter().chain(fields.map(|field| field[16].into())));
-    (header[0] == 3 && lengths.iter().sum::<usize>() == read_u16(10))
+    (DBASE_VERSIONS.contains(&header[0]) && lengths.iter().sum::<usize>() == read_u16(10))
         .then_some((read_u16(8), lengths))
 }
 

@@ -84,6 +84,15 @@ impl Header {
         read_word(&self.0, 52) != 0
     }
 
+    /// Returns whether each commit moves pages into the free ones, which incremental auto-vacuum does not.
+    pub fn has_full_auto_vacuum(&self) -> bool {
+        self.has_auto_vacuum() && read_word(&self.0, 64) == 0
+    }
+
+    pub fn has_free_pages(&self) -> bool {
+        read_word(&self.0, 36) != 0
+    }
+
     /// Returns whether the header is well formed and its pages fill a file of `size` bytes exactly,
     /// so that a backup copies all of the file.
     pub fn is_valid_for(&self, size: u64) -> bool {

@@ -297,6 +297,12 @@ impl Database<'_> {
         mut pages: impl Iterator<Item = io::Result<(u64, Vec<u8>)>>,
     ) -> io::Result<()> {
         let (_, mut first_page) = pages.next().expect("an update has the first page")?;
+        // The log may have another auto-vacuum mode than the main file, from which the update was planned.
+        if Header(*header).has_full_auto_vacuum()
+            && Header::parse(&first_page).is_some_and(|header| header.has_free_pages())
+        {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         let page_bytes = first_page.len() as u64;
         let page_count = (new.stat.size / page_bytes) as u32;
         // Connections keep their journal mode, and read the schema again. The commit advances the counters.
@@ -338,10 +344,10 @@ impl ReplacedDatabase {
 
     /// Returns whether a patch can give the database the content that has `header` and `size` bytes.
     pub(super) fn accepts_patch(&self, header: &Header, size: u64) -> bool {
-        // With auto-vacuum, the commit could move pages into the free ones.
+        // With full auto-vacuum, the commit could move pages into the free ones.
         header.is_valid_for(size)
             && self.writable_page_bytes == Some(header.get_page_bytes())
-            && (!self.has_auto_vacuum || read_word(&header.0, 36) == 0)
+            && !(self.has_full_auto_vacuum && header.has_free_pages())
     }
 }
 

@@ -217,6 +217,16 @@ fn a_lock_file_delays_an_update_until_it_is_removed_or_left_over() {
 }
 
 #[test]
+fn a_lock_file_that_appears_during_a_long_batch_counts() {
+    let [bob] = create_replicas();
+    bob.write_file("report.odt", "first");
+    let batch_start_ns = bob.workdir.lock().unwrap().read_clock_ns().unwrap() - 86_400_000_000_000;
+    bob.write_file(".~lock.report.odt#", "bob");
+    let lock = (bob.workdir).find_lock(&bob.workdir.root, "report.odt", batch_start_ns);
+    assert!(matches!(lock, Ok(Some(error::CheckoutError::Locked(_)))));
+}
+
+#[test]
 fn an_open_log_is_committed_up_to_its_last_complete_line() {
     let [alice, bob] = create_replicas();
     let mut log = File::create(alice.get_path("log.csv")).unwrap();

@@ -1,13 +1,13 @@
 # Bug: known-B14
-# Variants: --incremental-vacuum
+# Variants: --incremental-vacuum --auto-vacuum-change
 # Requires: strace
 """OF-9, MG-1: after a kill that follows a write of all pages, the next edit is committed on the earlier version.
 
 Requires strace, which only delays the return from the unlink that commits the update. Bob's version is smaller, so all pages
 are written. Alice sees his row and corrects it, so the two take turns. The manual states this case.
 --control makes Bob's version no smaller, so that the killed update is a patch.
---incremental-vacuum: Bob's version has incremental auto-vacuum and free pages, so SQLite's backup writes it.
-Its control has no auto-vacuum.
+--incremental-vacuum: Bob's version has incremental auto-vacuum and free pages.
+--auto-vacuum-change: it also ends full auto-vacuum, so SQLite's backup writes it. Their controls have no auto-vacuum.
 """
 
 import re
@@ -16,11 +16,12 @@ import signal
 from harness import *
 
 root = create_root()
-has_free_pages = "--incremental-vacuum" in sys.argv
+is_mode_changed = "--auto-vacuum-change" in sys.argv
+has_free_pages = "--incremental-vacuum" in sys.argv or is_mode_changed
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])
 run_sql(
     alice.directory / "nests.db",
-    *(["pragma auto_vacuum = incremental"] if has_free_pages and not IS_CONTROL else []),
+    *([f"pragma auto_vacuum = {'full' if is_mode_changed else 'incremental'}"] if has_free_pages and not IS_CONTROL else []),
     "begin",
     "create table nests(id integer primary key, tag, eggs)",
     *(f"insert into nests values (null, 'N{number}', 1)" for number in range(100)),
@@ -33,6 +34,11 @@ sync_devices(alice, bob)
 run_sql(
     bob.directory / "nests.db",
     "insert into nests values (null, 'B1', 1), (null, 'B2', 1)",
+    *(
+        ["pragma auto_vacuum = incremental", "insert into scratch values (randomblob(200000))", "delete from scratch"]
+        if is_mode_changed
+        else []
+    ),
     *([] if IS_CONTROL or has_free_pages else ["vacuum"]),
 )
 sync_devices(bob)

@@ -226,11 +226,13 @@ fn edit_that_keeps_size_and_mtime_on_exfat_survives_a_deletion() {
     let relay = environment.start_relay("relay");
     let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
     for text in ["tag 1", "tag 2"] {
+        // Alice has only the first version when she deletes the file.
+        alice.run_ok(&["sync"]);
         bob.write_file("photo", text);
         set_old_times(&bob.directory.join("photo"));
         bob.run_ok(&["sync"]);
     }
-    alice.run_ok(&["sync"]);
+    assert_eq!(alice.read_text("photo").as_deref(), Some("tag 1"));
     alice.remove_file("photo");
     sync_all(&[&alice, &bob, &bob]);
     assert_eq!(alice.read_text("photo").as_deref(), Some("tag 2"));

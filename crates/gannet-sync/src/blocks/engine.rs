@@ -415,6 +415,7 @@ impl Engine {
             refusal,
             over_quota_repositories: link.offerer.list_over_quota_repositories(),
             storage_error: link.storage_error.clone(),
+            has_reported_loss: link.has_reported_loss,
             ..LinkReport::default()
         };
         self.shared.scheduler.fill_report(id, &mut report);

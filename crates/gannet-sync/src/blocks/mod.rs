@@ -104,6 +104,8 @@ pub struct LinkReport {
     pub over_quota_repositories: Vec<gannet_core::RepositoryId>,
     /// The latest failure of local storage while this connection was open.
     pub storage_error: Option<BlockStorageError>,
+    /// Whether the peer has expired acknowledgements.
+    pub has_reported_loss: bool,
 }
 
 /// The content that moves in one direction over the open connections.

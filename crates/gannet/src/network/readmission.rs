@@ -1,5 +1,5 @@
 //! Repeats a sync that gave this device the right to write, so that it also commits and sends the waiting edits,
-//! and one that wrote releases, so that it sends them.
+//! one that wrote releases, so that it sends them, and one at whose end a relay reported a loss.
 
 use std::{collections::BTreeSet, time::Instant};
 
@@ -7,6 +7,9 @@ use gannet_core::{MemberState, Role};
 
 use super::{EventCallback, SyncOptions, SyncProblem, SyncReport, sync::sync_once};
 use crate::{Device, Error, ModelError, Repository, Result};
+
+/// The most repetitions of one sync, since a faulty relay can report a loss at the end of each.
+const MAX_REPETITION_COUNT: usize = 3;
 
 /// Commits the working directories of `repositories`, syncs with all their remotes in parallel, and
 /// updates the working directories.
@@ -19,7 +22,7 @@ pub fn sync(
     on_event: EventCallback,
 ) -> Result<SyncReport> {
     let (start_time, configs) = (Instant::now(), device.get_registry().load()?);
-    let first = sync_once(device, repositories, options, on_event)?;
+    let (first, has_unrepaired_loss) = sync_once(device, repositories, options, on_event)?;
     let refused_commits =
         BTreeSet::from_iter(
             first
@@ -47,16 +50,25 @@ pub fn sync(
             && (refused_commits.contains(&id) || remotes.any(|remote| remote.has_reported_removal))
             && matches!(repository.get_member_state(), Ok(MemberState::Member { role, .. }) if role >= Role::Writer)
     };
-    if !first.has_unsent_releases && !repositories.iter().any(is_readmitted) {
-        return Ok(first);
+    let mut is_repetition_due =
+        has_unrepaired_loss || first.has_unsent_releases || repositories.iter().any(is_readmitted);
+    let mut report = first;
+    for _ in 0..MAX_REPETITION_COUNT {
+        if !is_repetition_due {
+            break;
+        }
+        let options = SyncOptions {
+            timeout: (options.timeout).map(|timeout| timeout.saturating_sub(start_time.elapsed())),
+            ..options.clone()
+        };
+        let (next, has_unrepaired_loss) = sync_once(device, repositories, &options, on_event)?;
+        (report, is_repetition_due) = (merge_reports(report, next), has_unrepaired_loss);
     }
-    let options = SyncOptions {
-        timeout: options
-            .timeout
-            .map(|timeout| timeout.saturating_sub(start_time.elapsed())),
-        ..options.clone()
-    };
-    let mut report = sync_once(device, repositories, &options, on_event)?;
+    Ok(report)
+}
+
+/// Returns the `report` of a repetition, with what remains true of the `first` one.
+fn merge_reports(first: SyncReport, mut report: SyncReport) -> SyncReport {
     report.add_traffic(&first);
     report
         .changed_repositories
@@ -75,7 +87,7 @@ pub fn sync(
                     }
             ) && !later.contains(&warning.to_string())
         }));
-    Ok(report)
+    report
 }
 
 impl SyncReport {

@@ -75,13 +75,14 @@ impl Default for SyncOptions {
     }
 }
 
-/// One commit, exchange and update of [`sync`].
+/// One commit, exchange and update of [`sync`]. Also returns whether a relay has expired acknowledgements
+/// that the sync did not renew, as happens if `Invalidate` arrives after the transfers have settled.
 pub(super) fn sync_once(
     device: &Device,
     repositories: &[Repository],
     options: &SyncOptions,
     on_event: EventCallback,
-) -> Result<SyncReport> {
+) -> Result<(SyncReport, bool)> {
     let mut report = SyncReport::default();
     let (mut remotes, mut directories) = (Vec::new(), BTreeSet::new());
     let configs = device.get_registry().load()?;
@@ -142,7 +143,7 @@ pub(super) fn sync_once(
     let results = (outcomes.iter())
         .flat_map(|outcome| list_contact_results(&outcome.plan, &outcome.status, true));
     record_contact_results(device, results.collect());
-    let mut awaited_count = 0;
+    let (mut awaited_count, mut has_unrepaired_loss) = (0, false);
     for repository in repositories {
         let id = repository.get_id();
         let is_changed = report.changed_repositories.contains(&id);
@@ -156,7 +157,7 @@ pub(super) fn sync_once(
             }
             Err(error) => report.add_local_problem(id, error),
         }
-        report.add_unsent_files(repository, &outcomes);
+        has_unrepaired_loss |= report.add_unsent_files(repository, &outcomes);
     }
     let is_storage_error =
         |problem: &SyncProblem| matches!(problem, SyncProblem::ContentStorage(_));
@@ -168,7 +169,7 @@ pub(super) fn sync_once(
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let bans = device.get_block_store()?.list_bans(now)?;
     report.banned_peers = bans.into_iter().map(|(key, _)| key).collect();
-    Ok(report)
+    Ok((report, has_unrepaired_loss))
 }
 
 /// Runs [`sync`] without blocking the caller, under any executor. Dropping the future cancels it.
@@ -309,23 +310,31 @@ impl SyncObserver for Collector {
 
 impl SyncReport {
     /// Adds the files that no relay holds although one has completed `repository` with its content.
-    fn add_unsent_files(&mut self, repository: &Repository, outcomes: &[RemoteOutcome]) {
+    /// Returns whether there are any, and a remote has reported a loss.
+    fn add_unsent_files(&mut self, repository: &Repository, outcomes: &[RemoteOutcome]) -> bool {
         let id = repository.get_id();
         let Some(relay) = outcomes.iter().find(|outcome| {
             outcome.is_complete_relay_of(&id)
                 && !outcome.plan.operations_only.contains(&id)
                 && !outcome.status.is_over_budget
         }) else {
-            return;
+            return false;
         };
         match repository.count_unsent_files(&relay.plan.url.pin) {
             Ok(0) => {}
-            Ok(count) => self.problems.push(SyncProblem::FilesNotHeld {
-                repository: id,
-                count,
-            }),
+            Ok(count) => {
+                self.problems.push(SyncProblem::FilesNotHeld {
+                    repository: id,
+                    count,
+                });
+                // A link may have handled queued messages since `RemoteOutcome::blocks` was taken.
+                let mut reports =
+                    (outcomes.iter()).map(|outcome| outcome.status.get_block_report());
+                return reports.any(|report| report.has_reported_loss);
+            }
             Err(error) => self.add_local_problem(id, error),
         }
+        false
     }
 
     fn add_commit(&mut self, id: RepositoryId, pass: &mut PassReport) {

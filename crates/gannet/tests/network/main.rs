@@ -7,6 +7,7 @@ mod flight_gate;
 mod harness;
 mod interruptions;
 #[cfg(target_os = "linux")]
+mod late_loss;
 mod middlebox;
 mod mirrors;
 mod peers;

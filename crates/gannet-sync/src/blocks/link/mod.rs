@@ -69,7 +69,7 @@ pub(super) struct Link {
     incarnation: Option<u64>,
     has_checked: bool,
     /// Whether the peer has reported a loss. That report can overtake a stream, whose revision then vouches for nothing.
-    has_reported_loss: bool,
+    pub has_reported_loss: bool,
     pub should_pause_peer: bool,
     /// The value of the last `Pause` that was sent.
     is_peer_paused: bool,

@@ -8,8 +8,11 @@ use gannet_link::{Emulator, EmulatorConfig, Impairment, LinkId, LinkParameters};
 use gannet_transport::url::RemoteUrl;
 use parking_lot::Mutex;
 use tokio::{
-    io::copy_bidirectional,
-    net::{TcpListener, TcpStream, UdpSocket},
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream, UdpSocket,
+        tcp::{ReadHalf, WriteHalf},
+    },
     runtime::Runtime,
 };
 
@@ -52,7 +55,8 @@ struct State {
     rule: UdpRule,
     /// The datagrams of each client socket since it got its source port.
     datagram_counts: HashMap<SocketAddr, usize>,
-    datagram_bytes: usize,
+    /// The stream bytes that TCP connections have forwarded, `[from the client, from the server]`.
+    tcp_bytes: [usize; 2],
     delayed: HashMap<SocketAddr, Vec<Vec<u8>>>,
     /// The open TCP connections on which the client has sent something.
     tcp_connection_count: usize,
@@ -131,8 +135,8 @@ impl Middlebox {
         self.state.lock().tcp_connection_count
     }
 
-    pub fn get_datagram_bytes(&self) -> usize {
-        self.state.lock().datagram_bytes
+    pub fn get_tcp_bytes(&self) -> [usize; 2] {
+        self.state.lock().tcp_bytes
     }
 
     pub fn count_delayed_clients(&self) -> usize {
@@ -155,7 +159,6 @@ impl Middlebox {
 impl State {
     /// Counts a datagram, and returns whether it passes.
     fn admit_datagram(&mut self, client: SocketAddr, length: usize, is_from_server: bool) -> bool {
-        self.datagram_bytes += length;
         let count = self.datagram_counts.entry(client).or_default();
         *count += 1;
         match self.rule {
@@ -221,6 +224,20 @@ async fn forward_answers(
     }
 }
 
+async fn forward_stream(
+    mut source: ReadHalf<'_>,
+    mut destination: WriteHalf<'_>,
+    state: &Mutex<State>,
+    is_from_server: bool,
+) -> io::Result<()> {
+    let mut buffer = vec![0; 8192];
+    while let length @ 1.. = source.read(&mut buffer).await? {
+        state.lock().tcp_bytes[usize::from(is_from_server)] += length;
+        destination.write_all(&buffer[..length]).await?;
+    }
+    destination.shutdown().await
+}
+
 async fn forward_tcp(
     listener: TcpListener,
     server: SocketAddr,
@@ -233,7 +250,11 @@ async fn forward_tcp(
                 let mut server = TcpStream::connect(server).await?;
                 client.set_nodelay(true).and(server.set_nodelay(true))?;
                 state.lock().tcp_connection_count += 1;
-                drop(copy_bidirectional(&mut client, &mut server).await);
+                let (client, server) = (client.split(), server.split());
+                drop(tokio::try_join!(
+                    forward_stream(client.0, server.1, &state, false),
+                    forward_stream(server.0, client.1, &state, true)
+                ));
                 state.lock().tcp_connection_count -= 1;
             }
             io::Result::Ok(())

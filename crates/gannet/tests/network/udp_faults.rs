@@ -22,8 +22,8 @@ fn check_sync_and_clone(rule: UdpRule) {
     }
 }
 
-/// Returns the bytes of all datagrams that reached the middlebox.
-fn run_sync_and_clone(network: &Network, rule: UdpRule) -> usize {
+/// Returns the bytes that TCP carried, `[to the relay, from the relay]`.
+fn run_sync_and_clone(network: &Network, rule: UdpRule) -> [usize; 2] {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let middlebox = network.start_middlebox(relay.get_url(), rule);
@@ -35,7 +35,7 @@ fn run_sync_and_clone(network: &Network, rule: UdpRule) -> usize {
     let (bob, report) = environment.clone_from(&alice, &middlebox.url, "bob");
     assert!(report.is_complete(), "{report:#?}");
     assert!(bob.read_file("video") == alice.read_file("video"));
-    middlebox.get_datagram_bytes()
+    middlebox.get_tcp_bytes()
 }
 
 fn follow_remotes(member: &Member) -> LiveNetwork {
@@ -94,8 +94,12 @@ fn sync_and_clone_change_to_tcp_where_udp_is_throttled() {
         return;
     };
     network.throttle_udp(100);
-    let datagram_bytes = run_sync_and_clone(&network, UdpRule::Forward);
-    assert!(datagram_bytes < 1_000_000, "{datagram_bytes} bytes of UDP");
+    // The middlebox also sees the relay's datagrams that the policer drops, so those are no measure.
+    let tcp_bytes @ [upload_bytes, download_bytes] = run_sync_and_clone(&network, UdpRule::Forward);
+    assert!(
+        upload_bytes + download_bytes > 1_000_000 && upload_bytes.min(download_bytes) > 100_000,
+        "{tcp_bytes:?} bytes of TCP"
+    );
 }
 
 #[test]

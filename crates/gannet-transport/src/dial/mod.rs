@@ -73,6 +73,8 @@ struct Server {
     memory: Mutex<RouteMemory>,
     /// When the host name was last resolved.
     resolution_time: Mutex<Option<Instant>>,
+    /// The answer of that resolution.
+    resolved_addresses: Mutex<Vec<std::net::SocketAddr>>,
     /// The socket of the latest connection over UDP, until the wait for the next one starts.
     last_socket: Mutex<Option<crate::udp::RetainedSocket>>,
     /// The measurements of the current connection, or of the next if none is open.
@@ -139,6 +141,7 @@ impl Dialer {
             memory: Mutex::new(memory),
             last_socket: Mutex::default(),
             resolution_time: Mutex::default(),
+            resolved_addresses: Mutex::default(),
             timing: Mutex::default(),
             probe_counters: ByteCounters::default(),
         };

@@ -103,7 +103,7 @@ async fn probe_until_answered(
 ) {
     let (mut probes, start_time) = (tokio::task::JoinSet::new(), Instant::now());
     while !has_recovered() {
-        probes.spawn(run_probe(server.clone(), route));
+        probes.spawn(run_probe(server.clone(), route, Vec::new()));
         let wait_for_answer = async {
             while let Some(outcome) = probes.join_next().await {
                 if matches!(outcome, Ok(Ok(_))) {

@@ -1,6 +1,6 @@
 //! One probe of one route: a datagram of one byte, or a TCP connection that sends nothing.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use tokio::{net::TcpStream, time::Instant};
 
@@ -20,15 +20,20 @@ pub(super) struct Answer {
     pub udp_path: Option<udp::ProbedPath>,
 }
 
-pub(super) async fn run_probe(server: Arc<Server>, route: Route) -> Result<Answer, TransportError> {
+/// A direct stream is not dialled to the addresses in `excluded`.
+pub(super) async fn run_probe(
+    server: Arc<Server>,
+    route: Route,
+    excluded: Vec<IpAddr>,
+) -> Result<Answer, TransportError> {
     let (probe_time, mut udp_path) = (Instant::now(), None);
     let stream = match route {
         Route::Udp(address) => {
             udp_path = Some(udp::probe_path(address, &server.probe_counters).await?);
             None
         }
-        Route::Tcp => Some(dial_port(&server, server.url.port).await?),
-        Route::Https(port) => Some(dial_https_port(&server, port).await?),
+        Route::Tcp => Some(dial_port(&server, server.url.port, &excluded).await?),
+        Route::Https(port) => Some(dial_https_port(&server, port, &excluded).await?),
     };
     Ok(Answer {
         route,
@@ -39,18 +44,27 @@ pub(super) async fn run_probe(server: Arc<Server>, route: Route) -> Result<Answe
     })
 }
 
-async fn dial_https_port(server: &Server, port: u16) -> Result<TcpStream, TransportError> {
+async fn dial_https_port(
+    server: &Server,
+    port: u16,
+    excluded: &[IpAddr],
+) -> Result<TcpStream, TransportError> {
     #[cfg(feature = "https")]
     if let Some(proxy) = &server.proxy {
         return proxy
             .open_tunnel(&server.build_url(port).format_authority())
             .await;
     }
-    Ok(dial_port(server, port).await?)
+    Ok(dial_port(server, port, excluded).await?)
 }
 
-pub(super) async fn dial_port(server: &Server, port: u16) -> std::io::Result<TcpStream> {
+pub(super) async fn dial_port(
+    server: &Server,
+    port: u16,
+    excluded: &[IpAddr],
+) -> std::io::Result<TcpStream> {
     let mut addresses = server.memory.lock().addresses.clone();
+    addresses.retain(|address| !excluded.contains(&address.ip()));
     addresses
         .iter_mut()
         .for_each(|address| address.set_port(port));

@@ -251,6 +251,10 @@ impl Race {
             return Err(error);
         }
         self.prober.record_failure(route, error);
+        let stream = self.streams.iter().find(|stream| stream.route == route);
+        if let Some(address) = stream.and_then(|stream| stream.next_hop) {
+            self.prober.record_failed_address(route, address.ip());
+        }
         self.flights.retain(|flight| flight.route != route);
         self.streams.retain(|stream| stream.route != route);
         if self.flights.is_empty() {
@@ -425,7 +429,7 @@ async fn run_stream_handshake(
 async fn monitor_udp(plan: RacePlan, monitor: udp::PathMonitor) {
     let server = &plan.server;
     let run_handshake = || async {
-        let stream = dial_port(server, server.url.port).await?;
+        let stream = dial_port(server, server.url.port, &[]).await?;
         let mut attempt = noise_stream::start_tcp_attempt(
             Counted::new(stream, &plan.counters),
             &server.identity,

@@ -56,6 +56,9 @@ pub(super) struct Prober {
     connect_timeout: Option<Duration>,
     /// Since when a first flight over UDP is unanswered.
     flight_time: Option<Instant>,
+    /// The addresses that accepted a stream and failed its handshake, and those of them that are no longer dialled.
+    failed_addresses: Vec<(Route, IpAddr)>,
+    excluded_addresses: Vec<IpAddr>,
 }
 
 struct Candidate {
@@ -93,6 +96,8 @@ impl Prober {
             is_unreachable: false,
             connect_timeout: None,
             flight_time: None,
+            failed_addresses: Vec::new(),
+            excluded_addresses: Vec::new(),
         };
         prober.add_candidates();
         prober
@@ -178,6 +183,30 @@ impl Prober {
             );
             if is_fallback && candidate.probe_count == 0 && self.connect_timeout.is_some() {
                 candidate.earliest_time = now;
+            }
+        }
+    }
+
+    /// Records that `address` accepted a stream on `route` and failed its handshake.
+    pub fn record_failed_address(&mut self, route: Route, address: IpAddr) {
+        let is_proxied = route != Route::Tcp && self.server.has_proxy();
+        if !is_proxied && !self.failed_addresses.contains(&(route, address)) {
+            self.failed_addresses.push((route, address));
+            self.exclude_former_addresses();
+        }
+    }
+
+    /// Probes each route again without the failed addresses that the host name no longer has. A captive
+    /// portal is nearer than the server, so it would accept every stream first.
+    fn exclude_former_addresses(&mut self) {
+        let resolved = self.server.resolved_addresses.lock().clone();
+        let is_former = |(_, address): &mut (Route, IpAddr)| {
+            !resolved.is_empty() && resolved.iter().all(|other| other.ip() != *address)
+        };
+        for (route, address) in Vec::from_iter(self.failed_addresses.extract_if(.., is_former)) {
+            self.excluded_addresses.push(address);
+            if !self.get_candidate(route).has_answered {
+                *self.get_candidate(route) = Candidate::new(route, Instant::now());
             }
         }
     }
@@ -379,7 +408,7 @@ impl Prober {
 
     fn start_probe(&mut self, route: Route, now: Instant) {
         let (server, connect_timeout) = (self.server.clone(), self.connect_timeout);
-        let round_trip = server.get_round_trip();
+        let (round_trip, excluded) = (server.get_round_trip(), self.excluded_addresses.clone());
         let Some(index) = self
             .candidates
             .iter()
@@ -417,7 +446,9 @@ impl Prober {
         probes.push(Box::pin(async move {
             (
                 route,
-                timeout(lifetime, run_probe(server, route)).await.ok(),
+                timeout(lifetime, run_probe(server, route, excluded))
+                    .await
+                    .ok(),
             )
         }));
     }
@@ -435,6 +466,7 @@ impl Prober {
         if self.resolution_error.is_some() {
             self.rejection_time.get_or_insert_with(Instant::now);
         }
+        self.exclude_former_addresses();
         let has_new_address = outcome.unwrap_or(false);
         if has_new_address {
             self.rejection_time = None;
@@ -473,14 +505,14 @@ impl Candidate {
     }
 }
 
-/// Adds the host name's addresses to the server's memory, and returns whether one is new.
+/// Puts the host name's addresses first in the server's memory, and returns whether one was not among the first.
 async fn resolve_server(server: Arc<Server>) -> Result<bool, TransportError> {
     let addresses = resolve_host(&server.url.host, server.url.port).await?;
     *server.resolution_time.lock() = Some(Instant::now());
+    server.resolved_addresses.lock().clone_from(&addresses);
     let mut memory = server.memory.lock();
-    let has_new_address = addresses
-        .iter()
-        .any(|address| !memory.addresses.contains(address));
+    let first_addresses = &memory.addresses[..addresses.len().min(memory.addresses.len())];
+    let has_new_address = (addresses.iter()).any(|address| !first_addresses.contains(address));
     if has_new_address {
         memory.add_addresses(&addresses);
     }

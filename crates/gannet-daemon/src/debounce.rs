@@ -82,11 +82,8 @@ pub(super) struct Debouncer {
 
 impl Debouncer {
     pub(super) fn record_change(&mut self, path: PathBuf, kind: ChangeKind, now: Instant) {
-        if kind == ChangeKind::Removal {
-            self.removals = Some(Timer::restart(self.removals, kind, now));
-        }
         if self.full_scan.is_some() || self.paths.len() >= MAX_PENDING_PATHS {
-            return self.request_full_scan(now);
+            self.request_full_scan(now);
         }
         // The parts of a file set share the timer of its main part.
         let (path, kind) = match find_set(&path).and_then(|set| set.list_main_paths().pop()) {
@@ -96,8 +93,13 @@ impl Debouncer {
             Some(main) => (main.as_str().into(), kind),
             None => (path, kind),
         };
-        let timer = Timer::restart(self.paths.get(&path).copied(), kind, now);
-        self.paths.insert(path, timer);
+        let previous = self.paths.get(&path).copied();
+        // A temporary file is no part of a recursive deletion, and its program may never pause.
+        let is_temporary = previous.is_some_and(|timer| timer.may_be_temporary);
+        if kind == ChangeKind::Removal && !is_temporary {
+            self.removals = Some(Timer::restart(self.removals, kind, now));
+        }
+        self.paths.insert(path, Timer::restart(previous, kind, now));
     }
 
     /// Drops the complete files below a renamed directory, whose own scan covers them together with its other name.
@@ -134,11 +136,14 @@ impl Debouncer {
         (self.paths.values().chain(&self.full_scan)).any(|timer| timer.is_deferred)
     }
 
+    /// The changed paths keep their timers, for the case that deletions postpone the scan.
     pub(super) fn request_full_scan(&mut self, now: Instant) {
         let mut timer = Timer::restart(self.full_scan, ChangeKind::Complete, now);
-        timer.is_deferred = self.has_deferred_changes();
-        timer.is_awaited |=
-            (std::mem::take(&mut self.paths).values()).any(|timer| timer.is_awaited);
+        if self.paths.len() >= MAX_PENDING_PATHS {
+            timer.is_deferred = self.has_deferred_changes();
+            timer.is_awaited |=
+                (std::mem::take(&mut self.paths).values()).any(|timer| timer.is_awaited);
+        }
         self.full_scan = Some(timer);
     }
 
@@ -191,14 +196,15 @@ impl Debouncer {
     /// Returns when [`Self::take_due`] next has a result.
     pub(super) fn get_deadline(&self) -> Option<Instant> {
         let removal_deadline = self.removals.map(Timer::get_deadline);
-        match self.full_scan {
-            Some(timer) => Some(timer.get_deadline()).max(removal_deadline),
-            None => self
-                .paths
-                .values()
-                .map(|timer| timer.get_path_deadline(removal_deadline, self.get_resumption()))
-                .min(),
-        }
+        let path_deadline = (self.paths.values())
+            .map(|timer| timer.get_path_deadline(removal_deadline, self.get_resumption()))
+            .min();
+        let Some(scan_deadline) = self.full_scan.map(Timer::get_deadline) else {
+            return path_deadline;
+        };
+        // No path precedes the scan unless deletions postpone that.
+        let postponement = removal_deadline.map(|time| time.min(path_deadline.unwrap_or(time)));
+        Some(scan_deadline).max(postponement)
     }
 
     pub(super) fn take_due(&mut self, now: Instant) -> Option<Scope> {
@@ -210,7 +216,8 @@ impl Debouncer {
         }
         let removal_deadline = self.removals.map(Timer::get_deadline);
         self.removals.take_if(|timer| timer.get_deadline() <= now);
-        if self.full_scan.take().is_some() {
+        if self.removals.is_none() && self.full_scan.take().is_some() {
+            self.paths = HashMap::new();
             return Some(Scope::Everything);
         }
         let resumption = self.get_resumption();
@@ -257,6 +264,8 @@ struct Timer {
     is_deferred: bool,
     /// Whether any of its events was a [`ChangeKind::Rename`].
     has_rename: bool,
+    /// Whether it has a temporary name, or was written or deleted while it was pending.
+    may_be_temporary: bool,
 }
 
 impl Timer {
@@ -276,6 +285,10 @@ impl Timer {
             is_deferred: previous.is_some_and(|timer| timer.is_deferred),
             has_rename: kind == ChangeKind::Rename
                 || previous.is_some_and(|timer| timer.has_rename),
+            may_be_temporary: matches!(
+                kind,
+                ChangeKind::InProgress | ChangeKind::Removal | ChangeKind::Temporary
+            ) || previous.is_some_and(|timer| timer.may_be_temporary),
             skips_delay: previous.is_some_and(|timer| timer.skips_delay),
         }
     }
@@ -294,7 +307,7 @@ impl Timer {
         open_commit_resumption: Option<Instant>,
     ) -> Instant {
         match (self.kind, removal_deadline, open_commit_resumption) {
-            (ChangeKind::Removal, Some(deadline), _) => deadline,
+            (ChangeKind::Removal, Some(deadline), _) => deadline.max(self.get_deadline()),
             (ChangeKind::InProgress, _, Some(resumption)) if !self.is_awaited => {
                 self.get_deadline().max(resumption)
             }
@@ -420,6 +433,43 @@ mod tests {
             panic!("the set is not due");
         };
         assert!(paths.contains(&"a.shp".into()) && paths.contains(&"a.dbf".into()));
+    }
+
+    #[test]
+    fn a_save_does_not_wait_for_a_scan_that_deletions_postpone() {
+        let (at, mut debouncer) = (build_clock(), Debouncer::default());
+        debouncer.record_change("note".into(), ChangeKind::Complete, at(0));
+        debouncer.request_full_scan(at(0));
+        let mut scopes = Vec::new();
+        for index in 0..20 {
+            let now = at(index * 300);
+            debouncer.record_change(index.to_string().into(), ChangeKind::Removal, now);
+            scopes.extend(debouncer.take_due(now));
+        }
+        assert_eq!(scopes, [Scope::Paths(vec!["note".into()])]);
+        assert_eq!(debouncer.take_due(at(6700)), Some(Scope::Everything));
+        assert_eq!(debouncer.get_deadline(), None);
+    }
+
+    #[test]
+    fn temporary_files_postpone_neither_a_scan_nor_a_deletion() {
+        for is_full_scan in [false, true] {
+            let (at, mut debouncer) = (build_clock(), Debouncer::default());
+            debouncer.record_change("note".into(), ChangeKind::Removal, at(0));
+            if is_full_scan {
+                debouncer.request_full_scan(at(0));
+            }
+            let scope = (0..20).find_map(|index| {
+                for kind in [ChangeKind::InProgress, ChangeKind::Removal] {
+                    debouncer.record_change(index.to_string().into(), kind, at(index * 300));
+                }
+                debouncer.take_due(at(index * 300))
+            });
+            match scope.unwrap() {
+                Scope::Paths(paths) => assert!(!is_full_scan && paths.contains(&"note".into())),
+                Scope::Everything => assert!(is_full_scan),
+            }
+        }
     }
 
     #[test]

@@ -144,18 +144,16 @@ impl Schedule {
                     }
                 }
             }
-            WatchEvent::Failed(Some(path)) => {
+            WatchEvent::Unmounted(path) => {
                 if let Some((entries, ..)) = state.find_entries(&path) {
                     entries.for_each(|entry| entry.needs_new_watch = true);
                 }
             }
             // Directories that were created meanwhile have no watch.
-            WatchEvent::Overflow | WatchEvent::Failed(None) => {
-                state.entries.values_mut().for_each(|entry| {
-                    entry.needs_new_watch = true;
-                    entry.debouncer.request_full_scan(now);
-                })
-            }
+            WatchEvent::Overflow => state.entries.values_mut().for_each(|entry| {
+                entry.needs_new_watch = true;
+                entry.debouncer.request_full_scan(now);
+            }),
         }
         self.has_changed.notify_all();
     }

@@ -166,6 +166,7 @@ impl Supervisor {
 
     fn check_watches(&mut self) {
         let schedule = &self.services.schedule;
+        self.watcher.read_mounts();
         for (root, ids) in &self.roots {
             let last_attempt = self.unwatched.get(root).copied();
             if last_attempt

@@ -1,6 +1,11 @@
 //! Mount points, and the properties of mounted file systems.
 
-use std::{io, path::Path};
+use std::{
+    ffi::OsString,
+    io,
+    os::unix::ffi::OsStringExt,
+    path::{Path, PathBuf},
+};
 
 use rustix::fs::{AtFlags, fstat, statat};
 
@@ -68,6 +73,30 @@ impl Directory {
         cfg!(target_os = "linux")
             && rustix::fs::fstatfs(&self.0).is_ok_and(|stat| TYPES.contains(&(stat.f_type as _)))
     }
+}
+
+/// Returns each mount point with the ids of its mount and device. Only Linux lists them.
+pub fn list_mounts() -> io::Result<Vec<(PathBuf, String)>> {
+    if !cfg!(any(target_os = "linux", target_os = "android")) {
+        return Ok(Vec::new());
+    }
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    let lines = table.split(|byte| *byte == b'\n');
+    Ok(lines.filter_map(parse_mount).collect())
+}
+
+/// Parses a `line` of `mountinfo`, in whose paths a backslash starts three octal digits.
+fn parse_mount(line: &[u8]) -> Option<(PathBuf, String)> {
+    let fields = Vec::from_iter(line.split(|byte| *byte == b' ').take(5));
+    let mut parts = fields.get(4)?.split(|byte| *byte == b'\\');
+    let mut path = parts.next()?.to_vec();
+    for part in parts {
+        let (digits, rest) = part.split_at_checked(3)?;
+        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        path.extend(rest);
+    }
+    let ids = String::from_utf8_lossy(&fields[..4].join(&b' ')).into_owned();
+    Some((OsString::from_vec(path).into(), ids))
 }
 
 /// Returns whether processes that map one file in `directory` are known to share its pages. Those on

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    path::{Component, Path, Prefix},
+    path::{Component, Path, PathBuf, Prefix},
     ptr,
 };
 
@@ -26,6 +26,11 @@ impl Directory {
     pub fn has_native_modes(&self) -> bool {
         false
     }
+}
+
+/// No scan enters a mounted volume, so none is listed.
+pub fn list_mounts() -> io::Result<Vec<(PathBuf, String)>> {
+    Ok(Vec::new())
 }
 
 pub fn sync_file_system(_: &Directory) -> io::Result<()> {

@@ -61,6 +61,13 @@ pub(super) fn check_location(directory: &Path) -> ApiResult<()> {
             root.display()
         )));
     }
+    let state_path = directory.join(gannet::STATE_DIRECTORY_NAME);
+    if (state_path.symlink_metadata()).is_ok_and(|metadata| !metadata.is_dir()) {
+        return Err(ApiError::Refused(format!(
+            "{} is not a directory, and Gannet needs that name. Rename it, or choose another directory.",
+            state_path.display()
+        )));
+    }
     let probe = find_ancestor(|path| path.symlink_metadata().is_ok())
         .join(format!(".gannet-probe-{:016x}", rand::random::<u64>()));
     let result = fs::create_dir(&probe).and_then(|()| {

@@ -62,6 +62,9 @@ pub(super) fn list_local_directories(call: &Call) -> ApiResult {
 }
 
 pub(super) fn create_repository(call: &Call) -> ApiResult {
+    // A request that is submitted again must find the repository of the first, before it reaches a relay.
+    static CREATION: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = CREATION.lock();
     let directory = parse_directory(call)?;
     check_directory(call, &directory)?;
     let remote = match call.parse_optional("relay_address")? {

@@ -145,8 +145,19 @@ impl RepositoryConfig {
 
     /// Adds a remote for `url` under a free name, unless one has its address. Returns whether it did.
     pub fn add_beside_others(&mut self, url: &RemoteUrl) -> bool {
+        self.add_relay(url, |_| false)
+    }
+
+    /// As [`Self::add_beside_others`]. Remotes that meet `is_device` pass on their limits only if there is no relay.
+    pub fn add_relay(
+        &mut self,
+        url: &RemoteUrl,
+        is_device: impl Fn(&RemoteConfig) -> bool,
+    ) -> bool {
         if let Some(known) = self.remotes.iter_mut().find(|other| other.has_address(url)) {
             known.url.token = url.token.clone().or(known.url.token.take());
+            // A port is never replaced, since it may be the only one that this device can reach.
+            known.url.https_port = known.url.https_port.or(url.https_port);
             return false;
         }
         let mut remote = RemoteConfig::new(url);
@@ -154,20 +165,18 @@ impl RepositoryConfig {
             remote.name += "-new";
         }
         // A move must not lift the limits that the user set for a metered link.
-        let same_relay = self.remotes.iter().find(|other| other.url.pin == url.pin);
-        if let Some(old) = same_relay.or(self.remotes.first()) {
-            (
-                remote.operations_only,
-                remote.upload_limit,
-                remote.download_limit,
-                remote.daily_budget,
-            ) = (
-                old.operations_only,
-                old.upload_limit,
-                old.download_limit,
-                old.daily_budget,
-            );
-        }
+        let get_rank = |other: &RemoteConfig| (other.url.pin != url.pin, is_device(other));
+        let best_rank = self.remotes.iter().map(get_rank).min();
+        let sources = Vec::from_iter(
+            (self.remotes.iter()).filter(|other| Some(get_rank(other)) == best_rank),
+        );
+        let find_lowest = |get_limit: fn(&RemoteConfig) -> Option<u64>| {
+            sources.iter().filter_map(|other| get_limit(other)).min()
+        };
+        remote.operations_only = sources.first().is_some_and(|other| other.operations_only);
+        remote.upload_limit = find_lowest(|other| other.upload_limit);
+        remote.download_limit = find_lowest(|other| other.download_limit);
+        remote.daily_budget = find_lowest(|other| other.daily_budget);
         self.remotes.push(remote);
         true
     }

@@ -10,6 +10,7 @@ use tokio::task::block_in_place;
 use crate::identity::TICKET_PREFIX_BYTES;
 use crate::{
     RelayIdentity, administration::Administration, catch_up::CatchUp, members::MemberIndex,
+    metrics::Metrics,
 };
 
 /// Checks each initiator's token against a relay's.
@@ -19,6 +20,7 @@ pub struct TokenAuthorizer {
     pub members: Arc<MemberIndex>,
     pub catch_up: Arc<CatchUp>,
     pub administration: Arc<Administration>,
+    pub metrics: Arc<Metrics>,
 }
 
 /// The rules for one initiator. Membership is checked by the session.
@@ -100,11 +102,16 @@ impl Policy for RelayPolicy {
         has_revocation: bool,
     ) -> Result<Option<PushBudget>, StorageError> {
         let accounting = &self.relay.administration.accounting;
-        // A refused push ends the exchange before it authorizes blocks, so a mirror would get none.
+        // The members of a relay at its quota must still get the announcement of a move from its mirror.
         (accounting.get_quota_bytes())
             .filter(|_| self.access != Access::Replicate)
             .map(|_| block_in_place(|| accounting.get_push_budget(state, self.key, has_revocation)))
             .transpose()
+    }
+
+    fn is_storage_full(&self) -> bool {
+        self.relay.metrics.has_last_write_failed()
+            && block_in_place(|| self.relay.administration.is_disk_full())
     }
 
     fn list_memberships(

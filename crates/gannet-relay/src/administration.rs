@@ -8,13 +8,24 @@ use std::{
 };
 
 use gannet_core::{History, PeerKey, RepositoryId, list_entry_page};
-use gannet_store::{StoreError, filesystem::replace_file};
+use gannet_store::{
+    SpareFile, StoreError,
+    filesystem::{DiskSpace, replace_file},
+};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::{RelayError, quota::Accounting};
 
 const RULES_FILE_NAME: &str = "access.json";
+/// Changing a rule and erasing blocks both write before anything is freed.
+const SPARE_FILE: SpareFile = SpareFile {
+    name: "spare-for-commands",
+    size: 1 << 20,
+};
+
+/// With less free space, a failed write is attributed to a full disk.
+const MIN_FREE_BYTES: u64 = 1 << 20;
 
 /// A request by the operator. Keys and ids are hexadecimal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +90,7 @@ pub(crate) struct Administration {
     rules: RwLock<AccessRules>,
     /// Locked while the rules are changed and written.
     rules_path: Mutex<PathBuf>,
+    directory: PathBuf,
 }
 
 impl Administration {
@@ -104,7 +116,20 @@ impl Administration {
             accounting,
             rules: RwLock::new(rules),
             rules_path: Mutex::new(path),
+            directory: directory.to_owned(),
         })
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        DiskSpace::measure(&self.directory).is_ok_and(|space| space.free_bytes < MIN_FREE_BYTES)
+    }
+
+    /// Calls `action`, which may use the space of the spare file if the disk is full.
+    pub fn run_with_spare_space<T>(&self, action: impl FnOnce() -> T) -> T {
+        SPARE_FILE.release_if_needed(&self.directory);
+        let result = action();
+        SPARE_FILE.create_if_absent(&self.directory);
+        result
     }
 
     pub fn is_refused(&self, key: &PeerKey, repository: &RepositoryId) -> bool {
@@ -118,6 +143,13 @@ impl Administration {
     }
 
     pub fn handle_request(&self, request: OperatorRequest) -> Result<OperatorReport, RelayError> {
+        match request {
+            OperatorRequest::Usage { .. } => self.execute_request(request),
+            _ => self.run_with_spare_space(|| self.execute_request(request)),
+        }
+    }
+
+    fn execute_request(&self, request: OperatorRequest) -> Result<OperatorReport, RelayError> {
         let mut repositories = Vec::new();
         match request {
             OperatorRequest::Usage {

@@ -109,6 +109,10 @@ impl Metrics {
         }
     }
 
+    pub fn has_last_write_failed(&self) -> bool {
+        self.has_last_write_failed.load(Relaxed)
+    }
+
     pub fn record_scrub(&self, report: &ScrubReport) {
         self.scrubbed_bytes.inc_by(report.checked.byte_count);
         self.damaged_blocks

@@ -148,7 +148,8 @@ impl Relay {
 
         let administration = Arc::new(Administration::load(directory, accounting)?);
         // A relay on a full disk still serves what it has.
-        if let Err(error) = runtime.block_on(start_control(directory, administration.clone())) {
+        let start = || runtime.block_on(start_control(directory, administration.clone()));
+        if let Err(error) = administration.run_with_spare_space(start) {
             tracing::warn!(%error, "cannot accept the operator's commands");
         }
         let metrics = Arc::new(Metrics::new());
@@ -190,6 +191,7 @@ impl Relay {
             TokenAuthorizer {
                 identity,
                 administration,
+                metrics: metrics.clone(),
                 members: Arc::new(MemberIndex::new(store.clone())),
                 catch_up: Arc::new(CatchUp::new(&mirrors, follower_paths)),
             },

@@ -6,10 +6,12 @@ mod frame;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 pub mod history;
+mod spare;
 mod transfer;
 
 pub use blocks::{BlockStore, BlockStoreOptions, BlockWriter};
 pub use error::{StoreError, format_causes};
 pub use gannet_platform::filesystem;
 pub use history::{BatchResult, Follower, Store, Subscription};
+pub use spare::SpareFile;
 pub use transfer::withdrawn::{ReleasePlan, StepCallback};

@@ -261,6 +261,7 @@ fn find_remote(
         .find(|remote| remote.has_address(&url))
         .map_or_else(|| RemoteConfig::new(&url), combine_settings);
     remote.url.token = url.token.or(remote.url.token);
+    remote.url.https_port = url.https_port.or(remote.url.https_port);
     Ok(remote)
 }
 

@@ -4,13 +4,19 @@ use std::{future::pending, sync::Arc, time::Duration};
 
 use gannet_transport::{DialerHandle, LinkBytes, url::RemoteUrl};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{Day, LinkRecords, run_blocking};
 
 /// How often new traffic is recorded, and the least traffic for which that is worth a write.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_SAVED_BYTES: u64 = 1000;
+/// Traffic is also recorded after each of this many parts of a budget, so that other connections
+/// count it, and a killed process loses little.
+const BUDGET_PART_COUNT: u64 = 64;
 /// The budget is checked again when a link of this many bytes per second could have used it up.
 const ASSUMED_RATE: f64 = 50e6;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -23,6 +29,8 @@ pub(super) struct Meter {
     pub dialer: DialerHandle,
     daily_budget: Option<u64>,
     saved: Mutex<Saved>,
+    /// Each update of the record may add the traffic of other connections.
+    has_saved: Notify,
 }
 
 /// The state at the latest update of the record.
@@ -54,6 +62,7 @@ impl Meter {
             dialer,
             daily_budget,
             saved: Mutex::new(saved),
+            has_saved: Notify::new(),
         })
     }
 
@@ -69,28 +78,43 @@ impl Meter {
             let Some(remaining_bytes) = self.count_remaining_bytes() else {
                 return pending().await;
             };
-            min_interval = match previous_bytes.replace(remaining_bytes) == Some(remaining_bytes) {
-                true => IDLE_CHECK_INTERVAL.min(2 * min_interval),
-                false => MIN_CHECK_INTERVAL,
-            };
+            let is_idle = previous_bytes.replace(remaining_bytes) == Some(remaining_bytes);
+            min_interval = adapt_check_interval(min_interval, is_idle);
             let interval = Duration::from_secs_f64(remaining_bytes as f64 / ASSUMED_RATE);
-            sleep(if was_exhausted {
-                SAVE_INTERVAL
-            } else {
-                interval.clamp(min_interval, SAVE_INTERVAL)
-            })
-            .await;
+            let interval = match was_exhausted {
+                true => SAVE_INTERVAL,
+                false => interval.clamp(min_interval, SAVE_INTERVAL),
+            };
+            drop(timeout(interval, self.has_saved.notified()).await);
         }
     }
 
     /// Never completes.
     pub async fn save_periodically(self: &Arc<Self>) {
         loop {
-            sleep(SAVE_INTERVAL).await;
+            self.wait_until_save_is_due().await;
             if self.count_unsaved_bytes(&self.saved.lock()) >= MIN_SAVED_BYTES {
                 let meter = self.clone();
                 run_blocking(move || meter.save_record()).await;
+                self.has_saved.notify_one();
             }
+        }
+    }
+
+    /// Completes after [`SAVE_INTERVAL`], or once a part of the remaining budget is unsaved.
+    async fn wait_until_save_is_due(&self) {
+        let Some(budget) = self.daily_budget.filter(|_| !self.is_budget_exhausted()) else {
+            return sleep(SAVE_INTERVAL).await;
+        };
+        let part_bytes = (budget / BUDGET_PART_COUNT).max(MIN_SAVED_BYTES);
+        let part_time = Duration::from_secs_f64(part_bytes as f64 / ASSUMED_RATE);
+        let (deadline, mut previous_bytes) = (Instant::now() + SAVE_INTERVAL, 0);
+        let mut min_interval = MIN_CHECK_INTERVAL;
+        while previous_bytes < part_bytes && Instant::now() < deadline {
+            sleep(part_time.clamp(min_interval, SAVE_INTERVAL)).await;
+            let unsaved_bytes = self.count_unsaved_bytes(&self.saved.lock());
+            let is_idle = std::mem::replace(&mut previous_bytes, unsaved_bytes) == unsaved_bytes;
+            min_interval = adapt_check_interval(min_interval, is_idle);
         }
     }
 
@@ -140,6 +164,14 @@ impl Meter {
             day_bytes,
             dialer_bytes,
         };
+    }
+}
+
+/// Returns the least time until the next check, after one that followed `interval`.
+fn adapt_check_interval(interval: Duration, is_idle: bool) -> Duration {
+    match is_idle {
+        true => IDLE_CHECK_INTERVAL.min(2 * interval),
+        false => MIN_CHECK_INTERVAL,
     }
 }
 

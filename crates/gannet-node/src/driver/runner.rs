@@ -35,6 +35,7 @@ const MAX_INLINE_INPUT_BYTES: usize = 32 * 1024;
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 
 type Command<S> = Box<dyn FnOnce(&mut S, &dyn Replica) -> Result<(), StorageError> + Send>;
+type StreamFilter = Box<dyn Fn(&RepositoryId) -> bool + Send>;
 type PendingWrite = oneshot::Receiver<Result<Vec<WriteOutcome>, StorageError>>;
 
 /// Alternate [`Self::wait_for_work`] and [`Self::run_step`].
@@ -59,6 +60,8 @@ struct Worker<S> {
     /// The subscription that is not told of this session's writes.
     excluded_subscription: Option<SubscriptionId>,
     link: Option<Arc<LinkHandle>>,
+    /// Returns whether the blocks of a repository are streamed, in either direction.
+    is_streamed: StreamFilter,
     /// The roots that verified operations name, until `link` takes them.
     named_roots: Vec<(RepositoryId, Vec<BlockId>)>,
     /// What `link` has not taken yet.
@@ -97,6 +100,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
                 status: status.clone(),
                 excluded_subscription,
                 link: None,
+                is_streamed: Box::new(|_| true),
                 named_roots: Vec::new(),
                 streams: StreamActivity::default(),
                 has_received_blocks: false,
@@ -133,6 +137,13 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         {
             self.push_command(|_, _| Ok(()));
         }
+    }
+
+    pub(super) fn set_stream_filter(
+        &mut self,
+        is_streamed: impl Fn(&RepositoryId) -> bool + Send + 'static,
+    ) {
+        self.get_worker().is_streamed = Box::new(is_streamed);
     }
 
     pub(super) fn get_session(&mut self) -> &mut S {
@@ -393,6 +404,7 @@ impl<S: Session> Worker<S> {
             if !roots.is_empty()
                 && self.session.is_authorized(repository)
                 && (self.node.accepts_streams)(repository)
+                && (self.is_streamed)(repository)
             {
                 self.named_roots.push((*repository, roots));
             }

@@ -1,13 +1,14 @@
 //! Accepts connections and answers them with a responder.
 
 use std::{
+    collections::BTreeSet,
     net::IpAddr,
     pin::pin,
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
-use gannet_core::PeerKey;
+use gannet_core::{PeerKey, RepositoryId};
 use gannet_sync::{
     blocks::LinkKind,
     session::{Access, Policy, Responder, ResponderEvent, Session},
@@ -61,6 +62,14 @@ pub trait Authorizer: Send + Sync + 'static {
     /// Takes the events of each session step of a mirror that dialled this node.
     fn handle_mirror_events(&self, _events: &[ResponderEvent]) {}
 
+    /// Lowers the limits in `options` for a connection of the initiator `key`.
+    fn limit_connection(&self, _key: &PeerKey, _options: &mut ConnectionOptions) {}
+
+    /// Returns whether no blocks of `repository` are exchanged with the initiator `key`.
+    fn is_operations_only(&self, _key: &PeerKey, _repository: &RepositoryId) -> bool {
+        false
+    }
+
     /// Returns whether a connection from `address` is answered at all.
     fn accepts_address(&self, _address: std::net::SocketAddr) -> bool {
         true
@@ -79,7 +88,7 @@ impl Authorizer for Access {
 /// Serves a [`Node`]'s repositories to the initiators that connect.
 pub struct Server<A> {
     node: Arc<Node>,
-    authorizer: A,
+    authorizer: Arc<A>,
     options: ConnectionOptions,
     admission: Admission,
     push_counts: PushCounts,
@@ -96,7 +105,7 @@ impl<A: Authorizer> Server<A> {
     ) -> Arc<Self> {
         Arc::new(Self {
             node,
-            authorizer,
+            authorizer: Arc::new(authorizer),
             options,
             admission: Admission::new(max_connection_count),
             unauthorized_bytes: Arc::default(),
@@ -164,7 +173,9 @@ impl<A: Authorizer> Server<A> {
         stop: watch::Receiver<bool>,
     ) {
         let (key, address) = (connection.get_peer_key(), connection.get_remote_address());
-        let (wire, endpoints, close) = Wire::new(self.options.clone());
+        let mut options = self.options.clone();
+        self.authorizer.limit_connection(&key, &mut options);
+        let (wire, endpoints, close) = Wire::new(options);
         let input = UnauthorizedInput::new(self.unauthorized_bytes.clone());
         *endpoints.status.unauthorized_input.lock() = Some(input);
         let (reason_sender, reason_receiver) = oneshot::channel();
@@ -256,6 +267,10 @@ impl<A: Authorizer> Server<A> {
             None,
         );
         link.iter().for_each(|link| runner.set_link(link.clone()));
+        let authorizer = self.authorizer.clone();
+        runner.set_stream_filter(move |id| !authorizer.is_operations_only(&key, id));
+        // The authorized repositories that `link` is not granted.
+        let mut operations_only = BTreeSet::new();
         #[cfg(feature = "fault-injection")]
         if let Some(view) = node.replica.select_view(&key) {
             runner.set_replica(view);
@@ -280,10 +295,15 @@ impl<A: Authorizer> Server<A> {
                         if !std::mem::replace(&mut is_authorized, true) {
                             node.site.iter().for_each(|site| site.request_probes());
                         }
-                        link.iter().for_each(|link| link.grant(repository));
+                        if self.authorizer.is_operations_only(&key, &repository) {
+                            operations_only.insert(repository);
+                        } else {
+                            link.iter().for_each(|link| link.grant(repository));
+                        }
                         subscription.add_topic(Some(repository));
                     }
                     ResponderEvent::Deauthorized(repository) => {
+                        operations_only.remove(&repository);
                         link.iter().for_each(|link| link.revoke(repository));
                     }
                     ResponderEvent::UploadsAuthorized(repository, roots) => {
@@ -302,7 +322,17 @@ impl<A: Authorizer> Server<A> {
                         });
                     }
                     ResponderEvent::CursorLost(_) => {}
-                    ResponderEvent::Completed(_) => has_completed = true,
+                    ResponderEvent::Completed(repository) => {
+                        has_completed = true;
+                        // The setting may have changed since the repository was authorized.
+                        if self.authorizer.is_operations_only(&key, &repository) {
+                            if operations_only.insert(repository) {
+                                link.iter().for_each(|link| link.revoke(repository));
+                            }
+                        } else if operations_only.remove(&repository) {
+                            link.iter().for_each(|link| link.grant(repository));
+                        }
+                    }
                     ResponderEvent::Failed(error) => {
                         tracing::debug!(%key, %error, "exchange failed");
                         (node.monitor)(Measurement::ExchangeFailed(&error));

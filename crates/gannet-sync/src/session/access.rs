@@ -63,6 +63,11 @@ pub trait Policy: Send {
         Ok(None)
     }
 
+    /// Returns whether a write of pushed segments is expected to fail, which would end the connection.
+    fn is_storage_full(&self) -> bool {
+        false
+    }
+
     /// Lists served repositories in which `key` has an active grant. One that is left out needs an exchange.
     fn list_memberships(
         &self,

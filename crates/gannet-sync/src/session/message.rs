@@ -168,8 +168,8 @@ pub enum Refusal {
     /// A pushed segment was not admitted.
     #[error("the remote rejected a pushed segment as invalid")]
     InvalidSegment = 3,
-    /// Its storage failed.
-    #[error("the remote cannot read its copy of the repository")]
+    /// Its storage failed or is full.
+    #[error("the remote's storage failed or is full")]
     Unavailable = 4,
     /// It stores no more operations of the repository. It has sent those that it holds.
     #[error("the remote's quota for this repository is reached")]

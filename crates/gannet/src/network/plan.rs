@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
-use gannet_core::RepositoryId;
-use gannet_node::driver::RemotePlan;
+use gannet_core::{PeerKey, RepositoryId};
+use gannet_node::driver::{ConnectionOptions, RemotePlan};
 
-use crate::RemoteConfig;
+use crate::{Configs, RemoteConfig};
 
 /// Returns one plan per address and pin. Where repositories differ, the lowest bandwidth limit applies.
 pub(super) fn group_remotes(
@@ -18,7 +18,13 @@ pub(super) fn group_remotes(
         let plan = plans
             .entry(key)
             .or_insert_with(|| RemotePlan::new(remote.url.to_remote_url(), []));
-        plan.url.token = plan.url.token.take().or(remote.url.token);
+        plan.url.https_port = plan.url.https_port.or(remote.url.https_port);
+        if let Some(token) = remote.url.token
+            && *plan.url.token.get_or_insert_with(|| token.clone()) != token
+            && !plan.other_tokens.contains(&token)
+        {
+            plan.other_tokens.push(token);
+        }
         plan.repositories.insert(repository);
         plan.operations_only
             .extend(remote.operations_only.then_some(repository));
@@ -53,9 +59,31 @@ pub(super) fn inherit_settings(remote: &RemoteConfig, configured: &[RemoteConfig
     remote
 }
 
+/// Lowers the bandwidth limits in `options` to those of the remotes with the pin `key`, for a connection
+/// that the peer dials or that discovery starts.
+pub(super) fn apply_peer_limits(configs: &Configs, key: &PeerKey, options: &mut ConnectionOptions) {
+    let remotes = configs.values().flat_map(|config| &config.remotes);
+    for remote in remotes.filter(|remote| remote.url.pin == *key) {
+        options.upload_limit = select_lower(options.upload_limit, remote.upload_limit);
+        options.download_limit = select_lower(options.download_limit, remote.download_limit);
+    }
+}
+
+/// Returns whether `repository` has remotes with the pin `key`, and all of them are operations-only.
+pub(super) fn is_operations_only_peer(
+    configs: &Configs,
+    key: &PeerKey,
+    repository: &RepositoryId,
+) -> bool {
+    let remotes = (configs.get(repository).into_iter()).flat_map(|config| &config.remotes);
+    let mut remotes = remotes.filter(|remote| remote.url.pin == *key).peekable();
+    remotes.peek().is_some() && remotes.all(|remote| remote.operations_only)
+}
+
 /// Returns whether a connection that runs one plan also runs the other.
 pub(super) fn is_same_plan(left: &RemotePlan, right: &RemotePlan) -> bool {
     left.url == right.url
+        && left.other_tokens == right.other_tokens
         && left.repositories == right.repositories
         && left.operations_only == right.operations_only
         && left.options.upload_limit == right.options.upload_limit

@@ -197,6 +197,12 @@ impl Client<'_> {
                     let has_wrong_token = self.kind == Some(PartyKind::Relay)
                         && plan.url.token.is_some()
                         && !self.is_token_accepted;
+                    let next_index = self.token_index + 1;
+                    if is_unknown && has_wrong_token && plan.get_token(next_index).is_some() {
+                        // The repository stays pending until the next connection.
+                        self.context.token_index.send_replace(next_index);
+                        continue;
+                    }
                     let error = match is_unknown && has_wrong_token {
                         true => RepositoryError::WrongToken,
                         false => error.into(),
@@ -242,6 +248,18 @@ impl Client<'_> {
             link.set_offers_paused(repository, self.has_unsent_operations(&repository));
             match &result {
                 Ok(()) if !context.plan.operations_only.contains(&repository) => {
+                    link.grant(repository)
+                }
+                // A relay that stores no more operations still serves its content.
+                Err(RepositoryError::Exchange(ExchangeError::Refused(
+                    refusal @ (Refusal::QuotaExceeded | Refusal::Unavailable),
+                ))) if self.kind == Some(PartyKind::Relay)
+                    && !context.plan.operations_only.contains(&repository) =>
+                {
+                    // A full disk would refuse each offered block after its upload.
+                    if *refusal == Refusal::Unavailable {
+                        link.set_offers_paused(repository, true);
+                    }
                     link.grant(repository)
                 }
                 // A relay still takes the content of the operations within a removed device's cutoff.

@@ -45,6 +45,7 @@ struct Client<'a> {
     subscription: Subscription,
     /// What the remote is taken to be. Nothing is pushed while it is unknown.
     kind: Option<PartyKind>,
+    token_index: usize,
     is_token_accepted: bool,
     /// The block lane, until the remote's kind is known.
     lane: Option<BlockLane>,
@@ -83,7 +84,7 @@ struct StoredRemoteInfo {
     has_nothing_to_push: bool,
 }
 
-/// Connects and syncs until the context's `stop` is set or a change of protocol or budget is due. All return `Ok`.
+/// Connects and syncs until the context's `stop` is set or a change of protocol, budget or token is due. All return `Ok`.
 pub(super) async fn run_client(
     context: &Arc<RemoteContext>,
     connect_timeout: Duration,
@@ -112,7 +113,7 @@ pub(super) async fn run_client(
         drop(result_sender.send(reason));
         result
     };
-    let mut is_protocol_change_due = false;
+    let (mut is_protocol_change_due, mut token_index) = (false, context.token_index.subscribe());
     let wait_for_protocol_change = async {
         let udp_retry_delay = (context.policy == RetryPolicy::Live)
             .then(|| FALLBACK_TIMEOUT_FACTOR * plan.options.idle_timeout);
@@ -120,6 +121,7 @@ pub(super) async fn run_client(
         tokio::select! {
             () = dialer.wait_for_protocol_change(udp_retry_delay, probe_request) => {}
             () = context.wait_for_budget_change() => {}
+            _ = token_index.changed() => {}
         }
         is_protocol_change_due = true;
     };
@@ -151,11 +153,12 @@ async fn run_initiator(
     flight_sender: tokio::sync::oneshot::Sender<()>,
 ) -> Result<(), ConnectionError> {
     let (plan, node) = (&context.plan, &context.node);
+    let token_index = *context.token_index.borrow();
     drop(endpoints.local_hello.send(Hello {
         capabilities: super::Capabilities::default(),
         kind: node.kind,
         keepalive_interval: endpoints.status.get_keepalive_request(),
-        token: plan.url.token.clone(),
+        token: plan.get_token(token_index).cloned(),
         is_token_accepted: false,
     }));
     let mut session = Initiator::new(node.identity.get_peer_key(), plan.url.pin);
@@ -187,6 +190,7 @@ async fn run_initiator(
         ),
         subscription,
         kind: None,
+        token_index,
         is_token_accepted: false,
         lane: Some(BlockLane {
             peer: Peer {

@@ -12,7 +12,8 @@ use std::{
 
 use gannet_core::RepositoryId;
 use gannet_transport::{
-    ConnectionEnd, DialOptions, Dialer, Persistence, TransportError, url::RemoteUrl,
+    ConnectionEnd, DialOptions, Dialer, Persistence, TransportError,
+    url::{RemoteUrl, Token},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -51,6 +52,8 @@ const MAX_ATTEMPT_COUNT: u32 = 1000;
 pub struct RemotePlan {
     /// The remote.
     pub url: RemoteUrl,
+    /// The tokens to try in turn if that of `url` cannot create a repository.
+    pub other_tokens: Vec<Token>,
     /// The repositories.
     pub repositories: BTreeSet<RepositoryId>,
     /// Those of `repositories` whose blocks are not transferred.
@@ -91,6 +94,8 @@ pub(super) struct RemoteContext {
     on_status_change: Arc<Notify>,
     pub(super) stop: watch::Sender<bool>,
     pub(super) sync_request: Notify,
+    /// The index for [`RemotePlan::get_token`]. A change ends the connection.
+    pub(super) token_index: watch::Sender<usize>,
     /// The number of a connection whose block transfers have failed, with the cause.
     failed_transfer: watch::Sender<Option<(u64, TransferError)>>,
     /// The task owns it, so that its end saves the record.
@@ -110,6 +115,7 @@ impl RemotePlan {
     pub fn new(url: RemoteUrl, repositories: impl IntoIterator<Item = RepositoryId>) -> Self {
         Self {
             url,
+            other_tokens: Vec::new(),
             repositories: repositories.into_iter().collect(),
             operations_only: BTreeSet::new(),
             deferred: BTreeSet::new(),
@@ -117,6 +123,11 @@ impl RemotePlan {
             is_member_only: false,
             options: ConnectionOptions::default(),
         }
+    }
+
+    /// Returns the token at `index` among that of `url` and `other_tokens`.
+    pub(super) fn get_token(&self, index: usize) -> Option<&Token> {
+        self.url.token.iter().chain(&self.other_tokens).nth(index)
     }
 }
 
@@ -136,6 +147,7 @@ impl Remote {
             on_status_change,
             stop: watch::Sender::new(false),
             sync_request: Notify::new(),
+            token_index: watch::Sender::new(0),
             failed_transfer: watch::Sender::new(None),
             meter: OnceLock::new(),
             redundant_repositories: Mutex::default(),

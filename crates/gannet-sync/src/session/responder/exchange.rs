@@ -96,6 +96,8 @@ pub(super) struct Exchange {
     /// Whether the push is complete, and the final snapshot waits until this replica has caught up.
     pub(super) is_postponed: bool,
     pub(super) wants_updates: bool,
+    /// Whether every pushed segment is refused.
+    pub(super) is_storage_full: bool,
 }
 
 impl Exchange {
@@ -143,6 +145,7 @@ impl Exchange {
             is_truncated: false,
             is_postponed: false,
             wants_updates: false,
+            is_storage_full: false,
             open,
         }
     }
@@ -519,7 +522,9 @@ impl Exchange {
         let is_exhausted = |budget: &PushBudget| budget.fetch_sub(byte_count as i64, Relaxed) <= 0;
         let is_over_quota =
             self.push_refusal.is_none() && self.push_budget.as_ref().is_some_and(is_exhausted);
-        if self.open.is_own_logs_only
+        if self.is_storage_full {
+            self.push_refusal = Some(Refusal::Unavailable);
+        } else if self.open.is_own_logs_only
             && (is_over_quota || self.pushed_bytes > MAX_REVOKED_PUSH_BYTES)
         {
             self.push_refusal = Some(Refusal::Revoked);

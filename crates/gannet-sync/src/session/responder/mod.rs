@@ -352,7 +352,9 @@ impl Responder {
         };
         let position = self.streamed_positions.get(&state.get_repository());
         let position = position.copied().unwrap_or(0);
-        let exchange = Exchange::new(self.peer, open, cursor, state, ticket, budget, position);
+        let is_storage_full = open.has_tips && !open.is_pull_only && self.policy.is_storage_full();
+        let mut exchange = Exchange::new(self.peer, open, cursor, state, ticket, budget, position);
+        exchange.is_storage_full = is_storage_full;
         self.exchanges.insert(channel, Box::new(exchange));
         Ok(())
     }

@@ -30,7 +30,7 @@ use super::{
     backlog::Backlog,
     endpoint::create_node,
     engine::Engine,
-    plan::{group_remotes, is_same_plan},
+    plan::{apply_peer_limits, group_remotes, is_operations_only_peer, is_same_plan},
     task::call_outside_runtime,
     workers::Request,
 };
@@ -426,12 +426,17 @@ impl Shared {
                 }
             }
             if !shared.is_empty() {
+                let mut options = ConnectionOptions {
+                    idle_timeout: NEIGHBOR_IDLE_TIMEOUT,
+                    ..ConnectionOptions::default()
+                };
+                apply_peer_limits(&configs, &url.pin, &mut options);
+                let mut operations_only = shared.clone();
+                operations_only.retain(|id| is_operations_only_peer(&configs, &url.pin, id));
                 plans.push(RemotePlan {
                     is_member_only: true,
-                    options: ConnectionOptions {
-                        idle_timeout: NEIGHBOR_IDLE_TIMEOUT,
-                        ..ConnectionOptions::default()
-                    },
+                    operations_only,
+                    options,
                     ..RemotePlan::new(url, shared)
                 });
             }
@@ -445,6 +450,18 @@ impl Authorizer for MemberAccess {
 
     fn authorize(&self, _key: &PeerKey, _hello: &Hello) -> (Self, bool) {
         (self.clone(), false)
+    }
+
+    fn limit_connection(&self, key: &PeerKey, options: &mut ConnectionOptions) {
+        // Without the settings, `get_access` serves no repository.
+        if let Ok(configs) = self.device.get_registry().load() {
+            apply_peer_limits(&configs, key, options);
+        }
+    }
+
+    fn is_operations_only(&self, key: &PeerKey, repository: &RepositoryId) -> bool {
+        let configs = self.device.get_registry().load();
+        configs.is_ok_and(|configs| is_operations_only_peer(&configs, key, repository))
     }
 
     fn accepts_address(&self, address: SocketAddr) -> bool {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use gannet_core::{Body, DeviceKey, Extension, MemberState, MembershipRecord, Role};
+use gannet_core::{
+    Body, DeviceKey, Extension, MemberState, MembershipRecord, RepositoryState, Role,
+};
 use gannet_model::kinds::RELAY_ADDRESS;
 use gannet_transport::url::RemoteUrl;
 
@@ -13,6 +15,7 @@ use crate::{
 };
 
 /// The file that maps each announced URL that this device has seen to whether it added a remote for it.
+/// The id of each operation that it has seen announce one is a further key.
 const ANNOUNCED_EXTENSION: &str = "announced";
 /// Only this many of the latest announcements add remotes.
 const MAX_ANNOUNCED_COUNT: usize = 8;
@@ -38,11 +41,13 @@ impl Device {
                 }))?)
             })?;
         }
+        let states = repositories.iter().map(Repository::get_state);
+        let states = states.collect::<std::result::Result<Vec<_>, _>>()?;
         Ok(self.get_registry().update(|configs| {
-            for repository in repositories {
-                configs
-                    .entry(repository.get_id())
-                    .and_modify(|config| _ = config.add_beside_others(url));
+            for state in &states {
+                (configs.entry(state.get_repository())).and_modify(|config| {
+                    _ = config.add_relay(url, |other| is_device(state, other))
+                });
             }
             Ok(())
         })?)
@@ -107,29 +112,52 @@ impl Repository {
         let urls = self.select_valid_urls(&announcements, &seen)?;
         // An excluded announcement adds no remote, but one that it added ends as that of any former admin.
         let state = self.get_state()?;
-        let is_effective = |url: &&RemoteUrl| {
-            (announcements.iter())
-                .any(|(other, record)| other == *url && state.is_effective(record.point))
+        let list_ids = |url: &RemoteUrl| {
+            let effective = (announcements.iter())
+                .filter(|(other, record)| other == url && state.is_effective(record.point));
+            Vec::from_iter(effective.map(|(_, record)| record.locator.id.to_string()))
         };
-        let latest = urls
-            .iter()
-            .rev()
-            .filter(is_effective)
-            .take(MAX_ANNOUNCED_COUNT);
-        let new_urls = Vec::from_iter(latest.filter(|url| !seen.contains_key(&url.to_string())));
-        let (mut kept, excluded): (BTreeMap<_, _>, _) = seen
-            .into_iter()
-            .partition(|(text, _)| urls.iter().any(|url| url.to_string() == *text));
-        if new_urls.is_empty() && excluded.is_empty() {
+        let (mut kept, mut new_urls) = (BTreeMap::new(), Vec::new());
+        for url in &urls {
+            let is_added = seen.get(&url.to_string());
+            kept.extend(is_added.map(|is_added| (url.to_string(), *is_added)));
+        }
+        let latest = urls.iter().rev().map(|url| (url, list_ids(url)));
+        for (url, ids) in (latest.filter(|(_, ids)| !ids.is_empty())).take(MAX_ANNOUNCED_COUNT) {
+            // Release 0.3.0 recorded no id, and had seen all announcements of its URLs.
+            let seen_count = ids.iter().filter(|id| seen.contains_key(*id)).count();
+            if !seen.contains_key(&url.to_string()) || (1..ids.len()).contains(&seen_count) {
+                new_urls.push(url);
+            }
+            kept.extend(ids.into_iter().map(|id| (id, false)));
+        }
+        // The id of an announcement that is no longer among the latest still counts as seen.
+        for (url, record) in &announcements {
+            let id = record.locator.id.to_string();
+            if seen.contains_key(&id) && kept.contains_key(&url.to_string()) {
+                kept.insert(id, false);
+            }
+        }
+        if new_urls.is_empty() && kept == seen {
             return Ok(());
         }
         self.update_config(|config| {
-            config
+            // Several URLs can have the address of one remote, which lasts as long as any of them.
+            config.remotes.retain(|remote| {
+                !is_added(remote, &seen) || urls.iter().any(|url| remote.has_address(url))
+            });
+            for url in &new_urls {
+                let is_added = config.add_relay(url, |other| is_device(&state, other));
+                *kept.entry(url.to_string()).or_default() |= is_added;
+            }
+            for remote in config
                 .remotes
-                .retain(|remote| excluded.get(&remote.url.to_string()) != Some(&true));
-            for url in new_urls {
-                let is_added = config.add_beside_others(url);
-                kept.entry(url.to_string()).or_insert(is_added);
+                .iter()
+                .filter(|remote| is_added(remote, &seen))
+            {
+                for url in urls.iter().filter(|url| remote.has_address(url)) {
+                    kept.insert(url.to_string(), true);
+                }
             }
             Ok(())
         })?;
@@ -199,7 +227,7 @@ impl Repository {
         {
             let mut remotes = self.get_config()?.remotes;
             remotes.retain(|remote| {
-                seen.get(&remote.url.to_string()) != Some(&true)
+                !is_added(remote, seen)
                     || (announcements.iter()).any(|(url, record)| {
                         remote.has_address(url) && find_removal(record).is_none()
                     })
@@ -240,4 +268,16 @@ impl Repository {
         }
         Ok(announcements)
     }
+}
+
+/// Returns whether `seen` records that an announcement added `remote`.
+fn is_added(remote: &RemoteConfig, seen: &BTreeMap<String, bool>) -> bool {
+    let mut added = seen.iter().filter(|(_, is_added)| **is_added);
+    added.any(|(text, _)| text.parse().is_ok_and(|url| remote.has_address(&url)))
+}
+
+/// Returns whether `remote` is a current or former member, or a courier.
+fn is_device(state: &RepositoryState, remote: &RemoteConfig) -> bool {
+    let key = &remote.url.pin;
+    state.get_membership().get_member_state(key) != MemberState::Unknown || state.is_courier(key)
 }

@@ -50,7 +50,11 @@ const INDEX_FILE_NAME: &str = "history.sqlite";
 const SCHEMA: Schema = Schema {
     first_version: 1,
     statements: &[index::SCHEMA],
-    migrations: &[Migration::Function(migration::remove_seals)],
+    // The second step changes only the version, so that earlier releases append nothing to a migrated store.
+    migrations: &[
+        Migration::Function(migration::remove_seals),
+        Migration::Sql(""),
+    ],
     is_durable: false,
 };
 /// [`Store::load`] fsyncs the log after this many bytes.

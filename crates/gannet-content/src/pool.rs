@@ -1,6 +1,11 @@
 //! The thread pool for the library's parallel work.
 
-use std::{num::NonZero, sync::LazyLock, thread};
+use std::{
+    num::NonZero,
+    process,
+    sync::{Mutex, PoisonError},
+    thread,
+};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -9,14 +14,19 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 const MAX_THREAD_COUNT: usize = 8;
 
 /// Returns the pool, whose threads start on the first call. rayon's global pool is left to the application.
+/// A child of `fork` inherits no threads, so it gets its own pool.
 pub fn get_thread_pool() -> &'static ThreadPool {
-    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    static POOL: Mutex<Option<(u32, &ThreadPool)>> = Mutex::new(None);
+    let mut pool = POOL.lock().unwrap_or_else(PoisonError::into_inner);
+    pool.take_if(|(process_id, _)| *process_id != process::id());
+    let start_pool = || {
         let core_count = thread::available_parallelism().map_or(1, NonZero::get);
-        ThreadPoolBuilder::new()
+        let pool = ThreadPoolBuilder::new()
             .num_threads(core_count.min(MAX_THREAD_COUNT))
             .thread_name(|index| format!("gannet-pool-{index}"))
             .build()
-            .expect("cannot start the worker threads")
-    });
-    &POOL
+            .expect("cannot start the worker threads");
+        (process::id(), &*Box::leak(Box::new(pool)))
+    };
+    pool.get_or_insert_with(start_pool).1
 }

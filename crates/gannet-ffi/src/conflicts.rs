@@ -47,11 +47,12 @@ pub struct Alternative {
 impl Repository {
     /// Returns the files that are in conflict after the automatic merges.
     pub fn list_conflicts(&self) -> Result<Vec<Conflict>> {
-        self.0.manage_files().update_views()?;
-        let tree = self.0.get_tree()?;
+        self.0.get()?.manage_files().update_views()?;
+        let tree = self.0.get()?.get_tree()?;
         let describe_conflict = |conflict: gannet::Conflict| {
             let details = self
                 .0
+                .get()?
                 .manage_files()
                 .describe_conflict(&tree, &conflict.path)?;
             Ok(Conflict {
@@ -62,7 +63,7 @@ impl Repository {
                 rows: convert_rows(details.rows),
             })
         };
-        (self.0.manage_files().list_conflicts(&tree)?)
+        (self.0.get()?.manage_files().list_conflicts(&tree)?)
             .into_iter()
             .map(describe_conflict)
             .collect()
@@ -79,8 +80,8 @@ impl Repository {
             indexes: (choices.into_iter().map(|(id, index)| (id, index as usize))).collect(),
             preferred_author: None,
         };
-        let workdir = Workdir::open_configured(&self.0)?;
-        match (self.0).manage_files().merge_conflict_with_choices(
+        let workdir = Workdir::open_configured(self.0.get()?)?;
+        match self.0.get()?.manage_files().merge_conflict_with_choices(
             workdir.as_ref(),
             &parse_path(path)?,
             &choices,
@@ -97,8 +98,9 @@ impl Repository {
     /// Ends the conflict at `path` with the version at `kept_path`. The others stay in the history.
     pub fn resolve_conflict(&self, path: String, kept_path: String) -> Result<()> {
         let (path, kept_path) = (parse_path(path)?, parse_path(kept_path)?);
-        let workdir = Workdir::open_configured(&self.0)?;
-        (self.0)
+        let workdir = Workdir::open_configured(self.0.get()?)?;
+        self.0
+            .get()?
             .manage_files()
             .resolve_conflict(workdir.as_ref(), &path, Some(&kept_path))?;
         Ok(())

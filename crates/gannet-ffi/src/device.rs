@@ -10,12 +10,13 @@ use gannet::{
 use crate::{
     Cancellation, GannetError, Repository,
     error::Result,
+    fork::ProcessBound,
     sync::{check_report, create_options},
 };
 
 /// A home directory. Any number of threads and processes may use it at once.
 #[derive(uniffi::Object)]
-pub struct Device(gannet::Device);
+pub struct Device(ProcessBound<gannet::Device>);
 
 /// Returns a new device secret, for an application that keeps it in a key store.
 #[uniffi::export]
@@ -32,20 +33,23 @@ impl Device {
     #[uniffi::constructor(default(secret = None))]
     pub fn new(home: String, secret: Option<String>) -> Result<Self> {
         gannet::workdir::declare_foreign_sqlite();
-        Ok(Self(match secret.map(gannet::keys::Zeroizing::new) {
-            Some(secret) => {
-                let secret = secret
-                    .parse()
-                    .map_err(GannetError::from_argument("secret"))?;
-                gannet::Device::open_with_external_secret(home, secret)?
-            }
-            None => gannet::Device::open(home)?,
-        }))
+        let open_device = || {
+            Ok(match secret.map(gannet::keys::Zeroizing::new) {
+                Some(secret) => {
+                    let secret = secret
+                        .parse()
+                        .map_err(GannetError::from_argument("secret"))?;
+                    gannet::Device::open_with_external_secret(&home, secret)?
+                }
+                None => gannet::Device::open(&home)?,
+            })
+        };
+        Ok(Self(ProcessBound::open(&home, open_device)?))
     }
 
     /// Returns the public key, which `gannet member add` takes.
     pub fn get_key(&self) -> Result<String> {
-        Ok(self.0.get_key()?.to_string())
+        Ok(self.0.get()?.get_key()?.to_string())
     }
 
     /// Creates a repository, offline, that syncs through the relay at `relay_url`.
@@ -58,7 +62,9 @@ impl Device {
             remotes: vec![RemoteConfig::new(&url)],
             ..InitOptions::default()
         };
-        Ok(Repository(self.0.init_repository(&options)?))
+        Ok(Repository(
+            self.0.bind(self.0.get()?.init_repository(&options)?),
+        ))
     }
 
     /// Joins and fetches the repositories of `invitation`. The same call resumes an incomplete one.
@@ -78,26 +84,29 @@ impl Device {
             sync: create_options(timeout, cancellation),
             ..JoinOptions::default()
         };
-        let report = invitation::join(&self.0, &invitation, &options, &|_| {})?;
+        let report = invitation::join(self.0.get()?, &invitation, &options, &|_| {})?;
         check_report(report.sync)?;
-        Ok(wrap_repositories(report.repositories))
+        Ok(self.wrap_repositories(report.repositories))
     }
 
     /// Returns the repository with the name, id or id prefix `name`.
     pub fn find_repository(&self, name: String) -> Result<Repository> {
-        Ok(Repository(self.0.find_repository(&name)?))
+        Ok(Repository(
+            self.0.bind(self.0.get()?.find_repository(&name)?),
+        ))
     }
 
     /// Returns all repositories of this device.
     pub fn list_repositories(&self) -> Result<Vec<Arc<Repository>>> {
-        Ok(wrap_repositories(self.0.list_repositories()?))
+        Ok(self.wrap_repositories(self.0.get()?.list_repositories()?))
     }
 }
 
-fn wrap_repositories(repositories: Vec<gannet::Repository>) -> Vec<Arc<Repository>> {
-    repositories
-        .into_iter()
-        .map(Repository)
-        .map(Arc::new)
-        .collect()
+impl Device {
+    fn wrap_repositories(&self, repositories: Vec<gannet::Repository>) -> Vec<Arc<Repository>> {
+        repositories
+            .into_iter()
+            .map(|repository| Arc::new(Repository(self.0.bind(repository))))
+            .collect()
+    }
 }

@@ -5,6 +5,7 @@
 mod conflicts;
 mod device;
 mod error;
+mod fork;
 mod repository;
 mod sync;
 

@@ -8,18 +8,19 @@ use parking_lot::Mutex;
 use crate::{
     Cancellation, GannetError, SyncResult,
     error::Result,
+    fork::ProcessBound,
     sync::{check_report, create_options},
 };
 
 /// One repository of a device.
 #[derive(uniffi::Object)]
-pub struct Repository(pub(crate) gannet::Repository);
+pub struct Repository(pub(crate) ProcessBound<gannet::Repository>);
 
 /// Reports the changes to a repository's files, from any process or sync.
 #[derive(uniffi::Object)]
 pub struct Subscription {
     repository: Arc<Repository>,
-    changes: Mutex<gannet::TreeSubscription>,
+    changes: ProcessBound<Mutex<gannet::TreeSubscription>>,
 }
 
 /// A visible file.
@@ -74,16 +75,17 @@ pub enum FileContent {
 impl Repository {
     /// Returns the repository's id.
     pub fn get_id(&self) -> String {
-        self.0.get_id().to_string()
+        self.0.get_unchecked().get_id().to_string()
     }
 
     /// Saves `changes` durably and offline, all or none, and returns the version of each.
     pub fn apply(&self, changes: Vec<FileWrite>, message: String) -> Result<Vec<String>> {
+        let repository = self.0.get()?;
         let convert_change = |change: FileWrite| {
             let path = parse_path(change.path)?;
             let base = change
                 .base_version
-                .map(|version| self.0.find_base(&path, &version))
+                .map(|version| repository.find_base(&path, &version))
                 .transpose()?;
             let source = match change.content {
                 FileContent::Bytes { data } => FileSource::Bytes(data.into()),
@@ -96,7 +98,7 @@ impl Repository {
             .into_iter()
             .map(convert_change)
             .collect::<Result<_>>()?;
-        let ids = self.0.apply_with_bases(items, &message)?;
+        let ids = repository.apply_with_bases(items, &message)?;
         Ok(ids.iter().map(ToString::to_string).collect())
     }
 
@@ -104,13 +106,14 @@ impl Repository {
     #[uniffi::method(default(prefix = None))]
     pub fn list_files(&self, prefix: Option<String>) -> Result<Vec<FileInfo>> {
         let prefix = prefix.map(parse_path).transpose()?;
-        self.describe_files(&self.0.get_tree()?.list_files(prefix.as_ref())?)
+        self.describe_files(&self.0.get()?.get_tree()?.list_files(prefix.as_ref())?)
     }
 
     /// Returns the verified content of the file `path`.
     pub fn read_file(&self, path: String) -> Result<Vec<u8>> {
         let mut content = Vec::new();
         self.0
+            .get()?
             .write_content(&self.find_complete_file(path)?, &mut content)?;
         Ok(content)
     }
@@ -120,7 +123,7 @@ impl Repository {
         let (entry, output_path) = (self.find_complete_file(path)?, Path::new(&output_path));
         let mut output =
             File::create_new(output_path).map_err(gannet::Error::from_io("create", output_path))?;
-        let result = self.0.write_content(&entry, &mut output);
+        let result = self.0.get()?.write_content(&entry, &mut output);
         drop(output);
         // The first error is the one to report.
         Ok(result.inspect_err(|_| drop(std::fs::remove_file(output_path)))?)
@@ -128,13 +131,14 @@ impl Repository {
 
     /// Returns the document of `gannet status --json`.
     pub fn get_status_json(&self) -> Result<String> {
-        Ok(serde_json::to_string(&self.0.get_status()?).expect("the status has only text keys"))
+        Ok(serde_json::to_string(&self.0.get()?.get_status()?)
+            .expect("the status has only text keys"))
     }
 
     /// Starts following the changes after the current files.
     pub fn subscribe(self: Arc<Self>) -> Result<Subscription> {
         Ok(Subscription {
-            changes: Mutex::new(self.0.subscribe()?),
+            changes: self.0.bind(Mutex::new(self.0.get()?.subscribe()?)),
             repository: self,
         })
     }
@@ -148,8 +152,8 @@ impl Repository {
     ) -> Result<SyncResult> {
         let options = create_options(timeout, cancellation);
         check_report(network::sync(
-            self.0.get_device(),
-            std::slice::from_ref(&self.0),
+            self.0.get()?.get_device(),
+            std::slice::from_ref(self.0.get()?),
             &options,
             &|_| {},
         )?)
@@ -158,16 +162,21 @@ impl Repository {
     /// Runs `sync` without blocking the caller. Cancelling the task ends the transfers.
     #[uniffi::method(default(timeout = None))]
     pub async fn sync_async(&self, timeout: Option<Duration>) -> Result<SyncResult> {
-        let (device, options) = (self.0.get_device().clone(), create_options(timeout, None));
-        check_report(network::sync_async(device, vec![self.0.clone()], options, |_| {}).await?)
+        let (device, options) = (
+            self.0.get()?.get_device().clone(),
+            create_options(timeout, None),
+        );
+        check_report(
+            network::sync_async(device, vec![self.0.get()?.clone()], options, |_| {}).await?,
+        )
     }
 }
 
 impl Repository {
     fn find_complete_file(&self, path: String) -> Result<FileEntry> {
         let path = parse_path(path)?;
-        match self.0.get_tree()?.get_file(&path)? {
-            Some(entry) if self.0.check_contents([&entry.content])? == [true] => Ok(entry),
+        match self.0.get()?.get_tree()?.get_file(&path)? {
+            Some(entry) if self.0.get()?.check_contents([&entry.content])? == [true] => Ok(entry),
             Some(_) => Err(GannetError::Incomplete(format!(
                 "the content of {path:?} is not on this device yet"
             ))),
@@ -183,6 +192,7 @@ impl Repository {
     ) -> Result<Vec<FileInfo>> {
         let flags = self
             .0
+            .get()?
             .check_contents(entries.clone().into_iter().map(|entry| &entry.content))?;
         let describe = |(entry, is_complete): (&FileEntry, bool)| FileInfo {
             path: entry.path.as_str().into(),
@@ -201,6 +211,7 @@ impl Subscription {
     pub fn wait_for_changes(&self, timeout: Duration) -> Result<Vec<FileEvent>> {
         let changes = self
             .changes
+            .get()?
             .lock()
             .wait_for_changes(timeout)?
             .unwrap_or_default();

@@ -131,7 +131,7 @@ pub enum SyncProblem {
     },
     /// A remote took the operations, but not all content.
     #[error(
-        "{remote} did not store the content of {}: {offer_result}; the operations were sent, and the next sync offers the content again", format_file_count(*count)
+        "{remote} did not store the content of {}: {offer_result}; the next sync offers the content again", format_file_count(*count)
     )]
     ContentRefused {
         /// The remote's host and port.

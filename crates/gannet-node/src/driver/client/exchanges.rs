@@ -114,7 +114,9 @@ impl Client<'_> {
             && !plan.operations_only.contains(&repository);
         // A device may decline a root, so blocks that it has not requested go only over the local network.
         let is_relay = self.kind == Some(PartyKind::Relay);
-        let sends_streams = has_content && (is_relay || self.site.is_some());
+        let sends_streams = has_content
+            && (is_relay || self.site.is_some())
+            && !self.granted_after_refusal.contains(&repository);
         if let Some(link) = self.link.as_ref().filter(|_| sends_streams) {
             options.push_stream_budget = StreamBudget {
                 byte_count: MAX_STREAM_BYTES,
@@ -243,6 +245,9 @@ impl Client<'_> {
                 link.probe_roots(repository);
             }
         }
+        if result.is_ok() {
+            self.granted_after_refusal.remove(&repository);
+        }
         if let Some(link) = &self.link {
             // An offer would duplicate the stream of the next push, which may go to another relay.
             link.set_offers_paused(repository, self.has_unsent_operations(&repository));
@@ -252,15 +257,14 @@ impl Client<'_> {
                 }
                 // A relay that stores no more operations still serves its content.
                 Err(RepositoryError::Exchange(ExchangeError::Refused(
-                    refusal @ (Refusal::QuotaExceeded | Refusal::Unavailable),
+                    Refusal::QuotaExceeded | Refusal::Unavailable,
                 ))) if self.kind == Some(PartyKind::Relay)
                     && !context.plan.operations_only.contains(&repository) =>
                 {
-                    // A full disk would refuse each offered block after its upload.
-                    if *refusal == Refusal::Unavailable {
-                        link.set_offers_paused(repository, true);
+                    // Each grant uploads the refused content again.
+                    if self.granted_after_refusal.insert(repository) {
+                        link.grant(repository)
                     }
-                    link.grant(repository)
                 }
                 // A relay still takes the content of the operations within a removed device's cutoff.
                 Err(RepositoryError::Exchange(ExchangeError::Refused(

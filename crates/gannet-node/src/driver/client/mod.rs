@@ -72,6 +72,8 @@ struct Client<'a> {
     /// The repositories that are only pulled, because the remote's grant is not known yet.
     pulling: BTreeSet<RepositoryId>,
     failed: BTreeSet<RepositoryId>,
+    /// The repositories that `link` was granted although the relay refused their push.
+    granted_after_refusal: BTreeSet<RepositoryId>,
     retry_time: Option<Instant>,
     backoff: Backoff,
     /// The delay after the next refusal.
@@ -216,6 +218,7 @@ async fn run_initiator(
         pending: HashMap::new(),
         pulling: BTreeSet::new(),
         failed: BTreeSet::new(),
+        granted_after_refusal: BTreeSet::new(),
         retry_time: None,
         backoff: context.create_backoff(),
         refusal_delay: SLOW_RETRY_DELAY,

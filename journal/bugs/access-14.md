@@ -5,4 +5,5 @@
 - **Cause.** Only excluding the redemption ends a contest, and the counts were taken before that.
 - **Fix.** The counts are true, `status` advises only `restore --at`, and `--widen-cutoff` is refused. Keeping the work would need another membership rule than that of 0.3.0.
 - **Test.** `crates/gannet-cli/tests/regressions/access/contested_removal_excludes_work_reported_as_kept.py`
-- **Still open.** The removed device's synced files leave the tree. Expected to fail: `crates/gannet-cli/tests/regressions/access/contested_removal_excludes_work_reported_as_kept.py --require-file`.
+- **Second fix.** No other rule is needed: the remover grants the winner its role directly, which 0.3.0 also prefers to a contested grant, and revokes the loser with an ordinary cutoff. Cost: 0.3.0 lists the invitation as contested for good, and its imports give that person no further grants. If a contender has issued a grant, which would stay contested, the work is still excluded and reported.
+- **Its test.** `crates/gannet-cli/tests/regressions/access/contested_removal_excludes_work_reported_as_kept.py` with `--require-file`, `crates/gannet-cli/tests/regressions/access/decided_contest_keeps_work_and_winner.py`

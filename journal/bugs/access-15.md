@@ -5,4 +5,5 @@
 - **Cause.** Nothing compared a repository's key with the directory's.
 - **Fix.** A sync that changes the directory warns of it, and each import or `reconcile` fails for it. Only the succession key, which is offline, can install the new key, so the former one reads until `rotate` is repeated.
 - **Test.** `crates/gannet-cli/tests/regressions/access/rotation_misses_concurrently_created_repository.py`
-- **Still open.** The former key reads that repository's later work. Expected to fail: `crates/gannet-cli/tests/regressions/access/rotation_misses_concurrently_created_repository.py --require-no-access`.
+- **Second fix.** Revealing a successor needs no authority, so an admin copies it from the directory, and writers seal nothing to a key whose successor is revealed. The former key stays a member, can remove devices, and gets keys from writers of 0.3.0, until `rotate` is repeated. The report stays until then.
+- **Its test.** `crates/gannet-cli/tests/regressions/access/rotation_misses_concurrently_created_repository.py` with `--require-no-access`

@@ -5,4 +5,5 @@
 - **Cause.** Only the version that kept the path was read, and only that was superseded.
 - **Fix.** All live versions are merged: the most restrictive counts, and a device keeps the credentials of all. A write supersedes all that it read, and the next import writes the merged value for 0.3.0. Device entries have a new optional field. Also fixes access-27.
 - **Test.** `crates/gannet-cli/tests/regressions/access/directory_conflict_regrants_removed_person.py`, `crates/gannet-cli/tests/regressions/access/organization_remove_misses_other_admins_invitation.py`
-- **Still open.** A grant that is concurrent with the role `none` in a group, or with an omission under `--replace`, stays through every sync. Expected to fail: `crates/gannet-cli/tests/regressions/access/concurrent_import_overrides_omission.py`, also with `--omission`.
+- **Second fix.** Nothing ordered a grant against the directory, so a grant that was concurrent with `none` looked like one that followed its undoing. An import, and an organization admin's `member add`, now state the directory's heads in the optional body 14. The author of a denying entry revokes a grant if it has those heads, they lack that entry, and the merged directory ends the role. This replaces the local list of applied removals. Cost: one operation per import and changed repository, which shows a relay the ids of the directory's heads. Grants of 0.3.0 state nothing, so after `none` or an omission they last until `reconcile`.
+- **Its test.** `crates/gannet-cli/tests/regressions/access/concurrent_import_overrides_omission.py`, `crates/gannet-cli/tests/regressions/access/import_overrides_concurrent_grant.py`

@@ -5,4 +5,5 @@
 - **Cause.** Only paths in options were checked.
 - **Fix.** Commands that print links refuse if standard output is a file in a working directory. A link that another program writes there, such as `tee`, is not detected.
 - **Test.** `crates/gannet-cli/tests/regressions/known/redirected_invitation_is_synced.py`
-- **Still open.** A link that is piped through `tee` is synced. Expected to fail: `crates/gannet-cli/tests/regressions/known/redirected_invitation_is_synced.py --tee`.
+- **Second fix.** A commit skips, as an error, a new version whose text has a secret key, or a link that the device does not know to have ended. Cost: the first 16 MiB of a changed text file are read once more. Not searched: compressed documents, images of QR codes, binary files that are stored in several blocks, and relay tokens, which teams share on purpose.
+- **Its test.** `crates/gannet-cli/tests/regressions/known/redirected_invitation_is_synced.py` with `--tee`, `crates/gannet-cli/tests/regressions/access/file_with_secret_is_committed.py`

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Body, Extension, ExtensionKind, GrantId, GrantStatus, MemberState, PeerKey, RepositoryState,
-    Role,
+    Body, Extension, ExtensionKind, GrantId, GrantRecord, GrantStatus, MemberState, PeerKey,
+    RepositoryState, Role,
 };
 
 /// Gives or withdraws consent. Its data is 1 or 0, then the courier's signing key.
@@ -81,28 +81,38 @@ impl RepositoryState {
         (self.get_membership().get_status(id)).is_some_and(GrantStatus::is_active)
     }
 
-    /// Returns whether each revocation of the admin's grant `id` follows, in its log, an active writer's grant that replaces it.
+    /// Returns whether each revocation of the grant `id` follows, in its log, a writer's grant that replaces it,
+    /// and that is active or was replaced in the same way.
     fn is_lowered_to_writer(&self, id: &GrantId) -> bool {
         let (membership, records) = (self.get_membership(), self.get_membership_records());
-        let (Some(former), Some(status)) = (self.get_grant(id), membership.get_status(id)) else {
+        let Some(former) = self.get_grant(id) else {
             return false;
         };
-        let has_replacement = |&index: &usize| {
-            let revocation = &records[index];
-            let grants = (membership.get_ranking().iter()).filter_map(|id| self.get_grant(id));
-            grants
-                .filter(|grant| grant.key.signing == former.key.signing)
-                .any(|grant| {
-                    grant.role == Role::Writer
-                        && grant.invitation.is_none()
-                        && (former.depth + 1..revocation.depth).contains(&grant.depth)
-                        && records[grant.record_index].locator.log == revocation.locator.log
-                        && self.is_grant_active(&grant.id)
+        let mut grants =
+            Vec::from_iter((membership.get_ranking().iter()).filter_map(|id| self.get_grant(id)));
+        grants.retain(|grant| {
+            grant.key.signing == former.key.signing
+                && grant.role >= Role::Writer
+                && grant.invitation.is_none()
+        });
+        grants.sort_by_key(|grant| std::cmp::Reverse(grant.depth));
+        let mut retained = Vec::<&GrantRecord>::new();
+        for grant in grants {
+            let has_replacement = |&index: &usize| {
+                let revocation = &records[index];
+                retained.iter().any(|other| {
+                    other.role == Role::Writer
+                        && (grant.depth + 1..revocation.depth).contains(&other.depth)
+                        && records[other.record_index].locator.log == revocation.locator.log
                 })
-        };
-        former.role == Role::Admin
-            && status.is_issued
-            && status.revocations.iter().all(has_replacement)
+            };
+            if (membership.get_status(&grant.id)).is_some_and(|status| {
+                status.is_issued && status.revocations.iter().all(has_replacement)
+            }) {
+                retained.push(grant);
+            }
+        }
+        retained.iter().any(|grant| grant.id == *id)
     }
 
     /// Returns whether `key` may carry the repository.

@@ -64,7 +64,8 @@ impl OrganizationKey {
         })
     }
 
-    pub(crate) fn from_body(body: &Body) -> Option<Self> {
+    /// Returns the key that `body` reveals.
+    pub fn from_body(body: &Body) -> Option<Self> {
         let Body::Extension(Extension {
             kind: SUCCESSION,
             data,

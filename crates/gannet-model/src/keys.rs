@@ -24,7 +24,7 @@ use crate::{Error, Result};
 /// The length of an AEAD nonce.
 pub const NONCE_BYTES: usize = 12;
 
-const SECRET_PREFIX: &str = "gannet-secret-1-";
+pub(crate) const SECRET_PREFIX: &str = "gannet-secret-1-";
 const SEAL_INFO: &[u8] = b"gannet 1 epoch key seal";
 
 type AgreementSecret = <X25519HkdfSha256 as Kem>::PrivateKey;

@@ -42,9 +42,23 @@ pub const DEVICE_REPORT: ExtensionKind = ExtensionKind {
     is_critical: false,
 };
 
-/// The id of a grant that raises a linked device's role, and then that of the grant which it had.
+/// The id of a grant that raises a linked device's role or confirms the winner of a contest, and then that of the grant which it had.
 pub const ROLE_CHANGE: ExtensionKind = ExtensionKind {
     number: 13,
+    role: Role::Reader,
+    is_critical: false,
+};
+
+/// The state of an organization's directory that the author of the next grants in this log had.
+pub const GRANT_ORIGIN: ExtensionKind = ExtensionKind {
+    number: 14,
+    role: Role::Reader,
+    is_critical: false,
+};
+
+/// The id of a redemption that the author received before its invitation expired.
+pub const TIMELY_REDEMPTION: ExtensionKind = ExtensionKind {
+    number: 15,
     role: Role::Reader,
     is_critical: false,
 };
@@ -64,6 +78,8 @@ const BODY_KINDS: &[ExtensionKind] = &[
     REPLACEMENT,
     COUNTERSIGNATURE,
     ROLE_CHANGE,
+    GRANT_ORIGIN,
+    TIMELY_REDEMPTION,
 ];
 
 /// What a token delta patches. Its value is the number of an empty record, which says that a root of the operation needs it.

@@ -13,6 +13,7 @@ pub mod member;
 pub mod path;
 pub mod payload;
 pub mod release;
+pub mod secret_text;
 
 pub use author::{
     Author, CommitSequence, Cutoff, EpochCheckpoint, GenesisOptions, MAX_SHARED_SEALS_PER_COMMIT,

@@ -1,6 +1,7 @@
 //! Reads one changed file for a commit, and decides whether what was read is consistent.
 
 pub(super) mod growing;
+mod secrets;
 
 use std::{
     collections::BTreeSet,
@@ -302,7 +303,20 @@ impl Examiner<'_> {
         source.file.rewind()?;
         match source.stat.size <= MAX_UNCHUNKED_BYTES as u64 {
             true => self.read_small_file(source, candidate, alternatives),
-            false => self.read_large_file(source, candidate, alternatives),
+            false => match self.read_large_file(source, candidate, alternatives)? {
+                (ExaminationResult::Changed { .. }, digest)
+                    if secrets::has_live_secret(
+                        &self.workdir.repository,
+                        &secrets::read_searched_text(source.file, source.stat.size)?,
+                    )? =>
+                {
+                    Ok((
+                        ExaminationResult::Skipped(SkipReason::EmbeddedSecret),
+                        digest,
+                    ))
+                }
+                result => Ok(result),
+            },
         }
     }
 
@@ -320,6 +334,12 @@ impl Examiner<'_> {
         let digest = compute_digest(&bytes);
         if let Some(result) = self.match_existing(digest, stat, candidate, alternatives) {
             return Ok((result, digest));
+        }
+        if secrets::has_live_secret(&self.workdir.repository, &bytes)? {
+            return Ok((
+                ExaminationResult::Skipped(SkipReason::EmbeddedSecret),
+                digest,
+            ));
         }
         let content = if bytes.len() <= MAX_INLINE_BYTES {
             Content::Inline(bytes.into())

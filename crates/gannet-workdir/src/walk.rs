@@ -57,6 +57,11 @@ pub enum SkipReason {
     /// A key file outside a home, such as the copy of a recovery key.
     #[error("it is the secret key of a device; move it out of the working directory")]
     SecretKey,
+    /// Its new content has a secret key, or an invitation link that is not known to have ended.
+    #[error(
+        "it holds an invitation link or a secret key, which every member could use; delete that text or move the file out of the working directory"
+    )]
+    EmbeddedSecret,
     /// A name that a repository cannot hold.
     #[error("{0}")]
     InvalidName(PathViolation),
@@ -130,7 +135,7 @@ impl SkipReason {
     pub fn is_error(&self) -> bool {
         matches!(
             self,
-            Self::Unreadable(_) | Self::NotDurable(_) | Self::OutOfSpace(_)
+            Self::Unreadable(_) | Self::NotDurable(_) | Self::OutOfSpace(_) | Self::EmbeddedSecret
         )
     }
 }

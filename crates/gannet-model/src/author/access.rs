@@ -11,12 +11,13 @@ use gannet_core::{
 use super::{
     Cutoff, EpochCheckpoint, RemovalOptions, RemovalPlan, Transaction,
     epochs::{EpochPlan, MAX_SEALS_PER_OPERATION, seal_epoch},
+    revocation::list_contest_winners,
 };
 use crate::{
     EpochKey, Error, Result,
     keyring::list_epochs,
     kinds::{DEVICE_REPORT, ROLE_CHANGE},
-    member::{RoleChanges, find_active_grant, format_device_label},
+    member::{EXPIRY_MARKER, RoleChanges, find_active_grant, format_device_label},
 };
 
 impl Transaction<'_> {
@@ -110,6 +111,16 @@ impl Transaction<'_> {
         let predecessor = find_active_grant(&self.state, &key.signing)
             .filter(|grant| RoleChanges::new(&self.state).find_link(grant).is_some())
             .map(|grant| grant.id);
+        self.replace_grant(key, role, predecessor)
+    }
+
+    /// Grants `role` to `key`, as a continuation of its grant `predecessor` if that is given.
+    fn replace_grant(
+        &mut self,
+        key: &DeviceKey,
+        role: Role,
+        predecessor: Option<GrantId>,
+    ) -> Result<()> {
         let grant = self.add_member(key, role, "")?;
         if let Some(predecessor) = predecessor {
             self.push_body(Body::Extension(Extension {
@@ -131,7 +142,26 @@ impl Transaction<'_> {
         keys: &[DeviceKey],
         options: &RemovalOptions,
     ) -> Result<RemovalPlan> {
-        RemovalPlan::new(self.history, &self.state, self.grant, keys, options)
+        RemovalPlan::new(self.history, &self.state, self.grant, keys, options, &[])
+    }
+
+    /// Grants its role to each device that wins a contest by the removal of `keys`, unless `is_dry_run`. That removal, in
+    /// the next transaction, then keeps the work of `keys`. Returns its plan.
+    pub fn confirm_contest_winners(
+        &mut self,
+        keys: &[DeviceKey],
+        options: &RemovalOptions,
+        is_dry_run: bool,
+    ) -> Result<RemovalPlan> {
+        let state = self.state.clone();
+        let mut winners = list_contest_winners(&state, self.grant, keys, options);
+        winners.retain(|_| self.require_role(self.role).is_ok());
+        let plan = RemovalPlan::new(self.history, &state, self.grant, keys, options, &winners)?;
+        for winner in (winners.iter().filter(|_| !is_dry_run)).filter_map(|id| state.get_grant(id))
+        {
+            self.replace_grant(&winner.key, winner.role, Some(winner.id))?;
+        }
+        Ok(plan)
     }
 
     /// As [`Transaction::remove_members`], for one device.
@@ -153,6 +183,18 @@ impl Transaction<'_> {
         self.apply_removal(plan)
     }
 
+    /// As [`Transaction::remove_members`], for the expired invitations `keys`. The revocations have the [`EXPIRY_MARKER`].
+    pub fn revoke_expired_invitations(
+        self,
+        keys: &[DeviceKey],
+    ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
+        let mut plan = self.plan_removal(keys, &RemovalOptions::default())?;
+        for revoke in &mut plan.revocations {
+            revoke.replaces.push(EXPIRY_MARKER);
+        }
+        self.apply_removal(plan)
+    }
+
     /// Revokes the [overridden grants](crate::member::OverriddenGrants) that the signer may, and completes the transaction.
     ///
     /// The cutoff keeps only the work that the signer's last operation may have built on.
@@ -171,16 +213,24 @@ impl Transaction<'_> {
         }
     }
 
-    /// Writes `revocations`, which another member planned, starts an epoch, and completes the transaction.
+    /// Writes `revocations`, which another member planned, revokes `grants` with the current cutoff, starts an epoch,
+    /// and completes the transaction.
     pub fn repeat_revocations(
         self,
         revocations: Vec<Revoke>,
+        grants: &[GrantId],
     ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
         let mut plan = RemovalPlan {
             revocations,
             ..RemovalPlan::default()
         };
         plan.clear_markers();
+        plan.add_revocations(
+            self.history,
+            &self.state,
+            grants.iter().copied(),
+            Cutoff::Current,
+        )?;
         self.apply_removal(plan)
     }
 

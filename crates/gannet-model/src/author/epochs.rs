@@ -10,7 +10,10 @@ use rand::CryptoRng;
 
 use super::recipients::Recipients;
 use crate::{
-    EpochKey, Keyring, Result, keyring::SealReader, kinds::KEY_BINDING, member::OverriddenGrants,
+    EpochKey, Keyring, Result,
+    keyring::SealReader,
+    kinds::KEY_BINDING,
+    member::{OverriddenGrants, list_former_keys},
 };
 
 /// The most seals that one commit shares with members that lack them. Later commits share the rest.
@@ -76,7 +79,9 @@ impl EpochPlan {
         own_key: &DeviceKey,
         now_s: u64,
     ) -> Result<Self> {
-        let overridden_keys = OverriddenGrants::find_until(history, state, stored_position)?.keys;
+        let mut overridden_keys =
+            OverriddenGrants::find_until(history, state, stored_position)?.keys;
+        overridden_keys.extend(list_former_keys(state));
         let recipients = Recipients::new(state, own_key, now_s, &overridden_keys);
         let mut facts = Vec::from_iter(collect_facts(history, state, &recipients)?);
         facts.sort_by_key(|(_, facts)| Reverse(facts.start));

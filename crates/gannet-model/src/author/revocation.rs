@@ -52,13 +52,14 @@ pub struct RemovalPlan {
 }
 
 impl RemovalPlan {
-    /// Plans the removal of `keys` by the holder of the active grant `revoker`.
+    /// Plans the removal of `keys` by the holder of the active grant `revoker`, once the redemptions `winners` are confirmed.
     pub(super) fn new(
         history: &dyn History,
         state: &RepositoryState,
         revoker: GrantId,
         keys: &[DeviceKey],
         options: &RemovalOptions,
+        winners: &[GrantId],
     ) -> Result<Self> {
         let revoker = state
             .get_grant(&revoker)
@@ -68,7 +69,7 @@ impl RemovalPlan {
         for key in BTreeSet::from_iter(keys.iter().map(|key| key.signing)) {
             targets.extend(list_removal_targets(state, revoker, key, options)?);
         }
-        exclude_contest_losers(state, revoker, &targets, &mut limits);
+        exclude_contest_losers(state, revoker, &targets, winners, &mut limits);
         let mut plan = Self::default();
         for target in targets {
             let replaces = match options.widen {
@@ -87,13 +88,13 @@ impl RemovalPlan {
             let (replacements, lowered_grants) =
                 plan.replace_excluded_revocations(history, state, revoker, &limits)?;
             plan.revoke_excluded_grants(history, state, &limits, &lowered_grants)?;
-            plan.add_grantees(state, revoker, &limits);
+            plan.add_grantees(state, revoker, &limits, winners);
             plan.granted_keys
                 .retain(|key| !plan.restored_role_changes.contains_key(&key.signing));
             plan.revocations.splice(..0, replacements);
             return Ok(plan);
         }
-        plan.add_grantees(state, revoker, &limits);
+        plan.add_grantees(state, revoker, &limits, winners);
         Ok(plan)
     }
 
@@ -120,17 +121,34 @@ impl RemovalPlan {
         if targets.is_empty() || overridden.keys.contains(&revoker.key.signing) {
             return Ok(plan);
         }
-        let limits = compute_sequence_limits(history, state, cutoff)?;
         // Grantees go first, since a relay can withhold any suffix.
-        for target in targets.into_iter().rev() {
-            let cutoff = plan.select_cutoff(history, state, &target.id, &limits)?;
-            plan.revocations.push(Revoke {
-                grant: target.id,
+        plan.add_revocations(
+            history,
+            state,
+            targets.iter().rev().map(|target| target.id),
+            cutoff,
+        )?;
+        Ok(plan)
+    }
+
+    /// Adds an unmarked revocation with `cutoff` for each of `grants`.
+    pub(super) fn add_revocations(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        grants: impl Iterator<Item = GrantId>,
+        cutoff: Cutoff,
+    ) -> Result<()> {
+        let limits = compute_sequence_limits(history, state, cutoff)?;
+        for grant in grants {
+            let cutoff = self.select_cutoff(history, state, &grant, &limits)?;
+            self.revocations.push(Revoke {
+                grant,
                 cutoff,
                 replaces: Vec::new(),
             });
         }
-        Ok(plan)
+        Ok(())
     }
 
     /// Finds the excluded revocations of current members that the wider cutoffs include. Their own cutoffs would
@@ -215,7 +233,13 @@ impl RemovalPlan {
 
     /// Lists the members that descend from the revoked grants, revokes the open invitations that these
     /// issued, and decides each contested invitation that they redeemed in favor of its other devices.
-    fn add_grantees(&mut self, state: &RepositoryState, revoker: &GrantRecord, limits: &[u64]) {
+    fn add_grantees(
+        &mut self,
+        state: &RepositoryState,
+        revoker: &GrantRecord,
+        limits: &[u64],
+        winners: &[GrantId],
+    ) {
         let (membership, records) = (state.get_membership(), state.get_membership_records());
         let targets =
             HashSet::<GrantId>::from_iter(self.revocations.iter().map(|revoke| revoke.grant));
@@ -245,9 +269,9 @@ impl RemovalPlan {
                     .issuer
                     .is_some_and(|issuer| targets.contains(&issuer));
             let is_decided = !removed.is_empty()
-                && kept
-                    .iter()
-                    .any(|grant| membership.is_contested(&grant.key.signing));
+                && kept.iter().any(|grant| {
+                    membership.is_contested(&grant.key.signing) && !winners.contains(&grant.id)
+                });
             if (is_orphaned || is_decided)
                 && !targets.contains(&invitation.id)
                 && membership.can_revoke(state, revoker, invitation)
@@ -307,11 +331,12 @@ fn is_restored(state: &RepositoryState, grant: &GrantRecord, targets: &HashSet<G
 }
 
 /// Lowers `limits` so that they exclude the redemptions that have lost a contest, and all work of those `targets`
-/// that lose one now. Only the exclusion of its redemption takes a device out of a contest.
+/// that lose one now to another redemption than `winners`. Only that exclusion ends such a contest.
 fn exclude_contest_losers(
     state: &RepositoryState,
     revoker: &GrantRecord,
     targets: &[&GrantRecord],
+    winners: &[GrantId],
     limits: &mut [u64],
 ) {
     let (membership, records) = (state.get_membership(), state.get_membership_records());
@@ -322,6 +347,7 @@ fn exclude_contest_losers(
     for (invitation, redemptions) in list_redemptions(state) {
         let has_winner = redemptions.iter().any(|grant| {
             !is_target(grant)
+                && !winners.contains(&grant.id)
                 && is_grant_issued(state, &grant.id)
                 && membership.is_contested(&grant.key.signing)
         });
@@ -336,6 +362,59 @@ fn exclude_contest_losers(
             }
         }
     }
+}
+
+/// Returns the redemptions that win their contests by the removal of `keys`, and that `revoker` confirms with a grant of its own.
+/// The losers' redemptions then stay effective, and so does their work. The grants that a contender issued would stay
+/// contested, so there must be none.
+pub(super) fn list_contest_winners(
+    state: &RepositoryState,
+    revoker: GrantId,
+    keys: &[DeviceKey],
+    options: &RemovalOptions,
+) -> Vec<GrantId> {
+    let (membership, mut winners) = (state.get_membership(), Vec::new());
+    let Some(revoker) = state
+        .get_grant(&revoker)
+        .filter(|_| !options.widen && options.cutoff != Cutoff::Nothing)
+    else {
+        return winners;
+    };
+    let has_file_changes = |grant: &&GrantRecord| {
+        let branches = state
+            .iter_branches()
+            .filter(|(_, branch)| branch.grant == grant.id);
+        let operation_count: u64 = branches
+            .map(|(_, branch)| branch.tip.sequence + 1 - branch.get_first_sequence())
+            .sum();
+        let records = state.get_membership_records().iter();
+        operation_count > records.filter(|record| record.grant == grant.id).count() as u64
+    };
+    for (invitation, mut redemptions) in list_redemptions(state) {
+        redemptions.retain(|grant| is_grant_issued(state, &grant.id));
+        let (losers, kept): (Vec<&GrantRecord>, Vec<_>) = (redemptions.iter()).partition(|grant| {
+            !is_grant_active(state, &grant.id)
+                || keys.iter().any(|key| key.signing == grant.key.signing)
+        });
+        if let [winner] = kept[..]
+            && membership.is_contested(&winner.key.signing)
+            && losers
+                .iter()
+                .any(|grant| keys.iter().any(|key| key.signing == grant.key.signing))
+            && losers.iter().any(has_file_changes)
+            && !membership.is_contested(&revoker.key.signing)
+            && membership.can_revoke(state, revoker, invitation)
+            && (revoker.role == Role::Admin || invitation.issuer == Some(revoker.id))
+            && !iter_grants(state).any(|grant| {
+                redemptions
+                    .iter()
+                    .any(|other| grant.issuer == Some(other.id))
+            })
+        {
+            winners.push(winner.id);
+        }
+    }
+    winners
 }
 
 /// Returns the grants of `key` that its removal by `revoker` revokes.

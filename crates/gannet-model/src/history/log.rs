@@ -8,7 +8,9 @@ use gannet_core::{
 use super::{Effectiveness, OperationView};
 use crate::{
     Payload, PayloadError,
-    kinds::{DEVICE_REPORT, INVITATION_TARGETS, KEY_BINDING, ORGANIZATION_ADMINS, RELAY_ADDRESS},
+    kinds::{
+        self, DEVICE_REPORT, INVITATION_TARGETS, KEY_BINDING, ORGANIZATION_ADMINS, RELAY_ADDRESS,
+    },
     member::MemberNames,
 };
 
@@ -54,6 +56,8 @@ pub enum LogEvent {
     InvitationExtended,
     /// It named a relay for members to add.
     RelayAnnounced,
+    /// A member stated how other grants came about.
+    GrantsAnnotated,
     /// An admin of an organization named the other admins.
     AdminsNamed,
     /// A device stated its name, and that it is active.
@@ -105,6 +109,9 @@ pub fn create_log_entry(
         (Body::Changes(_), Some(Ok(payload))) => LogEvent::Changed(payload),
         (Body::Extension(body), _) => match body.kind {
             KEY_BINDING => LogEvent::KeyBound,
+            kinds::ROLE_CHANGE | kinds::GRANT_ORIGIN | kinds::TIMELY_REDEMPTION => {
+                LogEvent::GrantsAnnotated
+            }
             INVITATION_TARGETS => LogEvent::InvitationExtended,
             RELAY_ADDRESS => LogEvent::RelayAnnounced,
             SUCCESSION => LogEvent::OrganizationKeyRevealed,

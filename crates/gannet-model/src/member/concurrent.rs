@@ -219,6 +219,56 @@ impl<'a> Removals<'a> {
                 .is_some_and(|link| link.id == removal.target.id);
         Ok(has_authority
             && !Ancestry::is_ancestor(history, state, first, second)?
-            && !Ancestry::is_ancestor(history, state, second, first)?)
+            && !Ancestry::is_ancestor(history, state, second, first)?
+            && !self.is_readdition(history, removal, grant)?)
+    }
+
+    /// Returns whether the author of `grant` knew `removal`, although `grant` does not descend from it. With many heads,
+    /// release 0.3.0 names only some. It never repeats the role of an uncontested member, so an admin that knew the
+    /// revoked grant and repeats its role knew a revocation too.
+    fn is_readdition(
+        &self,
+        history: &dyn History,
+        removal: &Removal,
+        grant: &GrantRecord,
+    ) -> Result<bool> {
+        let (state, target) = (self.state, removal.target);
+        let records = state.get_membership_records();
+        let is_known = |index: usize| {
+            Ancestry::is_ancestor(
+                history,
+                state,
+                &records[index],
+                &records[grant.record_index],
+            )
+        };
+        let is_rival =
+            |other: &GrantRecord| other.issuer == target.issuer && other.key != target.key;
+        let get_issuer = |grant| state.iter_issuers(grant).next();
+        if (grant.key, grant.role) != (target.key, target.role)
+            || grant.depth <= records[removal.record_index].depth
+            || !get_issuer(grant)
+                .is_some_and(|issuer| issuer.role == Role::Admin && issuer.invitation.is_none())
+            || (get_issuer(target).is_some_and(|issuer| issuer.invitation.is_some())
+                && iter_grants(state).any(is_rival))
+            || !is_known(target.record_index)?
+        {
+            return Ok(false);
+        }
+        // Another revocation of the key or of its issuers, or a lower role, explains the grant as well.
+        let chain = HashSet::<GrantId>::from_iter(
+            state
+                .iter_issuers(target)
+                .chain([target])
+                .map(|grant| grant.id),
+        );
+        for (index, record) in records.iter().enumerate() {
+            if matches!(&record.body, Body::Revoke(revoke) if chain.contains(&revoke.grant))
+                && is_known(index)?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

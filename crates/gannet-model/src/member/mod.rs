@@ -9,8 +9,8 @@ mod selection;
 use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
-    Body, DeviceKey, GrantId, GrantRecord, History, Locator, MemberState, PeerKey, RepositoryState,
-    Role,
+    Body, DeviceKey, GrantId, GrantRecord, History, Locator, MemberState, OperationId,
+    OrganizationKey, PeerKey, RepositoryState, Role,
 };
 
 pub(crate) use self::concurrent::REMOVAL_MARKER;
@@ -20,6 +20,10 @@ pub use self::names::{MemberNames, decrypt_grant_name, decrypt_repository_name};
 pub use self::role_changes::RoleChanges;
 pub use self::selection::{has_key_prefix, prefer_removable, select_members};
 use crate::{Keyring, Result, history::Effectiveness};
+
+/// The entry of [`Revoke::replaces`](gannet_core::Revoke::replaces) that marks the automatic revocation of an expired invitation.
+/// No operation has this id, so it changes nothing in the membership.
+pub const EXPIRY_MARKER: OperationId = OperationId([0xff; 32]);
 
 /// A device that has, or had, a grant.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +59,7 @@ pub fn list_members(
     keyring: &mut Keyring,
 ) -> Result<Vec<Member>> {
     let (membership, repository) = (state.get_membership(), state.get_repository());
-    let role_changes = RoleChanges::new(state);
+    let role_changes = RoleChanges::load(history, state, keyring)?;
     let (names, persons) = (
         MemberNames::new(history, state, keyring)?,
         map_persons(&role_changes),
@@ -168,18 +172,36 @@ pub fn list_redemptions(state: &RepositoryState) -> Vec<(&GrantRecord, Vec<&Gran
     invitations
 }
 
-/// Returns the revoked redemptions of the invitations that a current member has also used.
+/// As [`list_redemptions`], without the revoked rivals of each device that a grant has confirmed as the winner of its contest.
+pub fn list_undefeated_redemptions(
+    state: &RepositoryState,
+) -> Vec<(&GrantRecord, Vec<&GrantRecord>)> {
+    let (mut invitations, winners) = (
+        list_redemptions(state),
+        role_changes::list_confirmed_redemptions(state),
+    );
+    for (_, redemptions) in &mut invitations {
+        if redemptions.iter().any(|grant| winners.contains(&grant.id)) {
+            redemptions.retain(|grant| {
+                winners.contains(&grant.id) || list_revocations(state, &grant.id).is_empty()
+            });
+        }
+    }
+    invitations
+}
+
+/// Returns the revoked redemptions that are excluded although a current member has used their invitation too, or that keep it contested.
 pub fn list_contest_losers(state: &RepositoryState) -> Vec<&GrantRecord> {
     let mut losers = Vec::new();
     for (_, redemptions) in list_redemptions(state) {
-        let is_current = |key: &PeerKey| {
-            state.get_membership().is_member(key) || state.get_membership().is_contested(key)
-        };
+        let membership = state.get_membership();
         let has_winner = |loser: &GrantRecord| {
             redemptions.iter().any(|grant| {
                 grant.key.signing != loser.key.signing
                     && is_grant_issued(state, &grant.id)
-                    && is_current(&grant.key.signing)
+                    && (membership.is_contested(&grant.key.signing)
+                        || (membership.is_member(&grant.key.signing)
+                            && !is_grant_issued(state, &loser.id)))
             })
         };
         losers.extend(
@@ -191,13 +213,44 @@ pub fn list_contest_losers(state: &RepositoryState) -> Vec<&GrantRecord> {
     losers
 }
 
+/// Returns the organization keys that `state` reveals and that are in one of its chains, highest rank first.
+pub fn list_organization_keys(state: &RepositoryState) -> Vec<OrganizationKey> {
+    let grants = iter_grants(state)
+        .filter(|grant| grant.issuer.is_none() && is_grant_issued(state, &grant.id));
+    grants
+        .filter_map(|grant| {
+            OrganizationKey::from_body(&state.get_membership_records()[grant.record_index].body)
+        })
+        .collect()
+}
+
+/// Returns the organization keys that are still members although their successor is revealed. Only that can revoke them.
+pub fn list_former_keys(state: &RepositoryState) -> Vec<PeerKey> {
+    let keys = list_organization_keys(state);
+    let Some(highest) = keys.first() else {
+        return Vec::new();
+    };
+    let former = keys
+        .iter()
+        .filter(|key| is_grant_issued(state, &key.successor));
+    // The recovery key outranks the keys of an adoption.
+    let recovery =
+        (state.get_grant(&GrantId::for_recovery_key(&state.get_repository()))).filter(|_| {
+            state.get_membership().get_ranking().first() == Some(&highest.compute_grant_id())
+        });
+    (former.map(|key| key.key.signing))
+        .chain(recovery.map(|grant| grant.key.signing))
+        .filter(|key| state.get_membership().is_member(key))
+        .collect()
+}
+
 /// Returns the current members that `keys` linked, directly or through other linked devices.
 ///
 /// A device that is also a member in its own right is left out, since any member can link any key.
-pub fn list_linked_keys(state: &RepositoryState, keys: &[DeviceKey]) -> Vec<DeviceKey> {
+pub fn list_linked_keys(role_changes: &RoleChanges, keys: &[DeviceKey]) -> Vec<DeviceKey> {
+    let state = role_changes.state;
     let roots = HashSet::<PeerKey>::from_iter(keys.iter().map(|key| key.signing));
     let (mut sponsors, mut linked, mut independent) = (HashSet::new(), Vec::new(), HashSet::new());
-    let role_changes = RoleChanges::new(state);
     let grants = role_changes.list_grants_by_depth().into_iter();
     for grant in grants.filter(|grant| grant.invitation.is_none()) {
         let is_active = is_grant_active(state, &grant.id);

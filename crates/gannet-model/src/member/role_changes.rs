@@ -1,15 +1,17 @@
 //! Tells the grants that change a member's role from those that add a member.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use gannet_core::{Body, GrantId, GrantRecord, MembershipRecord, PeerKey, RepositoryState};
+use gannet_core::{
+    Body, GrantId, GrantRecord, History, MembershipRecord, PeerKey, RepositoryState,
+};
 
-use super::{find_sponsor, is_grant_issued, iter_grants};
-use crate::kinds::ROLE_CHANGE;
+use super::{find_sponsor, is_grant_issued, iter_grants, list_revocations};
+use crate::{Keyring, Result, history::Ancestry, kinds::ROLE_CHANGE};
 
 /// The role changes of one state.
 pub struct RoleChanges<'a> {
-    state: &'a RepositoryState,
+    pub(super) state: &'a RepositoryState,
     /// By the index of a revocation that lowers a role, the grant with the lower role.
     replacements: HashMap<usize, &'a GrantRecord>,
     /// By the grant that changes a linked device's role, the grant that linked the device.
@@ -19,6 +21,68 @@ pub struct RoleChanges<'a> {
 impl<'a> RoleChanges<'a> {
     /// Finds the role changes in the membership operations of `state`, effective or not.
     pub fn new(state: &'a RepositoryState) -> Self {
+        Self::from_predecessors(state, HashMap::new())
+    }
+
+    /// As [`Self::new`], and also finds the promotions of linked devices by release 0.3.0, which wrote no
+    /// [`ROLE_CHANGE`]. Such a grant has no name, and its author knew a lower grant of the key and no revocation of that.
+    pub fn load(
+        history: &dyn History,
+        state: &'a RepositoryState,
+        keyring: &mut Keyring,
+    ) -> Result<Self> {
+        let (changes, records) = (Self::new(state), state.get_membership_records());
+        let mut grants_by_key = HashMap::<PeerKey, Vec<&GrantRecord>>::new();
+        for grant in iter_grants(state)
+            .filter(|grant| grant.invitation.is_none() && is_grant_issued(state, &grant.id))
+        {
+            (grants_by_key.entry(grant.key.signing).or_default()).push(grant);
+        }
+        let mut predecessors = HashMap::<GrantId, Vec<_>>::new();
+        for grants in grants_by_key.values().filter(|grants| {
+            grants.len() > 1
+                && grants
+                    .iter()
+                    .any(|grant| changes.find_link(grant).is_some())
+        }) {
+            for grant in grants
+                .iter()
+                .filter(|grant| changes.find_link(grant).is_none())
+            {
+                let record = &records[grant.record_index];
+                let Body::Grant(body) = &record.body else {
+                    continue;
+                };
+                let names = keyring.decrypt_label(history, state, &body.label)?;
+                if !names.first().is_some_and(String::is_empty)
+                    || find_sponsor(state, grant).map(|sponsor| sponsor.id) != grant.issuer
+                {
+                    continue;
+                }
+                let is_known =
+                    |index: usize| Ancestry::is_ancestor(history, state, &records[index], record);
+                for lower in grants.iter().filter(|other| other.role < grant.role) {
+                    let mut was_active = is_known(lower.record_index)?;
+                    for &index in list_revocations(state, &lower.id) {
+                        was_active = was_active && !is_known(index)?;
+                    }
+                    if was_active {
+                        predecessors.entry(grant.id).or_default().push(*lower);
+                    }
+                }
+            }
+        }
+        Ok(match predecessors.is_empty() {
+            true => changes,
+            false => Self::from_predecessors(state, predecessors),
+        })
+    }
+
+    /// As [`Self::new`]. `predecessors` has further grants that change a role, each with those that it replaces.
+    fn from_predecessors(
+        state: &'a RepositoryState,
+        mut predecessors: HashMap<GrantId, Vec<&'a GrantRecord>>,
+    ) -> Self {
         let records = state.get_membership_records();
         let mut changes = Self {
             state,
@@ -27,7 +91,8 @@ impl<'a> RoleChanges<'a> {
         };
         // By log and key, the latest grant that the log has not revoked.
         let mut latest_grants = HashMap::<(_, PeerKey), &GrantRecord>::new();
-        let mut predecessors = HashMap::<GrantId, Vec<&GrantRecord>>::new();
+        // Each grant with a lower role, with the sequence number of each revocation that it explains.
+        let mut lowered = HashSet::new();
         for (index, record) in records.iter().enumerate() {
             let log = record.locator.log;
             match &record.body {
@@ -43,7 +108,14 @@ impl<'a> RoleChanges<'a> {
                         Some(grant) if grant.id == target.id => {
                             latest_grants.remove(&(log, target.key.signing));
                         }
-                        Some(&grant) if grant.role < target.role && grant.depth > target.depth => {
+                        // After a promotion, a lowering also revokes the earlier grants, highest first.
+                        Some(&grant)
+                            if grant.depth > target.depth
+                                && (grant.role < target.role
+                                    || lowered
+                                        .contains(&(grant.id, record.locator.sequence - 1))) =>
+                        {
+                            lowered.insert((grant.id, record.locator.sequence));
                             changes.replacements.insert(index, grant);
                             predecessors.entry(grant.id).or_default().push(target);
                         }
@@ -96,6 +168,17 @@ impl<'a> RoleChanges<'a> {
         grants.sort_by_key(|grant| grant.depth);
         grants
     }
+}
+
+/// Returns the redemptions that a grant of the same role has confirmed as the winners of their contests.
+pub(super) fn list_confirmed_redemptions(state: &RepositoryState) -> HashSet<GrantId> {
+    (state.get_membership_records().iter())
+        .filter_map(|record| parse_role_change(state, record))
+        .filter(|[grant, redemption]| {
+            grant.role == redemption.role && is_grant_issued(state, &grant.id)
+        })
+        .map(|[_, redemption]| redemption.id)
+        .collect()
 }
 
 /// Returns the two grants that `record` names, if it is a valid [`ROLE_CHANGE`] by the issuer of the first.

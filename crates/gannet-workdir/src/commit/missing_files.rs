@@ -128,7 +128,7 @@ impl Committer<'_> {
             }
             if matches!(
                 reason,
-                BeingWritten | OutOfSpace(_) | Unreadable(_) | SideFile(_)
+                BeingWritten | OutOfSpace(_) | Unreadable(_) | SideFile(_) | EmbeddedSecret
             ) && let Ok(Some(Node::File(stat))) = directories.get_node(path)
             {
                 let record = workdir.state.get_record(path)?;

@@ -25,6 +25,20 @@ const RECORD_FILE_NAME: &str = "joins.json";
 /// Tells a history that an interrupted discovery left from that of a repository which the user has left.
 const IS_JOINING_EXTENSION: &str = "joining";
 
+impl Repository {
+    /// Records whether a discovery is joining the repository.
+    pub(crate) fn set_joining(&self, is_joining: bool) -> Result<()> {
+        if self.local.read_json::<bool>(IS_JOINING_EXTENSION)? != is_joining {
+            self.local
+                .update_json(IS_JOINING_EXTENSION, |stored: &mut bool| {
+                    *stored = is_joining;
+                    Ok(())
+                })?;
+        }
+        Ok(())
+    }
+}
+
 /// The result of [`discover`].
 #[derive(Debug, Default)]
 pub struct DiscoveryReport {
@@ -202,13 +216,6 @@ pub fn discover(
     }
 
     let open_repository = |id| Repository::new(device.clone(), id);
-    let mark_joining = |id, value| {
-        open_repository(id)
-            .local
-            .update_json(IS_JOINING_EXTENSION, |is_joining: &mut bool| {
-                Ok(std::mem::replace(is_joining, value))
-            })
-    };
     let mut targets = Vec::new();
     for (id, (sponsor, target)) in &offers {
         let repository = open_repository(*id);
@@ -217,7 +224,7 @@ pub fn discover(
                 && (repository.get_state()?.get_position() == 0
                     || repository.local.read_json(IS_JOINING_EXTENSION)?))
         {
-            mark_joining(*id, true)?;
+            repository.set_joining(true)?;
             targets.push(target.clone());
         }
     }
@@ -243,7 +250,7 @@ pub fn discover(
     }
     joiner.clone_all(&verified, on_event)?;
     for id in synced {
-        mark_joining(id, false)?;
+        open_repository(id).set_joining(false)?;
     }
     let offered = offers
         .into_iter()

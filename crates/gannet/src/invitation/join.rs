@@ -7,10 +7,11 @@ use std::{
     time::Instant,
 };
 
-use gannet_core::{GrantRecord, RepositoryId, RepositoryState};
-use gannet_model::keyring::check_name;
+use gannet_core::{Body, GrantRecord, RepositoryId, RepositoryState};
+use gannet_model::{Keyring, keyring::check_name, kinds::RELAY_ADDRESS};
 use gannet_node::driver::RepositoryError;
 use gannet_sync::session::{ExchangeError, Refusal};
+use gannet_transport::url::RemoteUrl;
 
 use super::{Invitation, InvitationError, Target};
 use crate::{
@@ -80,6 +81,7 @@ pub fn join(
         let mut others = invitation.decrypt_targets(&state);
         let mut seen = BTreeSet::from([first.get_id()]);
         others.retain(|target| seen.insert(target.repository));
+        joiner.follow_moves(&secret, &invitation.first, &mut others)?;
         targets.extend(joiner.redeem_all(&secret, others)?);
         // An admin may have withdrawn some repositories from an invitation that still works.
         let SyncReport {
@@ -208,6 +210,50 @@ impl<'a> Joiner<'a> {
         Ok(())
     }
 
+    /// Updates the URLs of `targets`, which are as old as the invitation, if they have moved to a relay with `first`.
+    fn follow_moves(
+        &mut self,
+        secret: &DeviceSecret,
+        first: &Target,
+        targets: &mut [Target],
+    ) -> Result<()> {
+        let open_repository =
+            |target: &Target| Repository::new(self.device.clone(), target.repository);
+        let announced = select_announced_urls(&open_repository(first), secret, &first.urls)?;
+        let probes = Vec::from_iter(targets.iter().map(|target| {
+            Target {
+                repository: target.repository,
+                urls: Vec::from_iter(
+                    announced
+                        .iter()
+                        .filter(|url| !target.urls.contains(url))
+                        .cloned(),
+                ),
+            }
+        }));
+        if self.options.sync.only_remote.is_some()
+            || probes.iter().all(|probe| probe.urls.is_empty())
+        {
+            return Ok(());
+        }
+        // A repository that has not moved is unknown there, which is no problem.
+        let (_, report) = network::exchange_as(
+            self.device,
+            secret,
+            self.list_remotes(&probes),
+            &self.get_sync_options(),
+        )?;
+        self.report.sync.add_traffic(&report);
+        for (target, probe) in targets.iter_mut().zip(probes) {
+            let urls = select_announced_urls(&open_repository(target), secret, &probe.urls)?;
+            if !urls.is_empty() {
+                target.urls.retain(|url| first.urls.contains(url));
+                target.urls.extend(urls);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns those of `targets` in which this device has redeemed the invitation `secret`.
     fn redeem_all(&mut self, secret: &DeviceSecret, targets: Vec<Target>) -> Result<Vec<Target>> {
         let (own_key, mut redeemed, mut remaining) =
@@ -269,6 +315,12 @@ impl<'a> Joiner<'a> {
             }
             result => result?,
         };
+        // Admins that change its role concurrently give it several grants, and each would admit a device.
+        while (repository.get_state()?.get_membership()).is_invitation(&secret.get_peer_key()) {
+            (repository.with_recovery_key(secret.clone()).lock()?).run_transaction(
+                |transaction| Ok(transaction.redeem_invitation(&own_key, [name, &device_name])?),
+            )?;
+        }
         Ok(repository.lock()?.run_transaction(|transaction| {
             transaction.seal_keys(&excess_keys, &own_key)?;
             // The device's own signature confirms the link, so that a removal of the person covers it everywhere.
@@ -333,6 +385,33 @@ impl<'a> Joiner<'a> {
         report.add_traffic(&earlier);
         report.problems.splice(..0, earlier.problems);
     }
+}
+
+/// Returns those of `urls` whose relay `repository` has announced, as the holder of the invitation `secret` reads it.
+fn select_announced_urls(
+    repository: &Repository,
+    secret: &DeviceSecret,
+    urls: &[RemoteUrl],
+) -> Result<Vec<RemoteUrl>> {
+    let (history, state) = (repository.get_history()?, repository.get_state()?);
+    let (mut keyring, mut pins) = (Keyring::new(secret.clone()), BTreeSet::new());
+    for record in state.get_membership_records() {
+        if let Body::Extension(body) = &record.body
+            && body.kind == RELAY_ADDRESS
+            && state.is_effective(record.point)
+            && let Some(text) = keyring.decrypt_field(history, &state, &body.data)?
+        {
+            pins.extend(
+                String::from_utf8_lossy(&text)
+                    .parse::<RemoteUrl>()
+                    .map(|url| url.pin),
+            );
+        }
+    }
+    Ok((urls.iter())
+        .filter(|url| pins.contains(&url.pin))
+        .cloned()
+        .collect())
 }
 
 fn find_invitation<'a>(

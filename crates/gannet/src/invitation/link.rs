@@ -8,15 +8,16 @@ use gannet_core::{
     Body, Extension, RepositoryId, RepositoryState,
     codec::{DecodeError, Reader, Writer},
 };
-use gannet_model::kinds::INVITATION_TARGETS;
+use gannet_model::{
+    kinds::INVITATION_TARGETS,
+    secret_text::{LINK_PREFIX, compute_link_checksum},
+};
 use gannet_transport::url::RemoteUrl;
 
 use super::InvitationError;
 use crate::{DeviceSecret, EpochKey, RepositoryConfig, Result, keys::Zeroizing};
 
-const PREFIX: &str = "gannet://join/";
 const FORMAT_VERSION: u8 = 1;
-const CHECKSUM_BYTES: usize = 6;
 /// The most remotes of one repository that an invitation names.
 const MAX_URL_COUNT: usize = 3;
 const MAX_URL_BYTES: usize = 1024;
@@ -157,11 +158,11 @@ impl fmt::Display for Invitation {
         bytes.push(FORMAT_VERSION);
         bytes.extend(*self.seed);
         self.first.encode(&mut bytes);
-        let checksum = compute_checksum(&bytes);
+        let checksum = compute_link_checksum(&bytes);
         bytes.extend(checksum);
         let mut digits = Zeroizing::new(BASE32_NOPAD.encode(&bytes));
         digits.make_ascii_lowercase();
-        write!(formatter, "{PREFIX}{}", *digits)
+        write!(formatter, "{LINK_PREFIX}{}", *digits)
     }
 }
 
@@ -184,11 +185,13 @@ impl FromStr for Invitation {
         let mut text = Zeroizing::new(String::from_iter(text.split_whitespace()));
         text.make_ascii_uppercase();
         let digits = text
-            .strip_prefix(&PREFIX.to_ascii_uppercase())
+            .strip_prefix(&LINK_PREFIX.to_ascii_uppercase())
             .unwrap_or_default();
         let bytes = Zeroizing::new(BASE32_NOPAD.decode(digits.as_bytes()).unwrap_or_default());
         match bytes.split_last_chunk() {
-            Some((input, checksum)) if *checksum == compute_checksum(input) => Self::decode(input),
+            Some((input, checksum)) if *checksum == compute_link_checksum(input) => {
+                Self::decode(input)
+            }
             _ => Err(InvitationError::Malformed),
         }
     }
@@ -200,11 +203,6 @@ pub(crate) fn decode_targets(plaintext: Bytes) -> Result<Vec<Target>, DecodeErro
         MAX_TARGETS_PER_OPERATION,
         Target::decode,
     )
-}
-
-fn compute_checksum(input: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let hash = blake3::derive_key("gannet 2 invitation checksum", input);
-    std::array::from_fn(|index| hash[index])
 }
 
 #[cfg(test)]

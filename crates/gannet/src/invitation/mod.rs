@@ -29,7 +29,8 @@ use crate::{
     Device, ModelError, RemovalOptions, Repository, Result,
     keys::Zeroizing,
     member::{
-        decrypt_grant_name, find_active_grant, is_grant_active, iter_grants, list_redemptions,
+        decrypt_grant_name, find_active_grant, is_grant_active, iter_grants,
+        list_undefeated_redemptions,
     },
 };
 
@@ -133,6 +134,19 @@ impl Device {
         // Everything is checked before anything is written.
         let mut entries = Vec::new();
         for repository in repositories {
+            // A removed device does not receive its revocation, and no relay would accept its invitation.
+            let remotes = repository.get_config()?.remotes;
+            if !remotes.is_empty() && remotes.iter().all(|remote| remote.has_reported_removal) {
+                match terms.is_link && repositories.len() > 1 {
+                    true => continue,
+                    false => {
+                        return Err(ModelError::Revoked {
+                            repository: repository.get_id(),
+                        }
+                        .into());
+                    }
+                }
+            }
             let role = repository.lock()?.run_transaction(|transaction| {
                 let role = options.role.unwrap_or(transaction.get_role());
                 Ok(transaction.require_role(role).map(|()| role)?)
@@ -199,7 +213,7 @@ impl Repository {
             .filter(|grant| grant.invitation.is_none() && is_grant_active(&state, &grant.id));
         let device_keys = HashSet::<PeerKey>::from_iter(devices.map(|grant| grant.key.signing));
         let mut summaries = Vec::new();
-        for (grant, redemptions) in list_redemptions(&state) {
+        for (grant, redemptions) in list_undefeated_redemptions(&state) {
             let Some(terms) = grant
                 .invitation
                 .filter(|_| !device_keys.contains(&grant.key.signing))
@@ -291,7 +305,9 @@ impl Repository {
                 .ticket
                 .is_some()
         {
-            self.revoke_keys(&keys, &RemovalOptions::default(), false)?;
+            self.lock()?.append_transaction(|transaction| {
+                Ok::<_, crate::Error>(transaction.revoke_expired_invitations(&keys)?)
+            })?;
         }
         Ok(())
     }

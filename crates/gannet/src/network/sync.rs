@@ -147,7 +147,7 @@ pub(super) fn sync_once(
     for repository in repositories {
         let id = repository.get_id();
         let is_changed = report.changed_repositories.contains(&id);
-        if is_changed || directories.contains(&id) {
+        if is_changed || directories.contains(&id) || repository.has_unchecked_grants() {
             report.add_notices(repository);
         }
         match report.add_update(repository, passes.remove(&id).unwrap_or_default()) {

@@ -147,7 +147,18 @@ pub(crate) enum Entry {
         /// Whether the key was removed from every repository.
         #[serde(default, skip_serializing_if = "is_default")]
         is_removed: bool,
+        /// The revocations for which an import blocked the key. The block ends if withdrawals that arrive later list them all.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        causes: Vec<BlockCause>,
     },
+}
+
+/// The grants and revocations of a key in one repository, for which the directory had no withdrawal.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct BlockCause {
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub repository: RepositoryId,
+    pub marks: BTreeSet<String>,
 }
 
 impl Entry {
@@ -312,6 +323,7 @@ impl Directory {
                 key,
                 is_blocked: true,
                 is_removed,
+                ..
             } => self.blocked_keys.insert(key) | (is_removed && self.removed_keys.insert(key)),
             Entry::Block { key, .. } => {
                 self.blocked_keys.remove(&key) | self.removed_keys.remove(&key)

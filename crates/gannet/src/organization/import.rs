@@ -73,6 +73,7 @@ impl Organization {
                         key,
                         is_blocked: false,
                         is_removed: false,
+                        causes: Vec::new(),
                     });
                     for (id, plan) in &planner.plans {
                         if plan.state.get_membership().get_member_state(&key)

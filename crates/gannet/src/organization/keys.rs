@@ -4,15 +4,18 @@ use std::path::Path;
 
 use gannet_content::get_thread_pool;
 use gannet_core::{
-    ADOPTION, Body, Extension, GrantId, OrganizationKey, RepositoryId, RepositoryState, SUCCESSION,
-    commit_to_successor,
+    ADOPTION, Body, Extension, GrantId, OrganizationKey, RepositoryId, RepositoryState, Role,
+    SUCCESSION, commit_to_successor,
 };
 use rayon::prelude::*;
 
 use super::{NAME_PREFIX, Organization, OrganizationError, directory::Entry};
 use crate::{
     Device, DeviceSecret, Error, KEY_FILE_NAME, RemovalOptions, Repository, Result,
-    member::{is_grant_active, iter_grants},
+    member::{
+        find_active_grant, is_grant_active, is_grant_issued, iter_grants, list_former_keys,
+        list_organization_keys,
+    },
     read_secret_file, write_secret_file,
 };
 
@@ -157,6 +160,53 @@ impl Organization {
 }
 
 impl Repository {
+    /// Reveals the keys of this device's organizations where a rotation has missed them, so that members seal nothing more to
+    /// the former key: in every repository if this one is a directory, else in this one. Returns a description of each change.
+    pub(crate) fn reveal_organization_keys(&self) -> Result<Vec<String>> {
+        let mut descriptions = Vec::new();
+        for organization in self.get_device().list_organizations()? {
+            // A repository that cannot be read has its own error, and must not stop the others.
+            let keys = (organization.0.get_state())
+                .map_or(Vec::new(), |state| list_organization_keys(&state));
+            let repositories = match organization.0.get_id() == self.get_id() {
+                _ if keys.is_empty() => continue,
+                true => self.get_device().list_repositories()?,
+                false => vec![self.clone()],
+            };
+            for repository in repositories {
+                if repository.get_state().is_ok() && repository.reveal_successors(&keys)? {
+                    let name = repository.get_config()?.name;
+                    descriptions.push(format!("a rotation has not reached {name}, so this device stopped giving its content keys to the former key; if `gannet organization reconcile` still names it after a sync, repeat `gannet organization rotate`"));
+                }
+            }
+        }
+        Ok(descriptions)
+    }
+
+    /// Reveals those of `keys`, newest first, that continue a chain of this repository. Returns whether it wrote any.
+    fn reveal_successors(&self, keys: &[OrganizationKey]) -> Result<bool> {
+        let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
+        let revealed = list_organization_keys(&state);
+        let is_next = |key: &OrganizationKey| {
+            let id = key.compute_grant_id();
+            !is_grant_issued(&state, &id)
+                && (is_genesis_successor(&state, &id)
+                    || revealed.iter().any(|other| other.successor == id))
+        };
+        let Some(index) = keys.iter().position(is_next) else {
+            return Ok(false);
+        };
+        if find_active_grant(&state, &own_key).is_none_or(|grant| grant.role < Role::Admin) {
+            return Ok(false);
+        }
+        self.lock()?.run_transaction(|transaction| {
+            Ok((keys[..=index].iter().rev())
+                .try_for_each(|key| transaction.push_body(key.to_body()).map(drop))?)
+        })?;
+        self.local.maintain_membership()?;
+        Ok(true)
+    }
+
     /// Returns the organization's repositories that a rotation has missed, if this repository is its directory.
     pub(crate) fn list_unrotated_repositories(&self) -> Result<Vec<RepositoryId>> {
         let is_rotated = |state: &RepositoryState| {
@@ -173,7 +223,8 @@ impl Repository {
         };
         for id in directory.repositories.into_keys() {
             let state = Repository::new(self.get_device().clone(), id).get_state()?;
-            ids.extend((state.get_position() > 0 && !is_governed(&state, &key)).then_some(id));
+            let is_rotated = is_governed(&state, &key) && list_former_keys(&state).is_empty();
+            ids.extend((state.get_position() > 0 && !is_rotated).then_some(id));
         }
         Ok(ids)
     }
@@ -181,12 +232,16 @@ impl Repository {
 
 /// Returns whether `key` is a member that its successor would outrank.
 pub(super) fn is_governed(state: &RepositoryState, key: &OrganizationKey) -> bool {
+    is_grant_active(state, &key.compute_grant_id()) || is_genesis_successor(state, &key.successor)
+}
+
+/// Returns whether the genesis of `state` commits to `grant` as the successor of its recovery key.
+fn is_genesis_successor(state: &RepositoryState, grant: &GrantId) -> bool {
     let genesis = state
         .get_membership_records()
         .first()
         .map(|record| &record.body);
-    is_grant_active(state, &key.compute_grant_id())
-        || matches!(genesis, Some(Body::Genesis(genesis)) if commit_to_successor(&genesis.nonce, &key.successor) == genesis.nonce)
+    matches!(genesis, Some(Body::Genesis(genesis)) if commit_to_successor(&genesis.nonce, grant) == genesis.nonce)
 }
 
 /// Reveals the last of `keys` in `repository`, and has it revoke the others.

@@ -8,6 +8,7 @@ pub(crate) mod directory;
 mod former_admins;
 mod import;
 mod keys;
+pub(crate) mod origin;
 mod planner;
 mod reconcile;
 mod removals;
@@ -87,9 +88,14 @@ pub enum OrganizationError {
     ForeignKey,
     /// A repository was created or adopted concurrently with a rotation.
     #[error(
-        "it does not have the organization's current key, so a former key may still read it; after a sync, repeat `gannet organization rotate` with the current key home"
+        "a former key of the organization is still its member; after a sync, repeat `gannet organization rotate` with the current key home"
     )]
     FormerKey,
+    /// The directory lists revocations that this device lacks. Repeating them would exclude the work that they keep.
+    #[error(
+        "another admin has removed or lowered {key_count} of its keys, and that change has not arrived; run `gannet sync --all`, or if that admin can no longer sync, `gannet member remove` or `member role` there"
+    )]
+    MissingRevocations { key_count: usize },
     /// Every key of the chain was used.
     #[error("the organization has used all of its {key_count} keys")]
     KeysExhausted { key_count: usize },
@@ -151,15 +157,24 @@ impl Device {
             key: key.signing,
             is_blocked: true,
             is_removed: true,
+            causes: Vec::new(),
         }));
-        for (id, config) in self.get_registry().load()?.iter() {
-            let organization = Organization(Repository::new(self.clone(), *id));
-            if config.name.starts_with(NAME_PREFIX) && organization.require_admin().is_ok() {
+        for organization in self.list_organizations()? {
+            if organization.require_admin().is_ok() {
                 organization.write_entries(&entries)?;
-                organization.record_applied_removals(keys.iter().map(|key| key.signing))?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the organizations whose directories this device has.
+    fn list_organizations(&self) -> Result<Vec<Organization>> {
+        let configs = self.get_registry().load()?;
+        let directories =
+            (configs.iter()).filter(|(_, config)| config.name.starts_with(NAME_PREFIX));
+        Ok(directories
+            .map(|(id, _)| Organization(Repository::new(self.clone(), *id)))
+            .collect())
     }
 
     /// Creates one bare repository per name, with `key` as its recovery key, in one update of the registry.

@@ -9,22 +9,28 @@ use std::{
 };
 
 use gannet_core::{
-    Body, DeviceKey, InvitationTerms, MemberState, PeerKey, RepositoryId, RepositoryState, Role,
+    Body, DeviceKey, GrantId, InvitationTerms, MemberState, PeerKey, RepositoryId, RepositoryState,
+    Role,
 };
 use gannet_local::get_unix_time_s;
 
 use super::{
     AccessChange, Directory, OpenInvitation, Person, ReconcileReport, Row,
-    directory::{Credential, DeviceRecord, Entry, Presence},
+    directory::{BlockCause, Credential, DeviceRecord, Entry, Presence},
+    origin::GrantOrigin,
 };
 use crate::{
     DeviceSecret, Member, Repository, Result,
     invitation::{Invitation, Target},
     keys::Zeroizing,
     member::{
-        OverriddenGrants, iter_grants, list_redemptions, list_revocations, map_overridden_records,
+        OverriddenGrants, find_active_grant, iter_grants, list_revocations,
+        list_undefeated_redemptions, map_overridden_records,
     },
 };
+
+/// The most ids in the causes of one block. Each takes 67 bytes.
+const MAX_CAUSE_ID_COUNT: usize = 52;
 
 /// The names of a person and of its device.
 type Names = [Arc<str>; 2];
@@ -39,6 +45,8 @@ pub(super) struct Plan {
     /// The lists of further repositories, for the invitations that start with this one.
     pub bodies: Vec<Body>,
     pub grants: Vec<(DeviceKey, Role, Names, Option<InvitationTerms>)>,
+    /// What the author of `grants` has of the directory.
+    pub origin: Option<GrantOrigin>,
     pub role_changes: Vec<(DeviceKey, Role)>,
     pub removals: Vec<DeviceKey>,
     /// The removals that a later entry can undo.
@@ -48,7 +56,9 @@ pub(super) struct Plan {
     /// The devices that used an invitation whose grant was then replaced, which excludes that use.
     late_redeemers: HashSet<PeerKey>,
     /// The keys whose only grants are concurrent with their removal.
-    overridden_keys: HashSet<PeerKey>,
+    pub overridden_keys: HashSet<PeerKey>,
+    /// The number of keys whose removal or lower role another admin has written, and this device has not received.
+    pub deferred_count: usize,
     /// By key, the indexes of the membership operations that only follow from its removal.
     overridden_records: HashMap<PeerKey, Vec<usize>>,
 }
@@ -68,15 +78,13 @@ pub(super) struct RemovedDevice<'a> {
     pub person: &'a Person,
     /// Its keys, and those of its invitations.
     pub keys: Vec<PeerKey>,
-    /// Whether its entry or its person's has the removal. Otherwise only its key is blocked.
-    pub is_removed_by_name: bool,
 }
 
 /// The plans for all repositories of an organization.
 #[derive(Default)]
 pub(super) struct Planner {
     pub plans: BTreeMap<RepositoryId, Plan>,
-    /// The blocked keys that also lose their grants in the repositories that have never revoked them.
+    /// The blocked keys that lose their grants in every repository.
     pub removed_keys: BTreeSet<PeerKey>,
     /// The devices that used each invitation, in any repository.
     redeemers: HashMap<PeerKey, Vec<DeviceKey>>,
@@ -95,7 +103,7 @@ impl Planner {
         let overridden_keys =
             OverriddenGrants::find(repository.get_history()?, &*repository.get_state()?)?.keys;
         let (state, mut late_redeemers) = (repository.get_state()?, HashSet::new());
-        for (invitation, redemptions) in list_redemptions(&state) {
+        for (invitation, redemptions) in list_undefeated_redemptions(&state) {
             for grant in redemptions {
                 if !state.is_effective(state.get_membership_records()[grant.record_index].point) {
                     if !state
@@ -121,12 +129,14 @@ impl Planner {
             target,
             bodies,
             grants,
+            origin: None,
             role_changes,
             removals,
             withdrawals,
             assignments,
             late_redeemers,
             overridden_keys,
+            deferred_count: 0,
             overridden_records,
         };
         self.plans.insert(id, plan);
@@ -162,7 +172,6 @@ impl Planner {
                     devices.push(RemovedDevice {
                         person,
                         keys: keys.iter().map(|key| key.signing).collect(),
-                        is_removed_by_name,
                     });
                 }
             }
@@ -221,7 +230,23 @@ impl Planner {
             let roles = directory.resolve_roles(person);
             for key in devices.flat_map(|device| self.list_device_keys(device)) {
                 if self.is_blocked(directory, &key.signing, &roles) {
+                    let plans = (self.plans.iter())
+                        .filter(|(_, plan)| plan.has_foreign_revocation(directory, &key.signing));
+                    let mut causes = Vec::from_iter(plans.map(|(id, plan)| BlockCause {
+                        repository: *id,
+                        marks: plan.list_deliberate_marks(&key.signing),
+                    }));
+                    // An entry must fit into an operation, and a block without causes is permanent.
+                    if causes
+                        .iter()
+                        .map(|cause| 2 + cause.marks.len())
+                        .sum::<usize>()
+                        > MAX_CAUSE_ID_COUNT
+                    {
+                        causes.clear();
+                    }
                     entries.push(Entry::Block {
+                        causes,
                         key: key.signing,
                         is_blocked: true,
                         is_removed: false,
@@ -312,7 +337,13 @@ impl Planner {
                 .get(id)
                 .map_or("the directory", String::as_str)
                 .into();
-            plan.compare_assignments(&self.holders, own_key, &name, &mut report.access_changes);
+            plan.compare_assignments(
+                directory,
+                &self.holders,
+                own_key,
+                &name,
+                &mut report.access_changes,
+            );
             report.grant_count += plan.grants.len();
             report.role_change_count += plan.role_changes.len();
             report.removal_count += plan.removals.len();
@@ -455,8 +486,7 @@ impl Planner {
         });
         let mut roles = std::borrow::Cow::Borrowed(roles);
         if self.removed_keys.contains(&key.signing) {
-            let ids = (self.plans.iter())
-                .filter(|(_, plan)| plan.has_only_unrevoked_grants(&key.signing));
+            let ids = (self.plans.iter()).filter(|(_, plan)| plan.get_role(&key.signing).is_some());
             roles.to_mut().extend(ids.map(|(id, _)| (*id, None)));
         }
         for (id, role) in roles.iter() {
@@ -493,7 +523,7 @@ impl Planner {
             || plans.any(|plan| plan.has_foreign_revocation(directory, key))
     }
 
-    fn get_key(&self, credential: &Credential) -> DeviceKey {
+    pub fn get_key(&self, credential: &Credential) -> DeviceKey {
         match *credential {
             Credential::Key(key) => key,
             Credential::Invitation { ref seed, .. } => {
@@ -530,6 +560,15 @@ impl Plan {
         if self.state.get_membership().get_member_state(key) != MemberState::Revoked {
             return self.overridden_keys.contains(key);
         }
+        let fingerprint = self.list_deliberate_marks(key);
+        match directory.withdrawals.get(&(self.repository.get_id(), *key)) {
+            Some(recorded) if fingerprint.is_subset(recorded) => false,
+            _ => !self.late_redeemers.contains(key) || fingerprint.len() > 1,
+        }
+    }
+
+    /// Returns the [`list_revocation_marks`] of `key`, without those that only follow from its removal.
+    fn list_deliberate_marks(&self, key: &PeerKey) -> BTreeSet<String> {
         let mut fingerprint = list_revocation_marks(&self.state, key);
         for &index in self.overridden_records.get(key).into_iter().flatten() {
             fingerprint.remove(
@@ -539,14 +578,29 @@ impl Plan {
                     .to_string(),
             );
         }
-        match directory.withdrawals.get(&(self.repository.get_id(), *key)) {
-            Some(recorded) if fingerprint.is_subset(recorded) => false,
-            _ => !self.late_redeemers.contains(key) || fingerprint.len() > 1,
-        }
+        fingerprint
+    }
+
+    /// Returns whether `directory` records a revocation of the active grant of `key` that has not arrived here.
+    fn lacks_revocation(&self, directory: &Directory, key: &PeerKey) -> bool {
+        let Some((marks, grant)) = (directory.withdrawals.get(&(self.repository.get_id(), *key)))
+            .zip(find_active_grant(&self.state, key))
+        else {
+            return false;
+        };
+        let is_held = |mark: &String| {
+            mark.parse().is_ok_and(|id: GrantId| {
+                self.state.get_grant(&id).is_some()
+                    || (self.state.get_membership_records().iter())
+                        .any(|record| record.locator.id.0 == id.0)
+            })
+        };
+        marks.contains(&grant.id.to_string()) && !marks.iter().all(is_held)
     }
 
     fn compare_assignments(
         &mut self,
+        directory: &Directory,
         holders: &[Holder],
         own_key: &DeviceKey,
         repository: &Arc<str>,
@@ -571,6 +625,10 @@ impl Plan {
             if (new_role == old_role && !(is_contested && new_role.is_none()))
                 || (*is_blocked && new_role > old_role)
             {
+                continue;
+            }
+            if new_role < old_role && self.lacks_revocation(directory, &key.signing) {
+                self.deferred_count += 1;
                 continue;
             }
             // An invitation has one use per grant, so its old grant ends.

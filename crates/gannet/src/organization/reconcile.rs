@@ -16,7 +16,7 @@ use super::{
 use crate::{
     DeviceSecret, Error, Member, ModelError, RemovalOptions, Result,
     invitation::{DEFAULT_LIFETIME, Invitation},
-    member::{find_active_grant, list_linked_keys},
+    member::find_active_grant,
 };
 
 /// How the directory is applied.
@@ -116,14 +116,24 @@ impl Organization {
         });
         let own_key = self.0.get_device().get_key()?;
         let mut report = planner.plan_changes(directory, own_id, &own_key, &admins);
+        for (id, plan) in planner
+            .plans
+            .iter()
+            .filter(|(_, plan)| plan.deferred_count > 0)
+        {
+            let name = (directory.repositories.get(id).cloned()).unwrap_or_else(|| id.to_string());
+            let key_count = plan.deferred_count;
+            report.failures.push((
+                name,
+                OrganizationError::MissingRevocations { key_count }.into(),
+            ));
+        }
         if options.is_dry_run {
             report.invitations.clear();
             return Ok(report);
         }
-        let removed_keys = planner.list_removed_devices(directory).into_iter();
-        // The planner ends no grant of a device that is only blocked.
-        let removed_keys = removed_keys.filter(|device| device.is_removed_by_name);
-        self.record_applied_removals(removed_keys.flat_map(|device| device.keys))?;
+        self.0.reveal_organization_keys()?;
+        let origin = self.create_grant_origin(true)?;
         let leaving = planner.plans[&own_id].removals.clone();
         admins.retain(|admin| !leaving.contains(&admin.key));
         let admin_keys = BTreeSet::from_iter(admins.iter().map(|admin| admin.key.signing));
@@ -132,6 +142,7 @@ impl Organization {
                 build_admin_list(&plan.state, &own_key.signing, &admin_keys)
                     .filter(|_| id != own_id),
             );
+            plan.origin = Some(origin.clone());
             let mut withdrawals = Vec::new();
             (
                 id,
@@ -188,8 +199,10 @@ impl Plan {
         });
         let (mut result, mut remaining) = (Ok(()), Vec::new());
         if !self.removals.is_empty() {
-            self.removals
-                .extend(list_linked_keys(&self.state, &self.removals));
+            self.removals.extend(
+                self.repository
+                    .list_linked_keys(&self.state, &self.removals)?,
+            );
             if let Some(grant) =
                 find_active_grant(&self.state, &revoker.local.get_signer()?.get_peer_key())
             {
@@ -224,11 +237,23 @@ impl Plan {
             }
         }
         for (key, role) in &self.role_changes {
-            result = result.and(revoker.set_role(key, *role).map(drop));
+            let is_lower = find_active_grant(&self.state, &key.signing)
+                .is_some_and(|grant| *role < grant.role);
+            let outcome = revoker.set_role(key, *role);
+            if is_lower && outcome.is_ok() {
+                withdrawals.push(Entry::Withdrawal {
+                    repository: self.repository.get_id(),
+                    key: key.signing,
+                    marks: list_revocation_marks(&*self.repository.get_state()?, &key.signing),
+                });
+            }
+            result = result.and(outcome.map(drop));
         }
         if !self.bodies.is_empty() || !self.grants.is_empty() {
             self.repository.lock()?.run_transaction(|transaction| {
-                for body in self.bodies {
+                let origin = (self.origin.filter(|_| !self.grants.is_empty()))
+                    .map(|origin| origin.to_body(self.grants.len()));
+                for body in self.bodies.into_iter().chain(origin) {
                     transaction.push_body(body)?;
                 }
                 Ok(self

@@ -8,7 +8,15 @@ use super::{
     Directory, Organization,
     directory::{DeviceRecord, Entry},
 };
-use crate::{Base, Content, Edit, FileData, Result, Tree, TreePath};
+use crate::{Base, Content, Edit, FileData, Result, Tree, TreePath, VersionRef};
+
+/// A live version of an entry that an admin wrote.
+pub(super) struct EntryVersion {
+    version: Option<VersionRef>,
+    /// The position of its segment.
+    pub position: u64,
+    pub entry: Entry,
+}
 
 impl Organization {
     /// Reads the entries that admins wrote. Of concurrent versions of an entry, the most restrictive counts.
@@ -18,6 +26,11 @@ impl Organization {
 
     /// Returns the directory in `tree`, and the merged value of each entry that has concurrent versions.
     pub(super) fn read_entries(&self, tree: &Tree) -> Result<(Directory, Vec<Entry>)> {
+        Ok(merge_versions(self.read_versions(tree)?))
+    }
+
+    /// Returns the live versions of each entry in `tree`.
+    pub(super) fn read_versions(&self, tree: &Tree) -> Result<Vec<Vec<EntryVersion>>> {
         let (mut files, authors) = (Vec::new(), self.0.local.create_author_index()?);
         for file in tree.list_files(None)? {
             match file.is_view() {
@@ -38,21 +51,15 @@ impl Organization {
                 && let Content::Inline(bytes) = self.0.manage_files().read_content(&file)?
                 && let Ok(entry) = serde_json::from_slice::<Entry>(&bytes)
             {
-                let version = file.base.versions.first().copied();
-                (versions.entry(file.base.source_path).or_default()).push((version, entry));
+                let (version, position) = (file.base.versions.first().copied(), file.position);
+                (versions.entry(file.base.source_path).or_default()).push(EntryVersion {
+                    version,
+                    position,
+                    entry,
+                });
             }
         }
-        let (mut directory, mut merged_entries) = (Directory::default(), Vec::new());
-        for mut entries in versions.into_values() {
-            entries.sort_by_key(|(version, _)| std::cmp::Reverse(*version));
-            let is_merged = entries.len() > 1;
-            let entries = entries.into_iter().map(|(_, entry)| entry);
-            if let Some(entry) = entries.reduce(merge_entries) {
-                merged_entries.extend(is_merged.then(|| entry.clone()));
-                directory.apply_entry(entry);
-            }
-        }
-        Ok((directory, merged_entries))
+        Ok(versions.into_values().collect())
     }
 
     /// Commits `entries`, all or none. A later one replaces an earlier one.
@@ -88,6 +95,35 @@ impl Organization {
             .commit(edits.into_values().collect(), "Update the directory")
             .map(drop)?)
     }
+}
+
+/// Returns the directory that `versions` give, and the merged value of each entry that has several.
+pub(super) fn merge_versions(versions: Vec<Vec<EntryVersion>>) -> (Directory, Vec<Entry>) {
+    let (mut directory, mut merged_entries) = (Directory::default(), Vec::new());
+    let mut derived_blocks = Vec::new();
+    for mut entries in versions {
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.version));
+        let is_merged = entries.len() > 1;
+        let entries = entries.into_iter().map(|version| version.entry);
+        if let Some(entry) = entries.reduce(merge_entries) {
+            merged_entries.extend(is_merged.then(|| entry.clone()));
+            if let Entry::Block { key, causes, .. } = &entry
+                && !causes.is_empty()
+            {
+                derived_blocks.push((*key, causes.clone()));
+            }
+            directory.apply_entry(entry);
+        }
+    }
+    for (key, causes) in derived_blocks {
+        if causes.iter().all(|cause| {
+            (directory.withdrawals.get(&(cause.repository, key)))
+                .is_some_and(|marks| cause.marks.is_subset(marks))
+        }) {
+            directory.blocked_keys.remove(&key);
+        }
+    }
+    (directory, merged_entries)
 }
 
 /// Merges two concurrent versions of one entry. The one that gives less access counts, and otherwise `higher`.

@@ -14,6 +14,7 @@ impl Repository {
     /// no block, so that a later clone finds that work.
     pub fn leave(&self, options: &EvictOptions, is_forced: bool) -> Result<EvictReport> {
         self.get_device().record_removed_devices(self)?;
+        self.set_joining(false)?;
         self.manage_files()
             .unregister(options, is_forced, || self.check_nothing_unshared())
     }

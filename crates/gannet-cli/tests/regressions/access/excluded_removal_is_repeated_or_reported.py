@@ -1,8 +1,8 @@
 # Bug: access-5
-# Variants: --remove
+# Variants: --remove --theft
 """MB-11: lowering an admin's role repeats that admin's synced removal, and not one that it writes later.
 
---remove removes the admin instead, which may be a theft, so the status reports its removal until a review.
+--remove removes the admin instead. --theft does so with `--cutoff`, so the status reports its removal until a review.
 --control: Alice syncs first.
 """
 
@@ -14,8 +14,11 @@ url, recovery_home, alice, ann, laptop, carol = create_repository(
 )
 ann.run("member", "remove", "laptop")
 sync_devices(ann, *([alice] if IS_CONTROL else []))
-is_removal = "--remove" in sys.argv
-alice.run("member", *(("remove", "ann") if is_removal else ("role", "ann", "writer")))
+is_theft = "--theft" in sys.argv and not IS_CONTROL
+if is_theft:
+    alice.run("member", "remove", "ann", "--cutoff", "none")
+else:
+    alice.run("member", *(("remove", "ann") if "--remove" in sys.argv else ("role", "ann", "writer")))
 sync_devices(alice)
 ann.run("member", "remove", "carol")
 sync_devices(ann, alice)
@@ -27,7 +30,6 @@ def list_reported_devices():
     return [device.root.name for device in (laptop, carol) if device.key[:12] in details]
 
 
-is_undone = is_removal and not IS_CONTROL
-expected = (["laptop", "carol"] if is_undone else ["carol"], "writer" if is_undone else None, "writer", [])
+expected = (["laptop", "carol"] if is_theft else ["carol"], "writer" if is_theft else None, "writer", [])
 actual = (list_reported_devices(), alice.get_role(laptop), alice.get_role(carol), list_reported_devices())
 report_result(f"reported devices, both roles, and reported devices after `member list`: {expected}", actual, actual == expected)

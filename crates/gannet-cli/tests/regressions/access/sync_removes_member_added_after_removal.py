@@ -1,8 +1,9 @@
 # Bug: access2-7
+# Variants: --other-admin
 """MB-12: a device that an admin deliberately adds after `member remove --all` stays a member.
 
 Alice removes Bob everywhere, later adds him to `seals` with `member add`, and syncs. Ann then removes
-Carol, which changes the directory, and Alice runs a plain `sync --all`. --control omits the removal.
+Carol, which changes the directory, and Alice runs a plain `sync --all`. --other-admin: Ann adds him, after an import has listed `seals` for him. --control omits the removal.
 """
 
 from common import *
@@ -17,8 +18,10 @@ carol.join_invitation(links["Carol"], "seals")
 ann = add_organization_admin(root, relay, alice, "ann")
 if not IS_CONTROL:
     alice.run("member", "remove", "Bob", "--all")
+    if "--other-admin" in sys.argv:
+        alice.import_rows(["Bob,,,,seals,writer"])
 sync_devices(alice, ann)
-alice.run("--repository", "seals", "member", "add", bob.key, "--name", "Bob")
+(ann if "--other-admin" in sys.argv else alice).run("--repository", "seals", "member", "add", bob.key, "--name", "Bob")
 sync_devices(alice, ann)
 require(ann.get_role(bob, "seals") == "writer", "Bob was not added")
 ann.run("member", "remove", "Carol", "--all")

@@ -1,7 +1,7 @@
 //! The revocations that have no effect, because their author was concurrently removed or given a lower role.
 //!
 //! A former admin can write such revocations at any time. So they are repeated only if they arrive before the
-//! lower role has left this device, and are otherwise reported.
+//! removal or the lower role has left this device, as they would have in a sync before the command, and are otherwise reported.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use gannet_core::{Body, GrantId, GrantRecord, RepositoryState, Revoke, Role};
 
 use super::removal::is_record_held;
 use crate::{
-    Repository, Result,
+    Cutoff, RemovalPlan, Repository, Result,
     member::{
         RoleChanges, find_active_grant, is_grant_active, iter_grants, list_disputed_grants,
         list_revocations,
@@ -19,7 +19,7 @@ use crate::{
 /// The file with the [`LoweredGrants`].
 const LOWERED_EXTENSION: &str = "lowered-grants";
 
-/// By grant whose role this device has lowered, its membership operation count when a relay first held that.
+/// By grant that this device has lowered, or removed with the default cutoff, its membership operation count when a relay first held that.
 type LoweredGrants = BTreeMap<String, Option<usize>>;
 
 /// A revocation beyond its author's cutoff, whose target is still active.
@@ -40,6 +40,33 @@ impl Repository {
             .local
             .update_json(LOWERED_EXTENSION, |lowered: &mut LoweredGrants| {
                 lowered.extend(grants.iter().map(|grant| (grant.id.to_string(), None)));
+                Ok(())
+            })?)
+    }
+
+    /// Records that this device has applied `plan`. A chosen `cutoff` or a recovery key is for a theft, after which
+    /// no revocation of the removed devices is repeated.
+    pub(super) fn record_removed_grants(&self, plan: &RemovalPlan, cutoff: Cutoff) -> Result<()> {
+        let state = self.get_state()?;
+        let issuers = BTreeSet::from_iter(iter_grants(&state).filter_map(|grant| grant.issuer));
+        let mut grants = Vec::from_iter(
+            (plan.revocations.iter()).filter_map(|revoke| state.get_grant(&revoke.grant)),
+        );
+        grants.retain(|grant| {
+            grant.invitation.is_none() && (grant.role == Role::Admin || issuers.contains(&grant.id))
+        });
+        if grants.is_empty()
+            || (cutoff == Cutoff::Current
+                && self.local.get_signer()?.get_public_key() == self.get_device().get_key()?)
+        {
+            return self.record_lowered_grants(&grants);
+        }
+        Ok(self
+            .local
+            .update_json(LOWERED_EXTENSION, |lowered: &mut LoweredGrants| {
+                grants
+                    .iter()
+                    .for_each(|grant| _ = lowered.remove(&grant.id.to_string()));
                 Ok(())
             })?)
     }
@@ -73,7 +100,7 @@ impl Repository {
             })?)
     }
 
-    /// Repeats the revocations that a member wrote before it could know that this device had lowered its role.
+    /// Repeats the revocations that a member wrote before it could know that this device had removed it or lowered its role.
     /// Returns the keys of their targets.
     pub(super) fn repeat_excluded_revocations(&self) -> Result<BTreeSet<gannet_core::PeerKey>> {
         let lowered: LoweredGrants = self.local.read_json(LOWERED_EXTENSION)?;
@@ -87,11 +114,12 @@ impl Repository {
         excluded.retain(|excluded| {
             (lowered.get(&excluded.author.id.to_string()))
                 .is_some_and(|count| count.is_none_or(|count| excluded.record_index < count))
-                && membership.is_member(&excluded.author.key.signing)
                 && membership.can_revoke(&state, own_grant, excluded.target)
                 && !has_later_grant(&state, excluded)
         });
         let (role_changes, mut revocations) = (RoleChanges::new(&state), Vec::new());
+        // The cutoffs of a removed author could be a thief's, so all work of these grants that is here stays.
+        let mut distrusted = Vec::new();
         for excluded in &excluded {
             match role_changes.find_replacement(excluded.record_index) {
                 Some(grant) => {
@@ -101,12 +129,15 @@ impl Repository {
                         self.set_role(&grant.key, grant.role)?;
                     }
                 }
-                None => revocations.push(excluded.revoke.clone()),
+                None if membership.is_member(&excluded.author.key.signing) => {
+                    revocations.push(excluded.revoke.clone())
+                }
+                None => distrusted.push(excluded.revoke.grant),
             }
         }
-        if !revocations.is_empty() {
+        if !revocations.is_empty() || !distrusted.is_empty() {
             self.lock()?.append_transaction(|transaction| {
-                Ok::<_, crate::Error>(transaction.repeat_revocations(revocations)?)
+                Ok::<_, crate::Error>(transaction.repeat_revocations(revocations, &distrusted)?)
             })?;
         }
         Ok(excluded

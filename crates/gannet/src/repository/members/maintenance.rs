@@ -7,9 +7,10 @@ use gannet_core::{DeviceKey, GrantRecord, PeerKey, RepositoryState, Role};
 use crate::{
     ModelError, RemovalOptions, Repository, Result,
     member::{
-        decrypt_grant_name, find_active_grant, is_grant_issued, iter_grants, list_redemptions,
-        list_revocations,
+        decrypt_grant_name, find_active_grant, is_grant_active, is_grant_issued, iter_grants,
+        list_redemptions, list_revocations,
     },
+    organization::origin::copy_origin_body,
 };
 
 impl Repository {
@@ -26,12 +27,19 @@ impl Repository {
     /// concurrently with its replacement. Returns a description of each change that it wrote.
     pub fn settle_concurrent_changes(&self) -> Result<Vec<String>> {
         let mut descriptions = self.apply_directory_removals()?;
+        descriptions.extend(self.reveal_organization_keys()?);
         let repeated_keys = self.repeat_excluded_revocations()?;
         let mut removed_keys = self.local.revoke_overridden_grants()?;
         removed_keys.sort_unstable();
         removed_keys.dedup();
-        let admitted_keys = self.admit_late_redeemers()?;
-        if repeated_keys.is_empty() && removed_keys.is_empty() && admitted_keys.is_empty() {
+        let mut admitted_keys = self.admit_late_redeemers()?;
+        admitted_keys.extend(self.end_used_invitations()?);
+        let timely_keys = self.admit_timely_redeemers()?;
+        if [&removed_keys, &admitted_keys, &timely_keys]
+            .iter()
+            .all(|keys| keys.is_empty())
+            && repeated_keys.is_empty()
+        {
             return Ok(descriptions);
         }
         let names = self.local.load_member_names()?;
@@ -42,7 +50,12 @@ impl Repository {
             (key, "used its invitation concurrently with a change of that invitation, and is a member")
         });
         let repetitions = repeated_keys.iter().map(|key| {
-            (key, "was revoked by a member whose role this device lowered concurrently, so this device repeated that revocation")
+            (key, "was revoked by a member that this device removed or lowered concurrently, so this device repeated that revocation; `gannet member add` grants it again")
+        });
+        let state = self.get_state()?;
+        let confirmations = timely_keys.iter().map(|key| match state.get_membership().is_member(key) {
+            true => (key, "used its invitation before that expired, as a member has confirmed, and is a member again"),
+            false => (key, "used its invitation before that expired, which this device has confirmed; the next sync of an admin admits it again"),
         });
         let describe_change = |(key, text): (&PeerKey, &str)| {
             let description = format!("{} ({key:.12}) {text}", names.get_name(key));
@@ -51,6 +64,7 @@ impl Repository {
         descriptions.extend(
             removals
                 .chain(admissions)
+                .chain(confirmations)
                 .chain(repetitions)
                 .map(describe_change),
         );
@@ -122,6 +136,8 @@ impl Repository {
             if direct_grant.is_none() {
                 let name = self.decrypt_name(&state, invitation)?;
                 self.lock()?.run_transaction(|transaction| {
+                    let origin = copy_origin_body(&state, &successor.id);
+                    origin.map(|body| transaction.push_body(body)).transpose()?;
                     Ok(transaction.add_member(&key, successor.role, &name)?)
                 })?;
             }
@@ -136,8 +152,34 @@ impl Repository {
         Ok(admitted_keys)
     }
 
+    /// Ends each open invitation that this device granted while a device used another admin's grant of the same key.
+    /// Returns those devices.
+    fn end_used_invitations(&self) -> Result<Vec<PeerKey>> {
+        let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
+        let mut keys = Vec::new();
+        let Some(own_grant) = find_active_grant(&state, &own_key) else {
+            return Ok(keys);
+        };
+        for (invitation, redemptions) in list_redemptions(&state) {
+            if let Some(redemption) = redemptions
+                .iter()
+                .find(|grant| is_grant_issued(&state, &grant.id))
+                && let Some(open) = find_active_grant(&state, &invitation.key.signing)
+                && open.invitation.is_some()
+                && open.issuer == Some(own_grant.id)
+                && is_grant_active(&*self.get_state()?, &open.id)
+            {
+                self.lock()?.append_transaction(|transaction| {
+                    Ok::<_, crate::Error>(transaction.repeat_revocations(Vec::new(), &[open.id])?)
+                })?;
+                keys.push(redemption.key.signing);
+            }
+        }
+        Ok(keys)
+    }
+
     /// Returns whether this device's rank allowed it to widen the cutoff of the invitation `key`.
-    fn widen_cutoff(&self, key: &DeviceKey) -> Result<bool> {
+    pub(super) fn widen_cutoff(&self, key: &DeviceKey) -> Result<bool> {
         let options = RemovalOptions {
             widen: true,
             ..RemovalOptions::default()

@@ -11,8 +11,9 @@ mod relays;
 mod removal;
 mod roles;
 mod silence;
+mod timely_redemptions;
 
-use gannet_core::{DeviceKey, Role};
+use gannet_core::{DeviceKey, RepositoryState, Role};
 
 pub use self::{
     activity::ACTIVITY_INTERVAL,
@@ -27,7 +28,7 @@ use gannet_model::list_members;
 use super::Repository;
 use crate::{
     Member, ModelError, Result,
-    member::{OverriddenGrants, find_active_grant},
+    member::{OverriddenGrants, RoleChanges, find_active_grant, list_linked_keys},
 };
 
 impl Repository {
@@ -39,6 +40,18 @@ impl Repository {
             .use_keyring(|keyring| Ok(list_members(self.local.get_history()?, &state, keyring)?))?)
     }
 
+    /// Returns the members of `state` that `keys` linked, directly or through other linked devices.
+    pub(crate) fn list_linked_keys(
+        &self,
+        state: &RepositoryState,
+        keys: &[DeviceKey],
+    ) -> Result<Vec<DeviceKey>> {
+        let history = self.get_history()?;
+        let role_changes =
+            (self.local).use_keyring(|keyring| Ok(RoleChanges::load(history, state, keyring)?))?;
+        Ok(list_linked_keys(&role_changes, keys))
+    }
+
     /// Gives the device `key` the `role` and every epoch key, offline. `name` may be empty.
     ///
     /// Any member may do this, up to its own role, which is how a person links a second device. It
@@ -48,6 +61,7 @@ impl Repository {
             return Err(ModelError::UnboundKey { key: key.signing }.into());
         }
         self.local.revoke_overridden_grants()?;
+        let origin = self.create_origin_body()?;
         let mut writer = self.lock()?;
         let state = self.get_state()?;
         let removed_keys = OverriddenGrants::find(self.get_history()?, &state)?.keys;
@@ -70,6 +84,7 @@ impl Repository {
                 Ok(transaction.raise_role(key, role).map(|()| true)?)
             })?),
             _ => Ok(writer.run_transaction(|transaction| {
+                origin.map(|body| transaction.push_body(body)).transpose()?;
                 Ok(transaction.add_member(key, role, name).map(|_| true)?)
             })?),
         }

@@ -12,7 +12,7 @@ use crate::{
     invitation::{InvitationState, InvitationSummary, list_links},
     member::{
         find_active_grant, has_key_prefix, is_grant_issued, iter_grants, list_contest_losers,
-        list_linked_keys, list_redemptions, list_revocations, prefer_removable, select_members,
+        list_redemptions, list_revocations, prefer_removable, select_members,
     },
     organization::EndedInvitations,
 };
@@ -155,6 +155,12 @@ impl Repository {
         }
         let targets = [&keys[..], &invitations].concat();
         let open_invitations = self.list_invitations()?;
+        // These end first, since a removal that is repeated after an interruption stops at the removed device.
+        let mut ended_invitations = EndedInvitations::default();
+        if !request.options.widen && self.is_organization_directory() {
+            self.revoke_keys(&targets, &request.options, true)?;
+            ended_invitations = self.end_directory_invitations(request.is_dry_run)?;
+        }
         let plan = self.revoke_keys(&targets, &request.options, request.is_dry_run)?;
         let affected = (members.iter()).filter_map(|member| {
             Some((
@@ -178,10 +184,7 @@ impl Repository {
             removed,
             remaining,
             plan,
-            ended_invitations: match request.options.widen {
-                true => EndedInvitations::default(),
-                false => self.end_directory_invitations(request.is_dry_run)?,
-            },
+            ended_invitations,
         })
     }
 
@@ -203,9 +206,12 @@ impl Repository {
         state: &RepositoryState,
         keys: &[DeviceKey],
     ) -> Result<Vec<DeviceKey>> {
-        let (mut linked, own_key) = (list_linked_keys(state, keys), self.get_device().get_key()?);
+        let (mut linked, own_key) = (
+            self.list_linked_keys(state, keys)?,
+            self.get_device().get_key()?,
+        );
         if linked.iter().any(|key| key.signing == own_key.signing) {
-            let own_links = list_linked_keys(state, &[own_key]);
+            let own_links = self.list_linked_keys(state, &[own_key])?;
             linked.retain(|key| key.signing != own_key.signing && !own_links.contains(key));
         }
         Ok(linked)
@@ -217,13 +223,21 @@ impl Repository {
         options: &RemovalOptions,
         is_dry_run: bool,
     ) -> Result<RemovalPlan> {
-        self.lock()?
-            .append_transaction(|transaction| match is_dry_run {
-                true => {
-                    Ok::<_, crate::Error>((transaction.plan_removal(keys, options)?, Vec::new()))
-                }
-                false => Ok(transaction.remove_members(keys, options)?),
-            })
+        let mut writer = self.lock()?;
+        let plan = writer.run_transaction(|transaction| {
+            Ok(transaction.confirm_contest_winners(keys, options, is_dry_run)?)
+        })?;
+        if is_dry_run {
+            return Ok(plan);
+        }
+        let plan = writer.append_transaction(|transaction| {
+            Ok::<_, crate::Error>(transaction.remove_members(keys, options)?)
+        })?;
+        drop(writer);
+        if !options.widen {
+            self.record_removed_grants(&plan, options.cutoff)?;
+        }
+        Ok(plan)
     }
 }
 
@@ -309,9 +323,9 @@ impl Device {
         if !request.is_dry_run && !request.options.widen {
             self.block_keys(&keys)?;
         }
-        let states = repositories.iter().flat_map(Repository::get_state);
-        let mut unconfirmed_keys =
-            Vec::from_iter(states.flat_map(|state| list_linked_keys(&state, &keys)));
+        let links = (repositories.iter())
+            .flat_map(|repository| repository.list_linked_keys(&*repository.get_state()?, &keys));
+        let mut unconfirmed_keys = Vec::from_iter(links.flatten());
         unconfirmed_keys.retain(|key| request.includes_linked && Some(*key) != self.get_key().ok());
         let remove_from = |(repository, members): (Repository, Result<Vec<Member>>)| {
             let result = members.and_then(|members| {

@@ -1,11 +1,11 @@
 //! Changing a member's role.
 
-use gannet_core::{DeviceKey, GrantRecord, History, RepositoryState, Role};
+use gannet_core::{DeviceKey, GrantRecord, RepositoryState, Role};
 
 use crate::{
     Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
     invitation::InvitationSummary,
-    member::{OverriddenGrants, find_active_grant, list_linked_keys},
+    member::{OverriddenGrants, find_active_grant},
 };
 
 /// What a role change does apart from changing the role of its member.
@@ -26,7 +26,7 @@ impl Repository {
         self.local.revoke_overridden_grants()?;
         let mut writer = self.lock()?;
         let state = self.get_state()?;
-        let (own, lowered) = select_grants(self.get_history()?, &state, key, role)?;
+        let (own, lowered) = select_grants(self, &state, key, role)?;
         let has_changed = writer.run_transaction(|transaction| {
             if own.role < role {
                 transaction.raise_role(&own.key, role)?;
@@ -44,13 +44,16 @@ impl Repository {
     /// Returns what [`Repository::set_role`] would also do, and writes nothing.
     pub fn plan_role_change(&self, key: &DeviceKey, role: Role) -> Result<RoleChange> {
         let state = self.get_state()?;
-        let (own, lowered) = select_grants(self.get_history()?, &state, key, role)?;
+        let (own, lowered) = select_grants(self, &state, key, role)?;
         let keys = Vec::from_iter(lowered.iter().map(|grant| grant.key));
         let plan = match keys.is_empty() {
             true => RemovalPlan::default(),
             false => self.revoke_keys(&keys, &RemovalOptions::default(), true)?,
         };
-        let (members, linked_keys) = (self.list_members()?, list_linked_keys(&state, &[*key]));
+        let (members, linked_keys) = (
+            self.list_members()?,
+            self.list_linked_keys(&state, &[*key])?,
+        );
         let select_members = |keys: &[DeviceKey]| {
             let others = members.iter().filter(|member| {
                 member.key.signing != key.signing
@@ -71,17 +74,17 @@ impl Repository {
 
 /// Returns the grant of `key`, and those of it and of its linked devices that are above `role`.
 fn select_grants<'a>(
-    history: &dyn History,
+    repository: &Repository,
     state: &'a RepositoryState,
     key: &DeviceKey,
     role: Role,
 ) -> Result<(&'a GrantRecord, Vec<&'a GrantRecord>)> {
-    let removed_keys = OverriddenGrants::find(history, state)?.keys;
+    let removed_keys = OverriddenGrants::find(repository.get_history()?, state)?.keys;
     let find_grant = |key: &DeviceKey| {
         find_active_grant(state, &key.signing).filter(|_| !removed_keys.contains(&key.signing))
     };
     let own = find_grant(key).ok_or(ModelError::UnknownMember { key: key.signing })?;
-    let linked = list_linked_keys(state, &[*key]);
+    let linked = repository.list_linked_keys(state, &[*key])?;
     let grants = linked.iter().filter_map(find_grant).chain([own]);
     Ok((own, grants.filter(|grant| grant.role > role).collect()))
 }

@@ -1,0 +1,13 @@
+# Leads of the tester of membership and erasure
+
+| Lead | Result |
+|---|---|
+| Two admins change one open invitation's role, and it has two uses | Shown and fixed: [access-35](bugs/access-35.md) |
+| A failed discovery lets `discover` rejoin after `leave` | Shown and fixed: [access-36](bugs/access-36.md) |
+| A removed device can create invitations | Shown and fixed: [access-34](bugs/access-34.md) |
+| A killed removal of an organization admin leaves the invitations open, and cannot be repeated | `member remove` now ends them first. From reading only, with no test of the kill. An import that removes an admin still ends them last. |
+| Removing an organization admin from a stale state excludes its `organization remove` | Run. Since [access-5](bugs/access-5.md) the revocations are repeated, and the device stays out through `reconcile`. The directory lists the person again, and the sync names the excluded entries. |
+| A stolen junior admin's removal in the directory is signed again | Run. No sync signs it. The next import or `reconcile` does, and names the person, also after the junior's removal with the default cutoff: that is how a removal above one's rank is completed, and the entry has the same bytes. |
+| A join that is concurrent with an import's role change has its work excluded | Run. A higher role keeps the work. After a change to reader it is excluded, as after a `member role` without a sync. Keeping it would let the link's holder write with the former role at any later time. |
+| Two imports that create one name give two repositories | Not run. Later imports refuse the name and ask for an id. |
+| The leads about purges and retention: cancelled purges, `--versions`, undecryptable versions, a rotated key's approval, and cleartext in views | Not tried with the membership fixes. |

@@ -6,6 +6,7 @@ use gannet_model::BlockContent;
 
 use super::{
     BlockSource, ContentError,
+    block::BlockReference,
     delta::{Layout, Origin, RangeReader},
     local_copy::{ReadAt, SpanIndex, read_pieces},
 };
@@ -94,8 +95,13 @@ fn list_shared_ranges(old: &Layout, new: &Layout) -> Vec<Range<u64>> {
     {
         let range = span.content_offset..span.content_offset + u64::from(span.length);
         for other in old.sources.iter_spans(&old.pieces, range) {
-            if old.sources.chunks[other.chunk_index].digest
-                == new.sources.chunks[span.chunk_index].digest
+            let (old_chunk, chunk) = (
+                &old.sources.chunks[other.chunk_index],
+                &new.sources.chunks[span.chunk_index],
+            );
+            if (old_chunk.link.id == chunk.link.id
+                || old_chunk.digest == chunk.digest
+                    && chunk.digest != BlockReference::UNKNOWN_DIGEST)
                 && u64::from(other.chunk_offset) + span.content_offset
                     == u64::from(span.chunk_offset) + other.content_offset
             {

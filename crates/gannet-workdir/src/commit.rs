@@ -28,6 +28,7 @@ use super::{
     reach_fault_point,
     record::Record,
     renames::RenameSources,
+    saves::StaleBase,
     scan::Candidate,
     scope::Scope,
     state::{StateUpdate, Variable},
@@ -220,7 +221,7 @@ impl Locked<'_> {
         if !waiting_paths.is_empty() && self.should_commit_lost_bases(options)? {
             forced_paths.append(&mut waiting_paths);
         }
-        let forced_paths = &forced_paths;
+        let (forced_paths, awaited_bases) = (&forced_paths, &waiting_paths - &forced_paths);
         let run_scan = || {
             workdir.scan_accepting(
                 options.scope.unwrap_or(&Scope::all()),
@@ -319,6 +320,7 @@ impl Locked<'_> {
             },
             options,
             lost_bases: &lost_bases,
+            awaited_bases,
             forced_paths,
             versions: LiveVersions::new(workdir.get_tree()?)?,
             outdated_position: workdir.find_outdated_position()?,
@@ -371,6 +373,8 @@ struct Committer<'a> {
     examiner: Examiner<'a>,
     options: &'a CommitOptions<'a>,
     lost_bases: &'a BTreeSet<TreePath>,
+    /// Those whose lost version a later sync may fetch.
+    awaited_bases: BTreeSet<TreePath>,
     forced_paths: &'a BTreeSet<TreePath>,
     /// The tree as it was before the commit.
     versions: LiveVersions,
@@ -476,6 +480,18 @@ impl Committer<'_> {
                 self.report.adopted_paths.push(path.clone());
                 batch.update.pending.push((path.clone(), None));
                 batch.update.records.push((path, Some(record)));
+            }
+            // The save can be told from a correction once the lost version is back.
+            ExaminationResult::Changed {
+                stale_base: Some(stale_base),
+                ..
+            } if matches!(stale_base.as_ref(), StaleBase::Earlier { .. })
+                && self.awaited_bases.contains(&path) =>
+            {
+                self.report.skipped.push(SkippedPath {
+                    path: path.to_string(),
+                    reason: SkipReason::LostVersion,
+                })
             }
             ExaminationResult::Changed {
                 mut file,

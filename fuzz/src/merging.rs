@@ -150,6 +150,7 @@ fn merge_contents(format: Format, contents: [&[u8]; 3], other_file: Option<(&str
                 .take_while(|other| **other != content)
                 .count() as u8; 32],
             provenance: Provenance::Unstated,
+            is_restored: false,
         };
         (*id, version)
     });

@@ -8,8 +8,8 @@
 
 **Fix.** If a version has the digest of an earlier version of a concurrent run, each row that it inserted needs a choice.
 
-**Still open.** If the two files never were equal, both forms are kept. Detecting that needs the content of every intermediate version, which devices do not fetch.
+**Second fix.** If the files never were equal, the merge reads the intermediate versions of each head, and asks if a row once had the values of a concurrently inserted one. Two files that once were equal also get the question for a single equal row. Cost: up to 64 versions and 64 MiB for each head, if several heads inserted rows.
 
-**Tests.** `crates/gannet-cli/tests/regressions/leads/corrected_equal_insertion_is_duplicated.py`.
+**Limit.** A merge waits for no intermediate version, since a peer or a bundle may never have it. The device of the user who corrected the row has them, as does any that needs them as delta bases.
 
-**Test of what is open.** `crates/gannet-cli/tests/regressions/leads/corrected_equal_insertion_is_duplicated.py --unequal-files`.
+**Tests.** `crates/gannet-cli/tests/regressions/leads/corrected_equal_insertion_is_duplicated.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.

@@ -6,8 +6,6 @@
 
 **Cause.** SQLite's deadline counted the pause, and refusals are cached.
 
-**Fix.** At most 5 s between two checks of the deadline count. The first attempt set the deadline before the copy of the file, so a pause during that copy counted in full; each connection now starts its own. A device that is really too slow still refuses until `resolve --merge` or a new version.
+**Fix.** At most 5 s between two checks of the deadline count. The first attempt set the deadline before the copy of the file, so a pause during that copy counted in full; each connection now starts its own. A real timeout is retried at once, and then after 3, 15, 63 minutes and so on. Cost: a hostile database takes its time limit at each of those attempts.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py`.
-
-**Still open.** A real timeout is cached as a refusal. Expected to fail: `crates/gannet-cli/tests/regressions/merge/paused_merge_is_refused_permanently.py --throttled`.

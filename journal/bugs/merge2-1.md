@@ -8,6 +8,6 @@
 
 **Fix.** An automatic merge checks the latest versions that do not descend from all heads. If it is refused, and in `resolve --merge`, the live versions count, since no view was shown.
 
-**Limits.** If such an earlier version is not on the device, the live one is checked, so that device may ask. Ids copied from a database whose update still waits for its application count as merged ids.
+Its two limits became merge3-5 and merging-3.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/ids_copied_from_merged_file_undo_the_merge.py`, and in that directory `ids_written_during_conflict_are_not_checked.py`.

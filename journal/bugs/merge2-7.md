@@ -8,6 +8,6 @@
 
 **Fix.** An edit of a database view records that view's digest in its lineage, which costs about 45 bytes that release 0.3.0 ignores.
 
-**Still open.** An edit by release 0.3.0 or a lineage that is not recorded has no digest, nor has a view that nobody edited.
+A restore is also recognized by its message, which covers edits by release 0.3.0, lineages that are not recorded and views that nobody edited.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/reused_id_after_restore_of_merged_file.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/reused_id_after_restore_of_merged_file.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.

@@ -4,7 +4,7 @@
 - **How it showed.** See the docstring of each check in the script.
 - **Cause.** Most were fixed texts that did not fit every case.
 - **Fix.** Eight are fixed, and **the time with two relays is still open.**
-  - The texts about the budget, a differing cell, a freed small file, a lowered role and a removed device's old link say what happens. `gannet conflicts` still calls such a cell "changed differently".
+  - The texts about the budget, a differing cell, a freed small file, a lowered role and a removed device's old link say what happens.
   - A restore refuses a file that a program has open for writing, unless it is a database. That applies to `gannet restore` too.
   - A removed device shows that, and creates no invitation on the page. The later clicks of a double click are ignored.
   - Create asks before it creates the parents of a recovery directory.

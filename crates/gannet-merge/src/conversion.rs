@@ -7,10 +7,13 @@ use crate::driver::Value;
 const MAX_SAMPLE_COUNT: usize = 64;
 /// The fewest distinct values that show a constant factor.
 const MIN_SCALED_COUNT: usize = 3;
-/// The smallest factor that is taken for a change of unit.
+/// The smallest factor that is taken for a change of unit, even if adding a constant explains the values too.
 const MIN_FACTOR: f64 = 1.5;
 /// The relative difference between factors that rounding explains.
 const FACTOR_TOLERANCE: f64 = 0.05;
+/// The relative difference that floating-point arithmetic explains.
+const EXACT_TOLERANCE: f64 = 1e-6;
+const SCALING: &str = "multiplied its values by one factor";
 
 /// The filled cells of one column that a version gave other values.
 #[derive(Clone, Default)]
@@ -25,40 +28,149 @@ impl ColumnChanges {
         if old == new || matches!(old, Value::Blob(_)) || *old.normalize() == Value::Null {
             return;
         }
-        self.changed_count += 1;
         if self.samples.len() < MAX_SAMPLE_COUNT
             && let Some((old, new)) = old.describe().zip(new.describe())
         {
+            // Every factor leaves a zero as it is, however that is written.
+            if parse_number(&old).is_some_and(|number| Some(number) == parse_number(&new)) {
+                return;
+            }
             self.samples.push([old, new]);
         }
+        self.changed_count += 1;
     }
 
-    /// Describes the conversion, if one explains the changes and they cover most of `row_count` rows.
-    pub fn find_conversion(&self, row_count: u64) -> Option<&'static str> {
-        let distinct_count = HashSet::from_iter(self.samples.iter().map(|[old, _]| old)).len();
-        if self.changed_count * 2 <= row_count || distinct_count < 2 {
-            return None;
+    /// Returns whether the changes cover most of the `filled_count` old cells that are neither empty nor zero.
+    pub fn covers_column(&self, filled_count: u64) -> bool {
+        self.changed_count * 2 > filled_count
+    }
+
+    /// Describes the conversion that explains the changes, if there is one.
+    pub fn find_conversion(&self) -> Option<&'static str> {
+        self.find_explanation(true)
+    }
+
+    /// Like [`Self::find_conversion`], if the old and the new value of a change may be in unrelated rows.
+    pub fn find_unpaired_conversion(&self) -> Option<&'static str> {
+        self.find_explanation(false)
+    }
+
+    fn find_explanation(&self, is_paired: bool) -> Option<&'static str> {
+        let numbers =
+            (self.samples.iter()).map(|[old, new]| parse_number(old).zip(parse_number(new)));
+        let numbers = Vec::from_iter(numbers);
+        let has_same_factor = |first: &Option<(f64, f64)>, other: &Option<(f64, f64)>| {
+            first
+                .zip(*other)
+                .is_some_and(|((first_old, first_new), (old, new))| {
+                    let factor = first_new / first_old;
+                    let [error, offset_error] = [old * factor, old + (first_new - first_old)]
+                        .map(|expected| (new - expected).abs());
+                    // Adding a constant to similar values also gives them similar factors.
+                    factor.is_normal()
+                        && error <= FACTOR_TOLERANCE * (old * factor).abs()
+                        && (is_paired && is_unit_factor(factor)
+                            || old == first_old
+                            || error * 10.0 <= offset_error)
+                })
+        };
+        if self.has_majority(&numbers, has_same_factor, MIN_SCALED_COUNT) {
+            return Some(SCALING);
         }
-        let parse_number = |text: &str| text.trim().replace(',', ".").parse::<f64>().ok();
-        let factors = (self.samples.iter())
-            .map(|[old, new]| Some(parse_number(new)? / parse_number(old)?))
-            .collect::<Option<Vec<_>>>();
-        if let Some(factors) = factors {
-            let first = factors[0];
-            let is_constant = |factor: &f64| (factor / first - 1.0).abs() <= FACTOR_TOLERANCE;
-            return (distinct_count >= MIN_SCALED_COUNT
-                && !(1.0 / MIN_FACTOR..=MIN_FACTOR).contains(&first)
-                && factors.iter().all(is_constant))
-            .then_some("multiplied its values by one factor");
-        }
-        let mut notations =
-            (self.samples.iter()).map(|texts| texts.each_ref().map(|text| to_notation(text)));
-        let first = notations.next()?;
-        (first[0] != first[1]
-            && (first.iter()).any(|notation| notation.matches(['9', 'Y']).count() > 1)
-            && notations.all(|other| other == first))
+        let notations = self.samples.iter().zip(&numbers).map(|(texts, numbers)| {
+            let notations = texts.each_ref().map(|text| to_notation(text));
+            let is_reordered = || {
+                let [old, new] = texts.each_ref().map(|text| {
+                    let mut parts =
+                        Vec::from_iter(text.split(|character: char| !character.is_alphanumeric()));
+                    parts.sort_unstable();
+                    parts
+                });
+                old == new
+            };
+            (numbers.is_none()
+                && (notations.iter()).any(|notation| notation.matches(['9', 'Y']).count() > 1)
+                && (notations[0] != notations[1] || is_reordered()))
+            .then_some(notations)
+        });
+        self.has_majority(
+            &Vec::from_iter(notations),
+            |first, other| first.is_some() && first == other,
+            2,
+        )
         .then_some("changed the notation of its values")
     }
+
+    /// Returns whether most `items`, of which each sample has one, agree with one of them, and their samples
+    /// have `min_distinct_count` old values. The others may be corrections.
+    fn has_majority<T>(
+        &self,
+        items: &[T],
+        agrees: impl Fn(&T, &T) -> bool,
+        min_distinct_count: usize,
+    ) -> bool {
+        items.iter().any(|first| {
+            let agreeing =
+                (self.samples.iter().zip(items)).filter(|(_, other)| agrees(first, other));
+            let old_texts = Vec::from_iter(agreeing.map(|([old, _], _)| old));
+            is_majority(old_texts.len(), items.len())
+                && HashSet::from_iter(old_texts).len() >= min_distinct_count
+        })
+    }
+}
+
+fn is_majority(count: usize, total_count: usize) -> bool {
+    count * 4 >= total_count * 3
+}
+
+fn is_unit_factor(factor: f64) -> bool {
+    factor.is_normal() && !(1.0 / MIN_FACTOR..=MIN_FACTOR).contains(&factor)
+}
+
+pub(crate) fn parse_number(text: &str) -> Option<f64> {
+    text.trim().replace(',', ".").parse().ok()
+}
+
+/// Describes the conversion, if `new` has most of the numbers `old` times one exact factor, in any order.
+pub(crate) fn find_scaling(mut numbers: [Vec<f64>; 2]) -> Option<&'static str> {
+    for numbers in &mut numbers {
+        numbers.retain(|number| number.is_normal());
+        numbers.iter_mut().for_each(|number| *number = number.abs());
+        numbers.sort_unstable_by(f64::total_cmp);
+    }
+    let [old, new] = &numbers;
+    let list_scaled = |factor: f64| {
+        let mut candidates = new.iter().peekable();
+        Vec::from_iter(old.iter().filter(|number| {
+            let [min, max] =
+                [-1.0, 1.0].map(|sign| *number * factor * (1.0 + sign * EXACT_TOLERANCE));
+            while candidates.next_if(|other| **other < min).is_some() {}
+            candidates.next_if(|other| **other <= max).is_some()
+        }))
+    };
+    let list_middle = |numbers: &[f64], count: usize| {
+        let start = numbers.len().saturating_sub(count) / 2;
+        Vec::from_iter(numbers[start..].iter().copied().take(count))
+    };
+    // Inserted and corrected rows shift the median.
+    let mut factors = Vec::new();
+    for number in list_middle(old, 3) {
+        factors.extend(
+            list_middle(new, MAX_SAMPLE_COUNT)
+                .iter()
+                .map(|other| other / number),
+        );
+    }
+    factors.retain(|factor| is_unit_factor(*factor));
+    factors.dedup();
+    let is_scaled = |factor| {
+        let mut scaled = list_scaled(factor);
+        let count = scaled.len();
+        scaled.dedup();
+        is_majority(count, old.len()) && scaled.len() >= MIN_SCALED_COUNT
+    };
+    (list_scaled(1.0).len() * 2 < old.len() && factors.into_iter().any(is_scaled))
+        .then_some(SCALING)
 }
 
 /// Replaces each word of `text` with `a`, each run of four digits with `Y`, and each other number with `9`.

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     Lineage, Result,
+    conversion::parse_number,
     engine::Plan,
     keys::{Key, KeyMap, KeySet},
     lineage::{Evidence, TableMaps, Writes},
@@ -28,6 +29,11 @@ pub(crate) trait MergeDriver: Sync {
 
     /// Returns the lineage of `new` with `old` as its only parent. Without `old`, all rows are new.
     fn compare(&self, old: Option<&Self::Dataset>, new: &Self::Dataset) -> Result<Lineage>;
+
+    /// Like [`Self::compare`], if `new` continues an earlier file than `old`, so that its keys may be reused.
+    fn compare_restored(&self, old: &Self::Dataset, new: &Self::Dataset) -> Result<Lineage> {
+        self.compare(Some(old), new)
+    }
 
     /// Returns the tables of the merge of `heads`. The first head is the primary.
     fn list_tables(&self, heads: &[Self::Dataset]) -> Result<Vec<Table>>;
@@ -159,6 +165,18 @@ impl Value {
         let list = self.split_list().map(|(_, items, _)| items);
         (list.and_then(|items| items.split(',').map(parse_item).collect()))
             .unwrap_or_else(|| Vec::from_iter(self.to_key()))
+    }
+
+    /// Like [`Self::list_keys`], but also for a text such as `3.0`, as pandas exports integers beside empty cells.
+    pub fn list_copied_keys(&self) -> Vec<Key> {
+        match self
+            .describe()
+            .filter(|_| matches!(self, Self::Text(_)))
+            .and_then(|text| parse_number(&text))
+        {
+            Some(number) if self.to_key().is_none() => Self::Real(number.to_bits()).list_keys(),
+            _ => self.list_keys(),
+        }
     }
 
     /// Replaces each of [`Self::list_keys`] that `map` has.

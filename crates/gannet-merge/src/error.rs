@@ -8,6 +8,8 @@ use crate::VersionId;
 
 /// The most conflicts that the text of a [`Refusal`] lists.
 const MAX_DISPLAYED_CONFLICTS: usize = 10;
+pub(crate) const TIMEOUT_MESSAGE: &str =
+    "the database takes longer to read than the limit for its size";
 
 /// A failed merge or comparison. Nothing was changed.
 #[derive(Debug, thiserror::Error)]
@@ -91,6 +93,11 @@ pub struct Alternative {
 }
 
 impl Refusal {
+    /// Returns whether it depends on the speed of this device, so that another attempt may succeed.
+    pub fn is_timeout(&self) -> bool {
+        matches!(self, Self::Limit(text) if text.ends_with(TIMEOUT_MESSAGE))
+    }
+
     /// Returns the conflicts that a choice can end.
     pub fn get_conflicts(&self) -> &[RowConflict] {
         match self {

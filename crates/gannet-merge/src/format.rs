@@ -2,13 +2,15 @@
 
 use std::path::Path;
 
+use tempfile::TempDir;
+
 use crate::{
     Difference, History, Lineage, MergeOptions, Result, VersionId, VersionStore,
     difference::compute_difference,
     driver::{MergeDriver, Value},
-    drivers::{CsvDriver, SqliteDriver, TextDriver},
+    drivers::{CsvDriver, SqliteDriver, TextDriver, for_each_csv_key},
     engine::{Engine, Rules},
-    error::MergeError,
+    error::{MergeError, refuse},
     keys::Key,
     renumbering::{RenumberedStore, Renumbering},
 };
@@ -92,26 +94,53 @@ impl Format {
         output: &Path,
     ) -> Result<Lineage> {
         let driver_name = &format!("{self:?}");
-        let merge = |history: &History, store: &dyn VersionStore, heads: &[VersionId]| with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current }.merge(heads, options, output));
+        let merge = |history: &History,
+                     store: &dyn VersionStore,
+                     heads: &[VersionId],
+                     output: &Path| with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current }.merge(heads, options, output));
         let Some(renumbering) = &Renumbering::create(history) else {
-            return merge(history, store, heads);
+            return merge(history, store, heads, output);
         };
+        let merge_renumbered = |output: &Path| {
+            let store = RenumberedStore { renumbering, store };
+            match merge(
+                &renumbering.history,
+                &store,
+                &renumbering.to_new_ids(heads),
+                output,
+            ) {
+                Err(MergeError::MissingContent(ids)) => {
+                    Err(MergeError::MissingContent(renumbering.to_old_ids(&ids)))
+                }
+                result => result,
+            }
+        };
+        if !options.is_automatic {
+            return merge_renumbered(output);
+        }
         // Release 0.3.0 ignores a parent that sorts after its child. Where it has a view, this one must be the same.
-        if options.is_automatic {
-            match merge(history, store, heads) {
+        let lineage = match merge(history, store, heads, output) {
+            Err(MergeError::Refused(_)) => {
                 // A refusal can leave a partial result.
-                Err(MergeError::Refused(_)) if output.exists() => std::fs::remove_file(output)?,
-                Err(MergeError::Refused(_)) => {}
-                result => return result,
+                let _ = std::fs::remove_file(output);
+                return merge_renumbered(output);
+            }
+            result => result?,
+        };
+        if renumbering.has_ignored_base(heads) {
+            let directory = TempDir::new_in(store.get_temporary_directory())?;
+            let path = directory.path().join("renumbered");
+            merge_renumbered(&path)?;
+            match self.compare(output, &path) {
+                Ok(difference) if difference.count_changes() == 0 => {}
+                Ok(_) | Err(MergeError::Refused(_)) => refuse!(
+                    UnknownBase,
+                    "a version was written after its device's home was restored, so a device of release 0.3.0 would merge these versions into other rows; `gannet resolve --merge` records one result for all devices"
+                ),
+                Err(error) => return Err(error),
             }
         }
-        let store = RenumberedStore { renumbering, store };
-        match merge(&renumbering.history, &store, &renumbering.to_new_ids(heads)) {
-            Err(MergeError::MissingContent(ids)) => {
-                Err(MergeError::MissingContent(renumbering.to_old_ids(&ids)))
-            }
-            result => result,
-        }
+        Ok(lineage)
     }
 
     /// Returns the lineage of the file `new` with the file `old` as its only parent.
@@ -138,6 +167,9 @@ impl Format {
         select_column: impl Fn(&str, &str) -> Option<T>,
         mut visit: impl FnMut(&T, Key),
     ) -> Result<()> {
+        if self == Self::Csv {
+            return for_each_csv_key(path, |column| select_column("", column), visit);
+        }
         with_driver!(self, driver => {
             let dataset = driver.open(path)?;
             for table in driver.list_tables(std::slice::from_ref(&dataset))? {
@@ -154,7 +186,7 @@ impl Format {
                     };
                     row.push(Value::Integer(row_key));
                     for (index, selected) in &columns {
-                        row[*index].list_keys().into_iter().for_each(|key| visit(selected, key));
+                        row[*index].list_copied_keys().into_iter().for_each(|key| visit(selected, key));
                     }
                 }
             }

@@ -34,6 +34,8 @@ pub struct Version {
     /// The hash of its content.
     pub digest: [u8; 32],
     pub provenance: Provenance,
+    /// Whether a restore wrote it.
+    pub is_restored: bool,
 }
 
 /// What a version says about how it was made from its parents.
@@ -74,6 +76,11 @@ pub trait VersionStore: Sync {
     /// Returns the other databases and CSV files that may hold keys of the merged file: the name of
     /// each, and the id under which this store has its content.
     fn get_other_files(&self) -> &[(String, VersionId)];
+
+    /// Returns the paths of the other files whose names may have keys of the merged file.
+    fn get_other_paths(&self) -> &[String] {
+        &[]
+    }
 
     /// Returns the directory for temporary files, which have the size of the versions.
     fn get_temporary_directory(&self) -> &Path;

@@ -14,6 +14,7 @@ mod engine;
 mod error;
 mod format;
 mod history;
+mod key_changes;
 mod keys;
 mod lineage;
 mod renumbering;
@@ -25,6 +26,7 @@ pub use self::{
     error::{Alternative, ConflictKind, MergeError, Refusal, RowConflict},
     format::{Format, SQLITE_MAGIC, Syntax},
     history::{History, Provenance, Version, VersionId, VersionStore},
+    key_changes::{KeyChanges, PATHS_TABLE, list_named_keys},
     lineage::Lineage,
 };
 

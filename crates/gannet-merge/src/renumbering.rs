@@ -65,6 +65,20 @@ impl Renumbering {
         Some(renumbering)
     }
 
+    /// Returns whether a parent that sorted after its child is an ancestor of one of `heads` that lacks the
+    /// child. A merge that ignores that parent takes its rows for concurrent insertions. `heads` are original ids.
+    pub fn has_ignored_base(&self, heads: &[VersionId]) -> bool {
+        let ancestors = (self.to_new_ids(heads).into_iter())
+            .map(|head| self.history.collect_ancestors([head], None));
+        let ancestors = Vec::from_iter(ancestors);
+        ancestors.iter().flatten().any(|child| {
+            (self.history.iter_parents(*child)).any(|parent| {
+                self.to_old_id(&parent) > self.to_old_id(child)
+                    && (ancestors.iter()).any(|ids| ids.contains(&parent) && !ids.contains(child))
+            })
+        })
+    }
+
     /// Returns the new ids of `ids` in ascending order.
     pub fn to_new_ids(&self, ids: &[VersionId]) -> Vec<VersionId> {
         convert_ids(&self.new_ids, ids)
@@ -92,6 +106,10 @@ impl VersionStore for RenumberedStore<'_> {
 
     fn get_other_files(&self) -> &[(String, VersionId)] {
         self.store.get_other_files()
+    }
+
+    fn get_other_paths(&self) -> &[String] {
+        self.store.get_other_paths()
     }
 
     fn get_temporary_directory(&self) -> &Path {

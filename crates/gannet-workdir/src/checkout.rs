@@ -51,6 +51,8 @@ pub struct CheckoutReport {
     pub blocked: Vec<BlockedFile>,
     /// The number of blocked paths that lack disk space.
     pub out_of_space_count: usize,
+    /// Whether it committed a database again, because its update would change ids that another file has.
+    pub has_committed: bool,
     root: std::path::PathBuf,
     /// The number of replaced or removed files whose blocks were stored first.
     preserved_count: usize,
@@ -128,10 +130,7 @@ impl Locked<'_> {
         scope: ViewScope,
     ) -> Result<CheckoutReport> {
         let workdir = self.workdir;
-        (workdir.repository)
-            .manage_files()
-            .update_views_for(&workdir.create_base_source(), scope)?;
-        let tree = workdir.get_tree()?;
+        let (tree, plan, has_committed) = workdir.plan_with_views(scope)?;
         let Plan {
             mut tasks,
             waiting,
@@ -140,7 +139,7 @@ impl Locked<'_> {
             has_lost_bases,
             has_withheld_records,
             mtimes_ns,
-        } = workdir.plan_checkout(&tree)?;
+        } = plan;
         // Removals free names and space, and small files should not wait for large ones.
         sort_keeping_sets(
             &mut tasks,
@@ -164,6 +163,7 @@ impl Locked<'_> {
         let mut report =
             self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
         report.waiting.extend(waiting);
+        report.has_committed = has_committed;
         let blocked = report.blocked.iter().map(|file| &file.path);
         workdir.store_pending_permissions(&tree, report.waiting.iter().chain(blocked))?;
         drop(guard);
@@ -190,6 +190,7 @@ impl Locked<'_> {
             );
             report.written_count += earlier.written_count;
             report.removed_count += earlier.removed_count;
+            report.has_committed |= earlier.has_committed;
         } else if uses_intermediate_versions && !report.waiting.is_empty() && !has_lost_bases {
             report.written_count += self.check_out_intermediate_versions(&tree, &report.waiting)?;
         }

@@ -91,6 +91,7 @@ pub fn print_diff(context: &mut Context, arguments: &DiffArguments) -> Result<()
             Version::Committed(entry) => Some(ComparedFile::Committed(entry)),
             Version::Uncommitted(_) => workdir.as_ref().map(ComparedFile::Uncommitted),
         };
+        let mut refusal = None;
         // Redirected output of text stays a patch.
         let rows = match (&old, compared) {
             (Version::Committed(old), Some(new))
@@ -101,7 +102,10 @@ pub fn print_diff(context: &mut Context, arguments: &DiffArguments) -> Result<()
                     .manage_files()
                     .compare_rows(old, new, MAX_LISTED_ROWS)
                 {
-                    Err(WorkdirError::NotMerged { .. }) => None,
+                    Err(WorkdirError::NotMerged { reason, .. }) => {
+                        refusal = Some(reason);
+                        None
+                    }
                     Err(error) if error.is_retryable() => None,
                     result => result?,
                 }
@@ -119,6 +123,14 @@ pub fn print_diff(context: &mut Context, arguments: &DiffArguments) -> Result<()
             |ui| match &rows {
                 Some(rows) if texts.is_none() || !rows.rows.is_empty() => {
                     print_rows(ui, &path, rows)
+                }
+                None if texts.is_none()
+                    && let Some(refusal) = &refusal =>
+                {
+                    ui.print_styled(
+                        HEADING,
+                        format_args!("{change} {path} (not compared by row: {refusal})"),
+                    )
                 }
                 _ => print_file_diff(ui, &path, change, texts),
             },

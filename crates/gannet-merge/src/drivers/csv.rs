@@ -1,6 +1,7 @@
 //! Delimited records, merged by record and by column name.
 
 mod ambiguities;
+mod keys;
 mod pairing;
 
 use std::{collections::BTreeMap, fs, ops::Range, path::Path};
@@ -8,6 +9,7 @@ use std::{collections::BTreeMap, fs, ops::Range, path::Path};
 use csv::ByteRecord;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
+pub(crate) use self::keys::for_each_key;
 use super::sequence::{
     Alignment, BYTE_ORDER_MARK, Item, TextFile, convert_endings, map_to_indexes, order_items,
     trim_endings,
@@ -444,8 +446,11 @@ impl MergeDriver for CsvDriver {
             |index| old.read_cells(index, &old_indexes),
             |index| new.read_cells(index, &new_indexes),
         );
-        let moved_columns = (self.0 == Rules::Current)
-            .then(|| ambiguities::list_moved_columns(old, new, &alignment));
+        let changed_columns = (self.0 == Rules::Current).then(|| {
+            let mut columns = ambiguities::list_converted_columns(old, new, &alignment);
+            columns.extend(ambiguities::list_moved_columns(old, new, &alignment));
+            columns
+        });
         pairing::pair_records(&mut alignment, &read_old, &read_new, self.0);
         let mut edit = alignment.to_edit();
         let mut changes = vec![ColumnChanges::default(); new.columns.len()];
@@ -477,16 +482,17 @@ impl MergeDriver for CsvDriver {
                 edit.add_update("", key);
             }
         }
-        if let Some(moved_columns) = moved_columns {
+        if let Some(changed_columns) = changed_columns {
             let conversions = new
                 .columns
                 .iter()
                 .zip(changes)
                 .filter_map(|(name, changes)| {
-                    let conversion = changes.find_conversion(old.count_records() as u64)?;
-                    Some((name.clone(), conversion.to_owned()))
+                    let conversion = changes.find_conversion()?;
+                    (changes.covers_column(old.count_filled_cells(name)))
+                        .then(|| (name.clone(), conversion.to_owned()))
                 });
-            edit.evidence.conversions = conversions.chain(moved_columns).collect();
+            edit.evidence.conversions = conversions.chain(changed_columns).collect();
             let deleted = foldhash::HashSet::from_iter(
                 alignment.iter_unpaired_old().map(|old| old_hashes[old]),
             );

@@ -7,7 +7,7 @@ mod syntax;
 mod text;
 
 pub(crate) use self::{
-    csv::CsvDriver,
+    csv::{CsvDriver, for_each_key as for_each_csv_key},
     sqlite::{SqliteDriver, is_named_after_keys},
     text::TextDriver,
 };

@@ -20,6 +20,9 @@ use crate::{
     lineage::TableMaps,
 };
 
+/// A heading and a line below it.
+const MIN_SECTION_LINE_COUNT: usize = 2;
+
 pub(crate) struct TextDriver {
     pub syntax: Option<Syntax>,
 }
@@ -148,7 +151,11 @@ impl MergeDriver for TextDriver {
     fn list_ambiguities(&self, plan: &Plan<Self>) -> Result<Vec<Ambiguity>> {
         let items = order_items(plan, &Vec::from_iter(plan.heads.iter().map(Lines::len)));
         let heads = 0..plan.heads.len();
-        Ok((heads.filter_map(|head| find_displaced_line(plan, head, &items))).collect())
+        let ambiguities = heads.filter_map(|head| {
+            find_displaced_line(plan, head, &items)
+                .or_else(|| find_detached_line(plan, head, &items))
+        });
+        Ok(ambiguities.collect())
     }
 
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps> {
@@ -293,6 +300,63 @@ fn find_displaced_line(plan: &Plan<TextDriver>, head: usize, items: &[Item]) -> 
         table: String::new(),
         cause: format!(
             "{} inserted line {} beside text that another version moved",
+            plan.authors[head],
+            key + 1
+        ),
+    })
+}
+
+/// Finds a line that `head` inserted below a section that another head removed, if that head inserted a
+/// section elsewhere. It may have moved the section and edited each of its lines.
+fn find_detached_line(plan: &Plan<TextDriver>, head: usize, items: &[Item]) -> Option<Ambiguity> {
+    let (lines, table) = (&plan.heads[head], &plan.tables[0]);
+    let is_partial = |item: &Item| item.row.is_some_and(|row| row.keys.contains(&None));
+    let runs = Vec::from_iter(items.chunk_by(|left, right| is_partial(left) == is_partial(right)));
+    let mut removed = HashMap::default();
+    for row in table.rows.iter().filter(|row| row.key.is_none()) {
+        removed.extend(row.keys[head].map(|key| (key, row)));
+    }
+    // For each other head, the runs in which it inserted a section.
+    let mut sections = vec![Vec::new(); plan.heads.len()];
+    for (index, run) in runs.iter().enumerate() {
+        let arrived = run
+            .iter()
+            .filter_map(|item| item.row)
+            .filter(|row| row.keys[head].is_none());
+        for (other, sections) in sections.iter_mut().enumerate() {
+            let count = arrived
+                .clone()
+                .filter(|row| row.keys[other].is_some())
+                .count();
+            sections.extend((count >= MIN_SECTION_LINE_COUNT).then_some(index));
+        }
+    }
+    let key = runs.iter().enumerate().find_map(|(index, run)| {
+        let rows = run.iter().filter(|item| is_partial(item));
+        let key = rows
+            .filter_map(|item| item.row?.keys[head])
+            .min()
+            .filter(|key| (*key as usize) < lines.len())?;
+        let above = (0..key)
+            .rev()
+            .filter(|key| is_significant(lines.get_text(*key as usize)));
+        let above = above
+            .take(MIN_SECTION_LINE_COUNT)
+            .map(|key| removed.get(&key));
+        let above = above
+            .collect::<Option<Vec<_>>>()
+            .filter(|rows| rows.len() == MIN_SECTION_LINE_COUNT)?;
+        let is_moved = sections.iter().enumerate().any(|(other, sections)| {
+            above.iter().all(|row| row.keys[other].is_none())
+                && !sections.is_empty()
+                && !sections.contains(&index)
+        });
+        is_moved.then_some(key)
+    })?;
+    Some(Ambiguity {
+        table: String::new(),
+        cause: format!(
+            "{} inserted line {} below text that another version removed, or moved and edited",
             plan.authors[head],
             key + 1
         ),

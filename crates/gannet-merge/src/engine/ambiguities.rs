@@ -7,18 +7,19 @@ use foldhash::HashSet;
 use super::{
     Graph,
     conflicts::ConflictLog,
+    corrections::CorrectedCopies,
     plan::{Plan, Planner, TablePlan},
     trace::EventKind,
 };
 use crate::{
-    Alternative, ConflictKind, Provenance, Result, Version,
+    Alternative, ConflictKind, Provenance, Result, Version, VersionId,
     driver::{Ambiguity, MergeDriver, Value},
     keys::KeySet,
 };
 
 impl Graph<'_> {
-    /// Iterates over the versions between `node` and its parent, which one comparison covers.
-    fn iter_joined_versions(&self, node: usize) -> impl Iterator<Item = &Version> {
+    /// Iterates over the versions between `node` and its parent, which one comparison covers. The latest is first.
+    pub fn iter_joined_ids(&self, node: usize) -> impl Iterator<Item = VersionId> {
         let end = match self.nodes[node].parents[..] {
             [parent] if !self.is_common(node) => Some(self.nodes[parent].id),
             _ => None,
@@ -28,33 +29,52 @@ impl Graph<'_> {
             _ => None,
         };
         std::iter::successors(find_parent(&self.nodes[node].id), find_parent)
-            .map(|id| &self.history.0[&id])
+    }
+
+    /// Iterates over the version of `node`, and then over those of [`Self::iter_joined_ids`].
+    fn iter_run(&self, node: usize) -> impl Iterator<Item = &Version> {
+        let ids = std::iter::once(self.nodes[node].id).chain(self.iter_joined_ids(node));
+        ids.map(|id| &self.history.0[&id])
+    }
+
+    /// Returns whether `node` or one of its joined versions restored an earlier file.
+    pub fn has_restore(&self, node: usize) -> bool {
+        self.contains_restore(node, self.iter_run(node))
+    }
+
+    /// Returns whether one of `versions` restored a file that is older than the parent of `node`.
+    fn contains_restore<'a>(
+        &self,
+        node: usize,
+        versions: impl Iterator<Item = &'a Version>,
+    ) -> bool {
+        let Some(&parent) = self.nodes[node].parents.first() else {
+            return false;
+        };
+        let versions = Vec::from_iter(
+            versions.filter(|version| version.digest != self.get_version(parent).digest),
+        );
+        let digests = HashSet::from_iter(versions.iter().map(|version| version.digest));
+        let has_digest = |id: &VersionId| {
+            let version = &self.history.0[id];
+            digests.contains(&version.digest)
+                || matches!(&version.provenance, Provenance::Recorded(lineage)
+                    if lineage.get_view_digest().is_some_and(|digest| digests.contains(&digest)))
+        };
+        versions.iter().any(|version| version.is_restored)
+            || !digests.is_empty()
+                && (self
+                    .history
+                    .collect_ancestors([self.nodes[parent].id], None)
+                    .iter())
+                .any(has_digest)
     }
 
     /// Marks each row as replaced that a node updated after restoring an earlier file. A restore resets
     /// the sequences, so a new row may have the key of one that it removed.
     pub fn mark_reused_keys(&mut self) {
         for node in 0..self.nodes.len() {
-            let mut digests = HashSet::from_iter(
-                self.iter_joined_versions(node)
-                    .map(|version| version.digest),
-            );
-            let Some(&parent) = self.nodes[node].parents.first() else {
-                continue;
-            };
-            digests.remove(&self.get_version(parent).digest);
-            if digests.is_empty()
-                || !(self
-                    .history
-                    .collect_ancestors([self.nodes[parent].id], None)
-                    .iter())
-                .any(|id| {
-                    let version = &self.history.0[id];
-                    digests.contains(&version.digest)
-                        || matches!(&version.provenance, Provenance::Recorded(lineage)
-                            if lineage.get_view_digest().is_some_and(|digest| digests.contains(&digest)))
-                })
-            {
+            if !self.contains_restore(node, self.iter_run(node).skip(1)) {
                 continue;
             }
             let lineage = &mut self.lineages[node];
@@ -69,11 +89,28 @@ impl Graph<'_> {
     /// Returns a concurrent node whose author had exactly the file of `node`, and changed it afterwards.
     fn find_continuation(&self, node: usize) -> Option<usize> {
         let digest = self.get_version(node).digest;
+        let is_changed_later = |other: usize| {
+            (self.heads.iter()).any(|head| {
+                self.descends_from(*head, other) && self.get_version(*head).digest != digest
+            })
+        };
         (0..self.nodes.len()).find(|other| {
             self.nodes[node].head_mask & self.nodes[*other].head_mask == 0
-                && self.get_version(*other).digest != digest
-                && (self.iter_joined_versions(*other)).any(|version| version.digest == digest)
+                && self
+                    .iter_run(*other)
+                    .any(|version| version.digest == digest)
+                && (self.get_version(*other).digest != digest
+                    || self.heads.contains(&node) && is_changed_later(*other))
         })
+    }
+
+    /// Returns whether the authors of the nodes `left` and `right` had the same file at some time after their parents.
+    pub fn has_equal_file(&self, [left, right]: [usize; 2]) -> bool {
+        let mut digests = HashSet::from_iter(self.iter_run(left).map(|version| version.digest));
+        for parent in &self.nodes[left].parents {
+            digests.remove(&self.get_version(*parent).digest);
+        }
+        (self.iter_run(right)).any(|version| digests.contains(&version.digest))
     }
 }
 
@@ -178,9 +215,11 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
     }
 
     /// Requires a choice for each inserted row that a concurrent version also had before its later edits.
+    /// `corrected_copies` is the table's part of [`Self::find_corrected_copies`].
     pub fn check_continued_rows(
         &mut self,
         table_index: usize,
+        corrected_copies: &CorrectedCopies,
         log: &mut ConflictLog,
     ) -> Result<()> {
         let (graph, plan) = (self.graph, &self.plan.tables[table_index]);
@@ -195,6 +234,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                 .or_insert_with(|| graph.find_continuation(event.node));
             let Some(other) = continuation
                 .filter(|other| row.get_holder_mask() & graph.nodes[*other].head_mask == 0)
+                .or_else(|| corrected_copies.get(&index).copied())
             else {
                 continue;
             };

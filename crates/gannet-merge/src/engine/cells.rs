@@ -54,10 +54,19 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
             if table.has_atomic_rows || get_replaced().contains(key))
     }
 
-    /// Returns whether `node` or an ancestor that not every head has may have changed `column` of `row`.
-    fn has_changed_cell(&self, table: &Table, row: &RowPlan, column: &Column, node: usize) -> bool {
-        let mut events =
-            (row.events.iter()).filter(|event| self.graph.descends_from(node, event.node));
+    /// Returns whether `node`, or an ancestor that one of `writers` lacks, may have changed `column` of `row`.
+    fn has_changed_cell(
+        &self,
+        table: &Table,
+        row: &RowPlan,
+        column: &Column,
+        node: usize,
+        writers: &[usize],
+    ) -> bool {
+        let mut events = (row.events.iter()).filter(|event| {
+            self.graph.descends_from(node, event.node)
+                && !(writers.iter()).all(|writer| self.graph.descends_from(*writer, event.node))
+        });
         events.any(|event| {
             let EventKind::Update(key) = event.kind else {
                 return event.kind == EventKind::Insert;
@@ -145,6 +154,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                         .min()
                         .unwrap_or_default(),
                     _ => {
+                        let writers = Vec::from_iter(distinct.iter().map(|(_, node)| *node));
                         let alternatives = distinct.iter().map(|(head, node)| {
                             let mut value = values[head][index].clone();
                             if let Some(target) = column.referenced_table {
@@ -155,7 +165,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                                 .map_or("no value".to_owned(), |text| format!("{text:?}"));
                             let author = &self.graph.get_version(*node).author;
                             // Preferring an author must not revert a cell that only others changed.
-                            match self.has_changed_cell(table, row, column, *node) {
+                            match self.has_changed_cell(table, row, column, *node, &writers) {
                                 true => Alternative::new(author, description),
                                 false => Alternative::new("", format!("{description}, unchanged in the row that {author} edited or replaced")),
                             }

@@ -3,6 +3,7 @@
 mod ambiguities;
 mod cells;
 mod conflicts;
+mod corrections;
 mod other_files;
 mod plan;
 mod references;
@@ -38,6 +39,9 @@ use crate::{
 pub const MAX_HEADS: usize = 64;
 /// The most inserted rows, deleted rows and updated cells of one merge, over all its versions.
 pub const MAX_CHANGED_ROWS: u64 = 2_000_000;
+
+/// Limits the values of [`Pairing::released_mask`] that a merge tries.
+const MAX_PAIRING_MASK: u64 = 16;
 
 /// Every device computes a view itself, so an automatic merge must have the rows that release 0.3.0 gives it,
 /// unless one of the two refuses.
@@ -88,6 +92,8 @@ struct Graph<'a> {
     /// The node index of each head, the primary first. [`Node::head_mask`] has this order too.
     heads: Vec<usize>,
     has_base: bool,
+    /// The size of the largest head, in bytes.
+    head_size: u64,
     rules: Rules,
     /// What a choice decided between the contradicting records of the heads.
     chosen_roles: Vec<ColumnRole>,
@@ -222,6 +228,7 @@ impl<D: MergeDriver> Engine<'_, D> {
             heads: heads.iter().copied().map(get_index).collect(),
             lineages: Vec::new(),
             has_base: true,
+            head_size: 0,
             rules: self.rules,
             chosen_roles: Vec::new(),
             nodes,
@@ -241,17 +248,29 @@ impl<D: MergeDriver> Engine<'_, D> {
         derived: &DerivedLineages,
         other_files: Option<&dyn VersionStore>,
     ) -> Result<Lineage> {
-        let merge = |rules| self.merge_graph(heads, options, output, derived, other_files, rules);
-        match merge(self.rules) {
-            // An earlier merge may have recorded the pairs of the released rules, which contradict the current ones.
-            Err(MergeError::Refused(Refusal::UnknownBase(_)))
-                if self.driver.get_released_driver().is_some() =>
-            {
-                // A refusal can leave a partial result.
-                let _ = std::fs::remove_file(output);
-                merge(Rules::Released)
-            }
-            result => result,
+        let mut pairing = Pairing::default();
+        // An earlier merge may have recorded the pairs of the released rules, which contradict the current ones.
+        let mut masks = std::iter::once(u64::MAX).chain(1..MAX_PAIRING_MASK);
+        loop {
+            let result =
+                self.merge_graph(heads, options, output, derived, other_files, &mut pairing);
+            let is_contradicted =
+                matches!(result, Err(MergeError::Refused(Refusal::UnknownBase(_))))
+                    && self.driver.get_released_driver().is_some();
+            let is_untried =
+                |mask: &u64| *mask == u64::MAX || (mask + 1).ilog2() < pairing.edit_count;
+            let Some(released_mask) = masks
+                .next()
+                .filter(|mask| is_contradicted && is_untried(mask))
+            else {
+                return result;
+            };
+            // A refusal can leave a partial result.
+            let _ = std::fs::remove_file(output);
+            pairing = Pairing {
+                released_mask,
+                edit_count: 0,
+            };
         }
     }
 
@@ -276,7 +295,6 @@ impl<D: MergeDriver> Engine<'_, D> {
         })
     }
 
-    /// `pairing_rules` pair the rows of each plain edit that an earlier merge includes.
     fn merge_graph(
         &self,
         heads: &[VersionId],
@@ -284,7 +302,7 @@ impl<D: MergeDriver> Engine<'_, D> {
         output: &Path,
         derived: &DerivedLineages,
         other_files: Option<&dyn VersionStore>,
-        pairing_rules: Rules,
+        pairing: &mut Pairing,
     ) -> Result<Lineage> {
         let (mut graph, steps) = self.plan_steps(heads, options)?;
         let head_ids = Vec::from_iter(graph.heads.iter().map(|head| graph.nodes[*head].id));
@@ -304,21 +322,39 @@ impl<D: MergeDriver> Engine<'_, D> {
             _ => None,
         });
         let mut files = OpenVersions::open_heads(self, directory.path(), &head_ids, base)?;
+        for id in &head_ids {
+            let size = std::fs::metadata(get_version_path(directory.path(), *id))?.len();
+            graph.head_size = graph.head_size.max(size);
+        }
         for (node, step) in steps.into_iter().enumerate() {
             let id = graph.nodes[node].id;
             let lineage = match step {
                 Step::Known(lineage) => Ok(lineage),
-                Step::Compare(parent) => files.compare(parent, id),
+                Step::Compare(parent) => match (files.compare(parent, id), parent) {
+                    (Err(MergeError::Refused(Refusal::Schema(_))), Some(parent))
+                        if graph.has_restore(node) =>
+                    {
+                        files.compare_restored(parent, id)
+                    }
+                    (result, _) => result,
+                },
                 Step::CompareWithView => Ok(derived[&id][self.rules as usize].clone()),
             };
             let mut lineage = lineage.map_err(|error| self.name_author(error, id))?;
-            if pairing_rules != self.rules
+            if pairing.released_mask != 0
                 && let [parent] = graph.nodes[node].parents[..]
                 && matches!(graph.get_version(node).provenance, Provenance::Unstated)
                 && (graph.nodes.iter())
                     .any(|other| other.parents.len() > 1 && other.ancestors.contains(node))
             {
-                lineage = self.apply_released_pairing([graph.nodes[parent].id, id], lineage)?;
+                let released =
+                    self.apply_released_pairing([graph.nodes[parent].id, id], lineage.clone())?;
+                if released.parents != lineage.parents {
+                    if pairing.released_mask >> pairing.edit_count.min(63) & 1 == 1 {
+                        lineage = released;
+                    }
+                    pairing.edit_count += 1;
+                }
             }
             if self.rules == Rules::Released {
                 lineage.evidence.clear();
@@ -450,6 +486,15 @@ impl<D: MergeDriver> Engine<'_, D> {
     }
 }
 
+/// Which rules pair the rows of the plain edits that an earlier merge includes, where the rules differ.
+#[derive(Default)]
+struct Pairing {
+    /// Bit `i` says that the edit with index `i` has the pairs of the released rules.
+    released_mask: u64,
+    /// How many such edits the merge has found. It searches only if a bit is set.
+    edit_count: u32,
+}
+
 /// How the lineage of a node is obtained.
 enum Step {
     Known(Lineage),
@@ -557,6 +602,13 @@ impl<'a, D: MergeDriver> OpenVersions<'a, D> {
             (self.engine.store).cache_lineage(self.engine.get_cache_key(old, new), &lineage);
         }
         Ok(lineage)
+    }
+
+    /// The result depends on the history, so it is not cached.
+    fn compare_restored(&mut self, old: VersionId, new: VersionId) -> Result<Lineage> {
+        self.open_only(&[old, new])?;
+        let [old, new] = [old, new].map(|id| self.find(id).expect("it was opened"));
+        self.engine.driver.compare_restored(old, new)
     }
 
     fn into_heads(mut self, order: impl Iterator<Item = VersionId>) -> Vec<D::Dataset> {

@@ -4,13 +4,16 @@ use std::{collections::BTreeMap, fs};
 
 use tempfile::TempDir;
 
-use super::{conflicts::ConflictLog, plan::Planner};
+use super::{
+    conflicts::ConflictLog,
+    plan::{Planner, TablePlan},
+};
 use crate::{
     Alternative, ConflictKind, Format, MergeError, Result, VersionStore,
     driver::{MergeDriver, describe_text},
     drivers::is_named_after_keys,
+    key_changes::{PATHS_TABLE, create_role, list_named_keys, qualify_table},
     keys::{Key, KeyMap},
-    lineage::ColumnRole,
 };
 
 /// The most key changes that a conflict names.
@@ -74,7 +77,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
         let targets = Vec::from_iter(self.plan.tables.iter().enumerate().filter(|(_, plan)| {
             plan.table.key_column.is_some() && plan.maps.iter().any(KeyMap::changes_keys)
         }));
-        if files.is_empty() || targets.is_empty() {
+        if targets.is_empty() {
             return Ok(changes);
         }
         let missing = store.list_missing(&Vec::from_iter(files.iter().map(|(_, id)| *id)))?;
@@ -85,36 +88,42 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
             self.collect_recorded_roles(),
             TempDir::new_in(store.get_temporary_directory())?,
         );
+        let select_column = |table: String, column: &str| {
+            let column = describe_text(column.as_bytes());
+            let named = targets.iter().copied().filter(|(_, plan)| {
+                is_named_after_keys(&column, &plan.table.name)
+                    && !roles.contains(&create_role(&table, &column, &plan.table.name))
+            });
+            let named = Vec::from_iter(named);
+            (!named.is_empty()).then_some(((table, column), named))
+        };
+        let mut add_key = |(location, targets): &((String, String), Vec<(usize, &TablePlan)>),
+                           key| {
+            for (target, plan) in targets {
+                for (head, map) in plan.maps.iter().enumerate() {
+                    if let Some(merged_key) = map.get(key).filter(|merged_key| *merged_key != key) {
+                        (changes.entry(location.clone()).or_default())
+                            .insert((*target, head, key), merged_key);
+                    }
+                }
+            }
+        };
+        for (word, key) in store
+            .get_other_paths()
+            .iter()
+            .flat_map(|path| list_named_keys(path))
+        {
+            if let Some(column) = select_column(PATHS_TABLE.to_owned(), word) {
+                add_key(&column, key);
+            }
+        }
         let path = directory.path().join("other");
         for (name, id) in files {
             store.write_content(id, &path)?;
-            let select_column = |table: &str, column: &str| {
-                let table = match table {
-                    "" => name.clone(),
-                    _ => format!("{name}/{table}"),
-                };
-                let column = describe_text(column.as_bytes());
-                let named = Vec::from_iter(targets.iter().filter(|(_, plan)| {
-                    is_named_after_keys(&column, &plan.table.name)
-                        && !roles.contains(&create_role(&table, &column, &plan.table.name))
-                }));
-                (!named.is_empty()).then_some(((table, column), named))
-            };
             let result = Format::detect(name, &[]).for_each_key(
                 &path,
-                select_column,
-                |(location, targets), key| {
-                    for (target, plan) in targets {
-                        for (head, map) in plan.maps.iter().enumerate() {
-                            if let Some(merged_key) =
-                                map.get(key).filter(|merged_key| *merged_key != key)
-                            {
-                                (changes.entry(location.clone()).or_default())
-                                    .insert((*target, head, key), merged_key);
-                            }
-                        }
-                    }
-                },
+                |table, column| select_column(qualify_table(name, table), column),
+                &mut add_key,
             );
             // A damaged or encrypted file must not prevent every merge of another.
             if !matches!(result, Err(MergeError::Refused(_))) {
@@ -123,16 +132,5 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
             fs::remove_file(&path)?;
         }
         Ok(changes)
-    }
-}
-
-/// Returns the record that `column` of another file's `table` holds no keys of the table `target`.
-fn create_role(table: &str, column: &str, target: &str) -> ColumnRole {
-    ColumnRole {
-        // No table of the merged file has a NUL in its name.
-        table: format!("\0{table}"),
-        column: column.to_owned(),
-        target: target.to_owned(),
-        is_reference: false,
     }
 }

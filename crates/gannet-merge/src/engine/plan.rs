@@ -127,7 +127,7 @@ pub(super) struct Planner<'a, D: MergeDriver + ?Sized> {
 }
 
 impl<'a, D: MergeDriver + ?Sized> Plan<'a, D> {
-    /// `other_files` has the files that may hold keys of `heads`.
+    /// `other_files` has the files that may hold keys of `heads`, and their earlier versions.
     pub(super) fn create(
         driver: &'a D,
         other_files: Option<&dyn VersionStore>,
@@ -165,11 +165,15 @@ impl<'a, D: MergeDriver + ?Sized> Plan<'a, D> {
         }
         // References are compared under their merged keys, so every table's keys come first.
         planner.classify_columns(log)?;
-        for index in 0..planner.plan.tables.len() {
+        let corrected_copies = match other_files {
+            Some(store) => planner.find_corrected_copies(store)?,
+            None => vec![Default::default(); planner.plan.tables.len()],
+        };
+        for (index, corrected_copies) in corrected_copies.iter().enumerate() {
             planner.select_cells(index, log)?;
             if graph.rules == Rules::Current {
                 planner.drop_repeated_rows(index)?;
-                planner.check_continued_rows(index, log)?;
+                planner.check_continued_rows(index, corrected_copies, log)?;
             }
             planner.check_equal_rows(index, log)?;
         }

@@ -73,6 +73,10 @@ pub(super) fn list_nodes(
         }
     }
     parents.retain(|id, _| included.contains(id));
+    // A single head is common to all.
+    heads
+        .iter()
+        .for_each(|head| _ = parents.entry(*head).or_default());
     join_runs(history, &mut parents, heads);
     if parents.len() > MAX_NODES {
         refuse!(

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 
 use super::{
+    Rules,
     conflicts::ConflictLog,
     plan::{Planner, RowPlan},
     trace::{Event, EventKind, TracedRow},
@@ -197,7 +198,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
     }
 
     /// Reports equal rows that concurrent versions inserted, unless they can only be a coincidence:
-    /// one such row between two devices, with a known base, that is more than a link between rows.
+    /// one such row between two devices whose files were never equal, with a known base, that is more than a link between rows.
     pub fn check_equal_rows(&mut self, table_index: usize, log: &mut ConflictLog) -> Result<()> {
         let (plan, graph) = (&self.plan, self.graph);
         let (table, rows) = (
@@ -254,7 +255,12 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
         for ([left, right], mut equal) in pairs {
             equal.sort_unstable();
             equal.dedup_by_key(|(index, ..)| *index);
-            if left != right && equal.len() == 1 && graph.has_base && !is_link_table {
+            if let [(_, left_node, right_node)] = equal[..]
+                && left != right
+                && graph.has_base
+                && !is_link_table
+                && !(graph.rules == Rules::Current && graph.has_equal_file([left_node, right_node]))
+            {
                 continue;
             }
             for (index, left, right) in equal {

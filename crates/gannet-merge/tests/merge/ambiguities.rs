@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use gannet_merge::{Format, Lineage, MergeOptions, Provenance, Refusal};
+use gannet_merge::{ConflictKind, Format, Lineage, MergeOptions, Provenance, Refusal, VersionId};
 
 use crate::store::*;
 
@@ -373,4 +373,304 @@ fn repeated_line_moves_with_the_unique_line_above_it() {
     ];
     let refusal = merge_texts(Format::Text(None), texts, MergeOptions::AUTOMATIC).unwrap_err();
     assert!(refusal.to_string().contains("moved"), "{refusal}");
+}
+
+#[test]
+fn line_below_a_moved_section_needs_a_choice_although_no_moved_line_is_unique() {
+    let rest = "# b\none\ntwo\n# c\nthree\nfour\n";
+    for (section, moved_section) in [
+        ("# a\nopen\n", "# A\nclosed\n"),
+        ("one\nthree\n", "one\nthree\n"),
+    ] {
+        let texts = [
+            [section, rest].concat(),
+            [rest, moved_section].concat(),
+            [section, "note\n", rest].concat(),
+        ];
+        let refusal = merge_texts(
+            Format::Text(None),
+            texts.each_ref().map(|text| &**text),
+            MergeOptions::AUTOMATIC,
+        )
+        .unwrap_err();
+        assert!(refusal.to_string().contains("moved"), "{refusal}");
+    }
+    let texts = ["a\nb\nc\nd\n", "a\nb\n", "a\nb\nc\nd\ne\n"];
+    assert_eq!(
+        merge_texts(Format::Text(None), texts, MergeOptions::AUTOMATIC).as_deref(),
+        Ok("a\nb\ne\n")
+    );
+}
+
+#[test]
+fn converted_records_without_pairs_take_a_new_record_only_after_a_choice() {
+    let base = "site,length,width\nN,12.5,3.1\nN,14,4.2\nS,11.2,3.6\nS,13.3,2.9\n";
+    let right = [base, "S,12.9,3.3\n"].concat();
+    for (records, is_converted) in [
+        ("S,150,50\nS,133,29\nS,112,36\nN,140,42\nN,125,31\n", true),
+        ("N,4.9,1.2\nN,5.5,1.7\nS,4.4,1.4\nS,5.2,1.1\n", true),
+        ("N,22.5,13.1\nN,24,14.2\nS,21.2,13.6\nS,23.3,12.9\n", false),
+    ] {
+        let left = ["site,length,width\n", records].concat();
+        let result = merge_texts(Format::Csv, [base, &left, &right], MergeOptions::AUTOMATIC);
+        let has_question = result
+            .as_ref()
+            .is_err_and(|refusal| refusal.to_string().contains("one factor"));
+        assert_eq!(
+            (has_question, result.is_ok()),
+            (is_converted, !is_converted),
+            "{records}: {result:?}"
+        );
+    }
+}
+
+/// Adds a run of plain edits by `device` to `parent`, each with `base` and one of `suffixes`. Returns the last.
+fn add_edits(
+    store: &mut MemoryStore,
+    device: usize,
+    parent: VersionId,
+    base: &str,
+    suffixes: &[&str],
+) -> VersionId {
+    suffixes.iter().fold(parent, |parent, suffix| {
+        store.add_version(
+            device,
+            &[parent],
+            [base, suffix].concat().into(),
+            Provenance::Unstated,
+        )
+    })
+}
+
+#[test]
+fn copy_of_a_record_needs_a_choice_after_later_commits() {
+    let base = "id,sp,n\nA,gull,1\n";
+    for (left, right) in [
+        (
+            &["X,tern,30\n", "X,tern,3\n"][..],
+            &["B,skua,2\nX,tern,30\n"][..],
+        ),
+        (
+            &["X,tern,30\n", "X,tern,3\n"],
+            &["B,skua,2\nX,tern,30\n", "B,skua,2\nX,gull,30\n"],
+        ),
+        (
+            &["X,tern,30\n", "X,tern,30\nC,auk,4\n"],
+            &["X,tern,30\n", "X,tern,30\nB,skua,2\n"],
+        ),
+    ] {
+        let mut store = MemoryStore::new();
+        let root = store.add_version(0, &[], base.into(), Provenance::Unstated);
+        let heads = [(0, left), (1, right)]
+            .map(|(device, suffixes)| add_edits(&mut store, device, root, base, suffixes));
+        let refusal = store
+            .merge_heads(Format::Csv, &heads, MergeOptions::AUTOMATIC)
+            .map(drop)
+            .unwrap_err();
+        assert!(
+            matches!(refusal.get_conflicts(), [conflict] if conflict.kind == ConflictKind::EqualRows),
+            "{refusal}"
+        );
+        let options = MergeOptions {
+            is_automatic: false,
+            choose: &|_| Some(1),
+        };
+        let merged =
+            String::from_utf8(store.merge_heads(Format::Csv, &heads, options).unwrap().0).unwrap();
+        assert_eq!(
+            (merged.matches("X,").count(), merged.matches("B,").count()),
+            (1, 1),
+            "{merged}"
+        );
+    }
+}
+
+#[test]
+fn corrected_copy_of_a_database_row_needs_a_choice() {
+    let base = execute_sql(
+        &[],
+        "CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, tag TEXT, mass REAL);
+         CREATE TABLE gpkg_contents AS SELECT 'nests' AS table_name",
+    );
+    let sides = ["('X', 30)", "('B', 2), ('X', 30)"].map(|rows| {
+        execute_sql(
+            &base,
+            &format!("INSERT INTO nests (tag, mass) VALUES {rows}"),
+        )
+    });
+    let (mut store, mut heads) = MemoryStore::with_fork(&base, &sides);
+    heads[0] = store.add_version(
+        0,
+        &heads[..1],
+        execute_sql(&sides[0], "UPDATE nests SET mass = 3"),
+        Provenance::Unstated,
+    );
+    let refusal = store
+        .merge_heads(Format::Sqlite, &heads, MergeOptions::AUTOMATIC)
+        .map(drop)
+        .unwrap_err();
+    assert!(
+        refusal.to_string().contains("added in several versions"),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn cell_of_a_row_that_a_third_head_lacks_names_only_its_editor() {
+    let base = "nest,eggs,chicks\nN1,1,2\n";
+    let (mut store, parents) = MemoryStore::with_fork(
+        base.as_bytes(),
+        &["N2,3,4\n", "N3,5,6\n"].map(|record| [base, record].concat()),
+    );
+    let heads = [
+        add_edits(&mut store, 0, parents[0], base, &["N2,7,4\n"]),
+        add_edits(&mut store, 2, parents[0], base, &["N2,3,8\n"]),
+        parents[1],
+    ];
+    let refusal = store
+        .merge_heads(Format::Csv, &heads, MergeOptions::AUTOMATIC)
+        .map(drop)
+        .unwrap_err();
+    assert_eq!(
+        refusal.to_string().matches("unchanged in the row").count(),
+        2,
+        "{refusal}"
+    );
+}
+
+#[test]
+fn parent_that_sorts_after_its_child_is_not_ignored() {
+    let base = "id,sp,n\nA,gull,1\n";
+    let mut store = MemoryStore::new();
+    let root = store.add_version(0, &[], base.into(), Provenance::Unstated);
+    let lost = add_edits(
+        &mut store,
+        1,
+        root,
+        base,
+        &["W,auk,1\n", "W,auk,2\n", "X,tern,30\n"],
+    );
+    let heads = [
+        add_edits(&mut store, 0, root, base, &["X,tern,3\n"]),
+        add_edits(&mut store, 1, lost, base, &["X,tern,30\nB,skua,2\n"]),
+    ];
+    store
+        .history
+        .0
+        .get_mut(&heads[0])
+        .unwrap()
+        .parents
+        .push(lost);
+    let refusal = store
+        .merge_heads(Format::Csv, &heads, MergeOptions::AUTOMATIC)
+        .map(drop)
+        .unwrap_err();
+    assert!(refusal.to_string().contains("resolve --merge"), "{refusal}");
+    let (merged, _) = store
+        .merge_heads(Format::Csv, &heads, FIRST_CHOICES)
+        .unwrap();
+    assert_eq!(
+        String::from_utf8(merged).unwrap(),
+        [base, "X,tern,3\nB,skua,2\n"].concat()
+    );
+}
+
+#[test]
+fn restore_of_a_file_that_is_no_version_marks_reused_keys() {
+    let first = execute_sql(
+        &[],
+        "CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, tag TEXT, species TEXT, colony TEXT, note TEXT)",
+    );
+    let insert_nest = |tag| {
+        execute_sql(
+            &first,
+            &format!(
+                "INSERT INTO nests (tag, species, colony) VALUES ('{tag}', 'gannet', 'north')"
+            ),
+        )
+    };
+    let base = insert_nest("monday");
+    let (mut store, mut heads) = MemoryStore::with_fork(
+        &base,
+        &[
+            first.clone(),
+            execute_sql(&base, "UPDATE nests SET note = 'wet'"),
+        ],
+    );
+    store.history.0.get_mut(&heads[0]).unwrap().is_restored = true;
+    heads[0] = store.add_version(0, &heads[..1], insert_nest("tuesday"), Provenance::Unstated);
+    let refusal = store
+        .merge_heads(Format::Sqlite, &heads, MergeOptions::AUTOMATIC)
+        .map(drop)
+        .unwrap_err();
+    assert!(
+        refusal.to_string().contains("edited or replaced"),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn earlier_merges_with_both_kinds_of_pairs_are_merged_again() {
+    let base =
+        "day,site,eggs,chicks\n01-02,north,3,0\n02-01,east,8,8\n03-02,south,5,6\n02-02,west,9,9\n";
+    let mut store = MemoryStore::new();
+    let root = store.add_version(0, &[], base.into(), Provenance::Unstated);
+    let (mut parent, mut content) = (root, base.to_owned());
+    for (old, new, options) in [
+        (
+            "01-02,north,3,0\n",
+            "01-02,north,1,2\n01-03,north,3,0\n",
+            MergeOptions::AUTOMATIC,
+        ),
+        (
+            "03-02,south,5,6\n",
+            "03-02,south,4,7\n03-03,south,5,6\n",
+            FIRST_CHOICES,
+        ),
+    ] {
+        let heads = [
+            add_edits(&mut store, 1, parent, &content.replace(old, new), &[""]),
+            add_edits(
+                &mut store,
+                0,
+                parent,
+                &content,
+                &[&format!("{},isle,{0},{0}\n", content.len())],
+            ),
+        ];
+        let (merged, lineage) = store.merge_heads(Format::Csv, &heads, options).unwrap();
+        content = String::from_utf8(merged.clone()).unwrap();
+        parent = store.add_version(0, &heads, merged, Provenance::Recorded(lineage));
+    }
+    let heads = [
+        parent,
+        add_edits(&mut store, 2, root, base, &["04-01,cliff,0,1\n"]),
+    ];
+    let (merged, _) = store
+        .merge_heads(Format::Csv, &heads, FIRST_CHOICES)
+        .unwrap();
+    assert_eq!(
+        String::from_utf8(merged).unwrap(),
+        content + "04-01,cliff,0,1\n"
+    );
+}
+
+#[test]
+fn added_constant_is_no_conversion() {
+    let [base, left] = [[100, 101, 102, 500], [101, 102, 103, 501]].map(|values| {
+        String::from_iter(
+            std::iter::once("n,v\n".to_owned()).chain(
+                values
+                    .iter()
+                    .zip('A'..)
+                    .map(|(value, name)| format!("{name},{value}\n")),
+            ),
+        )
+    });
+    let merged = merge_texts(
+        Format::Csv,
+        [&base, &left, &(base.clone() + "E,7\n")],
+        MergeOptions::AUTOMATIC,
+    );
+    assert_eq!(merged, Ok(left + "E,7\n"));
 }

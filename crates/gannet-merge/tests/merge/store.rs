@@ -74,6 +74,7 @@ impl MemoryStore {
             device: [device as u8; 32],
             digest: std::array::from_fn(|index| hash.to_le_bytes()[index % 16]),
             provenance,
+            is_restored: false,
         };
         self.history.0.insert(id, version);
         self.contents.insert(id, content);

@@ -1,16 +1,19 @@
 //! Decides which concurrent versions a device shows as one view.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, SystemTime},
+};
 
 use gannet_core::{BlockId, OperationId};
 use gannet_local::{BaseSource, HeldFile, LocalRepository, Tree, tree::compute_view_token};
-use gannet_merge::{ConflictKind, Format, MergeError, Refusal, VersionId};
+use gannet_merge::{ConflictKind, Format, MergeError, PATHS_TABLE, Refusal, VersionId};
 use gannet_model::{Content, TreePath, VersionRef};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    other_files::AncestryCache,
+    other_files::{AncestryCache, is_named_within},
     store::ViewDirectory,
     versions::{PathVersions, to_version_ids},
     views::to_base,
@@ -21,6 +24,8 @@ use crate::{FileManager, ManageFiles, Result};
 pub const MERGE_FILE_NAME: &str = ".gannetmerge";
 /// Another release may merge what this one refuses.
 const OUTCOMES_NAME: &str = concat!("outcomes-", env!("CARGO_PKG_VERSION"));
+/// The unit of the backoff after a timeout.
+const TIMEOUT_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// The result of the last automatic merge of a path.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +44,24 @@ pub(crate) struct Outcome {
     has_failed: bool,
     /// The tree's position at that time, if the result depends on the other files that may hold its keys.
     checked_position: Option<u64>,
+    /// How many merges of `live` have timed out in a row.
+    #[serde(default)]
+    timeout_count: u32,
+    /// When the last of them ended.
+    #[serde(default)]
+    timeout_time: Option<SystemTime>,
+}
+
+impl Outcome {
+    /// Returns whether a timeout is to be retried: the first at once, and later ones with exponential backoff.
+    fn is_retry_due(&self) -> bool {
+        let factor = 4_u32.saturating_pow(self.timeout_count.saturating_sub(1)) - 1;
+        (self.timeout_time).is_some_and(|time| {
+            !time
+                .elapsed()
+                .is_ok_and(|elapsed| elapsed < TIMEOUT_RETRY_DELAY * factor)
+        })
+    }
 }
 
 /// What is merged while the content of some live version is missing.
@@ -150,7 +173,16 @@ impl FileManager<'_> {
                 if outcome.is_postponed && scope == ViewScope::Present
                     || !self.is_outcome_current(path, &outcome, &live)?
                 {
+                    let timeout_count = if outcome.live == live {
+                        outcome.timeout_count
+                    } else {
+                        0
+                    };
                     outcome = self.merge_automatically(path, &live, bases, scope, position)?;
+                    if outcome.refusal.as_ref().is_some_and(Refusal::is_timeout) {
+                        outcome.timeout_count = timeout_count + 1;
+                        outcome.timeout_time = Some(SystemTime::now());
+                    }
                 }
             }
             new.insert(path.to_string(), outcome);
@@ -218,6 +250,7 @@ impl FileManager<'_> {
     ) -> Result<bool> {
         let roots = Vec::from_iter(outcome.missing_roots.iter().copied().map(BlockId));
         Ok(outcome.live == live
+            && !outcome.is_retry_due()
             && (outcome.members.is_empty()
                 || self.find_view(&to_base(path, &outcome.members)).is_some())
             && (roots.is_empty()
@@ -312,12 +345,27 @@ fn select_valid_outcomes(
         }
     }
     let (mut valid, mut ancestries) = (outcomes.clone(), AncestryCache::new(repository));
-    for (position, names) in groups {
+    for (position, mut names) in groups {
         let mut changed_paths = tree.list_paths_changed_after(position)?;
-        changed_paths.retain(|path| Format::has_rows(path));
         if changed_paths.is_empty() {
             continue;
         }
+        for name in std::mem::take(&mut names) {
+            let outcome = &outcomes[name];
+            let depths = 0..=outcome.live.last().map_or(0, |id| id.depth);
+            // Renaming or deleting a file can end a question about its name.
+            let has_question = (outcome.refusal.iter().flat_map(Refusal::get_conflicts))
+                .any(|conflict| conflict.table == PATHS_TABLE);
+            let mut is_stale = has_question;
+            for path in &changed_paths {
+                is_stale = is_stale || is_named_within(tree, path, depths.clone())?;
+            }
+            match is_stale {
+                true => drop(valid.remove(name)),
+                false => names.push(name),
+            }
+        }
+        changed_paths.retain(|path| Format::has_rows(path));
         let mut group = BTreeMap::new();
         for name in names {
             let points = ancestries.locate_heads(tree, &TreePath::new(name)?, &outcomes[name].live);

@@ -2,6 +2,7 @@
 
 mod automatic;
 mod difference;
+mod held_keys;
 mod listing;
 mod other_files;
 mod past;

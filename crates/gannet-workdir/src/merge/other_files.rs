@@ -2,11 +2,14 @@
 //!
 //! A version that descends from all heads of the merge was written beside the merged file, so it has merged keys.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    ops::RangeInclusive,
+};
 
 use gannet_core::{OperationId, Point};
 use gannet_local::{LocalRepository, Tree};
-use gannet_merge::VersionId;
+use gannet_merge::{VersionId, list_named_keys};
 use gannet_model::{TreePath, VersionRef, history::Ancestry};
 
 use super::versions::PathVersions;
@@ -14,6 +17,17 @@ use crate::Result;
 
 /// The depth and the point of the operation of each head. It is `None` if a head has no operation.
 pub(super) type HeadPoints = Option<Vec<(u64, Point)>>;
+
+/// Returns whether `path` has a number that may be a key, and a live version with one of `depths`.
+pub(super) fn is_named_within(
+    tree: &Tree,
+    path: &TreePath,
+    depths: RangeInclusive<u64>,
+) -> Result<bool> {
+    Ok(list_named_keys(path).next().is_some()
+        && (tree.list_live_entries(path)?.iter())
+            .any(|entry| depths.contains(&entry.base.versions[0].depth)))
+}
 
 /// Caches the ancestors of operations.
 pub(super) struct AncestryCache<'a> {

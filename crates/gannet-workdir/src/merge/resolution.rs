@@ -10,7 +10,7 @@ use std::{
 use gannet_core::OperationId;
 use gannet_local::{FileEntry, Importer, RepositoryWriter, Tree, convert_to_unix_ns};
 use gannet_merge::{
-    History, MergeError, MergeOptions, Provenance, RowConflict, Version, VersionId,
+    History, MergeError, MergeOptions, Provenance, Refusal, RowConflict, Version, VersionId,
 };
 use gannet_model::{ContentRef, FileData, TreePath};
 
@@ -24,6 +24,7 @@ use crate::{FileManager, Result, SourceFile, WorkdirError};
 
 /// The fewest digits of a device key that name an author.
 const MIN_KEY_PREFIX_DIGITS: usize = 8;
+const RELEASED_REASON: &str = "a version that the merge needs was purged or released; run `gannet resolve --merge` on a device that shows the merged file, or copy the rows by hand";
 
 /// How a merge ends the conflicts between rows. The default ends none.
 #[derive(Clone, Debug, Default)]
@@ -167,6 +168,10 @@ impl FileManager<'_> {
             Err(error) => {
                 drop((store, writer));
                 if let MergeError::MissingContent(missing) = &error {
+                    if versions.has_released_version(missing)? {
+                        let reason = Refusal::UnknownBase(RELEASED_REASON.to_owned());
+                        return Err(convert_error(path, reason.into()));
+                    }
                     versions.request_versions(missing)?;
                 }
                 return Err(convert_error(path, error));
@@ -179,7 +184,11 @@ impl FileManager<'_> {
             &mut writer,
             &output,
             (&primary.content.to_ref(), primary.size),
-            primary.executable,
+            versions.merge_executable_flags(
+                &versions
+                    .history
+                    .select_latest(heads.iter().copied().collect()),
+            ),
         )?;
         // The rows of an edited copy are in no version of this path.
         if copies.is_empty() {
@@ -280,6 +289,7 @@ impl FileManager<'_> {
                 device: [0; 32],
                 digest: *entry.content.get_digest(),
                 provenance: Provenance::Unstated,
+                is_restored: false,
             };
             versions.history.0.insert(id, version);
             heads.push(vec![id]);

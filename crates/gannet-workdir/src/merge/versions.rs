@@ -1,7 +1,8 @@
 //! The versions of one path, as the merge engine reads them.
 
 use std::{
-    collections::BTreeMap,
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, BufWriter, Seek, SeekFrom, Write},
     panic::{AssertUnwindSafe, catch_unwind},
@@ -17,12 +18,20 @@ use gannet_merge::{
 };
 use gannet_model::{Content, FileData, LogEvent, TreePath, VersionRef};
 use parking_lot::Mutex;
+use tempfile::TempDir;
 
-use super::{other_files::AncestryCache, store::ViewStore};
+use super::{
+    other_files::{AncestryCache, HeadPoints, is_named_within},
+    store::ViewStore,
+};
 use crate::{ManageFiles, Result, database::hash_file, staged_output::MAX_WRITE_BYTES};
 
 /// The unit in which a version is patched. It divides the usual page sizes of a database.
 const PATCH_PAGE_BYTES: u64 = 1024;
+/// How every release starts the message of a restore.
+const RESTORE_MESSAGE_PREFIX: &str = "Restore ";
+/// How every release starts the message of an operation that ends a conflict.
+const RESOLUTION_MESSAGE_PREFIX: &str = "Resolve the conflict in ";
 
 /// Every version of a path that this device can decrypt.
 pub(super) struct PathVersions<'a> {
@@ -30,10 +39,16 @@ pub(super) struct PathVersions<'a> {
     pub path: &'a TreePath,
     pub history: History,
     pub files: BTreeMap<VersionId, (OperationId, FileData)>,
+    /// The operations that deleted the path, with their depths and the versions that they supersede.
+    deletions: Vec<((OperationId, u64), Vec<VersionId>)>,
+    /// The versions that ended a conflict.
+    pub resolutions: BTreeSet<VersionId>,
     /// The absent versions that a partial merge leaves out. It is cancelled when one of them arrives.
     pub awaited: Vec<VersionId>,
     /// The paths of the versions that [`Self::add_other_files`] put into `files`.
     other_files: Vec<(String, VersionId)>,
+    /// The paths that [`Self::add_other_files`] found with a number that may be a key.
+    other_paths: Vec<String>,
     /// Held while blocks are decrypted, since each reader has its own buffers.
     read_lock: Mutex<()>,
 }
@@ -64,6 +79,7 @@ pub(super) fn to_version_ids<'a>(
 impl<'a> PathVersions<'a> {
     pub fn load(repository: &'a LocalRepository, path: &'a TreePath) -> Result<Self, LocalError> {
         let (mut history, mut files) = (History::default(), BTreeMap::new());
+        let (mut deletions, mut resolutions) = (Vec::new(), BTreeSet::new());
         let options = LogOptions {
             path: Some(path.clone()),
             ..LogOptions::default()
@@ -73,14 +89,18 @@ impl<'a> PathVersions<'a> {
                 && let Ok(index) = payload
                     .changes
                     .binary_search_by(|change| change.path.cmp(path))
-                && let Some(file) = &payload.changes[index].file
             {
+                let parents = to_version_ids(&payload.changes[index].supersedes);
+                let Some(file) = &payload.changes[index].file else {
+                    deletions.push(((entry.locator.id, entry.depth), parents));
+                    return Ok(());
+                };
                 let (id, key) = (
                     to_version_id(&VersionRef::new(entry.depth, &entry.locator.id)),
                     entry.author.signing,
                 );
                 let version = Version {
-                    parents: to_version_ids(&payload.changes[index].supersedes),
+                    parents,
                     author: Some(entry.author_name)
                         .filter(|name| !name.is_empty())
                         .unwrap_or_else(|| format!("{key:.12}")),
@@ -92,22 +112,98 @@ impl<'a> PathVersions<'a> {
                         }
                         None => Provenance::Unstated,
                     },
+                    is_restored: payload.message.starts_with(RESTORE_MESSAGE_PREFIX),
                 };
+                resolutions.extend(
+                    payload
+                        .message
+                        .starts_with(RESOLUTION_MESSAGE_PREFIX)
+                        .then_some(id),
+                );
                 history.0.insert(id, version);
                 files.insert(id, (entry.locator.id, file.clone()));
             }
             Ok(())
         })?;
         substitute_equal_contents(repository, &mut files)?;
-        Ok(Self {
+        deletions.sort_by_key(|((operation, depth), _)| (*depth, *operation));
+        let mut versions = Self {
             repository,
             path,
             history,
             files,
+            deletions,
+            resolutions,
             awaited: Vec::new(),
             other_files: Vec::new(),
+            other_paths: Vec::new(),
             read_lock: Mutex::default(),
-        })
+        };
+        for (id, deleted) in versions.list_recreations() {
+            let history = &mut versions.history.0;
+            let digest = history[&id].digest;
+            let parents = deleted
+                .into_iter()
+                .filter(|parent| history[parent].digest == digest)
+                .collect();
+            history
+                .entry(id)
+                .and_modify(|version| version.parents = parents);
+        }
+        Ok(versions)
+    }
+
+    /// Returns each version without parents that follows a deletion, with the versions that this deleted.
+    /// If it has their content, as after a rename back or a restore by release 0.3.0, it continues them.
+    fn list_recreations(&self) -> Vec<(VersionId, Vec<VersionId>)> {
+        let roots = (self.history.0.iter()).filter(|(_, version)| version.parents.is_empty());
+        let recreations = roots.filter_map(|(id, _)| {
+            let index = (self.deletions).partition_point(|((_, depth), _)| *depth < id.depth);
+            let mut deleted = self.deletions[..index].last()?.1.clone();
+            deleted.retain(|parent| parent < id && self.history.0.contains_key(parent));
+            Some((*id, deleted))
+        });
+        recreations.collect()
+    }
+
+    /// Returns the history in which each version that recreated a deleted view continues that view, if only
+    /// some of `heads` descend from it.
+    fn link_recreated_views(
+        &self,
+        store: &ViewStore,
+        heads: &[VersionId],
+    ) -> Result<Cow<'_, History>, MergeError> {
+        let mut history = Cow::Borrowed(&self.history);
+        for (id, deleted) in self.list_recreations().into_iter().rev() {
+            let is_descendant =
+                |head: &VersionId| history.collect_ancestors([*head], Some(id)).contains(&id);
+            if !history.has_different_contents(&deleted)
+                || heads.iter().all(is_descendant)
+                || !heads.iter().any(is_descendant)
+            {
+                continue;
+            }
+            let directory = TempDir::new_in(&store.temporary_directory)?;
+            let path = directory.path().join("deleted");
+            let (format, contents) = (self.detect_format(&deleted), Contents(self, store, false));
+            match format.merge(
+                &self.history,
+                &contents,
+                &deleted,
+                MergeOptions::AUTOMATIC,
+                &path,
+            ) {
+                Ok(lineage) if hash_file(&File::open(&path)?)? == history.0[&id].digest => {
+                    history.to_mut().0.entry(id).and_modify(|version| {
+                        (version.parents, version.provenance) =
+                            (deleted, Provenance::Recorded(lineage));
+                    });
+                }
+                Ok(_) | Err(MergeError::Refused(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(history)
     }
 
     /// Adds `entry`, which has another path, to [`Self::files`], and returns its id there.
@@ -123,7 +219,7 @@ impl<'a> PathVersions<'a> {
         Ok(id)
     }
 
-    /// Has a merge of the databases `heads` look for their keys in each selected GeoPackage, CSV and TSV
+    /// Has a merge of the databases `heads` look for their keys in each GeoPackage, CSV and TSV
     /// file that was written after their common ancestor.
     pub fn add_other_files(&mut self, heads: &[VersionId]) -> Result<()> {
         self.select_other_files(heads, false).map(drop)
@@ -133,49 +229,56 @@ impl<'a> PathVersions<'a> {
     /// keys of their view, so its predecessors replace it. Returns whether there is such a version.
     pub fn select_other_files(&mut self, heads: &[VersionId], is_view_shown: bool) -> Result<bool> {
         self.other_files.clear();
-        let Some(&VersionId { depth, id_prefix }) = self.history.find_bases(heads).first() else {
-            return Ok(false);
-        };
+        self.other_paths.clear();
         if Format::detect(self.path, &[]) == Format::Csv {
             return Ok(false);
         }
-        let (tree, selection) = (
-            self.repository.get_tree()?,
-            self.repository.manage_files().get_selection()?,
-        );
+        let mut bases = self.history.find_bases(heads);
+        if bases.is_empty() {
+            bases.extend(
+                self.list_recreations()
+                    .into_iter()
+                    .flat_map(|(_, deleted)| deleted),
+            );
+        }
+        let Some(&VersionId { depth, id_prefix }) = bases.first() else {
+            return Ok(false);
+        };
+        let tree = self.repository.get_tree()?;
         let base =
             self.repository
                 .find_version(&tree, self.path, &VersionRef { depth, id_prefix })?;
         let mut paths = tree.list_paths_changed_after(base.map_or(0, |base| base.position))?;
+        // A file that was named after a key of the view is deeper than all heads.
+        let max_depth = (heads.iter().map(|head| head.depth).max()).filter(|_| is_view_shown);
+        for path in paths.iter().filter(|path| *path != self.path) {
+            if is_named_within(&tree, path, depth + 1..=max_depth.unwrap_or(u64::MAX))? {
+                self.other_paths.push(path.to_string());
+            }
+        }
         paths.retain(|path| path != self.path && Format::has_rows(path));
         let mut ancestries = AncestryCache::new(self.repository);
         let points = is_view_shown
             .then(|| ancestries.locate_heads(&tree, self.path, heads))
             .flatten();
-        let mut has_replacements = false;
+        // The digests of all versions of the files that were written beside the view.
+        let (mut later_digests, mut deleted_paths) = (BTreeSet::new(), Vec::new());
         for path in &paths {
             let mut entries = tree.list_live_entries(path)?;
-            entries
-                .retain(|entry| entry.base.versions[0].depth > depth && selection.contains(entry));
+            deleted_paths.extend(entries.is_empty().then_some(path));
+            entries.retain(|entry| entry.base.versions[0].depth > depth);
             let mut has_merged_keys = false;
             for entry in &entries {
                 let operation = (entry.version, entry.base.versions[0].depth);
                 has_merged_keys |= ancestries.descends_from_heads(operation, &points)?;
             }
             if has_merged_keys {
-                let mut other = PathVersions::load(self.repository, path)?;
-                let mut ids = ancestries.list_premerge_versions(&other, &points)?;
-                ids.retain(|id| id.depth > depth);
-                // A superseded version may have been released, so the live ones replace an absent one.
-                if other.list_missing(&ids).is_empty() {
-                    for (depth, file) in
-                        (ids.iter()).filter_map(|id| Some((id.depth, other.files.remove(id)?)))
-                    {
-                        let id = derive_version_id(path, &file.0, depth);
-                        self.files.insert(id, file);
-                        self.other_files.push((path.to_string(), id));
-                    }
-                    has_replacements = true;
+                let other = PathVersions::load(self.repository, path)?;
+                let ids = other.list_premerge_files(&mut ancestries, &points, depth)?;
+                // The live versions replace a superseded one that was released.
+                if !other.has_released_version(&other.list_missing(&ids))? {
+                    later_digests.extend(other.history.0.values().map(|version| version.digest));
+                    self.add_other_versions(&other, &ids);
                     continue;
                 }
             }
@@ -184,7 +287,60 @@ impl<'a> PathVersions<'a> {
                 self.other_files.push((path.to_string(), id));
             }
         }
-        Ok(has_replacements)
+        // A file that was moved beside the view still has the keys that it had before.
+        for path in deleted_paths
+            .into_iter()
+            .filter(|_| !later_digests.is_empty())
+        {
+            let other = PathVersions::load(self.repository, path)?;
+            let mut ids = other.list_premerge_files(&mut ancestries, &points, depth)?;
+            ids.retain(|id| {
+                let mut later = other.history.0.range(id..);
+                later.any(|(_, version)| later_digests.contains(&version.digest))
+            });
+            if !other.has_released_version(&other.list_missing(&ids))? {
+                self.add_other_versions(&other, &ids);
+            }
+        }
+        Ok(!later_digests.is_empty())
+    }
+
+    /// Returns the versions above `min_depth` that are live among the operations which do not descend from all `heads`.
+    fn list_premerge_files(
+        &self,
+        ancestries: &mut AncestryCache,
+        heads: &HeadPoints,
+        min_depth: u64,
+    ) -> Result<Vec<VersionId>> {
+        let mut ids = ancestries.list_premerge_versions(self, heads)?;
+        ids.retain(|id| id.depth > min_depth);
+        for (operation, deleted) in &self.deletions {
+            if ids.iter().any(|id| deleted.contains(id))
+                && !ancestries.descends_from_heads(*operation, heads)?
+            {
+                ids.retain(|id| !deleted.contains(id));
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Has a merge look for its keys in the versions `ids` of `other`.
+    fn add_other_versions(&mut self, other: &PathVersions, ids: &[VersionId]) {
+        for id in ids {
+            let file = other.files[id].clone();
+            let id = derive_version_id(other.path, &file.0, id.depth);
+            self.files.insert(id, file);
+            self.other_files.push((other.path.to_string(), id));
+        }
+    }
+
+    /// Returns whether the content of one of `ids` was released, so that no sync fetches it.
+    pub fn has_released_version(&self, ids: &[VersionId]) -> Result<bool> {
+        let files = ids.iter().filter_map(|id| self.files.get(id));
+        let roots = Vec::from_iter(files.filter_map(|(_, file)| file.content.to_ref().get_root()));
+        let block_store = self.repository.get_device().get_block_store()?;
+        let withdrawals = block_store.get_withdrawals(&self.repository.get_id(), &roots)?;
+        Ok(withdrawals.iter().any(Option::is_some))
     }
 
     /// Returns the format of the first of `heads` that is on this device.
@@ -220,8 +376,8 @@ impl<'a> PathVersions<'a> {
         )?;
         let merge = || {
             (self.detect_format(heads)).merge(
-                &self.history,
-                &Contents(self, store),
+                &*self.link_recreated_views(store, heads)?,
+                &Contents(self, store, true),
                 heads,
                 options,
                 output,
@@ -241,7 +397,7 @@ impl<'a> PathVersions<'a> {
         new: VersionId,
     ) -> Option<Lineage> {
         Format::Sqlite
-            .compare_versions(&self.history, &Contents(self, store), [old, new])
+            .compare_versions(&self.history, &Contents(self, store, false), [old, new])
             .ok()
     }
 
@@ -253,6 +409,23 @@ impl<'a> PathVersions<'a> {
                 .get(heads.iter().find(|id| lineage.has_primary(id))?)?
                 .1,
         )
+    }
+
+    /// Returns the executable flag of the merge of `heads`: that of their common ancestor, unless one changed it.
+    pub fn merge_executable_flags(&self, heads: &[VersionId]) -> bool {
+        let is_executable =
+            |id: &VersionId| self.files.get(id).is_some_and(|(_, file)| file.executable);
+        match heads.iter().filter(|id| is_executable(id)).count() {
+            0 => false,
+            count => {
+                count == heads.len()
+                    || !self
+                        .history
+                        .find_bases(heads)
+                        .last()
+                        .is_some_and(is_executable)
+            }
+        }
     }
 
     /// Rebuilds `missing` from working files where it can, and has the next sync fetch the others.
@@ -386,7 +559,8 @@ impl Write for BoundedWriter {
     }
 }
 
-struct Contents<'a>(&'a PathVersions<'a>, &'a ViewStore);
+/// The last field says whether a merge checks the other files.
+struct Contents<'a>(&'a PathVersions<'a>, &'a ViewStore, bool);
 
 impl VersionStore for Contents<'_> {
     fn list_missing(&self, versions: &[VersionId]) -> io::Result<Vec<VersionId>> {
@@ -412,7 +586,11 @@ impl VersionStore for Contents<'_> {
     }
 
     fn get_other_files(&self) -> &[(String, VersionId)] {
-        &self.0.other_files
+        if self.2 { &self.0.other_files } else { &[] }
+    }
+
+    fn get_other_paths(&self) -> &[String] {
+        if self.2 { &self.0.other_paths } else { &[] }
     }
 
     fn get_temporary_directory(&self) -> &Path {

@@ -8,7 +8,9 @@ use std::{
 };
 
 use gannet_core::{BlockId, OperationId};
-use gannet_local::{FileEntry, HeldFile, Importer, LocalError, Tree, tree::compute_view_token};
+use gannet_local::{
+    BaseSource, FileEntry, HeldFile, Importer, LocalError, Tree, tree::compute_view_token,
+};
 use gannet_merge::{Format, Lineage, MergeError, MergeOptions, VersionId};
 use gannet_model::{
     Base, BlockContent, Content, ContentRef, Edit, FileData, FileSet, TreePath, VersionRef,
@@ -31,7 +33,7 @@ pub(super) struct View {
     digest: [u8; 32],
     size: u64,
     executable: bool,
-    lineage: Lineage,
+    pub lineage: Lineage,
     /// The root, key and digest of the primary member, and its size, unless it is inline.
     delta_base: Option<([[u8; 32]; 3], u64)>,
 }
@@ -64,7 +66,7 @@ fn hash_file(path: &Path) -> io::Result<[u8; 32]> {
 }
 
 impl ViewDirectory {
-    fn read_view(&self, base: &Base) -> Option<View> {
+    pub(super) fn read_view(&self, base: &Base) -> Option<View> {
         (base.versions.len() > 1)
             .then(|| self.read_cached(&compute_view_token(base).to_string()))?
     }
@@ -111,7 +113,7 @@ impl ViewStore {
             members: members.to_vec(),
             digest: hash_file(&output)?,
             size: fs::metadata(&output)?.len(),
-            executable: primary.is_some_and(|file| file.executable),
+            executable: versions.merge_executable_flags(members),
             delta_base: primary.and_then(|file| match file.content.clone() {
                 Content::Blocks(BlockContent { root, key, digest }) => {
                     Some(([root.0, *key, digest], file.size))
@@ -206,15 +208,9 @@ impl FileManager<'_> {
             Err(error) => return Err(convert_error(&base.source_path, error)),
         };
         drop(store);
-        let block_store = self.repository.get_device().get_block_store()?;
-        let has_released_version = |ids: &[VersionId]| -> Result<bool> {
-            let files = ids.iter().filter_map(|id| versions.files.get(id));
-            let roots =
-                Vec::from_iter(files.filter_map(|(_, file)| file.content.to_ref().get_root()));
-            let withdrawals = block_store.get_withdrawals(&self.repository.get_id(), &roots)?;
-            Ok(withdrawals.iter().any(Option::is_some))
-        };
-        match has_released_version(&missing)? && !has_released_version(&members)? {
+        match versions.has_released_version(&missing)?
+            && !versions.has_released_version(&members)?
+        {
             true => Err(WorkdirError::VersionReleased {
                 path: base.source_path.clone(),
             }),
@@ -346,27 +342,36 @@ impl FileManager<'_> {
                     lineages.insert(path.clone(), Vec::new());
                 } else if versions.history.has_different_contents(&members) {
                     // An empty lineage tells other devices to compute it, so no failure stops the commit.
-                    let lineage = self.derive_lineage(versions, &members, file);
-                    lineages.insert(
-                        path.clone(),
-                        lineage.map_or(Vec::new(), |lineage| lineage.encode()),
-                    );
+                    let held = (self.create_base_source().get_held_file(path)?)
+                        .filter(|held| held.base == *base);
+                    let digest = held.as_ref().map(|held| held.content.get_digest());
+                    let bytes = match self.derive_lineage(versions, &members, file, digest) {
+                        Ok(lineage) => lineage.map(|lineage| lineage.encode()),
+                        Err(_) => Some(Vec::new()),
+                    };
+                    lineages.extend(bytes.map(|bytes| (path.clone(), bytes)));
                 }
             }
         }
         Ok(lineages)
     }
 
+    /// Returns `None` if the view of `members` does not have `held_digest`, that of the file which was edited.
+    /// Their differences would otherwise count as edits, on every device that computes this view.
     fn derive_lineage(
         &self,
         mut versions: PathVersions,
         members: &[VersionId],
         file: &FileData,
-    ) -> Result<Lineage, MergeError> {
+        held_digest: Option<&[u8; 32]>,
+    ) -> Result<Option<Lineage>, MergeError> {
         let store = ViewDirectory::new(self.repository)
             .lock()
             .map_err(io::Error::other)?;
         let (view, view_path) = store.load_view(&versions, members)?;
+        if held_digest.is_some_and(|digest| *digest != view.digest) {
+            return Ok(None);
+        }
         let (id, path) = (
             VersionId {
                 depth: u64::MAX,
@@ -384,7 +389,7 @@ impl FileManager<'_> {
         if format == Format::Sqlite {
             lineage.set_view_digest(view.digest);
         }
-        Ok(lineage)
+        Ok(Some(lineage))
     }
 
     /// Returns whether updating a database from `old` to `new` may give a row another key, or a key another row.

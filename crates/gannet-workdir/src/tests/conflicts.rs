@@ -349,3 +349,50 @@ fn resolve_fails_if_the_file_to_keep_cannot_be_committed() {
         1
     );
 }
+
+#[test]
+fn edit_of_another_view_than_the_computed_one_is_not_merged() {
+    let [left, right] = create_replicas();
+    let append_row = |replica: &Replica, row: &str| {
+        let table = replica.read_text("counts.csv").unwrap();
+        replica.write_file("counts.csv", format!("{table}{row}\n"));
+        replica.commit();
+    };
+    left.write_file("counts.csv", "id,name\n1,base\n");
+    converge(&left, &right);
+    append_row(&left, "2,left");
+    append_row(&right, "3,right");
+    converge(&left, &right);
+    // The cache now has what a release with other rules computes for the same versions.
+    let repository = left.get_repository();
+    let token = (repository.get_tree().unwrap())
+        .get_file(&TreePath::new("counts.csv").unwrap())
+        .unwrap()
+        .unwrap()
+        .version;
+    let directory = (repository.get_device().get_layout())
+        .get_repository_path(&repository.get_id(), crate::merge::VIEWS_EXTENSION);
+    let [content_path, cache_path] =
+        ["content", "cache"].map(|name| directory.join(name).join(token.to_string()));
+    std::fs::write(
+        &content_path,
+        left.read_text("counts.csv")
+            .unwrap()
+            .replace("3,right", "8,other"),
+    )
+    .unwrap();
+    let mut view: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&cache_path).unwrap()).unwrap();
+    let digest = crate::database::hash_file(&std::fs::File::open(&content_path).unwrap()).unwrap();
+    view["digest"] = serde_json::json!(digest);
+    std::fs::write(&cache_path, view.to_string()).unwrap();
+    append_row(&left, "4,left");
+    append_row(&right, "5,right");
+    converge(&left, &right);
+    assert_eq!(
+        right.list_tree_paths().len(),
+        2,
+        "{:?}",
+        right.read_text("counts.csv")
+    );
+}

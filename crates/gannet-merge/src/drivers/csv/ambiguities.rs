@@ -5,8 +5,14 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CsvDriver, CsvFile, SAMPLE_RECORD_COUNT, for_each_record, parse_record};
-use crate::{Result, driver::Ambiguity, drivers::sequence::Alignment, engine::Plan};
+use super::{CsvDriver, CsvFile, SAMPLE_RECORD_COUNT, for_each_record, parse_record, to_value};
+use crate::{
+    Result,
+    conversion::{ColumnChanges, find_scaling, parse_number},
+    driver::Ambiguity,
+    drivers::sequence::Alignment,
+    engine::Plan,
+};
 
 /// How many columns that gained one value are tried as its new column.
 const MAX_TARGET_COUNT: usize = 16;
@@ -113,6 +119,54 @@ pub fn list_moved_columns(
     columns
 }
 
+/// Returns the columns that `new` converted, each with a description. A conversion can change so many cells
+/// that records are paired wrongly or not at all, so this needs no pairs: `alignment` pairs the equal records.
+pub fn list_converted_columns(
+    old: &CsvFile,
+    new: &CsvFile,
+    alignment: &Alignment,
+) -> BTreeMap<String, String> {
+    let changed_count = alignment.iter_unpaired_old().count();
+    if changed_count < 2 {
+        return BTreeMap::new();
+    }
+    let max_record_count = MAX_SEARCHED_CELL_COUNT.div_ceil(new.columns.len().max(1));
+    let read_records = |csv: &CsvFile, indexes: &mut dyn Iterator<Item = usize>| {
+        let columns = csv.locate_columns(&new.columns);
+        Vec::from_iter(
+            (indexes.take(max_record_count)).map(|index| csv.read_cells(index, &columns)),
+        )
+    };
+    let records = [
+        read_records(old, &mut alignment.iter_unpaired_old()),
+        read_records(new, &mut alignment.iter_unpaired_new()),
+    ];
+    // The searched records stand for all changed ones.
+    let count_filled =
+        |name| old.count_filled_cells(name) * records[0].len() as u64 / changed_count as u64;
+    let conversions = new.columns.iter().enumerate().filter_map(|(index, name)| {
+        let mut changes = ColumnChanges::default();
+        for (old, new) in records[0].iter().zip(&records[1]) {
+            changes.add_change(&to_value(old[index].clone()), &to_value(new[index].clone()));
+        }
+        let conversion = changes
+            .find_unpaired_conversion()
+            .filter(|_| changes.covers_column(count_filled(name)))
+            .or_else(|| {
+                let numbers = records.each_ref().map(|records| {
+                    let texts =
+                        (records.iter()).filter_map(|cells| str::from_utf8(&cells[index]).ok());
+                    Vec::from_iter(texts.filter_map(parse_number))
+                });
+                let number_count =
+                    numbers[0].iter().filter(|number| **number != 0.0).count() as u64;
+                find_scaling(numbers).filter(|_| number_count * 2 > count_filled(name))
+            })?;
+        Some((name.clone(), conversion.to_owned()))
+    });
+    conversions.collect()
+}
+
 /// Returns whether a record of `old` is unchanged although moving the column `source` to `target` would change it.
 fn has_unmoved_record(old: &CsvFile, alignment: &Alignment, [source, target]: [usize; 2]) -> bool {
     let read_record = |index| parse_record(old.get_bytes(index), old.delimiter);
@@ -191,6 +245,27 @@ pub fn list_ambiguities(plan: &Plan<CsvDriver>) -> Result<Vec<Ambiguity>> {
 impl CsvFile {
     fn parse_header(&self) -> csv::ByteRecord {
         parse_record(&self.file.bytes[self.header.clone()], self.delimiter)
+    }
+
+    /// Returns the number of records in which `column` is neither empty nor zero.
+    pub(super) fn count_filled_cells(&self, column: &str) -> u64 {
+        let Some(index) = self.columns.iter().position(|name| name == column) else {
+            return 0;
+        };
+        let mut count = 0;
+        for_each_record(
+            &self.file.bytes[self.header.end..],
+            self.delimiter,
+            |_, record| {
+                let cell = record.get(index).unwrap_or_default();
+                count += u64::from(
+                    !cell.is_empty()
+                        && str::from_utf8(cell).ok().and_then(parse_number) != Some(0.0),
+                );
+                true
+            },
+        );
+        count
     }
 
     /// Returns for each column whether it has a number with a comma, and one with a point.

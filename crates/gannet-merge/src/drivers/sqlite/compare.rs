@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use foldhash::{HashMap, HashSet};
 
 use super::{
+    connection::quote_name,
     database::{Database, TableSchema},
     geopackage::{is_derived_column, is_standard_trigger, is_system_table},
     sql::{iter_names, split_definitions},
@@ -21,7 +22,8 @@ use crate::{
 /// How many rows that lost one value are tried as the origin of a row that gained it.
 const MAX_ORIGIN_COUNT: usize = 16;
 
-pub fn compare_databases(old: &Database, new: &Database) -> Result<Lineage> {
+/// With `is_restored`, a sign of other keys marks the changed rows as replaced, and is no error.
+pub fn compare_databases(old: &Database, new: &Database, is_restored: bool) -> Result<Lineage> {
     check_additions(old, new)?;
     let mut lineage = Lineage::new_unchanged();
     for (name, table) in &new.tables {
@@ -38,9 +40,9 @@ pub fn compare_databases(old: &Database, new: &Database) -> Result<Lineage> {
                 );
             }
             TableRole::Opaque(_) => {}
-            TableRole::Rows if table.key_column.is_some() || table.row_id.is_none() => {
-                sides.compare_by_key()?.add_to(name, &mut lineage)
-            }
+            TableRole::Rows if table.key_column.is_some() || table.row_id.is_none() => sides
+                .compare_by_key(is_restored)?
+                .add_to(name, &mut lineage),
             TableRole::Rows => sides.compare_by_identity()?.add_to(name, &mut lineage),
         }
     }
@@ -206,8 +208,19 @@ impl Sides<'_> {
             .count()
     }
 
-    /// Compares a table whose keys name its rows. Fails at any sign that the rows got other keys.
-    fn compare_by_key(&self) -> Result<TableEdit> {
+    /// Returns the number of old rows in which `column` is neither empty nor zero.
+    fn count_filled_cells(&self, column: &str) -> Result<u64> {
+        let Some((database, table)) = self.old else {
+            return Ok(0);
+        };
+        let [table, column] = [&*table.name, column].map(quote_name);
+        let sql = format!("SELECT count(*) FROM {table} WHERE {column} NOT IN (0, '')");
+        let count: i64 = database.connection.query_row(&sql, [], |row| row.get(0))?;
+        Ok(count as u64)
+    }
+
+    /// Compares a table whose keys name its rows. Fails at any sign that the rows got other keys, unless `is_restored`.
+    fn compare_by_key(&self, is_restored: bool) -> Result<TableEdit> {
         let (mut edit, table) = (TableEdit::default(), self.new.1);
         let (mut old_hashes, mut new_hashes) = (HashSet::default(), Vec::new());
         // A row with its old columns identifies a moved row better than one with a new column.
@@ -242,10 +255,10 @@ impl Sides<'_> {
             }
             Ok(())
         })?;
-        let row_count = self.old.map_or(0, |(_, old)| old.tree.row_count);
         for (column, changes) in table.columns.iter().zip(changes) {
-            if let Some(conversion) = changes.find_conversion(row_count)
+            if let Some(conversion) = changes.find_conversion()
                 && !is_system_table(&table.name)
+                && changes.covers_column(self.count_filled_cells(&column.name)?)
             {
                 (edit.evidence.conversions).insert(column.name.clone(), conversion.to_owned());
             }
@@ -279,6 +292,11 @@ impl Sides<'_> {
                     return Ok(edit);
                 }
             };
+            if is_restored {
+                edit.replaced = edit.updated.values().flatten().copied().collect();
+                edit.has_unpaired_rows = !edit.replaced.is_empty();
+                return Ok(edit);
+            }
             refuse!(
                 Schema,
                 "table {:?} seems to have been rewritten with new keys: {sign}",

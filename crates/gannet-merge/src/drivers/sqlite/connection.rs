@@ -12,7 +12,7 @@ use rusqlite::{
     types::{Assign, FromSql, FromSqlResult, ValueRef},
 };
 
-use crate::{MergeError, Refusal, Result, driver::Value};
+use crate::{MergeError, Refusal, Result, driver::Value, error::TIMEOUT_MESSAGE};
 
 /// How many instructions a statement runs between two checks of the deadline.
 const DEADLINE_CHECK_INTERVAL: i32 = 200;
@@ -103,10 +103,7 @@ impl From<rusqlite::Error> for MergeError {
             Some(ConstraintViolation | TypeMismatch) => {
                 Refusal::Constraint(error.to_string()).into()
             }
-            Some(OperationInterrupted) => Refusal::Limit(
-                "the database takes longer to read than the limit for its size".to_owned(),
-            )
-            .into(),
+            Some(OperationInterrupted) => Refusal::Limit(TIMEOUT_MESSAGE.to_owned()).into(),
             Some(TooBig | OutOfMemory) => {
                 Refusal::Limit(format!("the database needs too much memory: {error}")).into()
             }

@@ -3,38 +3,90 @@
 use super::SqliteDriver;
 use crate::{
     Result,
-    driver::{Ambiguity, Value},
-    engine::Plan,
+    driver::{Ambiguity, MergeDriver, Row, Table, Value},
+    engine::{Plan, TablePlan},
 };
 
 const TABLE_NAME: &str = "gpkg_geometry_columns";
 /// The value of `z` and `m` that permits geometries with and without that coordinate.
 const OPTIONAL_COORDINATE: i64 = 2;
 
+fn find_table<'a>(plan: &'a Plan<SqliteDriver>, name: &str) -> Option<&'a TablePlan> {
+    (plan.tables.iter()).find(|plan| plan.table.name.eq_ignore_ascii_case(name))
+}
+
+fn find_column(table: &Table, name: &str) -> Option<usize> {
+    (table.columns.iter()).position(|column| column.name.eq_ignore_ascii_case(name))
+}
+
+/// Returns the layer and the index of the column that `values`, a row of [`TABLE_NAME`], define.
+fn find_geometry_column<'a>(
+    plan: &'a Plan<SqliteDriver>,
+    table: &Table,
+    values: &Row,
+) -> Option<(&'a TablePlan, usize)> {
+    let get_text = |name: &str| values[find_column(table, name)?].describe();
+    let layer = find_table(plan, &get_text("table_name")?)?;
+    Some((layer, find_column(&layer.table, &get_text("column_name")?)?))
+}
+
+/// Lists the layers whose coordinate system has another definition under one id, as GDAL writes custom systems.
+pub fn list_redefined_systems(plan: &Plan<SqliteDriver>) -> Result<Vec<Ambiguity>> {
+    let mut ambiguities = Vec::new();
+    let (Some(systems), Some(TablePlan { table, .. })) = (
+        find_table(plan, "gpkg_spatial_ref_sys"),
+        find_table(plan, TABLE_NAME),
+    ) else {
+        return Ok(ambiguities);
+    };
+    let (Some(index), Some(id_index)) = (
+        find_column(&systems.table, "definition"),
+        find_column(table, "srs_id"),
+    ) else {
+        return Ok(ambiguities);
+    };
+    for row in systems.rows.iter().filter(|row| row.key.is_some()) {
+        let (merged, source) = (
+            plan.read_merged_row(&systems.table, row)?,
+            row.get_source(index),
+        );
+        for (head, database) in plan.heads.iter().enumerate() {
+            let Some(id) = row.keys[head].filter(|_| database.tables.contains_key(&table.name))
+            else {
+                continue;
+            };
+            if plan.read_head_row(&systems.table, row, head)?[index] == merged[index] {
+                continue;
+            }
+            for key in SqliteDriver.list_row_keys(database, table)? {
+                if let Some(values) = SqliteDriver.read_row(database, table, key)?
+                    && values[id_index] == Value::Integer(id)
+                    && let Some((layer, geometry_index)) =
+                        find_geometry_column(plan, table, &values)
+                    && plan.has_own_values(layer, geometry_index, [head, source])?
+                {
+                    ambiguities.push(Ambiguity {
+                        table: layer.table.name.clone(),
+                        cause: format!(
+                            "{} wrote geometries for srs_id {id}, while {} changed its definition",
+                            plan.authors[head], plan.authors[source]
+                        ),
+                    });
+                }
+            }
+        }
+    }
+    Ok(ambiguities)
+}
+
 pub fn list_redefined_layers(plan: &Plan<SqliteDriver>) -> Result<Vec<Ambiguity>> {
-    let find_table =
-        |name: &str| (plan.tables.iter()).find(|plan| plan.table.name.eq_ignore_ascii_case(name));
-    let Some(definitions) = find_table(TABLE_NAME) else {
+    let Some(definitions) = find_table(plan, TABLE_NAME) else {
         return Ok(Vec::new());
     };
     let (table, mut ambiguities) = (&definitions.table, Vec::new());
     for row in definitions.rows.iter().filter(|row| row.key.is_some()) {
         let merged = plan.read_merged_row(table, row)?;
-        let get_text = |name: &str| {
-            merged[table
-                .columns
-                .iter()
-                .position(|column| column.name == name)?]
-            .describe()
-        };
-        let Some((layer, geometry_index)) = get_text("table_name").and_then(|name| {
-            let (layer, name) = (find_table(&name)?, get_text("column_name")?);
-            let mut columns = layer.table.columns.iter();
-            Some((
-                layer,
-                columns.position(|column| column.name.eq_ignore_ascii_case(&name))?,
-            ))
-        }) else {
+        let Some((layer, geometry_index)) = find_geometry_column(plan, table, &merged) else {
             continue;
         };
         for head in (0..plan.heads.len()).filter(|head| row.keys[*head].is_some()) {

@@ -43,9 +43,13 @@ impl MergeDriver for SqliteDriver {
 
     fn compare(&self, old: Option<&Database>, new: &Database) -> Result<Lineage> {
         match old {
-            Some(old) => compare::compare_databases(old, new),
+            Some(old) => compare::compare_databases(old, new, false),
             None => refuse!(UnknownBase, "the versions have no common ancestor"),
         }
+    }
+
+    fn compare_restored(&self, old: &Database, new: &Database) -> Result<Lineage> {
+        compare::compare_databases(old, new, true)
     }
 
     fn list_tables(&self, heads: &[Database]) -> Result<Vec<Table>> {
@@ -102,7 +106,9 @@ impl MergeDriver for SqliteDriver {
     }
 
     fn list_ambiguities(&self, plan: &Plan<Self>) -> Result<Vec<Ambiguity>> {
-        layers::list_redefined_layers(plan)
+        let mut ambiguities = layers::list_redefined_layers(plan)?;
+        ambiguities.extend(layers::list_redefined_systems(plan)?);
+        Ok(ambiguities)
     }
 
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps> {

@@ -119,8 +119,8 @@ pub fn list_tables(heads: &[Database]) -> Result<Vec<Table>> {
             }
         }
         let has_hidden_keys = schema.key_column.is_none() && schema.row_id.is_some();
-        let is_layer = schema.is_autoincrement
-            && (layers.contains(&name.to_lowercase()) || *name == "gpkg_metadata");
+        let is_layer = schema.is_autoincrement && layers.contains(&name.to_lowercase())
+            || *name == "gpkg_metadata";
         let key_policy = match *name {
             _ if has_hidden_keys || is_layer => KeyPolicy::Renumber,
             "gpkg_spatial_ref_sys" => KeyPolicy::UnifyEqual,

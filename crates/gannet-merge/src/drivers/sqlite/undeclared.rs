@@ -10,6 +10,8 @@ const KEY_WORDS: [&str; 15] = [
     "id", "ids", "fid", "fk", "key", "rowid", "oid", "no", "parent", "prev", "previous", "next",
     "ref", "link", "replaces",
 ];
+/// Words that mark a column as a key, if they follow the name of a table.
+const NUMBER_WORDS: [&str; 3] = ["number", "num", "nr"];
 /// Words that mark a column as a quantity.
 const QUANTITY_WORDS: [&str; 6] = ["count", "total", "quantity", "abundance", "month", "day"];
 /// The names that GDAL, QGIS and ArcGIS give a layer's own generated key.
@@ -29,24 +31,36 @@ fn split_words(name: &str) -> Vec<String> {
 
 /// Returns whether `noun` is `word`, or its plural.
 fn is_same_noun(word: &str, noun: &str) -> bool {
-    word.len() > 2 && noun.starts_with(word) && noun.len() <= word.len() + 2
+    let has_same_stem =
+        (word.strip_suffix('y')).is_some_and(|stem| noun.strip_suffix("ies") == Some(stem));
+    word.len() > 2 && (has_same_stem || noun.starts_with(word) && noun.len() <= word.len() + 2)
 }
 
 /// Returns whether the name `column`, in another file, suggests keys of the table `target`.
 pub fn is_named_after_keys(column: &str, target: &str) -> bool {
     let (words, nouns) = (split_words(column), split_words(target));
-    let subject = (words.iter()).rfind(|word| !KEY_WORDS.contains(&word.as_str()));
+    let subject = (words.iter()).rfind(|word| {
+        !KEY_WORDS.contains(&word.as_str()) && !NUMBER_WORDS.contains(&word.as_str())
+    });
     !is_system_table(target)
         && (words
             .iter()
             .any(|word| ["fid", "objectid"].contains(&word.as_str()))
             || subject.is_some_and(|word| {
-                word == "feature" || nouns.iter().any(|noun| is_same_noun(word, noun))
+                (std::iter::once(word.as_str()).chain(word.strip_suffix("id"))).any(|word| {
+                    word == "feature" || nouns.iter().any(|noun| is_same_noun(word, noun))
+                })
             }))
 }
 
 /// Returns whether a column of `declared_type` whose name has `words` may hold keys of the table `target`.
 fn may_refer(words: &[String], declared_type: &str, target: &str) -> bool {
+    // As in `count_point` for `count_points`, and in `nest_number` for `nests`.
+    let subject = match words {
+        [subject @ .., last] if NUMBER_WORDS.contains(&last.as_str()) => subject,
+        _ => words,
+    };
+    let is_named_after_target = is_same_noun(&subject.concat(), &split_words(target).concat());
     let target = target.to_lowercase();
     let has_word = |list: &[&str]| words.iter().any(|word| list.contains(&word.as_str()));
     let has_key_type = declared_type.is_empty()
@@ -55,6 +69,7 @@ fn may_refer(words: &[String], declared_type: &str, target: &str) -> bool {
             .any(|word| declared_type.contains(word))
             && !declared_type.contains("POINT");
     has_word(&KEY_WORDS)
+        || is_named_after_target
         || words.last().is_some_and(|word| is_same_noun(word, &target))
         || has_key_type && !has_word(&QUANTITY_WORDS)
 }

@@ -660,6 +660,11 @@ impl Pass<'_> {
             *pause = (*pause).min(MAX_PAUSE_PER_WAITING_FILE * checkout.waiting.len() as u32);
             self.worker.is_checkout_incomplete =
                 !checkout.waiting.is_empty() || !checkout.blocked.is_empty();
+            if checkout.has_committed && engine.is_live() {
+                // A history that cannot be read fails the next update.
+                drop(engine.announce_commit(&self.open.repository));
+            }
+            self.report.has_unsent_releases |= checkout.has_committed && !engine.is_live();
             if checkout.written_count + checkout.removed_count > 0 {
                 engine.observer.handle_event(LiveEvent::CheckedOut(id));
             }

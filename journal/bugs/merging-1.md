@@ -1,0 +1,11 @@
+# merging-1: `restore --at` of a GeoPackage made offline edits unmergeable
+
+**Found by** the developer of the merge fixes, from a lead.
+
+**Symptom.** Every merge was refused: the table seemed to be rewritten with new keys.
+
+**Cause.** A restore lowers the sequence, as a new export does.
+
+**Fix.** After a restore, such a sign marks the changed rows as replaced, so only a concurrent edit of those or a reference to them needs a choice. Devices of 0.3.0 still list a conflict.
+
+**Tests.** `crates/gannet-cli/tests/regressions/merge/restore_at_makes_offline_edits_unmergeable.py`.

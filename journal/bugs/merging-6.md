@@ -1,0 +1,11 @@
+# merging-6: a version that branches inside a merged run can never be merged (open)
+
+**Found by** the developer of the merge fixes, with the load script of the independent tester of the merge fixes. Release 0.3.0 has it too.
+
+**Symptom.** A conflict with no choice, in 1 of 60 files of one run: two rows of one version are one row in another. Every row stays in a copy.
+
+**Cause.** The first merge compares a run of CSV edits as a whole, and an edit of its view records those pairs. A later version that starts inside the run makes the next merge compare its parts, which can pair a similar record differently.
+
+**Attempt.** The combinations of rules that merge2-2 tries do not help, since both rules pair the parts alike.
+
+**Tests.** `crates/gannet-cli/tests/regressions/merge/branch_inside_merged_run_blocks_later_merges.py`.

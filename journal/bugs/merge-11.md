@@ -8,8 +8,8 @@
 
 **Fix.** A sync leaves an untracked file uncommitted while the view of its path is pending, and the checkout adopts it if it equals that view. `gannet commit` still commits it. Cost: a file that differs is committed one sync later.
 
-**Still open.** A copy of an *earlier* view is committed without a parent, as a visible conflict that deleting the copy ends. No operation records which subsets of versions were ever shown as a view, nor their digests.
+**Second fix.** Every edit of a view records its digest, which costs about 45 bytes, and a copy with that digest is adopted as that earlier view.
+
+**Limit.** A copy of a view that only release 0.3.0 edited, or nobody, is committed without a parent, as a visible conflict that deleting the copy ends. No operation has its digest.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/clone_into_copy_of_merged_file_breaks_merging.py`.
-
-**Test of what is open.** `crates/gannet-cli/tests/regressions/merge/clone_into_copy_of_merged_file_breaks_merging.py --earlier-view`.

@@ -191,12 +191,13 @@ impl Lineage {
         }
     }
 
-    /// Records the `digest` of the view that the version was made on, which identifies a later restore of it.
+    /// Records the `digest` of the view that the version was made on, which identifies a later restore or copy of it.
     pub fn set_view_digest(&mut self, digest: [u8; 32]) {
         self.evidence.entry(String::new()).or_default().view_digest = Some(digest);
     }
 
-    pub(crate) fn get_view_digest(&self) -> Option<[u8; 32]> {
+    /// Returns the digest of [`Self::set_view_digest`].
+    pub fn get_view_digest(&self) -> Option<[u8; 32]> {
         self.evidence.get("")?.view_digest
     }
 

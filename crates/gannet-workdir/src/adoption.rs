@@ -1,7 +1,7 @@
 //! Makes a working directory of an existing copy of a repository's files.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, hash_map::Entry},
     path::Path,
 };
 
@@ -314,6 +314,11 @@ impl Locked<'_> {
             sizes.is_empty()
         })?;
         let paths = HashSet::<_>::from_iter(candidates.iter().map(|candidate| &candidate.path));
+        let views = workdir
+            .repository
+            .manage_files()
+            .list_edited_views(&paths, prefix)?;
+        views.iter().for_each(|view| _ = sizes.remove(&view.path));
         let sets = HashSet::<_>::from_iter(
             (paths.iter()).filter_map(|path| FileSet::find(path).filter(|set| set.is_main(path))),
         );
@@ -359,6 +364,17 @@ impl Locked<'_> {
             }
             files.is_empty()
         })?;
+        for mut view in views {
+            if let Entry::Occupied(file) = files.entry(view.path.clone())
+                && file.get().0 == *view.content.get_digest()
+            {
+                let (_, stat, header) = file.remove();
+                view.size = stat.size;
+                let mut record = Record::new(&view, stat);
+                record.database = header.map(|header| header.get_volatile_fields());
+                update.records.push((view.path, Some(record)));
+            }
+        }
         Ok(update)
     }
 

@@ -1,10 +1,13 @@
 //! Shows the views of an earlier tree.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use gannet_core::Locator;
-use gannet_local::{BaseSource, FileEntry, HeldFile, LocalError, Tree, tree::compute_view_token};
-use gannet_model::{Base, ContentRef, MIN_ID_PREFIX_DIGITS, TreePath, VersionRef};
+use gannet_local::{
+    BaseSource, FileEntry, HeldFile, LocalError, LogOptions, Tree, tree::compute_view_token,
+};
+use gannet_merge::Lineage;
+use gannet_model::{Base, ContentRef, LogEvent, MIN_ID_PREFIX_DIGITS, TreePath, VersionRef};
 use gannet_workdir_rules::VersionGraph;
 
 use super::{
@@ -35,6 +38,44 @@ impl BaseSource for PastViews {
 }
 
 impl FileManager<'_> {
+    /// Returns the views of `paths`, which are within `prefix`, whose digest an edit of them has recorded.
+    /// Each has the size of that edit.
+    pub(crate) fn list_edited_views(
+        &self,
+        paths: &HashSet<&TreePath>,
+        prefix: Option<&TreePath>,
+    ) -> Result<Vec<FileEntry>> {
+        let options = LogOptions {
+            path: prefix.cloned(),
+            ..LogOptions::default()
+        };
+        let mut views = Vec::new();
+        self.repository.for_each_log_entry(&options, |operation| {
+            let (LogEvent::Changed(payload), false) = (&operation.event, operation.is_revoked)
+            else {
+                return Ok(());
+            };
+            for (index, change) in payload.changes.iter().enumerate() {
+                if change.supersedes.len() > 1
+                    && paths.contains(&change.path)
+                    && let Some(hash) = (payload.find_lineage(index).and_then(Lineage::decode))
+                        .and_then(|lineage| lineage.get_view_digest())
+                    && let Some(entry) = FileEntry::from_change(&operation, change)
+                {
+                    let view = HeldFile {
+                        base: to_base(&change.path, &to_version_ids(&change.supersedes)),
+                        content: ContentRef::Inline { hash },
+                        size: entry.size,
+                        executable: entry.executable,
+                    };
+                    views.push(view.into_view_entry(entry));
+                }
+            }
+            Ok(())
+        })?;
+        Ok(views)
+    }
+
     /// Like [`Self::get_tree_at`] for the operation whose id starts with `digits`. If `prefix` is a
     /// merged file, they may also be those of its [`FileEntry::version`].
     pub fn find_tree_at(&self, digits: &str, prefix: Option<&TreePath>) -> Result<Tree> {

@@ -11,7 +11,7 @@ use gannet_core::{BlockId, OperationId};
 use gannet_local::{
     BaseSource, FileEntry, HeldFile, Importer, LocalError, Tree, tree::compute_view_token,
 };
-use gannet_merge::{Format, Lineage, MergeError, MergeOptions, VersionId};
+use gannet_merge::{Lineage, MergeError, MergeOptions, VersionId};
 use gannet_model::{
     Base, BlockContent, Content, ContentRef, Edit, FileData, FileSet, TreePath, VersionRef,
 };
@@ -386,9 +386,7 @@ impl FileManager<'_> {
         versions.write_file(&id, &path)?;
         let format = versions.detect_format(members);
         let mut lineage = (view.lineage).append_edit(&format.compare(&view_path, &path)?);
-        if format == Format::Sqlite {
-            lineage.set_view_digest(view.digest);
-        }
+        lineage.set_view_digest(view.digest);
         Ok(Some(lineage))
     }
 

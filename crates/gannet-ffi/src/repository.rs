@@ -173,10 +173,15 @@ impl Repository {
 }
 
 impl Repository {
+    fn check_readable_files(&self, entries: &[&FileEntry]) -> Result<Vec<bool>> {
+        let flags = self.0.get()?.manage_files().check_readable_files(entries);
+        Ok(flags.map_err(gannet::Error::from)?)
+    }
+
     fn find_complete_file(&self, path: String) -> Result<FileEntry> {
         let path = parse_path(path)?;
         match self.0.get()?.get_tree()?.get_file(&path)? {
-            Some(entry) if self.0.get()?.check_contents([&entry.content])? == [true] => Ok(entry),
+            Some(entry) if self.check_readable_files(&[&entry])? == [true] => Ok(entry),
             Some(_) => Err(GannetError::Incomplete(format!(
                 "the content of {path:?} is not on this device yet"
             ))),
@@ -190,10 +195,7 @@ impl Repository {
         &self,
         entries: impl IntoIterator<Item = &'a FileEntry> + Clone,
     ) -> Result<Vec<FileInfo>> {
-        let flags = self
-            .0
-            .get()?
-            .check_contents(entries.clone().into_iter().map(|entry| &entry.content))?;
+        let flags = self.check_readable_files(&Vec::from_iter(entries.clone()))?;
         let describe = |(entry, is_complete): (&FileEntry, bool)| FileInfo {
             path: entry.path.as_str().into(),
             version: entry.version.to_string(),

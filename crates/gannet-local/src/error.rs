@@ -32,6 +32,9 @@ pub enum LocalError {
     /// The tree index differs from the history.
     #[error("the tree index of repository {repository} does not match its history")]
     IndexMismatch { repository: RepositoryId },
+    /// One of a repository's JSON files in the home cannot be parsed.
+    #[error("{} is damaged", path.display())]
+    DamagedFile { path: PathBuf, source: io::Error },
     /// Another process or thread holds a lock for too long.
     #[error("timed out waiting for the lock {}, which another command holds", path.display())]
     LockTimeout { path: PathBuf },
@@ -103,7 +106,7 @@ impl LocalError {
     pub fn is_damage(&self) -> bool {
         match self {
             Self::Store(error) => error.is_damage(),
-            error => matches!(error, Self::IndexMismatch { .. }),
+            error => matches!(error, Self::IndexMismatch { .. } | Self::DamagedFile { .. }),
         }
     }
 

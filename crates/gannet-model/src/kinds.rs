@@ -63,6 +63,13 @@ pub const TIMELY_REDEMPTION: ExtensionKind = ExtensionKind {
     is_critical: false,
 };
 
+/// Eight bytes for each version that its author wrote and no longer holds.
+pub const EVICTION_REPORT: ExtensionKind = ExtensionKind {
+    number: 20,
+    role: Role::Reader,
+    is_critical: false,
+};
+
 /// The kinds of [`Body::Extension`].
 const BODY_KINDS: &[ExtensionKind] = &[
     KEY_BINDING,
@@ -80,6 +87,7 @@ const BODY_KINDS: &[ExtensionKind] = &[
     ROLE_CHANGE,
     GRANT_ORIGIN,
     TIMELY_REDEMPTION,
+    EVICTION_REPORT,
 ];
 
 /// What a token delta patches. Its value is the number of an empty record, which says that a root of the operation needs it.

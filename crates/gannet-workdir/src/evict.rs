@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{FileManager, ManageFiles, Result};
 
+const EVICTIONS_EXTENSION: &str = "evictions";
 /// The files that an eviction removes with only the spare space.
 const FIRST_BATCH_FILES: usize = 128;
 
@@ -182,8 +183,26 @@ impl FileManager<'_> {
         drop(writer);
         if !options.dry_run {
             self.update_wants()?;
+            // Only these options let an author drop its own versions.
+            if options.trust_relay || options.trust_device {
+                self.count_eviction()?;
+            }
         }
         Ok(report)
+    }
+
+    /// Returns a number that changes with each eviction that may have dropped this device's own versions.
+    pub fn get_eviction_count(&self) -> Result<u64> {
+        Ok(self.repository.read_json(EVICTIONS_EXTENSION)?)
+    }
+
+    fn count_eviction(&self) -> Result<()> {
+        Ok(self
+            .repository
+            .update_json(EVICTIONS_EXTENSION, |count: &mut u64| {
+                *count = count.wrapping_add(1);
+                Ok(())
+            })?)
     }
 
     /// Drops the blocks of the files that are checked out in `workdir`, and of earlier versions, as far

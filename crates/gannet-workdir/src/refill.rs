@@ -15,7 +15,10 @@ use gannet_model::{BlockContent, ContentRef, TreePath, custody::Trust};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CommitOptions, CommitReport, Locked, Scope, Workdir, filesystem::DirectoryCache, record::Record,
+    CommitOptions, CommitReport, Locked, Scope, Workdir,
+    filesystem::DirectoryCache,
+    record::Record,
+    wants::{REQUESTS_EXTENSION, Requests},
 };
 use crate::{FileManager, ManageFiles, Result};
 
@@ -186,6 +189,14 @@ impl FileManager<'_> {
             self.rebuild_roots(&Vec::from_iter(damaged.into_iter().map(|(root, _)| root)))?;
         }
         Ok(())
+    }
+
+    /// Fails if the file of the requests, the refill state, the eviction count or the selection is damaged.
+    pub fn verify_state_files(&self) -> Result<()> {
+        self.repository.read_json::<Requests>(REQUESTS_EXTENSION)?;
+        self.repository.read_json::<RefillState>(REFILL_EXTENSION)?;
+        self.get_eviction_count()?;
+        self.get_selection().map(drop)
     }
 
     /// Returns the `trust` of the last compaction, which also governs the checkouts after it.

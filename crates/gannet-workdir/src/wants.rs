@@ -27,7 +27,7 @@ const MAX_REQUESTS: usize = 100_000;
 
 /// The roots and sizes of earlier versions that a command needed and did not find.
 #[derive(Default, Serialize, Deserialize)]
-struct Requests(Vec<([u8; 32], u64)>);
+pub(super) struct Requests(Vec<([u8; 32], u64)>);
 
 impl FileManager<'_> {
     /// Tells the block store what to fetch: the selected files of the current tree, and the earlier
@@ -190,6 +190,31 @@ impl FileManager<'_> {
                 Ok(verified.and_then(|()| read_blocks(&blocks, &content, entry.size, output))?)
             }
         }
+    }
+
+    /// Returns for each of `entries` whether its blocks are here, or a working file that a compaction relies on.
+    pub fn check_readable_files(&self, entries: &[&FileEntry]) -> Result<Vec<bool>> {
+        let contents = entries.iter().map(|entry| &entry.content);
+        let mut flags = self.repository.check_contents(contents)?;
+        if flags.contains(&false)
+            && let Ok(Some(workdir)) = Workdir::open_configured(self.repository)
+        {
+            let mut directories = DirectoryCache::new(&workdir.root);
+            for (entry, flag) in entries.iter().zip(&mut flags).filter(|(_, flag)| !**flag) {
+                // Closing a database would release this process's locks on it, so it needs its blocks.
+                *flag = workdir
+                    .state
+                    .get_record(&entry.path)?
+                    .is_some_and(|record| {
+                        record.has_content_of(entry)
+                            && WorkingFile::new(&entry.path, &record)
+                                .and_then(|file| file.open(&mut directories))
+                                .and_then(|file| FileStat::read(&file).ok())
+                                .is_some_and(|stat| stat.size == entry.size)
+                    });
+            }
+        }
+        Ok(flags)
     }
 
     /// Fails unless the content of all `entries` is here, and then has the next sync fetch the earlier

@@ -1,13 +1,17 @@
 //! Checking and repairing everything in a home.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    ffi::OsStr,
+    fs,
+};
 
 use gannet_core::{BlockId, OperationId, RepositoryId};
 use gannet_local::tree::reset_index;
 use gannet_store::{BlockStore, BlockStoreOptions, Store, history::LostOperations};
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, LocalError, Repository, Result, Tree, TreePath};
+use crate::{Device, Error, LocalError, Repository, Result, Tree, TreePath};
 
 const ACCEPTED_LOSS_EXTENSION: &str = "accepted-loss";
 
@@ -55,6 +59,39 @@ impl Repository {
         let AcceptedLoss(ids) = self.local.read_json(ACCEPTED_LOSS_EXTENSION)?;
         let accepted_ids = ids.into_iter().map(OperationId).collect();
         Ok((self.get_device().get_store()?).find_lost_operations(&self.get_id(), &accepted_ids)?)
+    }
+
+    /// Fails if a JSON file of this repository is damaged, and no access decision depends on it.
+    fn verify_state_files(&self) -> Result<()> {
+        (self.local).read_json::<AcceptedLoss>(ACCEPTED_LOSS_EXTENSION)?;
+        self.manage_files().verify_state_files()?;
+        self.manage_releases().verify_state_files()?;
+        self.verify_relay_files()
+    }
+
+    /// Deletes the files that fail [`Self::verify_state_files`], and describes each.
+    fn reset_damaged_state_files(&self) -> Result<Vec<String>> {
+        let mut descriptions = Vec::new();
+        loop {
+            match self.verify_state_files() {
+                Err(Error::Local(LocalError::DamagedFile { path, .. })) => {
+                    fs::remove_file(&path).map_err(Error::from_io("remove", &path))?;
+                    let advice = match path.extension().and_then(OsStr::to_str) {
+                        Some("selection") => {
+                            "; all files are selected until you repeat `gannet pin`, `unpin` or `compact`"
+                        }
+                        Some("releases") => "; repeat `gannet retention set` and `release approve`",
+                        _ => "",
+                    };
+                    descriptions.push(format!(
+                        "{} was damaged and is reset{advice}",
+                        path.display()
+                    ));
+                }
+                // The verification after the repair reports any other error.
+                _ => return Ok(descriptions),
+            }
+        }
     }
 
     /// Returns the damaged roots, and those that this device wrote and neither it nor a remote is known to hold.
@@ -139,6 +176,7 @@ impl Device {
         }
         if report.errors.is_empty() {
             for repository in self.list_repositories()? {
+                report.record_damage(repository.verify_state_files())?;
                 report.record_damage(verify_tree(&repository))?;
                 report.record_damage(
                     repository
@@ -229,7 +267,9 @@ impl Device {
         if blocks.is_index_rebuilt {
             repaired.push("the block index was corrupt".into());
         }
+        let mut reset_files = Vec::new();
         for repository in self.list_repositories()? {
+            reset_files.extend(repository.reset_damaged_state_files()?);
             match repository.manage_files().verify_workdir_state() {
                 Err(error) if error.is_damage() => {
                     repository.manage_files().reset_workdir_state()?;
@@ -241,7 +281,9 @@ impl Device {
                 result => result?,
             }
         }
+        // A sync would download all files before the user can select them again.
         let needs_sync = !repaired.is_empty();
+        repaired.extend(reset_files);
         for repository in self.list_repositories()? {
             repository.local.register_history_roots()?;
             if let Err(error) = verify_tree(&repository) {

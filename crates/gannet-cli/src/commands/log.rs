@@ -58,6 +58,7 @@ fn describe_event(event: &LogEvent) -> (&'static str, String) {
         LogEvent::AdminsNamed => ("relay", "Named the admins of the organization".to_owned()),
         LogEvent::Released => ("release", "Released versions for erasure".to_owned()),
         LogEvent::ReleasesApproved => ("release", "Approved releases".to_owned()),
+        LogEvent::EvictionReported => ("relay", "Reported files that it evicted".to_owned()),
         LogEvent::DeviceReported => ("relay", "Reported its name and activity".to_owned()),
         LogEvent::OrganizationKeyRevealed => {
             ("organization", "Named a key of the organization".to_owned())

@@ -92,8 +92,9 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
     drop(progress);
     let refetch = (arguments.repair && report.needs_sync)
         .then(|| sync::refetch_repositories(context, arguments.accept_loss));
-    // A remote that did not answer may still hold the content.
-    if arguments.accept_loss && report.has_only_lost_content && matches!(refetch, Some(Ok(()))) {
+    let answers = (refetch.iter().flatten().next())
+        .map(|sync_report| sync::require_all_answers(&context.device, sync_report, &report));
+    if arguments.accept_loss && report.has_only_lost_content && matches!(answers, Some(Ok(()))) {
         let operation_count = context.device.count_lost_operations()?;
         let versions = context.device.accept_lost_content()?;
         if operation_count > 0 {
@@ -146,6 +147,9 @@ pub fn verify_device(context: &mut Context, arguments: &VerifyArguments) -> Resu
         ))
     })?;
     refetch.transpose()?;
+    answers
+        .filter(|_| report.has_only_lost_content)
+        .transpose()?;
     if !report.errors.is_empty() {
         let hint = match arguments.repair {
             true if report.has_only_lost_content => {

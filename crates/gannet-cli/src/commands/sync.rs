@@ -1,11 +1,14 @@
 //! `sync` and `clone`.
 
-use std::io::{self, Write};
+use std::{
+    collections::BTreeSet,
+    io::{self, Write},
+};
 
 use anyhow::{Result, bail};
 use gannet::RemoteUrl;
 use gannet::{
-    RemoteConfig, Repository, network,
+    Device, RemoteConfig, Repository, VerifyReport, network,
     network::{CloneTarget, SyncEvent, SyncOptions, SyncPhase, SyncProblem, SyncReport},
     status::{Status, StatusOptions},
     workdir::Scope,
@@ -122,7 +125,10 @@ pub fn clone_repository(context: &mut Context, arguments: &CloneArguments) -> Re
 }
 
 /// Syncs every repository that has a remote, to replace what a repair dropped.
-pub fn refetch_repositories(context: &mut Context, allows_pending_files: bool) -> Result<()> {
+pub fn refetch_repositories(
+    context: &mut Context,
+    allows_pending_files: bool,
+) -> Result<SyncReport> {
     let progress = context.ui.start_progress("Fetching what was damaged");
     let on_event = |event| show_event(&progress, false, event);
     let mut report = network::sync(
@@ -137,7 +143,53 @@ pub fn refetch_repositories(context: &mut Context, allows_pending_files: bool) -
         SyncProblem::FilesPending { .. } => !allows_pending_files,
         _ => true,
     });
-    check_report(context.ui, &report)
+    check_report(context.ui, &report).map(|()| report)
+}
+
+/// Fails unless every remote of the repositories with the losses of `losses` was asked for them
+/// in the sync of `report`, and has answered. Any other remote may still hold them.
+pub fn require_all_answers(
+    device: &Device,
+    report: &SyncReport,
+    losses: &VerifyReport,
+) -> Result<()> {
+    let has_lost_operations = device.count_lost_operations()? > 0;
+    let lost_ids = BTreeSet::from_iter(losses.lost_versions.iter().map(|lost| lost.repository));
+    for repository in device.list_repositories()? {
+        let id = repository.get_id();
+        if !has_lost_operations && !lost_ids.contains(&id) {
+            continue;
+        }
+        for config in repository.get_config()?.remotes {
+            let (name, authority) = (&config.name, config.url.format_authority());
+            let is_unanswered = |warning: &SyncProblem| match warning {
+                SyncProblem::Connection { remote, .. } => *remote == authority,
+                SyncProblem::Repository {
+                    remote,
+                    repository,
+                    error,
+                } => *remote == authority && *repository == id && error.is_retryable(),
+                _ => false,
+            };
+            if report.warnings.iter().any(is_unanswered) {
+                bail!(CommandError::new(
+                    format!("remote {name:?} of repository {id:.12} did not answer, and may hold what is lost"),
+                    "repeat this when it is reachable, or run `gannet remote remove` if it no longer exists"
+                ).with_retryable(true));
+            }
+            if config.operations_only && lost_ids.contains(&id) {
+                bail!(CommandError::new(
+                    format!(
+                        "remote {name:?} of repository {id:.12} transfers only operations, and may hold the lost content"
+                    ),
+                    format!(
+                        "run `gannet remote set {name} --operations-only=false`, and repeat this"
+                    )
+                ));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns the JSON result of a sync, which `clone` and `bundle apply` share.

@@ -126,6 +126,11 @@ impl ReleaseCoverage {
         self.ever_replaced.contains(reference)
     }
 
+    /// Makes [`Self::was_replaced`] false for `reference`, whose content needs no copy.
+    pub fn forget_replacement(&mut self, reference: &RootReference) {
+        self.ever_replaced.remove(reference);
+    }
+
     /// Returns the roots that `replica` withdraws, and whether it erases each.
     ///
     /// A delta that is replaced or purged is erased together with its purged base. On a device, its author

@@ -278,6 +278,37 @@ impl RepositoryState {
         Ok(references)
     }
 
+    /// Returns the references that a device may have erased: those of any replacement, and of any purge that
+    /// is countersigned, signed by the recovery key or satisfies `is_approved_here`, even if that is cancelled.
+    pub fn list_erasable_references(
+        &self,
+        history: &dyn History,
+        is_approved_here: impl Fn(&OperationId) -> bool,
+    ) -> Result<HashSet<RootReference>, StorageError> {
+        let records = self.get_membership_records().iter();
+        let countersignatures =
+            (records.clone()).filter_map(|record| get_data(&record.body, COUNTERSIGNATURE));
+        let countersigned =
+            HashSet::<_>::from_iter(countersignatures.flat_map(|data| data.as_chunks::<32>().0));
+        let mut references = HashSet::new();
+        for record in records {
+            let id = &record.locator.id;
+            let is_erasable = match get_release_data(&record.body) {
+                Some((REPLACEMENT, _)) => true,
+                Some((PURGE, _)) => {
+                    countersigned.contains(&id.0)
+                        || is_approved_here(id)
+                        || self.are_independent(&record.grant, &record.grant)
+                }
+                _ => false,
+            };
+            if is_erasable {
+                references.extend(self.read_release_references(history, record.position, id)?);
+            }
+        }
+        Ok(references)
+    }
+
     fn read_release_references(
         &self,
         history: &dyn History,

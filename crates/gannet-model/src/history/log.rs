@@ -9,7 +9,8 @@ use super::{Effectiveness, OperationView};
 use crate::{
     Payload, PayloadError,
     kinds::{
-        self, DEVICE_REPORT, INVITATION_TARGETS, KEY_BINDING, ORGANIZATION_ADMINS, RELAY_ADDRESS,
+        self, DEVICE_REPORT, EVICTION_REPORT, INVITATION_TARGETS, KEY_BINDING, ORGANIZATION_ADMINS,
+        RELAY_ADDRESS,
     },
     member::MemberNames,
 };
@@ -62,6 +63,8 @@ pub enum LogEvent {
     AdminsNamed,
     /// A device stated its name, and that it is active.
     DeviceReported,
+    /// A device named versions that it wrote and no longer holds.
+    EvictionReported,
     /// It released versions, so that their content can be erased.
     Released,
     /// It approved releases.
@@ -116,6 +119,7 @@ pub fn create_log_entry(
             RELAY_ADDRESS => LogEvent::RelayAnnounced,
             SUCCESSION => LogEvent::OrganizationKeyRevealed,
             ORGANIZATION_ADMINS => LogEvent::AdminsNamed,
+            EVICTION_REPORT => LogEvent::EvictionReported,
             DEVICE_REPORT => LogEvent::DeviceReported,
             RELEASE | PURGE | REPLACEMENT => LogEvent::Released,
             COUNTERSIGNATURE => LogEvent::ReleasesApproved,

@@ -35,6 +35,8 @@ struct Successors<'a> {
     first: &'a CollectedOperation,
     /// The end of the chain of first successors.
     last: &'a CollectedOperation,
+    /// Those beside `first` that name the change itself.
+    concurrent: Vec<Locator>,
     /// Whether a deeper one names the change itself.
     is_direct: bool,
 }
@@ -53,9 +55,14 @@ impl VersionCollector {
             versions.extend(change.file.map(|file| FileVersion {
                 superseded: None,
                 last_successor: None,
+                concurrent_successors: Box::default(),
                 is_superseded_indirectly: false,
                 is_in_conflict: false,
                 rename_sources: (deleted_paths.clone()).filter(|_| change.supersedes.is_empty()),
+                merged_versions: match entry.is_revoked && change.supersedes.len() > 1 {
+                    true => change.supersedes[..].into(),
+                    false => Box::default(),
+                },
                 path: change.path.clone(),
                 operation: entry.locator,
                 depth: entry.depth,
@@ -100,11 +107,13 @@ impl VersionCollector {
             if let Some(Successors {
                 first,
                 last,
+                concurrent,
                 is_direct,
             }) = successors.get(&(&version.path, reference))
             {
                 version.superseded = Some((first.locator, first.time_s));
                 version.last_successor = Some((last.locator, last.author));
+                version.concurrent_successors = concurrent[..].into();
                 version.is_superseded_indirectly = !is_direct;
             }
         }
@@ -163,9 +172,13 @@ impl VersionCollector {
                         Successors {
                             first: operation,
                             last: operation,
+                            concurrent: Vec::new(),
                             is_direct: false,
                         }
                     });
+                    if is_named && entry.first.reference != operation.reference {
+                        entry.concurrent.push(operation.locator);
+                    }
                     entry.is_direct |= is_named && operation.reference > target;
                 }
             }

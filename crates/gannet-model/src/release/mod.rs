@@ -18,7 +18,7 @@ pub use self::{
     collector::VersionCollector,
     replacement::{ContentSource, ErasurePlan, VersionCopy, commit_copies, list_derived_versions},
 };
-use crate::{ContentRef, TreePath};
+use crate::{ContentRef, TreePath, VersionRef};
 
 /// The content that one operation gave one path.
 pub struct FileVersion {
@@ -38,17 +38,25 @@ pub struct FileVersion {
     pub superseded: Option<(Locator, i64)>,
     /// The last effective operation in the chain that superseded it, and that operation's author.
     pub last_successor: Option<(Locator, PeerKey)>,
+    /// The other effective operations that supersede it directly.
+    pub concurrent_successors: Box<[Locator]>,
     /// Whether it is superseded, but by no deeper effective operation. A purge by 0.3.0 omits such a version.
     pub is_superseded_indirectly: bool,
     /// Whether its path is in conflict or has concurrent versions, whose common ancestors a merge needs.
     pub is_in_conflict: bool,
     /// If it is the first version of its path, the paths that its operation deletes.
     pub rename_sources: Option<Arc<[TreePath]>>,
+    /// If it is excluded and supersedes several versions, those.
+    pub merged_versions: Box<[VersionRef]>,
 }
 
 impl FileVersion {
     pub fn is_current(&self) -> bool {
         !self.is_excluded && self.superseded.is_none()
+    }
+
+    pub fn get_version_ref(&self) -> VersionRef {
+        VersionRef::new(self.depth, &self.operation.id)
     }
 
     /// Returns `None` for inline content.
@@ -73,7 +81,7 @@ impl FileVersion {
 
     /// Returns whether it is current although a purge or a replacement has named it, even a cancelled one.
     /// A removal or a wider cutoff can make a version current after its root was erased.
-    fn is_revived(&self, coverage: &ReleaseCoverage) -> bool {
+    pub fn is_revived(&self, coverage: &ReleaseCoverage) -> bool {
         self.is_current()
             && (self.get_reference()).is_some_and(|reference| coverage.was_replaced(&reference))
     }
@@ -110,6 +118,7 @@ pub fn select_expired(
 /// Returns the releases of `kind` that name `versions`, each with the operation that superseded its versions.
 ///
 /// A purge names the deletion or copy by its `signer` if there is one, so that no other member's removal voids it.
+/// Otherwise it names each edit of a version and the last successor, and holds while any of them is effective.
 pub fn create_releases(
     history: &dyn History,
     state: &RepositoryState,
@@ -119,12 +128,20 @@ pub fn create_releases(
 ) -> Result<Vec<Release>, StorageError> {
     // A removal excludes a suffix of each branch, so one locator stands for all on its branch.
     let mut releases = BTreeMap::<_, Release>::new();
-    for version in versions {
-        let genesis = state.get_membership_records()[0].locator;
-        let superseded_by = match version.last_successor {
-            Some((locator, author)) if kind == PURGE && author == *signer => locator,
-            _ => version.superseded.map_or(genesis, |(locator, _)| locator),
+    let genesis = state.get_membership_records()[0].locator;
+    let successors = versions.iter().flat_map(|version| {
+        let first = version.superseded.map_or(genesis, |(locator, _)| locator);
+        let mut locators = match version.last_successor.filter(|_| kind == PURGE) {
+            Some((last, author)) if author == *signer => vec![last],
+            Some((last, _)) => [&[first], &*version.concurrent_successors, &[last]].concat(),
+            None => vec![first],
         };
+        // A later operation of a log is excluded whenever an earlier one is.
+        locators.sort_by_key(|locator| (locator.log, locator.sequence));
+        locators.dedup_by_key(|locator| locator.log);
+        locators.into_iter().map(move |locator| (version, locator))
+    });
+    for (version, superseded_by) in successors {
         let branch = match state.iter_log_branches(&superseded_by.log).count() {
             1 => None,
             _ => (state.locate(history, &superseded_by)?).map(|(point, _)| point.branch),

@@ -131,7 +131,7 @@ impl ViewStore {
 
 impl FileManager<'_> {
     /// Returns what a file with `base` holds, if that is a view that this device has computed.
-    pub(crate) fn find_view(&self, base: &Base) -> Option<HeldFile> {
+    pub fn find_view(&self, base: &Base) -> Option<HeldFile> {
         let view = ViewDirectory::new(self.repository).read_view(base)?;
         Some(view.to_held_file(base))
     }

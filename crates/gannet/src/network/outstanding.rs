@@ -84,6 +84,14 @@ impl OutstandingWork {
         self.unheld_content.clear();
     }
 
+    /// While work is not held, lets a refill that made no progress run one more round. Space may
+    /// have been freed, or the working directory may be back.
+    fn allow_refill_retry(&mut self) {
+        if (self.problems.keys()).any(|(_, kind)| UNHELD_KINDS.contains(kind)) {
+            self.refill_root_count = 0;
+        }
+    }
+
     /// Replaces the problems, and returns the events that are due at `now`.
     fn update_problems(
         &mut self,
@@ -185,6 +193,7 @@ impl Engine {
             retry_time = None;
             self.report_interruption();
             if !self.outstanding_work.lock().problems.is_empty() && self.remotes.is_settled() {
+                self.outstanding_work.lock().allow_refill_retry();
                 self.workers.retry_updates();
                 self.remotes.request_evaluation();
             }

@@ -1,11 +1,13 @@
 //! Purging, retention, and erasing released content from this device. See `docs/purge.md`.
 
 mod concurrent;
+mod excluded_merges;
 mod progress;
 mod purge;
 mod receipts;
 mod replacement;
 mod retention;
+mod revived;
 mod sharing;
 mod versions;
 

@@ -15,6 +15,7 @@ use super::{
     ReleaseManager, ReleaseSettings, SETTINGS_EXTENSION,
     concurrent::{Descendants, Purge, SegmentGraph},
     replacement::LocalContent,
+    revived::RevivedVersion,
 };
 use crate::{Repository, Result, TreePath};
 
@@ -66,6 +67,8 @@ struct PurgeProgress {
     /// The path, operation, author and size of each [`PurgeBlocker`].
     blockers: BTreeSet<(String, [u8; 32], [u8; 32], u64)>,
     edited_paths: BTreeSet<String>,
+    /// The versions that need no copy while they are not selected, or a relay holds them.
+    exempt_versions: BTreeSet<RevivedVersion>,
 }
 
 /// What this device does about the purges in one state of the history.
@@ -77,6 +80,8 @@ pub(super) struct PurgeReview<'a> {
     role: Option<Role>,
     /// The concurrent edits whose base is no version, but holds chunks of purged ones.
     rebased_deltas: Vec<VersionCopy<'a>>,
+    /// The readable merges that a removal excludes, and whose merged versions are erased.
+    excluded_merges: Vec<&'a FileVersion>,
     /// The roots to fetch, with their sizes.
     requests: Vec<(BlockId, u64)>,
     progress: PurgeProgress,
@@ -122,7 +127,8 @@ impl ReleaseManager<'_> {
         let absent_roots = Vec::from_iter(progress.absent_roots.iter().copied().map(BlockId));
         let is_outdated = progress.is_outdated
             || progress.purge_record_count != state.count_purge_records()
-            || (store.are_complete(&self.repository.get_id(), &absent_roots)?).contains(&true);
+            || (store.are_complete(&self.repository.get_id(), &absent_roots)?).contains(&true)
+            || self.is_any_copy_needed(state, &progress.exempt_versions)?;
         if is_outdated || releases.iter().all(|release| release.kind != PURGE) {
             return Ok(is_outdated);
         }
@@ -172,7 +178,12 @@ impl<'a> PurgeReview<'a> {
         versions: &'a [FileVersion],
     ) -> Result<Self> {
         let history = repository.get_history()?;
-        let coverage = ReleaseCoverage::read(history, state, releases)?;
+        let mut coverage = ReleaseCoverage::read(history, state, releases)?;
+        let exempt_versions = (repository.manage_releases()).exempt_revived_versions(
+            state,
+            versions,
+            &mut coverage,
+        )?;
         let purges = Purge::read_all(history, state, releases)?;
         let is_concurrent = |version: &FileVersion| {
             purges
@@ -199,12 +210,25 @@ impl<'a> PurgeReview<'a> {
                 _ => None,
             },
             rebased_deltas: Vec::new(),
+            excluded_merges: Vec::new(),
             requests: Vec::new(),
-            progress: PurgeProgress::default(),
+            progress: PurgeProgress {
+                exempt_versions,
+                ..PurgeProgress::default()
+            },
             repository,
             versions,
             coverage,
         };
+        if review.role >= Some(Role::Writer) {
+            let manager = repository.manage_releases();
+            for merge in manager.find_excluded_merges(versions, &review.coverage)? {
+                match LocalContent(repository).is_readable(merge)? {
+                    true => review.excluded_merges.push(merge),
+                    false => review.plan.absent_copies.push(merge),
+                }
+            }
+        }
         for copy in &review.plan.absent_copies {
             review
                 .requests
@@ -227,7 +251,10 @@ impl<'a> PurgeReview<'a> {
 
     /// Commits the copies that the role of this device permits, and returns whether there were any.
     pub fn write_replacements(&self) -> Result<bool> {
-        let mut has_written = false;
+        let mut has_written = !self.excluded_merges.is_empty();
+        if has_written {
+            (self.repository.manage_releases()).commit_merges_again(&self.excluded_merges)?;
+        }
         // A relay cannot tell that a rebased delta has purged chunks, so that takes a further purge.
         for (kind, copies) in [
             (REPLACEMENT, &self.plan.copies),

@@ -11,6 +11,8 @@ use super::{ReleaseManager, retention::SECONDS_PER_DAY};
 use crate::Result;
 
 const RECEIPTS_EXTENSION: &str = "receipts";
+/// A retention period must span this many intervals between receipts, or one for each of its days if that is fewer.
+const MIN_INTERVAL_COUNT: i64 = 10;
 
 /// A Unix time by this device's clock, then the position and digest of its history's cursor at that time.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,14 +37,17 @@ impl ReceiptLog {
 
     /// Returns the last position that has been held for `duration_s` at `now_s`, or 0.
     ///
-    /// The longest interval between two readings of the clock does not count, because a clock that was
-    /// set forward cannot be told from a device that was not used.
+    /// A clock that was set forward cannot be told from a device that was not used. The longest interval
+    /// between two readings of the clock therefore does not count, and each other one counts only up to a limit.
     fn find_held_position(&self, now_s: i64, duration_s: i64) -> u64 {
-        let (mut next_time_s, mut longest_interval_s) = (now_s, 0);
+        let max_interval_s = (duration_s / MIN_INTERVAL_COUNT).max(SECONDS_PER_DAY);
+        let (mut next_time_s, mut total_s, mut longest_interval_s) = (now_s, 0, 0);
         for &Receipt(time_s, position, _) in self.0.iter().rev() {
-            longest_interval_s = longest_interval_s.max(next_time_s - time_s);
+            let interval_s = (next_time_s - time_s).min(max_interval_s);
+            total_s += interval_s;
+            longest_interval_s = longest_interval_s.max(interval_s);
             next_time_s = time_s;
-            if now_s - time_s - longest_interval_s >= duration_s {
+            if total_s - longest_interval_s >= duration_s {
                 return position;
             }
         }
@@ -51,6 +56,12 @@ impl ReceiptLog {
 }
 
 impl ReleaseManager<'_> {
+    /// Fails if the file of the receipts, the settings or the purge progress is damaged.
+    pub(crate) fn verify_state_files(&self) -> Result<()> {
+        (self.repository.local).read_json::<ReceiptLog>(RECEIPTS_EXTENSION)?;
+        self.get_purge_remainder().map(drop)
+    }
+
     /// Records the end of the history with the present time, at most once a day.
     pub(super) fn record_receipt(&self) -> Result<()> {
         let local = &self.repository.local;
@@ -137,6 +148,18 @@ mod tests {
         assert_eq!(find_position_after([0, 2000]), 0);
         assert_eq!(find_position_after((0..50).chain(2000..2040)), 0);
         assert_eq!(find_position_after((0..50).chain(2000..2042)), 1);
+    }
+
+    #[test]
+    fn repeated_forward_steps_expire_nothing() {
+        assert_eq!(find_position_after((0..=10).map(|step| step * 2000)), 0);
+        assert_eq!(find_position_after((0..=10).map(|step| step * 45)), 0);
+        assert_eq!(find_position_after((0..50).chain([2000, 4000, 6000])), 0);
+    }
+
+    #[test]
+    fn rare_syncs_still_expire_versions() {
+        assert_eq!(find_position_after((0..=11).map(|index| index * 100)), 1);
     }
 
     #[test]

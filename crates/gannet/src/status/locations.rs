@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gannet_core::{MemberState, PeerKey};
 use serde::Serialize;
 
-use super::serialization::serialize_text;
+use super::{evictions::Evictions, serialization::serialize_text};
 use crate::{FileEntry, Repository, Result, TreePath, workdir::Workdir};
 
 /// Where the current version of one file is known to be.
@@ -89,6 +89,7 @@ impl Repository {
             self.list_device_details()?,
             self.create_inquiry_check()?,
         );
+        let evictions = Evictions::read(&state);
         let mut locate_version = move |entry: FileEntry| -> Result<FileLocation> {
             let holders: Vec<Holder> = match entry.content.get_root() {
                 Some(root) => (store
@@ -109,6 +110,7 @@ impl Repository {
             let author = authors.get_author(&entry)?;
             let is_with_author = author != authors.get_own_key()
                 && state.get_membership().is_member(&author)
+                && !evictions.contains(&author, &entry.content)
                 && holders.iter().all(|holder| holder.key != author);
             let is_here = self.local.is_content_complete(&entry.content)?
                 || workdir.map_or(Ok(false), |workdir| workdir.has_file(&entry))?;

@@ -4,6 +4,7 @@
 //! sets the [`Verdict`].
 
 mod contacts;
+mod evictions;
 mod holding;
 mod listing;
 mod locations;

@@ -1,10 +1,13 @@
 # Bug: core2-10
+# Variants: --selection
 """One flipped bit in the home's list of requested versions fails every sync, while `verify --repair` reports no error.
 
+--selection: the bit is in the name of a field of the selection, which stays valid JSON.
 --control leaves out the flipped bit.
 """
 
 import os
+import sys
 
 from harness import IS_CONTROL, Relay, create_team, flip_bit, report_result, require, set_up
 
@@ -20,7 +23,12 @@ bob.run("cat", "survey.bin", "--at", operation_id, expected=(3,))
 bob.run("sync")
 request_paths = list(bob.home.rglob("*.requests"))
 require(request_paths, "Bob's home has no requests file")
-if not IS_CONTROL:
+if "--selection" in sys.argv:
+    bob.run("unpin", "*.tif")
+    [selection_path] = bob.home.rglob("*.selection")
+    if not IS_CONTROL:
+        selection_path.write_bytes(selection_path.read_bytes().replace(b"rules", b"ruler"))
+elif not IS_CONTROL:
     flip_bit(request_paths[0], 0)
 
 content = os.urandom(900_000)

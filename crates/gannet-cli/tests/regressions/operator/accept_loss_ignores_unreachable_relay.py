@@ -1,10 +1,13 @@
 # Bug: operator2-7
+# Variants: --operations-only
 """HI-5: `verify --repair --accept-loss` ends the report although the relay that holds the version has not answered.
 
---control leaves that relay running.
+--operations-only: that relay runs, but is not asked for content.
+--control leaves that relay running, with content.
 """
 
 import os
+import sys
 
 from harness import *
 
@@ -20,7 +23,13 @@ author.run("sync")
 for pack in author.home.rglob("*.pack"):
     pack.unlink()
 author.run("remote", "add", other.url)
-if not IS_CONTROL:
+if not IS_CONTROL and "--operations-only" in sys.argv:
+    author.run("remote", "set", author.get_json("remote", "list")["remotes"][0]["name"], "--operations-only")
+elif not IS_CONTROL:
     holder.stop()
 result = author.run("verify", "--repair", "--accept-loss", expected=None)
-report_result(b"accepted the loss" not in result.stdout, "no loss is accepted until every remote has answered", describe_result(result))
+report_result(
+    b"accepted the loss" not in result.stdout and (result.returncode == 0) == IS_CONTROL,
+    "no loss is accepted until every remote has answered",
+    describe_result(result),
+)

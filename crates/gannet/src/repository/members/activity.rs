@@ -30,6 +30,8 @@ struct ActivityRecord {
     device_name: Option<String>,
     /// By repository, the Unix time from which its next report is due.
     due_times: HashMap<String, i64>,
+    /// By repository, the number of its evictions at its last report of them.
+    eviction_counts: HashMap<String, u64>,
 }
 
 impl Device {
@@ -47,7 +49,7 @@ impl Device {
     }
 
     /// Records that this device is active in each of `repositories` that has had no sign of it for
-    /// [`ACTIVITY_INTERVAL`]. Call it when they sync. It reads one file unless a report may be due.
+    /// [`ACTIVITY_INTERVAL`]. It also reports evictions of its own files. Call it when they sync.
     pub fn report_activity(&self, repositories: &[Repository]) -> Result<()> {
         let (record, now_s) = (self.read_activity_record()?, get_unix_time_s());
         let (interval_s, mut due_times) = (ACTIVITY_INTERVAL.as_secs() as i64, HashMap::new());
@@ -63,10 +65,26 @@ impl Device {
             }
             due_times.insert(id, active_at + interval_s);
         }
-        match due_times.is_empty() {
-            true => Ok(()),
-            false => self.update_activity_record(|record| record.due_times.extend(due_times)),
+        if !due_times.is_empty() {
+            self.update_activity_record(|record| record.due_times.extend(due_times.clone()))?;
         }
+        // One repository's failure, such as an unmounted working directory, must not stop the others.
+        let results = Vec::from_iter(repositories.iter().map(|repository| {
+            let id = repository.get_id().to_string();
+            let count = repository.manage_files().get_eviction_count()?;
+            if count != record.eviction_counts.get(&id).copied().unwrap_or(0) {
+                repository.report_evictions()?;
+                self.update_activity_record(|record| _ = record.eviction_counts.insert(id, count))?;
+            } else if due_times.contains_key(&id) && record.due_times.contains_key(&id) {
+                // Earlier releases and interrupted evictions left no count.
+                repository.report_evictions()?;
+            }
+            Ok::<_, crate::Error>(())
+        }));
+        for error in results.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "cannot report the files that this device has evicted");
+        }
+        Ok(())
     }
 
     fn read_activity_record(&self) -> Result<ActivityRecord> {

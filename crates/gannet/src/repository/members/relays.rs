@@ -102,6 +102,12 @@ impl Device {
 }
 
 impl Repository {
+    /// Fails if the file of the announcements that were seen is damaged.
+    pub(crate) fn verify_relay_files(&self) -> Result<()> {
+        (self.local).read_json::<BTreeMap<String, bool>>(ANNOUNCED_EXTENSION)?;
+        Ok(())
+    }
+
     /// Adds each newly announced relay as a remote, and removes those that only removed admins announced.
     /// It never replaces a remote, so a stolen admin device cannot cut members off from its own removal.
     pub(crate) fn adopt_announced_relays(&self) -> Result<()> {

@@ -7,6 +7,7 @@
 **Cause.** Only the responder of an exchange has a push budget.
 
 **Not fixed.** The fix of [operator2-12](operator2-12.md) widened it: operations that a mirror pushes are now exempt too, which was this script's control. That fix stays, since a move that loses content is worse.
-Left to try: authorizing blocks after an exchange whose operations were refused, which would need no exemption.
+Since [operator2-11](operator2-11.md), blocks follow a refused exchange. The exemption still stays: without it, the old relay's members would miss the announcement, and the move's pending count would never reach 0.
+Left to try: a budget for an initiator's pull that lets revocations pass.
 
 **Test.** `operator/mirror_exceeds_repository_quota.py` and its variant `--pushed`, expected failures.

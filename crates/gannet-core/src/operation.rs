@@ -227,7 +227,7 @@ impl Body {
                     kind: RELEASE | PURGE | COUNTERSIGNATURE,
                     ..
                 })
-        )
+        ) || crate::CourierConsent::from_body(self).is_some_and(|consent| !consent.is_given)
     }
 
     /// Returns the body without its seals, which grow with the members times the epochs, and without released references.

@@ -40,6 +40,8 @@ pub struct Engine {
     links: BTreeMap<LinkId, Link>,
     next_link_id: u64,
     grants: BTreeSet<(RepositoryId, LinkId)>,
+    /// For each repository that has had a loss, the first link that was attached after the latest.
+    losses: BTreeMap<RepositoryId, LinkId>,
     /// The links that may have streams to send once a root of the repository is complete.
     streaming: BTreeSet<(RepositoryId, LinkId)>,
     timers: BTreeSet<(Duration, Timer)>,
@@ -68,6 +70,7 @@ impl Engine {
             links: BTreeMap::new(),
             next_link_id: 0,
             grants: BTreeSet::new(),
+            losses: BTreeMap::new(),
             streaming: BTreeSet::new(),
             timers: BTreeSet::new(),
             failed_repositories: BTreeSet::new(),
@@ -135,8 +138,15 @@ impl Engine {
     /// call looks for new wants and new roots to offer.
     pub fn grant(&mut self, id: LinkId, repository: RepositoryId) {
         if self.links.contains_key(&id) {
-            self.grants.insert((repository, id));
-            self.update_link(id, |link, shared| link.grant(repository, shared));
+            // The peer's `Check` may have preceded a loss, of which only granted links were told.
+            let has_missed_loss = self.grants.insert((repository, id))
+                && (self.losses.get(&repository)).is_some_and(|next_id| id < *next_id);
+            self.update_link(id, |link, shared| {
+                if has_missed_loss {
+                    link.notify_loss(repository);
+                }
+                link.grant(repository, shared)
+            });
         }
     }
 
@@ -646,6 +656,7 @@ impl Engine {
         // After the receipts, `Invalidate` would expire them when their receiver has already settled.
         if let Some(repository) = result.reconciled {
             self.check_damage();
+            self.losses.insert(repository, LinkId(self.next_link_id));
             self.shared.scheduler.restart_wants(repository);
             for id in self.list_granted_links(repository) {
                 self.update_link(id, |link, _| link.notify_loss(repository));

@@ -192,6 +192,36 @@ fn lost_block_alone_is_refilled_at_the_next_sync_or_on_an_open_connection() {
 }
 
 #[test]
+fn loss_between_the_check_and_the_grant_is_refilled() {
+    let mut world = World::new(5);
+    let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));
+    let file = world.add_file(20, 5000, &[device]);
+    world.sync(device, relay, SHAPE);
+    let connection = world.dial(device, relay, SHAPE);
+    world.run_for(3 * SECOND);
+    world.lose_block(relay, REPOSITORY, file.list_ids()[3]);
+    world.run_for(SECOND);
+    for side in [1, 0] {
+        world.grant(connection, side, REPOSITORY);
+    }
+    world.run_for(10 * SECOND);
+    assert!(world.is_complete(relay, &file));
+}
+
+#[test]
+fn mirror_whose_stream_overtakes_its_subscription_is_offered_content() {
+    let mut world = World::new(5);
+    let [relay, mirror] = [(); 2].map(|()| world.add_node(PartyKind::Relay));
+    let file = world.add_file(20, 5000, &[relay]);
+    let listed = world.add_file(20, 100_000, &[mirror]);
+    world.subscription_delay = SECOND;
+    let connection = world.connect(mirror, relay, SHAPE);
+    world.stream_files(connection, 0, &[listed], 1000);
+    world.run_for(60 * SECOND);
+    assert!(world.is_complete(mirror, &file));
+}
+
+#[test]
 fn loss_that_an_upload_reveals_is_reported_before_the_upload_settles() {
     let mut world = World::new(5);
     let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));

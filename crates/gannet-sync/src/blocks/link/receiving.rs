@@ -59,11 +59,13 @@ impl Link {
             Message::Subscribe => {
                 if shared.mode == PartyKind::Relay
                     && self.kind == (LinkKind::Inbound { has_token: true })
-                    && self.phase == Phase::Dormant
                 {
                     self.kind = LinkKind::Relay;
                     shared.scheduler.promote_source(self.id);
-                    self.load_remote(shared);
+                    // The offers of a stream, which can overtake this message, also load the remote.
+                    if self.phase != Phase::Loading {
+                        self.load_remote(shared);
+                    }
                 }
             }
             Message::Query { repository, ids } => self.handle_query(repository, ids, shared)?,

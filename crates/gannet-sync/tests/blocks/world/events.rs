@@ -145,6 +145,9 @@ impl World {
         let sent_at = self.now
             + Duration::from_secs_f64((bytes.len() + 4) as f64 / connection.shape.rate as f64);
         let mut arrives_at = sent_at + connection.shape.round_trip / 2;
+        if let Message::Subscribe = message {
+            arrives_at += self.subscription_delay;
+        }
         if let Message::Check { .. } = message {
             arrives_at += connection.check_delay;
         }

@@ -111,6 +111,8 @@ enum Event {
 }
 
 pub struct World {
+    /// The extra time that `Subscribe` takes to arrive.
+    pub subscription_delay: Duration,
     pub rng: ChaCha8Rng,
     pub nodes: Vec<Node>,
     pub connections: Vec<Connection>,
@@ -128,6 +130,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         Self {
+            subscription_delay: Duration::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: Vec::new(),
             connections: Vec::new(),

@@ -25,7 +25,10 @@ pub use self::{
     graph::VersionGraph,
     keys::may_reuse_keys,
     naming::{LiveVersion, Named, select_named},
-    origin::{MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, StaleSave, find_origin},
+    origin::{
+        MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, StaleSave, find_origin,
+        reduce_texts,
+    },
     rewrites::list_rewritten_paths,
     sqlite::{RangeReader, read_slice_range},
 };

@@ -1,9 +1,10 @@
 //! Supplies [`find_origin`] with a saved file and the contents of its possible bases.
 
 use std::{
+    cell::OnceCell,
     collections::HashSet,
     fs::File,
-    io::{Read, Seek},
+    io::{self, Read, Seek, Write},
 };
 
 use gannet_content::{Digest, read_blocks};
@@ -12,6 +13,7 @@ use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_workdir_rules::{
     EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, find_origin,
+    reduce_texts,
 };
 
 use super::{
@@ -64,6 +66,8 @@ struct Evidence<'a> {
     saved: &'a SavedFile<'a>,
     /// The record's base, then the earlier ones. The content of one that the history lacks is unknown.
     bases: Vec<Option<BaseContent>>,
+    /// The saved content and the bases, if one of them is too large to compare whole.
+    reduced_texts: OnceCell<Vec<Option<Vec<u8>>>>,
 }
 
 struct BaseContent {
@@ -126,6 +130,7 @@ impl Workdir {
             workdir,
             saved,
             bases,
+            reduced_texts: OnceCell::new(),
         });
         Ok(match (origin, saved.is_recreated) {
             (Origin::Stale(save), false) => Some(StaleBase::Earlier {
@@ -263,6 +268,47 @@ fn has_live_content(tree: &Tree, path: &TreePath, digest: &Digest) -> Result<boo
         .any(|entry| entry.content.get_digest() == digest))
 }
 
+impl Evidence<'_> {
+    /// Returns the saved content for `index` 0, and else that of the base at `index - 1`.
+    fn read_version(&self, index: usize) -> Option<Vec<u8>> {
+        let sizes = [vec![self.saved.size], self.list_base_sizes()].concat();
+        if sizes.iter().any(|size| *size > MAX_COMPARED_BYTES) {
+            let texts = (self.reduced_texts).get_or_init(|| {
+                reduce_texts(sizes.len(), |index, output| {
+                    self.write_version(index, output)
+                })
+            });
+            if texts[0].is_some() {
+                return texts[index].clone();
+            }
+        }
+        let mut content = (sizes[index] <= MAX_COMPARED_BYTES)
+            .then(|| Vec::with_capacity(sizes[index] as usize))?;
+        self.write_version(index, &mut content).map(|()| content)
+    }
+
+    fn write_version(&self, index: usize, mut output: &mut dyn Write) -> Option<()> {
+        let Some(base_index) = index.checked_sub(1) else {
+            let SavedFile { mut file, size, .. } = *self.saved;
+            file.rewind().ok()?;
+            return (io::copy(&mut file.take(size), output).ok()? == size).then_some(());
+        };
+        let (repository, base) = (&self.workdir.repository, self.bases[base_index].as_ref()?);
+        match &base.content {
+            ContentRef::Inline { .. } => (repository.manage_files())
+                .write_content(base.entry.as_ref()?, &mut output)
+                .ok(),
+            ContentRef::Blocks(blocks) => read_blocks(
+                &repository.get_blocks().ok()?,
+                blocks,
+                base.size,
+                &mut output,
+            )
+            .ok(),
+        }
+    }
+}
+
 impl SaveEvidence for Evidence<'_> {
     fn list_base_sizes(&self) -> Vec<u64> {
         let bases = self.bases.iter();
@@ -280,35 +326,11 @@ impl SaveEvidence for Evidence<'_> {
     }
 
     fn read_saved(&self) -> Option<Vec<u8>> {
-        let SavedFile { mut file, size, .. } = *self.saved;
-        let mut content = (size <= MAX_COMPARED_BYTES).then(|| vec![0; size as usize])?;
-        file.rewind()
-            .and_then(|()| file.read_exact(&mut content))
-            .ok()?;
-        Some(content)
+        self.read_version(0)
     }
 
     fn read_base(&self, index: usize) -> Option<Vec<u8>> {
-        let base = self.bases[index]
-            .as_ref()
-            .filter(|base| base.size <= MAX_COMPARED_BYTES)?;
-        let (repository, mut content) = (&self.workdir.repository, Vec::new());
-        match &base.content {
-            ContentRef::Inline { .. } => repository
-                .manage_files()
-                .write_content(base.entry.as_ref()?, &mut content)
-                .ok()?,
-            ContentRef::Blocks(blocks) => {
-                read_blocks(
-                    &repository.get_blocks().ok()?,
-                    blocks,
-                    base.size,
-                    &mut content,
-                )
-                .ok()?;
-            }
-        }
-        Some(content)
+        self.read_version(index + 1)
     }
 
     fn is_update_unread(&self) -> bool {

@@ -266,6 +266,17 @@ impl Workdir {
                 is_lost &= (repository.find_version(&tree, &base.source_path, version)?)
                     .is_none_or(|entry| *entry.content.get_digest() != digest);
             }
+            // A conflict copy would be committed under its conflict name. It needs no commit if it shows a
+            // colleague's live version, of which this device wrote only an excluded copy.
+            if is_lost
+                && base.source_path != path
+                && !keys.iter().any(|key| missing.contains(&key.1))
+            {
+                let live = tree.list_live_entries(&base.source_path)?;
+                is_lost = live
+                    .iter()
+                    .all(|entry| *entry.content.get_digest() != digest);
+            }
             if is_lost {
                 lost.purged_paths.extend(is_purged.then(|| path.clone()));
                 lost.paths.insert(path);

@@ -8,6 +8,7 @@ mod comparison;
 mod image;
 mod office;
 mod records;
+mod reduction;
 mod rows;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -17,6 +18,7 @@ use std::io::Read;
 use flate2::bufread::{DeflateDecoder, MultiGzDecoder};
 use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive};
 
+pub use self::reduction::reduce_texts;
 use self::{
     columns::Tables,
     comparison::Comparison,
@@ -37,7 +39,7 @@ pub trait SaveEvidence {
     fn list_base_sizes(&self) -> Vec<u64>;
     /// Returns whether the saved file starts with the whole content of the base at `index`.
     fn starts_with_base(&self, index: usize) -> bool;
-    /// Returns the saved content, unless it is above [`MAX_COMPARED_BYTES`].
+    /// Returns the saved content, unless it is above [`MAX_COMPARED_BYTES`]. All contents may be those of [`reduce_texts`].
     fn read_saved(&self) -> Option<Vec<u8>>;
     /// Returns the content of the base at `index`, unless it is absent or above [`MAX_COMPARED_BYTES`].
     fn read_base(&self, index: usize) -> Option<Vec<u8>>;

@@ -119,6 +119,26 @@ impl Debouncer {
         });
     }
 
+    /// Makes each due path whose scan would cover one name of a pending rename wait for the other name.
+    fn postpone_new_names(&mut self, now: Instant) {
+        let (mut deadline, mut directories) = (None, HashSet::new());
+        for (path, timer) in
+            (self.paths.iter()).filter(|(_, timer)| timer.kind == ChangeKind::Rename)
+        {
+            deadline = deadline.max(Some(timer.get_deadline()));
+            directories.extend(path.ancestors().skip(1).map(PathBuf::from));
+        }
+        for (path, timer) in &mut self.paths {
+            if timer.kind == ChangeKind::Complete
+                && timer.get_deadline() <= now
+                && timer.postponed_deadline.is_none()
+                && (timer.has_rename || directories.contains(path))
+            {
+                (timer.has_rename, timer.postponed_deadline) = (true, deadline);
+            }
+        }
+    }
+
     /// Has a file that a commit left out, because it was being written, committed again.
     pub(super) fn record_deferral(&mut self, path: PathBuf, now: Instant) {
         let path = match find_set(&path).and_then(|set| set.list_main_paths().pop()) {
@@ -210,6 +230,7 @@ impl Debouncer {
     pub(super) fn take_due(&mut self, now: Instant) -> Option<Scope> {
         if self.get_deadline()? <= now {
             self.merge_into_renamed_directories();
+            self.postpone_new_names(now);
         }
         if self.get_deadline()? > now {
             return None;
@@ -264,6 +285,8 @@ struct Timer {
     is_deferred: bool,
     /// Whether any of its events was a [`ChangeKind::Rename`].
     has_rename: bool,
+    /// When the other name of its rename is due, if it waits for that.
+    postponed_deadline: Option<Instant>,
     /// Whether it has a temporary name, or was written or deleted while it was pending.
     may_be_temporary: bool,
 }
@@ -289,11 +312,15 @@ impl Timer {
                 kind,
                 ChangeKind::InProgress | ChangeKind::Removal | ChangeKind::Temporary
             ) || previous.is_some_and(|timer| timer.may_be_temporary),
+            postponed_deadline: None,
             skips_delay: previous.is_some_and(|timer| timer.skips_delay),
         }
     }
 
     fn get_deadline(self) -> Instant {
+        if let Some(deadline) = self.postponed_deadline {
+            return deadline;
+        }
         if self.skips_delay && matches!(self.kind, ChangeKind::Complete | ChangeKind::InProgress) {
             return self.first_event;
         }
@@ -359,6 +386,21 @@ mod tests {
         debouncer.record_change("new".into(), ChangeKind::Rename, clock(20));
         assert_eq!(debouncer.take_due(clock(400)), None);
         assert_eq!(take_paths(&mut debouncer, clock(1000)), paths);
+    }
+
+    #[test]
+    fn new_name_and_its_new_directory_wait_for_the_old_name() {
+        for complete_path in ["archive", "archive/photos"] {
+            let (clock, mut debouncer) = (build_clock(), Debouncer::default());
+            debouncer.record_change("photos".into(), ChangeKind::Rename, clock(0));
+            debouncer.record_change("archive/photos".into(), ChangeKind::Rename, clock(0));
+            debouncer.record_change(complete_path.into(), ChangeKind::Complete, clock(0));
+            debouncer.record_change("note".into(), ChangeKind::Complete, clock(0));
+            assert_eq!(debouncer.take_due(clock(400)), build_scope("note"));
+            let paths = take_paths(&mut debouncer, clock(1000));
+            assert!(paths.contains(&"photos".into()) && paths.contains(&complete_path.into()));
+            assert_eq!(debouncer.get_deadline(), None);
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod missing_files;
 mod recreated_files;
+mod renamed_saves;
 mod rewrites;
 
 use std::{
@@ -18,6 +19,7 @@ use gannet_workdir_rules::EarlierBases;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use self::renamed_saves::RenamedSaves;
 use super::{
     Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
     commit_recovery::{WrittenFile, encode_journal},
@@ -329,6 +331,10 @@ impl Locked<'_> {
                 .filter(|(_, record)| record.executable)
                 .map(|(_, record)| *record.content.get_digest())
                 .collect(),
+            renamed_saves: match scan.candidates.is_empty() {
+                true => RenamedSaves::default(),
+                false => RenamedSaves::new(workdir, &scan.missing)?,
+            },
             batch: Batch::default(),
             report,
         };
@@ -384,6 +390,7 @@ struct Committer<'a> {
     unmatched_deletions: HashMap<Digest, u64>,
     /// The contents of the missing executable files, which keep their flag in a rename where modes are not stored.
     missing_executables: HashSet<Digest>,
+    renamed_saves: RenamedSaves,
     batch: Batch,
     report: CommitReport,
 }
@@ -407,7 +414,10 @@ impl Committer<'_> {
         // The comparison with earlier bases decompresses a file, so its size does not bound the memory.
         let is_parallel = |candidate: &Candidate| {
             candidate.stat.size <= MAX_PARALLEL_FILE_BYTES
-                && (candidate.record.as_ref()).is_none_or(|old| old.earlier_bases.is_empty())
+                && (candidate.record.as_ref()).is_none_or(|old| {
+                    old.earlier_bases.is_empty()
+                        && matches!(examiner.workdir.find_rename_source(old), Ok(None))
+                })
         };
         let create_cache = || DirectoryCache::new(&examiner.workdir.root);
         let results =
@@ -507,6 +517,9 @@ impl Committer<'_> {
                 {
                     *count = count.saturating_sub(1);
                 }
+                if candidate.record.is_none() {
+                    (self.renamed_saves).add_file(&path, digest, stat, &mut batch.update);
+                }
                 let content = match file.content {
                     Content::Inline(_) => ContentRef::Inline { hash: digest },
                     Content::Blocks(ref content) => ContentRef::Blocks(content.clone()),
@@ -515,6 +528,7 @@ impl Committer<'_> {
                     Some(stale_base) => stale_base.to_base(&record.base),
                     None => record.base.clone(),
                 });
+                let base = base.filter(|base| !base.versions.is_empty());
                 batch.files.push(WrittenFile {
                     path: path.clone(),
                     content,

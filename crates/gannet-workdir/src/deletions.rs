@@ -3,7 +3,11 @@
 mod last_versions;
 pub(crate) mod undo;
 
-use std::{cell::OnceCell, collections::HashMap, time::Duration};
+use std::{
+    cell::OnceCell,
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use gannet_content::Digest;
 use gannet_core::{Locator, ReleaseCoverage};
@@ -24,6 +28,8 @@ pub(super) struct DeletionCounter {
     counts: HashMap<[u8; 8], u32>,
     /// The lowest of the deleting operations, and a path that it deleted.
     first: Option<(VersionRef, TreePath)>,
+    /// Read for the first deletion.
+    blocked_paths: Option<HashSet<TreePath>>,
     /// Read for the first deletion. It is `None` if the history has no purge.
     coverage: OnceCell<Option<ReleaseCoverage>>,
 }
@@ -37,6 +43,7 @@ impl DeletionCounter {
                 let is_later =
                     |deletion: &VersionRef| record.base.versions.first() < Some(deletion);
                 if let Some(deletion) = tree.find_deletion(&task.path)?.filter(is_later)
+                    && !self.was_blocked(workdir, &task.path)?
                     && !self.is_purged(workdir, tree, record)?
                 {
                     *self
@@ -62,6 +69,19 @@ impl DeletionCounter {
         Ok(())
     }
 
+    /// Returns whether an earlier checkout has tried to change `path`, and so has counted it.
+    fn was_blocked(&mut self, workdir: &Workdir, path: &TreePath) -> Result<bool> {
+        if self.blocked_paths.is_none() {
+            let pending = workdir.state.list_pending()?.into_iter();
+            self.blocked_paths = Some(
+                pending
+                    .filter_map(|(path, reason)| reason.map(|_| path))
+                    .collect(),
+            );
+        }
+        Ok(self.blocked_paths.iter().any(|paths| paths.contains(path)))
+    }
+
     /// Returns whether a purge, which may be pending, names a version of `record`.
     fn is_purged(&self, workdir: &Workdir, tree: &Tree, record: &Record) -> Result<bool> {
         let repository = &workdir.repository;
@@ -81,8 +101,11 @@ impl DeletionCounter {
         Ok(false)
     }
 
-    /// Stores the notice of these deletions, together with those just before.
+    /// Stores the notice of these deletions, together with those just before, and updates the others after a purge.
     pub fn store_notice(self, workdir: &Workdir) -> Result<()> {
+        if let Err(error) = workdir.erase_purged_records() {
+            tracing::warn!(%error, "cannot erase the records that notices quote after a purge");
+        }
         let mut file_count = self.counts.values().map(|count| *count as usize).sum();
         let Some((first, path)) = self.first.filter(|_| file_count > 0) else {
             return Ok(());

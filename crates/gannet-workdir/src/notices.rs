@@ -91,6 +91,7 @@ fn write_records(
 ) -> fmt::Result {
     match record_count {
         0 => Ok(()),
+        count if records.is_empty() => write!(formatter, ": {count} records"),
         count if count == records.len() => write!(formatter, ": {records:?}"),
         count => write!(formatter, ": {count} records, such as {records:?}"),
     }
@@ -170,6 +171,9 @@ struct StoredNotice {
     notice: Notice,
     time: SystemTime,
     is_reported: bool,
+    /// The number of purges in the history when it was stored.
+    #[serde(default)]
+    purge_count: usize,
 }
 
 impl Workdir {
@@ -210,7 +214,12 @@ impl Workdir {
             return Ok(());
         }
         let mut notices = self.read_notices()?;
+        let has_records = new_notices
+            .iter()
+            .any(|notice| notice.get_saved_path().is_some());
+        let purge_count = if has_records { self.count_purges()? } else { 0 };
         notices.extend(new_notices.into_iter().map(|notice| StoredNotice {
+            purge_count,
             is_reported: !notice.is_significant(),
             notice,
             time: SystemTime::now().max(SystemTime::UNIX_EPOCH),
@@ -240,15 +249,52 @@ impl Workdir {
         self.write_notices(&notices)
     }
 
-    /// Notices are advisory, so a value that cannot be decoded counts as none.
+    /// Erases the records that notices quote if a purge has followed them, whatever its path, since it may
+    /// cover their content under any name. The caller holds the lock.
+    pub(super) fn erase_purged_records(&self) -> Result<()> {
+        // Expired notices are still stored.
+        let (mut notices, mut purge_count, mut is_erased) =
+            (self.read_stored_notices()?, None, false);
+        for stored in &mut notices {
+            if let Notice::StaleSave { records, .. } | Notice::UpdateReplaced { records, .. } =
+                &mut stored.notice
+                && !records.is_empty()
+                && *purge_count.insert(purge_count.map_or_else(|| self.count_purges(), Ok)?)
+                    != stored.purge_count
+            {
+                records.clear();
+                is_erased = true;
+            }
+        }
+        if is_erased {
+            self.write_notices(&notices)?;
+            self.state.truncate_wal()?;
+        }
+        Ok(())
+    }
+
+    fn count_purges(&self) -> Result<usize> {
+        let releases =
+            (self.repository.get_state()?).list_releases(self.repository.get_history()?)?;
+        Ok((releases
+            .iter()
+            .filter(|release| release.kind == gannet_core::PURGE))
+        .count())
+    }
+
     fn read_notices(&self) -> Result<Vec<StoredNotice>> {
-        let bytes = self.state.get_variable(Variable::Notices)?;
-        let values = bytes.and_then(|bytes| serde_json::from_slice::<Vec<_>>(&bytes).ok());
-        let mut notices: Vec<StoredNotice> = (values.into_iter().flatten())
-            .filter_map(|value| serde_json::from_value(value).ok())
-            .collect();
+        let mut notices = self.read_stored_notices()?;
         notices.retain(|stored| stored.time.elapsed().unwrap_or_default() < NOTICE_LIFETIME);
         Ok(notices)
+    }
+
+    /// Notices are advisory, so a value that cannot be decoded counts as none.
+    fn read_stored_notices(&self) -> Result<Vec<StoredNotice>> {
+        let bytes = self.state.get_variable(Variable::Notices)?;
+        let values = bytes.and_then(|bytes| serde_json::from_slice::<Vec<_>>(&bytes).ok());
+        Ok((values.into_iter().flatten())
+            .filter_map(|value| serde_json::from_value(value).ok())
+            .collect())
     }
 
     fn write_notices(&self, notices: &[StoredNotice]) -> Result<()> {

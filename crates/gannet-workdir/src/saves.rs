@@ -81,8 +81,11 @@ impl Workdir {
     /// Returns the base of `saved` unless it is certainly the record's.
     pub(super) fn find_stale_base(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
         let record = saved.record;
-        if record.earlier_bases.is_empty() || record.content.get_digest() == saved.digest {
+        if record.content.get_digest() == saved.digest {
             return Ok(None);
+        }
+        if record.earlier_bases.is_empty() {
+            return self.find_base_before_rename(saved);
         }
         let (tree, path) = (self.repository.get_tree()?, &record.base.source_path);
         // A conflict copy that the user moved over the file comes from no buffer.
@@ -157,10 +160,64 @@ impl Workdir {
         })
     }
 
+    /// Returns the record that the file of `record` had under its old name, if this device has renamed it
+    /// and not saved it since, and an editor may have an earlier version.
+    pub(super) fn find_rename_source(&self, record: &Record) -> Result<Option<Record>> {
+        let path = &record.base.source_path;
+        Ok(self.state.get_removed_record(path)?.filter(|source| {
+            source.base.source_path != *path
+                && source.content.get_digest() == record.content.get_digest()
+                && !source.earlier_bases.is_empty()
+        }))
+    }
+
+    /// Like [`Self::find_stale_base`], with the versions under the file's old name. No version of the new name
+    /// precedes the update, so a stale save supersedes nothing.
+    fn find_base_before_rename(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
+        let Some(record) = &self
+            .find_rename_source(saved.record)?
+            .filter(|_| !saved.is_recreated)
+        else {
+            return Ok(None);
+        };
+        let (is_update_unread, has_missing_source) = (false, false);
+        let base = self.find_stale_base(&SavedFile {
+            record,
+            is_update_unread,
+            has_missing_source,
+            ..*saved
+        })?;
+        Ok(match base {
+            Some(StaleBase::Earlier { missing, .. }) => Some(StaleBase::Earlier {
+                versions: Vec::new(),
+                missing,
+            }),
+            Some(StaleBase::Ambiguous {
+                missing,
+                is_truncated,
+                ..
+            }) => {
+                let tree = self.repository.get_tree()?;
+                let entry = (self.repository.manage_files())
+                    .find_available_base_entry(&tree, &saved.record.base)?;
+                entry.map(|entry| StaleBase::Ambiguous {
+                    replaced_id: entry.version,
+                    missing,
+                    is_truncated,
+                })
+            }
+            _ => None,
+        })
+    }
+
     /// Returns the roots that [`Self::find_stale_base`] would read for the next save of each file.
     pub(super) fn list_compared_roots(&self) -> Result<HashSet<BlockId>> {
         let (tree, mut roots) = (self.repository.get_tree()?, HashSet::new());
         self.state.try_for_each_record(|_, record| -> Result<()> {
+            let record = match record.earlier_bases.is_empty() {
+                true => self.find_rename_source(&record)?.unwrap_or(record),
+                false => record,
+            };
             if record.earlier_bases.is_empty()
                 || record.stat.size > MAX_COMPARED_BYTES
                 || record.stat.is_omitted()

@@ -93,6 +93,8 @@ pub(super) enum DirectoryState {
 pub(super) struct StateUpdate {
     /// Records to write, or with `None` to remove.
     pub records: Vec<(TreePath, Option<Record>)>,
+    /// By new path, the record of a renamed file under its old one. [`State::get_removed_record`] returns it.
+    pub rename_sources: Vec<(TreePath, Record)>,
     /// Paths that the next checkout must examine, each with the reason that stopped the last one.
     pub pending: Vec<(TreePath, Option<String>)>,
     /// Paths that are no longer pending.
@@ -389,6 +391,11 @@ impl State {
         self.database.sync_wal().map_err(Into::into)
     }
 
+    /// Removes the earlier values of all rows from the write-ahead log.
+    pub fn truncate_wal(&self) -> Result<()> {
+        self.database.truncate_wal().map_err(Into::into)
+    }
+
     fn for_each_row<E: From<StoreError>>(
         &self,
         path: &str,
@@ -418,6 +425,8 @@ impl State {
 }
 
 fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Result<()> {
+    // A notice quotes records of a file, which a purge must be able to erase.
+    connection.execute_batch("PRAGMA secure_delete = ON")?;
     let mut replace = connection.prepare_cached("REPLACE INTO files VALUES (?, ?)")?;
     let mut delete = connection.prepare_cached("DELETE FROM files WHERE path = ?")?;
     let mut archive = connection.prepare_cached(
@@ -425,6 +434,14 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
     )?;
     let mut remember = connection.prepare_cached("REPLACE INTO contents VALUES (?, ?, ?, ?, ?)")?;
     let bytes = &mut SecretBytes(Vec::with_capacity(2 * gannet_model::MAX_PATH_BYTES)).0;
+    // These go first, since the removal of a record at such a path must replace them.
+    for (path, record) in &update.rename_sources {
+        bytes.clear();
+        record.encode(bytes);
+        bytes.extend(compute_checksum(path.as_bytes(), bytes));
+        (connection.prepare_cached("REPLACE INTO removed_files VALUES (?, ?)")?)
+            .execute((path.as_str(), &*bytes))?;
+    }
     for (path, record) in &update.records {
         match record {
             Some(record) => {

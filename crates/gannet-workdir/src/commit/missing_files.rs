@@ -101,6 +101,7 @@ impl Committer<'_> {
             self.batch.update.records.push((path, None));
         }
         self.hold_mass_deletion(&mut deletions)?;
+        self.rebase_renamed_saves(&mut deletions)?;
         for (path, record) in deletions {
             self.batch.update.records.push((path.clone(), None));
             self.batch.edits.push(Edit {

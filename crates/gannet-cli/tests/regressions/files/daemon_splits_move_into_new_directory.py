@@ -1,0 +1,35 @@
+# Bug: files3-10
+"""WD-5, WD-1, DA-3: a daemon commits `mkdir archive; mv photos archive/` as a copy, and then holds a mass deletion.
+
+The receiver's private file also becomes readable by others.
+--control moves into a directory that exists.
+"""
+
+from harness import *
+
+os.umask(0o022)
+root = create_root()
+alice, bob = create_team(root, Relay(root), ["alice", "bob"])
+for index in range(250):
+    alice.write_file(f"photos/{index}.jpg", f"photo {index}")
+if IS_CONTROL:
+    alice.write_file("archive/readme.txt", "readme")
+sync_devices(alice, bob)
+(bob.directory / "photos/0.jpg").chmod(0o600)
+sync_devices(bob)
+alice.start_daemon()
+require_condition(wait_until(lambda: alice.count_events("complete"), 30), "the daemon did not complete")
+(alice.directory / "archive").mkdir(exist_ok=True)
+(alice.directory / "photos").rename(alice.directory / "archive/photos")
+
+
+def has_settled():
+    verdict, kinds = alice.get_status()
+    return verdict == "safe" or "mass_deletion" in kinds and "not_held" not in kinds
+
+
+require_condition(wait_until(has_settled, 40), f"the daemon did not settle: {alice.get_status()}")
+sync_devices(bob)
+actual = (alice.get_status(), len(bob.list_files()), oct((bob.directory / "archive/photos/0.jpg").stat().st_mode & 0o777))
+expected = (("safe", []), len(alice.list_files()), "0o600")
+report_result(actual == expected, f"status, file count and mode {expected}", actual)

@@ -1,0 +1,174 @@
+//! Keeps an update whose file was renamed before or after a save from a stale buffer.
+
+use std::collections::{BTreeMap, HashMap};
+
+use gannet_content::Digest;
+use gannet_model::{Base, FileSet, TreePath, VersionRef};
+
+use super::Committer;
+use crate::{
+    Result, Workdir,
+    filesystem::{DirectoryCache, FileStat, split_path},
+    record::Record,
+    saves::{SavedFile, StaleBase},
+    state::StateUpdate,
+};
+
+/// Relates the new files of a commit to the missing ones of which an editor may have an earlier version.
+#[derive(Default)]
+pub(super) struct RenamedSaves {
+    /// By content, the record with the earlier bases of each such missing file.
+    sources: HashMap<Digest, Record>,
+    added_files: Vec<AddedFile>,
+}
+
+struct AddedFile {
+    path: TreePath,
+    digest: Digest,
+    stat: FileStat,
+}
+
+impl RenamedSaves {
+    pub fn new(workdir: &Workdir, missing: &[(TreePath, Record)]) -> Result<Self> {
+        let mut sources = HashMap::new();
+        for (_, record) in missing {
+            let source = match record.earlier_bases.is_empty() {
+                true => workdir.find_rename_source(record)?,
+                false => Some(record.clone()),
+            };
+            sources.extend(source.map(|source| (*record.content.get_digest(), source)));
+        }
+        Ok(Self {
+            sources,
+            added_files: Vec::new(),
+        })
+    }
+
+    /// Adds a file that had no record. If it is a missing one, `update` keeps its earlier bases for the next save.
+    pub fn add_file(
+        &mut self,
+        path: &TreePath,
+        digest: Digest,
+        stat: FileStat,
+        update: &mut StateUpdate,
+    ) {
+        if let Some(source) = self.sources.get(&digest) {
+            update.rename_sources.push((path.clone(), source.clone()));
+        }
+        if !self.sources.is_empty() {
+            let path = path.clone();
+            self.added_files.push(AddedFile { path, digest, stat });
+        }
+    }
+}
+
+/// What a file that was saved and renamed has in common with its record.
+#[derive(PartialEq, Eq, Hash)]
+enum MatchKey<'a> {
+    Inode(u64),
+    Content(&'a Digest),
+    /// The path below its first component.
+    Subpath(&'a str),
+    Name(&'a str),
+    DirectoryAndExtension(&'a str, Option<&'a str>),
+}
+
+/// Returns the keys of a file, the most certain first.
+fn list_keys<'a>(path: &'a str, digest: &'a Digest, stat: &FileStat) -> [MatchKey<'a>; 5] {
+    let (directory, name) = split_path(path);
+    [
+        MatchKey::Content(digest),
+        MatchKey::Inode(stat.inode),
+        MatchKey::Subpath(path.split_once('/').map_or(path, |(_, subpath)| subpath)),
+        MatchKey::Name(name),
+        MatchKey::DirectoryAndExtension(
+            directory,
+            name.rsplit_once('.').map(|(_, extension)| extension),
+        ),
+    ]
+}
+
+impl Committer<'_> {
+    /// Bases each of `deletions` whose file is a stale save under a new name on the version that it was edited
+    /// from. As after a rename and an edit offline, the update then stays under the old name, in a conflict.
+    pub(super) fn rebase_renamed_saves(
+        &mut self,
+        deletions: &mut [(TreePath, Record)],
+    ) -> Result<()> {
+        let workdir = self.examiner.workdir;
+        let mut targets = HashMap::<_, Vec<_>>::new();
+        for file in &self.renamed_saves.added_files {
+            for key in list_keys(&file.path, &file.digest, &file.stat) {
+                targets.entry(key).or_default().push(file);
+            }
+        }
+        let mut directories = DirectoryCache::new(&workdir.root);
+        let mut stale_versions = BTreeMap::<TreePath, Vec<VersionRef>>::new();
+        for (path, record) in deletions.iter() {
+            if record.earlier_bases.is_empty()
+                || FileSet::find(path).is_some_and(|set| !set.holds_data(path))
+            {
+                continue;
+            }
+            let [content, inode, subpath, name, sibling] =
+                list_keys(path, record.content.get_digest(), &record.stat)
+                    .map(|key| targets.get(&key));
+            if content.is_some() {
+                continue;
+            }
+            let is_unique = |files: &&Vec<_>| files.len() == 1;
+            let files = [
+                inode,
+                subpath.filter(is_unique),
+                name.filter(is_unique),
+                sibling.filter(is_unique),
+            ]
+            .into_iter()
+            .flatten()
+            .flatten();
+            for target in files {
+                let Ok(file) = (directories.open_parent(&target.path))
+                    .and_then(|(directory, _)| workdir.open_guarded(directory, &target.path))
+                else {
+                    continue;
+                };
+                // A database with a log differs from its snapshot.
+                if !FileStat::read(&file).is_ok_and(|stat| stat.matches_after_rename(&target.stat))
+                {
+                    continue;
+                }
+                // The match is no proof of a rename, so only the content may show a stale save.
+                let saved = SavedFile {
+                    file: &file,
+                    size: target.stat.size,
+                    digest: &target.digest,
+                    record,
+                    is_recreated: false,
+                    is_update_unread: false,
+                    has_missing_source: false,
+                };
+                if let Some(StaleBase::Earlier { versions, .. }) =
+                    workdir.find_stale_base(&saved)?
+                {
+                    let paths = FileSet::find(path)
+                        .map_or_else(|| vec![path.clone()], |set| set.list_paths());
+                    stale_versions.extend(paths.into_iter().map(|path| (path, versions.clone())));
+                    break;
+                }
+            }
+        }
+        for (path, record) in deletions {
+            if let Some(versions) = stale_versions
+                .remove(path)
+                .filter(|versions| !versions.is_empty())
+            {
+                record.base = Base {
+                    versions,
+                    ..record.base.clone()
+                };
+                self.batch.update.pending.push((path.clone(), None));
+            }
+        }
+        Ok(())
+    }
+}

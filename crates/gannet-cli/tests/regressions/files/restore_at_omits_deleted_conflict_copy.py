@@ -21,9 +21,11 @@ sync_devices(alice, bob)
 expected = {b"edit of alice", b"edit of bob", b"other"}
 require_condition(all(set(device.read_files().values()) == expected for device in (alice, bob)), "no conflict")
 operation_id = alice.get_json("log", "-n", "1")["operations"][0]["id"]
-for device in (alice, bob):
+is_file_named = not IS_CONTROL and ("--file" in sys.argv or "--file-at" in sys.argv)
+# If both authors deleted the other's copy, each would commit its own version again.
+for device in (alice,) if is_file_named else (alice, bob):
     shutil.rmtree(device.directory / "plots")
-    path = "plots/notes.txt" if not IS_CONTROL and {"--file", "--file-at"} & set(sys.argv) else "plots"
+    path = "plots/notes.txt" if is_file_named else "plots"
     device.run_command("restore", path, *([] if IS_CONTROL or "--file" in sys.argv else ["--at", operation_id]))
 sync_devices(alice, bob, alice)
 actual = [device.read_files() for device in (alice, bob)]

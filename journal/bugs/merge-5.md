@@ -8,8 +8,8 @@
 
 **Fix.** A merge that changes keys is checked again after any GeoPackage, CSV or TSV file changes, which repeats the merge. If it is refused then, the working file returns to one version and the conflict is listed.
 
-**Second fix.** If somebody had edited the view before that file arrived, no merge was left to ask. Only the author's device knows which database it showed when the ids were copied. Before a checkout changes a key that this device wrote to another file, it commits the held database again. The update is then a concurrent version, and every device asks, also one of release 0.3.0. Cost: one operation, which has content only for a merged file.
+**Second fix.** If somebody had edited the view before that file arrived, no merge was left to ask. Only the author's device knows which database it showed when the ids were copied. Before a checkout changes a key that this device wrote to another file, it commits the held database again. The update is then a concurrent version, and every device asks, also one of release 0.3.0. A file with a purged or excluded version is never committed again. Cost: one operation, which has content only for a merged file.
 
 **Limit.** Keys are not traced through an edit of a view whose lineage is not recorded, and an uncommitted file is not examined.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/ids_in_other_file_are_renumbered_without_question.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/ids_in_other_file_are_renumbered_without_question.py`, and in that directory `purged_database_is_not_committed_again.py`.

@@ -7,7 +7,9 @@ use std::{
 
 use gannet_core::{BlockId, OperationId};
 use gannet_local::{BaseSource, HeldFile, LocalRepository, Tree, tree::compute_view_token};
-use gannet_merge::{ConflictKind, Format, MergeError, PATHS_TABLE, Refusal, VersionId};
+use gannet_merge::{
+    ConflictKind, Format, MergeError, PATHS_TABLE, Refusal, VersionId, list_named_keys,
+};
 use gannet_model::{Content, TreePath, VersionRef};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use serde::{Deserialize, Serialize};
@@ -347,6 +349,8 @@ fn select_valid_outcomes(
     let (mut valid, mut ancestries) = (outcomes.clone(), AncestryCache::new(repository));
     for (position, mut names) in groups {
         let mut changed_paths = tree.list_paths_changed_after(position)?;
+        changed_paths
+            .retain(|path| Format::has_rows(path) || list_named_keys(path).next().is_some());
         if changed_paths.is_empty() {
             continue;
         }

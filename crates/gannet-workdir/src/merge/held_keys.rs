@@ -138,6 +138,18 @@ impl FileManager<'_> {
         let Some(changes) = KeyChanges::trace(&versions.history, [old, new]) else {
             return Ok(false);
         };
+        // A commit must not bring back content that a purge or a removal has taken out of the history.
+        let (purged, ancestors) = (
+            repository.list_purged_versions()?,
+            versions
+                .history
+                .collect_ancestors(live.iter().copied(), Some(members[0])),
+        );
+        if (base.versions.iter()).any(|version| purged.contains(&(path.clone(), *version)))
+            || !members.iter().all(|id| ancestors.contains(id))
+        {
+            return Ok(false);
+        }
         let own_key = repository.create_author_index()?.get_own_key().0;
         let find_own_version = |versions: &PathVersions| {
             (versions.history.0.iter())

@@ -191,6 +191,23 @@ impl Lineage {
         }
     }
 
+    /// Makes each updated row of `table` a deleted and an inserted one. It must have one parent.
+    pub(crate) fn unpair_updated_rows(&mut self, table: &str) {
+        let (Some(writes), [parent]) = (self.writes.get_mut(table), &mut self.parents[..]) else {
+            return;
+        };
+        let updated = (std::mem::take(&mut writes.updated).values())
+            .fold(KeySet::default(), |all, keys| all.union(keys));
+        if updated.is_empty() {
+            return;
+        }
+        let kept = parent.keys.get(table).compose(&updated).complement();
+        let deleted = parent.deleted.entry(table.to_owned()).or_default();
+        *deleted = deleted.union(&kept.complement());
+        parent.keys.set(table, kept.compose(parent.keys.get(table)));
+        (writes.inserted, writes.has_unpaired_rows) = (writes.inserted.union(&updated), true);
+    }
+
     /// Records the `digest` of the view that the version was made on, which identifies a later restore or copy of it.
     pub fn set_view_digest(&mut self, digest: [u8; 32]) {
         self.evidence.entry(String::new()).or_default().view_digest = Some(digest);

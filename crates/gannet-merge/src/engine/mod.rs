@@ -257,19 +257,18 @@ impl<D: MergeDriver> Engine<'_, D> {
             let is_contradicted =
                 matches!(result, Err(MergeError::Refused(Refusal::UnknownBase(_))))
                     && self.driver.get_released_driver().is_some();
+            if !is_contradicted || pairing.is_unpaired {
+                return result;
+            }
             let is_untried =
                 |mask: &u64| *mask == u64::MAX || (mask + 1).ilog2() < pairing.edit_count;
-            let Some(released_mask) = masks
-                .next()
-                .filter(|mask| is_contradicted && is_untried(mask))
-            else {
-                return result;
-            };
+            let released_mask = masks.next().filter(is_untried);
             // A refusal can leave a partial result.
             let _ = std::fs::remove_file(output);
             pairing = Pairing {
-                released_mask,
+                released_mask: released_mask.unwrap_or(0),
                 edit_count: 0,
+                is_unpaired: released_mask.is_none(),
             };
         }
     }
@@ -341,19 +340,23 @@ impl<D: MergeDriver> Engine<'_, D> {
                 Step::CompareWithView => Ok(derived[&id][self.rules as usize].clone()),
             };
             let mut lineage = lineage.map_err(|error| self.name_author(error, id))?;
-            if pairing.released_mask != 0
+            if (pairing.released_mask != 0 || pairing.is_unpaired)
                 && let [parent] = graph.nodes[node].parents[..]
                 && matches!(graph.get_version(node).provenance, Provenance::Unstated)
                 && (graph.nodes.iter())
                     .any(|other| other.parents.len() > 1 && other.ancestors.contains(node))
             {
-                let released =
-                    self.apply_released_pairing([graph.nodes[parent].id, id], lineage.clone())?;
-                if released.parents != lineage.parents {
-                    if pairing.released_mask >> pairing.edit_count.min(63) & 1 == 1 {
-                        lineage = released;
+                if pairing.is_unpaired {
+                    lineage.unpair_updated_rows("");
+                } else {
+                    let released =
+                        self.apply_released_pairing([graph.nodes[parent].id, id], lineage.clone())?;
+                    if released.parents != lineage.parents {
+                        if pairing.released_mask >> pairing.edit_count.min(63) & 1 == 1 {
+                            lineage = released;
+                        }
+                        pairing.edit_count += 1;
                     }
-                    pairing.edit_count += 1;
                 }
             }
             if self.rules == Rules::Released {
@@ -493,6 +496,9 @@ struct Pairing {
     released_mask: u64,
     /// How many such edits the merge has found. It searches only if a bit is set.
     edit_count: u32,
+    /// Whether a changed row counts as deleted and inserted, so that only the earlier merges pair it.
+    /// They may have compared a run of edits that is split by now.
+    is_unpaired: bool,
 }
 
 /// How the lineage of a node is obtained.

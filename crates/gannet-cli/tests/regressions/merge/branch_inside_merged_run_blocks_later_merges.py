@@ -1,7 +1,9 @@
 # Bug: merging-6
+# Variants: --two-merges
 """Alice corrects a record in two commits, and adds one that resembles its first form. Bob edits the merge of both commits with his.
 
 Carol had edited the first of those commits, and no command merges her version.
+--two-merges: she also edits the merge of all three versions, so that two recorded lineages contradict each other.
 --control: Carol edits the common version.
 """
 
@@ -25,12 +27,18 @@ def main():
     sync_devices(alice, bob)
     require(not list_conflicts(bob), "the first merge was refused")
     append_record(bob, b"06-01,skerry,6,6\n")
+    added_records = ["04-01,cliff,4,4", "05-01,isle,5,5", "06-01,skerry,6,6"]
+    if "--two-merges" in sys.argv:
+        sync_devices(carol)
+        added_records.append("07-01,stack,7,7")
+        append_record(carol, b"07-01,stack,7,7\n")
     sync_devices(bob, carol)
     if list_conflicts(carol):
         print(format_output(carol.run("resolve", PATH, "--merge", expected=(0, 1))))
-    records = (carol.directory / PATH).read_text().split()[1:]
-    print("expected: 7 records\ngot:", records)
-    return len(records) == 7
+    records = sorted((carol.directory / PATH).read_text().split()[1:])
+    expected = sorted((alice.directory / PATH).read_text().split()[1:] + added_records)
+    print(f"expected: {expected}\ngot: {records}")
+    return records == expected
 
 
 run_main(main)

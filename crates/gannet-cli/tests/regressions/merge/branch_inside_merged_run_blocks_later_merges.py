@@ -3,7 +3,7 @@
 """Alice corrects a record in two commits, and adds one that resembles its first form. Bob edits the merge of both commits with his.
 
 Carol had edited the first of those commits, and no command merges her version.
---two-merges: she also edits the merge of all three versions, so that two recorded lineages contradict each other.
+--two-merges: she also corrects that record in the merge of all three versions, so that two recorded lineages contradict each other.
 --control: Carol edits the common version.
 """
 
@@ -27,16 +27,16 @@ def main():
     sync_devices(alice, bob)
     require(not list_conflicts(bob), "the first merge was refused")
     append_record(bob, b"06-01,skerry,6,6\n")
-    added_records = ["04-01,cliff,4,4", "05-01,isle,5,5", "06-01,skerry,6,6"]
+    expected = (alice.directory / PATH).read_text() + "04-01,cliff,4,4\n05-01,isle,5,5\n06-01,skerry,6,6\n"
     if "--two-merges" in sys.argv:
         sync_devices(carol)
-        added_records.append("07-01,stack,7,7")
-        append_record(carol, b"07-01,stack,7,7\n")
+        expected = expected.replace("south,1,2", "south,1,7")
+        carol.write(PATH, (carol.directory / PATH).read_bytes().replace(b"south,1,2", b"south,1,7"))
     sync_devices(bob, carol)
     if list_conflicts(carol):
         print(format_output(carol.run("resolve", PATH, "--merge", expected=(0, 1))))
     records = sorted((carol.directory / PATH).read_text().split()[1:])
-    expected = sorted((alice.directory / PATH).read_text().split()[1:] + added_records)
+    expected = sorted(expected.split()[1:])
     print(f"expected: {expected}\ngot: {records}")
     return records == expected
 

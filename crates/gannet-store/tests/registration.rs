@@ -208,6 +208,47 @@ fn returned_volume_keeps_copies_whose_replacements_are_gone() {
 }
 
 #[test]
+fn returned_volumes_keep_blocks_whose_lost_manifest_is_in_another_pack() {
+    for names in [["first", "second"], ["second", "first"]] {
+        let (directory, repository) = (tempdir().unwrap(), RepositoryId([1; 32]));
+        let open_store = |names: &[&str]| {
+            let options = BlockStoreOptions {
+                volumes: Vec::from_iter(names.iter().map(|name| directory.path().join(name))),
+                ..BlockStoreOptions::default()
+            };
+            BlockStore::open(directory.path(), options).unwrap()
+        };
+        let blocks = build_plain_tree([1, 2, 3].map(|seed| vec![seed; 100]), 3);
+        let root = blocks[3].get_id();
+        open_store(&["first", "second", "third"]);
+        for (name, blocks) in names.into_iter().zip([&blocks[..3], &blocks[3..]]) {
+            open_store(&[name]).put_blocks(&repository, blocks).unwrap();
+        }
+        let move_volumes = |from: &str, to: &str| {
+            for name in names {
+                let get_path = |suffix| directory.path().join(format!("{name}{suffix}"));
+                fs::rename(get_path(from), get_path(to)).unwrap();
+            }
+        };
+        move_volumes("", "-offline");
+        let store = open_store(&["third"]);
+        store.put_blocks(&repository, &blocks).unwrap();
+        let measured = store.measure_root(&repository, root).unwrap().unwrap();
+        store.add_roots(&repository, &[measured]).unwrap();
+        drop(store);
+        for path in list_files(&directory.path().join("third"), ".pack") {
+            fs::write(path, "").unwrap();
+        }
+        move_volumes("-offline", "");
+        let store = open_store(&["first", "second", "third"]);
+        store.verify().unwrap();
+        store.recheck_roots(&repository).unwrap();
+        assert!((0..6).any(|_| store.compact_packs(&|| true).unwrap()));
+        assert!(store.measure_root(&repository, root).unwrap().is_some());
+    }
+}
+
+#[test]
 fn moved_default_volume_replaces_its_old_copy_when_it_is_mounted_late() {
     let fixture = Fixture::new();
     fs::create_dir(fixture.get_path("packs")).unwrap();

@@ -3,12 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use gannet_content::Digest;
-use gannet_core::{BlockId, PeerKey};
+use gannet_core::{ActiveRelease, BlockId, PeerKey, REPLACEMENT, ReleaseCoverage};
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{
     TreePath,
     custody::{Custody, Removal},
 };
+use serde::Deserialize;
 
 use super::{
     Locked, Workdir, WorkdirError,
@@ -28,7 +29,17 @@ pub(super) struct Preservation {
     pub errors: HashMap<TreePath, CheckoutError>,
 }
 
+/// The part of a repository's release settings on which custody depends.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct LocalApprovals {
+    approved_ids: HashSet<[u8; 32]>,
+}
+
 impl FileManager<'_> {
+    /// The extension of the file with this device's approvals and retention policy.
+    pub const RELEASE_SETTINGS_EXTENSION: &'static str = "releases";
+
     /// Fails unless this device has the blocks of `entries` or can rebuild them, and then has the next
     /// sync fetch them, whether or not they are selected. The author of a version is its custodian.
     ///
@@ -66,6 +77,28 @@ impl FileManager<'_> {
             }),
             None => Ok(()),
         }
+    }
+
+    /// Marks those of `releases` as approved that this device's user has approved.
+    pub fn add_local_approvals(&self, releases: &mut [ActiveRelease]) -> Result<()> {
+        if releases.iter().any(|release| !release.is_approved) {
+            let approvals: LocalApprovals =
+                (self.repository).read_json(Self::RELEASE_SETTINGS_EXTENSION)?;
+            for release in releases {
+                release.is_approved |= approvals.approved_ids.contains(&release.id.0);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the roots of which releases that are approved on this device name every reference.
+    fn list_erased_roots(&self) -> Result<HashSet<BlockId>> {
+        let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
+        let mut releases = state.list_releases(history)?;
+        self.add_local_approvals(&mut releases)?;
+        releases.retain(|release| release.is_approved && release.kind != REPLACEMENT);
+        let coverage = ReleaseCoverage::read(history, &state, &releases)?;
+        Ok(coverage.iter_covered_roots().collect())
     }
 
     /// Returns the custody of each of `roots` on this device.
@@ -142,12 +175,21 @@ impl Locked<'_> {
             }
         }
         drop(tree);
-        let mut requests = Vec::new();
+        let (mut requests, mut erased_roots) = (Vec::new(), None);
         for (outcome, file) in workdir
             .rebuild_files(&last_copies)?
             .into_iter()
             .zip(last_copies)
         {
+            // No replica supplies the blocks of a version whose erasure is approved.
+            if outcome != RebuildOutcome::Complete && !live_digests.contains(&file.content.digest) {
+                if erased_roots.is_none() {
+                    erased_roots = Some(repository.manage_files().list_erased_roots()?);
+                }
+                if (erased_roots.iter()).any(|roots| roots.contains(&file.content.root)) {
+                    continue;
+                }
+            }
             match outcome {
                 RebuildOutcome::Complete => preservation.stored_count += 1,
                 RebuildOutcome::OutOfSpace => {

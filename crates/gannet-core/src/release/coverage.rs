@@ -106,6 +106,11 @@ impl ReleaseCoverage {
         self.roots.contains_key(root)
     }
 
+    /// Iterates over the roots that satisfy [`Self::covers_root`].
+    pub fn iter_covered_roots(&self) -> impl Iterator<Item = BlockId> {
+        self.roots.keys().copied()
+    }
+
     /// Records a reference to `root` that no release names.
     pub fn keep_root(&mut self, root: &BlockId) {
         self.roots.remove(root);

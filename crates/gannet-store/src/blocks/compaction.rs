@@ -16,6 +16,7 @@ use super::{
     index::{self, BlockRecord},
     pack::{self, BLOCK_HEADER_BYTES, Pack, PackLease},
     replacement::get_final_name,
+    rescan::may_need_copies,
 };
 use crate::{
     StoreError,
@@ -45,6 +46,9 @@ impl BlockStore {
     /// A pack that fails is skipped, and its error is returned after the others are done.
     pub fn compact_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
         self.recover_dropped_records()?;
+        if self.adopt_copies_in_all_packs(should_continue)? {
+            return Ok(false);
+        }
         let mut failures = BTreeMap::new();
         loop {
             let (mut packs, mut leases) = (self.list_sparse_packs()?, Vec::new());
@@ -85,6 +89,35 @@ impl BlockStore {
                 })?;
             }
         }
+    }
+
+    /// Applies [`Self::adopt_superseded_copies`] to every marked pack before any is compacted, since a lost
+    /// manifest in one pack can name blocks in another. Returns whether it indexed a block or was stopped.
+    fn adopt_copies_in_all_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
+        let packs = self.list_sparse_packs()?;
+        if packs.len() < 2 || !may_need_copies(&self.check_volumes()?, &self.list_missing_blocks()?)
+        {
+            return Ok(false);
+        }
+        let mut has_adopted = false;
+        for page in packs.chunks(MAX_LEASED_PACKS) {
+            // The compaction of a pack that fails here reports its error.
+            let leases = (page.iter()).filter_map(|(pack, _)| self.lease_sparse_pack(pack).ok()?);
+            let leases = Vec::from_iter(leases);
+            let mut records =
+                HashMap::from_iter((leases.iter()).map(|lease| (lease.pack.number, Vec::new())));
+            if !self.collect_records(&mut records, should_continue)? {
+                return Ok(true);
+            }
+            for lease in leases {
+                let mut records = records.remove(&lease.pack.number).unwrap_or_default();
+                records.sort_unstable_by_key(|(_, record)| record.offset);
+                has_adopted |= list_gaps(self, &lease, &records)
+                    .and_then(|gaps| self.adopt_superseded_copies(&lease, &gaps))
+                    .unwrap_or(false);
+            }
+        }
+        Ok(has_adopted)
     }
 
     fn lease_sparse_pack(&self, pack: &Pack) -> Result<Option<PackLease>, StoreError> {

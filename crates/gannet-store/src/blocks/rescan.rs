@@ -15,6 +15,7 @@ use super::{
     BlockStore,
     index::{self, BlockLocation, BlockRecord},
     pack::{PackLease, create_scanner, has_header, read_record},
+    volume::VolumeStatus,
 };
 use crate::{StoreError, error::IoContext, transfer::registration::require_registration};
 
@@ -87,8 +88,7 @@ impl BlockStore {
         lease: &PackLease,
         gaps: &[Range<u64>],
     ) -> Result<bool, StoreError> {
-        let volumes = self.check_volumes()?;
-        let missing = self.list_missing_blocks()?;
+        let (volumes, missing) = (self.check_volumes()?, self.list_missing_blocks()?);
         let is_needed =
             |connection: &Connection, repository: &RepositoryId, block: &BlockId| match missing
                 .contains(&(*repository, *block))
@@ -96,9 +96,7 @@ impl BlockStore {
                 true => Ok(!index::has_block(connection, repository, block)?),
                 false => index::is_offline(connection, repository, block),
             };
-        if missing.is_empty()
-            && (volumes.iter()).all(|volume| volume.is_online || volume.usage.block_count == 0)
-        {
+        if !may_need_copies(&volumes, &missing) {
             return Ok(false);
         }
         let mut copies: Vec<(RepositoryId, BlockRecord)> = Vec::new();
@@ -130,7 +128,9 @@ impl BlockStore {
     }
 
     /// Returns the blocks that are not held, and that are a damaged root or below its held manifests.
-    fn list_missing_blocks(&self) -> Result<HashSet<(RepositoryId, BlockId)>, StoreError> {
+    pub(super) fn list_missing_blocks(
+        &self,
+    ) -> Result<HashSet<(RepositoryId, BlockId)>, StoreError> {
         let repositories: Vec<RepositoryId> = self.get_index().read(|connection| {
             let mut select = connection.prepare_cached(
                 "SELECT id FROM block_repositories WHERE number IN (
@@ -152,4 +152,13 @@ impl BlockStore {
         }
         Ok(missing)
     }
+}
+
+/// Returns whether a block is `missing`, or indexed on one of `volumes` that is offline.
+pub(super) fn may_need_copies(
+    volumes: &[VolumeStatus],
+    missing: &HashSet<(RepositoryId, BlockId)>,
+) -> bool {
+    !missing.is_empty()
+        || (volumes.iter()).any(|volume| !volume.is_online && volume.usage.block_count > 0)
 }

@@ -28,7 +28,7 @@ pub use self::{
 };
 use crate::{Error, Repository, Result, TreePath, member::find_active_grant, workdir::Workdir};
 
-const SETTINGS_EXTENSION: &str = "releases";
+const SETTINGS_EXTENSION: &str = gannet_workdir::FileManager::RELEASE_SETTINGS_EXTENSION;
 
 /// A number of versions, and the total size of their content.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -288,13 +288,10 @@ impl ReleaseManager<'_> {
     }
 
     fn add_local_approvals(&self, releases: &mut [ActiveRelease]) -> Result<()> {
-        if releases.iter().any(|release| !release.is_approved) {
-            let settings: ReleaseSettings = self.repository.local.read_json(SETTINGS_EXTENSION)?;
-            for release in releases {
-                release.is_approved |= settings.approved_ids.contains(&release.id.0);
-            }
-        }
-        Ok(())
+        Ok(self
+            .repository
+            .manage_files()
+            .add_local_approvals(releases)?)
     }
 
     fn approve_locally(&self, ids: &[OperationId]) -> Result<()> {

@@ -209,7 +209,7 @@ const MUTATIONS: &[Mutation] = &[
         "theft: keep a release whose superseding operation is excluded",
         RELEASE,
         ["is_superseded && is_active", "is_active"],
-        PURGED_CONTENT_KEPT,
+        LIVE_VERSION_LOST,
     ),
     simulate_theft(
         "theft: erase a root that a concurrent operation names",

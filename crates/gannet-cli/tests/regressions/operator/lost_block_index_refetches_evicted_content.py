@@ -17,6 +17,7 @@ for _ in range(2):
     author.write_file("video.mp4", os.urandom(2_000_000))
     author.run("sync")
 author.run("evict", "video.mp4", "--trust-relay")
+author.run("sync")  # It writes the report of the eviction.
 operation_count = author.get_json("verify")["operation_count"]
 for path in [] if IS_CONTROL else author.home.glob("blocks/blocks.sqlite*"):
     path.unlink()

@@ -1,0 +1,11 @@
+# purge-1: a restore from a backup of a 0.3.0 relay keeps purged blocks
+
+**Found by** the fixer of purges, from the gaps that store2-1 and store2-4 name.
+
+**Symptom.** The backup has packs that the relay deleted after a purge. After a restore their blocks take quota permanently. They are not served without their ids, but they stay on the disk.
+
+**Cause.** Their manifests were in another pack and are erased, so no released root reaches them. An older generation of one volume (store2-1) has the same effect.
+
+**Not fixed.** Such a block has the same bytes on the relay as one whose manifest is lost, or whose operation the restored history lacks, and which may be the last copy. Deleting every unreachable block would destroy those. A list of erased ids would tell them apart, but 0.3.0 wrote none.
+
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/operator/backup_of_0_3_0_relay_keeps_purged_blocks.py`.

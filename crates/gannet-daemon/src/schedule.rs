@@ -15,7 +15,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
 use super::{
-    debounce::{Debouncer, REMOVAL_DELAY, Scope},
+    debounce::{ChangeKind, Debouncer, REMOVAL_DELAY, Scope},
     watcher::WatchEvent,
 };
 
@@ -443,6 +443,9 @@ impl Entry {
         }
         for path in commit.list_deferred() {
             self.debouncer.record_deferral(path.into(), now);
+        }
+        for path in &commit.committing_databases {
+            (self.debouncer).record_change(path.into(), ChangeKind::InProgress, now);
         }
         self.skipped_databases = Vec::from_iter(commit.list_skipped_databases().map(PathBuf::from));
         self.held_deletion_count = commit.held_deletion_count;

@@ -109,6 +109,8 @@ pub struct CommitReport {
     pub held_deletion_count: usize,
     /// What was left out.
     pub skipped: Vec<SkippedPath>,
+    /// The databases whose application was committing a transaction, which a later commit should examine again.
+    pub committing_databases: Vec<String>,
 }
 
 impl CommitReport {
@@ -338,6 +340,10 @@ impl Locked<'_> {
             batch: Batch::default(),
             report,
         };
+        (committer.report.committing_databases).extend(super::database::list_committing_databases(
+            workdir,
+            &scan.candidates,
+        ));
         let mut remaining = scan.candidates.as_slice();
         while !remaining.is_empty() {
             committer.write_batch()?;
@@ -366,7 +372,13 @@ impl Locked<'_> {
             examiner,
             ..
         } = committer;
+        let start_ns = examiner.clock_ns;
         drop((versions, examiner, scan.candidates));
+        if report.deleted_count > 0 {
+            // The commit is saved, and without this its deletions count from its start.
+            let _ = (self.read_clock_ns())
+                .and_then(|end_ns| workdir.extend_deletion_window(start_ns, end_ns));
+        }
         if report.written_count + report.deleted_count >= MIN_INDEXED_COMMIT_FILES {
             // The commit is saved, and the next command repeats whatever fails here.
             let _ = workdir.get_tree().and_then(|tree| self.refresh_plan(&tree));

@@ -125,6 +125,20 @@ impl Workdir {
         Ok(paths.flat_map(|(_, path)| TreePath::new(path)).collect())
     }
 
+    /// Dates the deletions of the commit that began at `start_ns` to its `end_ns`. On a busy
+    /// disk it can take longer than [`DELETION_WINDOW_NS`].
+    pub(super) fn extend_deletion_window(&self, start_ns: i64, end_ns: i64) -> Result<()> {
+        let mut burst = self.read_deletion_burst()?;
+        let mut committed = (burst.committed.iter_mut())
+            .filter(|(time_ns, _)| *time_ns == start_ns)
+            .peekable();
+        if start_ns == end_ns || committed.peek().is_none() {
+            return Ok(());
+        }
+        committed.for_each(|(time_ns, _)| *time_ns = end_ns);
+        Ok((self.state).set_variable(Variable::RecentDeletions, Some(burst.encode()))?)
+    }
+
     /// A value in the format of release 0.2.0, which names no files, counts as none.
     pub(super) fn read_deletion_burst(&self) -> Result<DeletionBurst> {
         let bytes = self.state.get_variable(Variable::RecentDeletions)?;

@@ -11,15 +11,35 @@ use gannet_platform::{
 };
 use rusqlite::{Connection, OpenFlags, config::DbConfig};
 
-use super::{Database, SideFile, convert_absence, convert_error, open_connection, wait_for_lock};
+use super::{
+    Database, SideFile, SideFiles, convert_absence, convert_error, open_connection, wait_for_lock,
+};
 use crate::filesystem::{Node, has_writer};
 
 /// The byte of a database that a connection locks throughout a write transaction in rollback mode.
 const RESERVED_LOCK_OFFSET: u64 = (1 << 30) + 1;
 /// The byte of a log's index that each connection locks for as long as it uses the index.
 const WAL_INDEX_LOCK_OFFSET: u64 = 128;
+/// The byte of a log's index that a connection locks throughout a write transaction.
+const WAL_WRITE_LOCK_OFFSET: u64 = 120;
 /// A connection opens its log before it locks the index, and closes it after it has unlocked the index.
 const MAX_WAL_LOCK_RETRY_COUNT: i32 = 20;
+
+impl SideFiles<'_> {
+    /// Returns whether a running transaction has written its commit to the log, and readers do not see it yet.
+    /// It becomes visible after its fsync, through the mapped index, which raises no file event.
+    pub fn is_commit_in_progress(&self) -> io::Result<bool> {
+        let index = self.open_wal_index()?;
+        let index =
+            index.filter(|index| is_byte_locked(index, WAL_WRITE_LOCK_OFFSET) == Some(true));
+        let Some(index) = index else {
+            return Ok(false);
+        };
+        self.open_wal()?.map_or(Ok(false), |wal| {
+            Ok(wal.read_visible_count(&index)? < wal.list_frames()?.len())
+        })
+    }
+}
 
 impl Database<'_> {
     /// Opens a connection. Fails with `WouldBlock` if an application uses a side file without its lock.

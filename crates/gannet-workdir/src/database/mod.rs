@@ -55,8 +55,9 @@ use gannet_model::{Content, ContentRef};
 use super::{
     Workdir,
     examine::SETTLING_TIME_NS,
-    filesystem::{Directory, FileStat, Node, has_writer, split_path},
+    filesystem::{Directory, DirectoryCache, FileStat, Node, has_writer, split_path},
     record::Record,
+    scan::Candidate,
 };
 
 /// How often a snapshot or an update tries to take a lock that an application's transaction holds.
@@ -322,6 +323,29 @@ impl<'a> Database<'a> {
             false => Ok(()),
         }
     }
+}
+
+/// Returns the paths of the `candidates` whose snapshot may lack a transaction that no later event reports.
+pub(super) fn list_committing_databases(
+    workdir: &Workdir,
+    candidates: &[Candidate],
+) -> Vec<String> {
+    let mut directories = DirectoryCache::new(&workdir.root);
+    let mut is_committing = |path: &str| {
+        let (directory, _) = directories.open_parent(path)?;
+        let side_files = SideFiles {
+            workdir,
+            directory,
+            path,
+        };
+        side_files.is_commit_in_progress()
+    };
+    // The examination of the file reports an error.
+    (candidates.iter())
+        .filter(|candidate| is_database_size(candidate.stat.size))
+        .filter(|candidate| is_committing(&candidate.path).unwrap_or(false))
+        .map(|candidate| candidate.path.to_string())
+        .collect()
 }
 
 /// Returns whether `file` can be read, and starts like a SQLite database.

@@ -116,11 +116,22 @@ impl Wal {
 
     /// Returns how many frames checkpoints have copied according to `index`, or 0 if that is the index of another log.
     pub fn read_checkpointed_count(&self, index: &File) -> io::Result<usize> {
+        // `nBackfill`
+        self.read_index_count(index, 96)
+    }
+
+    /// Returns how many frames readers see according to `index`, or 0 if that is the index of another log.
+    pub fn read_visible_count(&self, index: &File) -> io::Result<usize> {
+        // `mxFrame`
+        self.read_index_count(index, 16)
+    }
+
+    /// Returns the frame count at `offset` in `index`, which has the byte order of this machine.
+    fn read_index_count(&self, index: &File, offset: usize) -> io::Result<usize> {
         let mut header = [0; 100];
         let is_valid = check_filled(index.read_exact_at(&mut header, 0))?
             && header[32..40] == *self.get_salt();
-        // `nBackfill`, in the byte order of this machine.
-        let frame_count = u32::from_ne_bytes(header.as_chunks().0[24]);
+        let frame_count = u32::from_ne_bytes(header.as_chunks().0[offset / 4]);
         Ok(if is_valid { frame_count as usize } else { 0 })
     }
 

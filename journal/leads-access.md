@@ -9,5 +9,7 @@
 | Removing an organization admin from a stale state excludes its `organization remove` | Run. Since [access-5](bugs/access-5.md) the revocations are repeated, and the device stays out through `reconcile`. The directory lists the person again, and the sync names the excluded entries. |
 | A stolen junior admin's removal in the directory is signed again | Run. No sync signs it. The next import or `reconcile` does, and names the person, also after the junior's removal with the default cutoff: that is how a removal above one's rank is completed, and the entry has the same bytes. |
 | A join that is concurrent with an import's role change has its work excluded | Run. A higher role keeps the work. After a change to reader it is excluded, as after a `member role` without a sync. Keeping it would let the link's holder write with the former role at any later time. |
+| A join that is concurrent with `none` for the invitation's first repository loses the others | Shown and fixed: [access-37](bugs/access-37.md) |
+| An import of `none` that fails after its revocation blocks the device | Not run. The withdrawal follows the revocation on purpose, so that a crash grants nothing. `organization restore --device` undoes it. |
 | Two imports that create one name give two repositories | Not run. Later imports refuse the name and ask for an id. |
 | The leads about purges and retention: cancelled purges, `--versions`, undecryptable versions, a rotated key's approval, and cleartext in views | Not tried with the membership fixes. |

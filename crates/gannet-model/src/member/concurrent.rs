@@ -121,13 +121,13 @@ pub fn map_overridden_records(
         }
         for removal in marked {
             if removals.is_conflicting(history, removal, grant)? {
-                let lowerings =
-                    list_revocations(state, &removal.target.id)
-                        .iter()
-                        .filter(|&&index| {
-                            (removals.role_changes.find_replacement(index))
-                                .is_some_and(|other| other.id == grant.id)
-                        });
+                let lowerings = iter_grants(state)
+                    .filter(|other| other.key.signing == key)
+                    .flat_map(|other| list_revocations(state, &other.id))
+                    .filter(|&&index| {
+                        (removals.role_changes.find_replacement(index))
+                            .is_some_and(|other| other.id == grant.id)
+                    });
                 let revocations = list_revocations(state, &grant.id).iter().chain(lowerings);
                 (indexes.entry(key).or_default()).extend(revocations.chain([&grant.record_index]));
             }

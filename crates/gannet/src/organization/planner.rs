@@ -286,11 +286,18 @@ impl Planner {
                     );
                     let presence = person.get_presence().max(device.presence);
                     let invitation_count = report.invitations.len();
+                    // A link that was replaced only because its first repository ended may have been used in the others.
+                    let is_awaited = roles.is_some_and(|roles| {
+                        matches!(credential, Credential::Invitation { first_repository, .. }
+                            if roles.get(first_repository) == Some(&None))
+                            && self.list_device_keys(device).is_empty()
+                            && !self.is_blocked(directory, &self.get_key(credential).signing, roles)
+                    });
                     is_open |= self.add_credential(
                         directory,
                         names,
                         credential,
-                        is_primary || device.concurrent.contains(credential),
+                        is_primary || is_awaited || device.concurrent.contains(credential),
                         (roles.unwrap_or(&no_roles), presence),
                         &mut report,
                     );

@@ -87,10 +87,18 @@ impl<'a> FrameScanner<'a> {
         }
     }
 
-    /// Consumes and returns the next `length` bytes, which are not a frame, if the range has that many.
-    pub fn read_raw(&mut self, length: usize) -> io::Result<Option<Vec<u8>>> {
-        let bytes = self.peek(length)?.map(<[u8]>::to_vec);
-        self.remaining.start += bytes.as_ref().map_or(0, Vec::len) as u64;
+    /// Returns the next `length` bytes if the range has that many and they satisfy `is_intact`.
+    /// Otherwise they are scanned for frames, since a writer may have appended after a torn write.
+    pub fn read_raw(
+        &mut self,
+        length: usize,
+        is_intact: impl FnOnce(&[u8]) -> bool,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let bytes = (self.peek(length)?.filter(|bytes| is_intact(bytes))).map(<[u8]>::to_vec);
+        if bytes.is_some() {
+            // The start of the next frame can equal the last bytes that a torn write omitted.
+            self.remaining.start += length.saturating_sub(HEADER_BYTES) as u64;
+        }
         Ok(bytes)
     }
 

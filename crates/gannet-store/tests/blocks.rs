@@ -315,3 +315,35 @@ fn open_drops_exactly_the_blocks_beyond_the_end_of_a_truncated_pack() {
     let expected = (0..ids.len()).map(|index| index < ids.len() / 4);
     assert!(presence.unwrap().into_iter().eq(expected));
 }
+
+#[test]
+fn index_rebuild_finds_the_blocks_after_a_torn_record() {
+    // The last byte equals the first byte of the next frame, which completes the torn record.
+    let torn = VerifiedBlock::new(vec![0xa7; 5000]).unwrap();
+    let (earlier, later) = (create_blocks(1, 1, 1000), create_blocks(2, 10, 700));
+    for omitted_bytes in [1, 2, 16, 2500, 5000, 5010] {
+        let directory = tempdir().unwrap();
+        let store = open_store(directory.path());
+        store.put_blocks(&FIRST, &earlier).unwrap();
+        store
+            .put_blocks(&FIRST, std::slice::from_ref(&torn))
+            .unwrap();
+        drop(store);
+        let pack = list_files(directory.path(), ".pack").remove(0);
+        let file = fs::File::options().write(true).open(&pack).unwrap();
+        (file.set_len(file.metadata().unwrap().len() - omitted_bytes)).unwrap();
+        delete_index(directory.path());
+        (open_store(directory.path()).put_blocks(&FIRST, &later)).unwrap();
+        assert_eq!(list_files(directory.path(), ".pack"), [pack]);
+        delete_index(directory.path());
+        let store = open_store(directory.path());
+        assert_eq!(count_held(&store, &FIRST, &earlier), 1);
+        assert_eq!(count_held(&store, &FIRST, &later), 10, "{omitted_bytes}");
+    }
+}
+
+fn delete_index(directory: &std::path::Path) {
+    for path in list_files(directory, "blocks.sqlite") {
+        fs::remove_file(path).unwrap();
+    }
+}

@@ -215,18 +215,18 @@ impl BlockStore {
             while record_count < MAX_ADOPTED_RECORDS
                 && let Some((repository, record, bytes)) = read_record(&mut scanner, lease)?
             {
-                if !scanner.has_skipped(&(record.offset..record.get_end())) {
-                    gaps.extend(
-                        Some(readable_end..record.offset).filter(|gap| scanner.has_skipped(gap)),
-                    );
-                    readable_end = record.get_end();
-                }
+                let Some(bytes) = bytes else {
+                    continue;
+                };
+                gaps.extend(
+                    Some(readable_end..record.offset).filter(|gap| scanner.has_skipped(gap)),
+                );
+                readable_end = record.get_end();
                 let location = (self.get_index())
                     .read(|connection| index::find_block(connection, &repository, &record.id))?;
                 if location.as_ref().is_some_and(|location| {
                     location.pack.number == lease.pack.number && location.record == record
-                }) || compute_block_id(&bytes) != record.id
-                {
+                }) {
                     continue;
                 }
                 // Writing the whole range would allocate its holes.
@@ -386,16 +386,17 @@ pub(super) fn create_scanner(lease: &PackLease, range: Range<u64>) -> FrameScann
     FrameScanner::new(&lease.file.0, range, HEADER_BODY_BYTES, true)
 }
 
-/// Returns the next record of `scanner` that has an intact header, with its unverified block.
+/// Returns the next record of `scanner` that has an intact header, with its block if that is intact too.
+#[expect(clippy::type_complexity)]
 pub(super) fn read_record(
     scanner: &mut FrameScanner,
     lease: &PackLease,
-) -> Result<Option<(RepositoryId, BlockRecord, Vec<u8>)>, StoreError> {
+) -> Result<Option<(RepositoryId, BlockRecord, Option<Vec<u8>>)>, StoreError> {
     while let Some((offset, body)) = scanner.read_frame().with_path("read", &lease.path)? {
-        if let Ok((repository, record)) = decode_header(offset, body)
-            && let Some(bytes) =
-                (scanner.read_raw(record.length as usize)).with_path("read", &lease.path)?
-        {
+        if let Ok((repository, record)) = decode_header(offset, body) {
+            let is_intact = |bytes: &[u8]| compute_block_id(bytes) == record.id;
+            let bytes = (scanner.read_raw(record.length as usize, is_intact))
+                .with_path("read", &lease.path)?;
             return Ok(Some((repository, record, bytes)));
         }
     }

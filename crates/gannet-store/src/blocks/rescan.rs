@@ -8,7 +8,7 @@ use std::{
     ops::Range,
 };
 
-use gannet_core::{BlockId, RepositoryId, block::compute_block_id};
+use gannet_core::{BlockId, RepositoryId};
 use rusqlite::Connection;
 
 use super::{
@@ -103,9 +103,9 @@ impl BlockStore {
         for gap in gaps {
             let mut scanner = create_scanner(lease, gap.clone());
             while let Some((repository, record, bytes)) = read_record(&mut scanner, lease)? {
-                if (self.get_index())
-                    .read(|connection| is_needed(connection, &repository, &record.id))?
-                    && compute_block_id(&bytes) == record.id
+                if bytes.is_some()
+                    && (self.get_index())
+                        .read(|connection| is_needed(connection, &repository, &record.id))?
                 {
                     copies.push((repository, record));
                 }

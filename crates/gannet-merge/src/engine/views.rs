@@ -1,9 +1,9 @@
 //! Computes the lineage of a version that was made on a view and records none.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, hash::Hash, mem::discriminant};
 
 use tempfile::TempDir;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{Engine, MergeOptions, Rules, Step, region::select_parents};
 use crate::{Lineage, MergeError, Result, VersionId, driver::MergeDriver};
@@ -67,8 +67,16 @@ impl<D: MergeDriver> Engine<'_, D> {
 
     /// Returns the cache key of the lineage of `id` under each of [`Rules::ALL`].
     fn compute_view_keys(&self, id: VersionId, is_automatic: bool) -> [u128; 2] {
-        let ancestors = self.history.collect_ancestors([id], None);
-        let prefixes = Vec::from_iter(ancestors.iter().flat_map(|id| id.id_prefix));
+        // All files of one operation have the same version id, so ids alone do not identify a history.
+        let mut hasher = Xxh3::new();
+        for ancestor in self.history.collect_ancestors([id], None) {
+            let Some(version) = self.history.0.get(&ancestor) else {
+                continue;
+            };
+            let provenance = discriminant(&version.provenance);
+            (ancestor, version.digest, &version.parents, provenance).hash(&mut hasher);
+        }
+        let history_hash = hasher.digest128().to_le_bytes();
         Rules::ALL.map(|rules| {
             let name = (
                 id,
@@ -77,7 +85,7 @@ impl<D: MergeDriver> Engine<'_, D> {
                 self.driver_name,
                 env!("CARGO_PKG_VERSION"),
             );
-            xxh3_128(&[format!("{name:?}").as_bytes(), &prefixes].concat())
+            xxh3_128(&[format!("{name:?}").as_bytes(), &history_hash].concat())
         })
     }
 

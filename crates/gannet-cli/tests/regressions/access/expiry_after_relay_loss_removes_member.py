@@ -1,10 +1,11 @@
 # Bug: access2-9
-# Variants: --restored
+# Variants: --restored --no-witness
 # Requires: cc
 """BR-8, RE-12, MB-3: after the relay loses its data, no admin's plain sync removes a member who joined in time.
 Needs `cc`: a preloaded library advances the clock of every process by 31 days.
 
 Alice refills the relay before Bob does. By default Ann, an admin who has not cloned yet, then clones and syncs.
+--no-witness: no other member has received the join.
 --restored: the relay is restored to the state of Alice's last sync. --control: the relay keeps its data.
 """
 
@@ -36,8 +37,10 @@ restore_directory(relay.data, root / "backup")
 relay.start()
 bob.join_invitation(link, "birds")
 bob.write("survey.bin", generate_bytes(1))
-sync_devices(bob, carol)
-require(carol.read("survey.bin") is not None, "survey.bin did not arrive")
+require(bob.sync_all().returncode == 0, "survey.bin was not pushed")
+if "--no-witness" not in sys.argv:
+    sync_devices(carol)
+    require(carol.read("survey.bin") is not None, "survey.bin did not arrive")
 relay.stop()
 os.environ["LD_PRELOAD"] = str(root / "clock.so")
 if not IS_CONTROL:

@@ -612,7 +612,7 @@ fn restore_of_a_file_that_is_no_version_marks_reused_keys() {
 #[test]
 fn earlier_merges_with_both_kinds_of_pairs_are_merged_again() {
     let base =
-        "day,site,eggs,chicks\n01-02,north,3,0\n02-01,east,8,8\n03-02,south,5,6\n02-02,west,9,9\n";
+        "day,site,eggs,chicks\n02-01,east,8,8\n03-02,south,5,6\n02-01,west,9,9\n01-02,north,3,0\n";
     let mut store = MemoryStore::new();
     let root = store.add_version(0, &[], base.into(), Provenance::Unstated);
     let (mut parent, mut content) = (root, base.to_owned());
@@ -635,7 +635,7 @@ fn earlier_merges_with_both_kinds_of_pairs_are_merged_again() {
                 0,
                 parent,
                 &content,
-                &[&format!("{},isle,{0},{0}\n", content.len())],
+                &[&format!("{},isle,{0},{0}\n", content.len()).repeat(4)],
             ),
         ];
         let (merged, lineage) = store.merge_heads(Format::Csv, &heads, options).unwrap();

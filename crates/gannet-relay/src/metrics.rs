@@ -40,7 +40,6 @@ pub struct Metrics {
     connection_errors: Family<Labels, Counter>,
     write_errors: Counter,
     scrubbed_bytes: Counter,
-    damaged_blocks: Counter,
     has_last_write_failed: AtomicBool,
     is_stopping: AtomicBool,
 }
@@ -68,7 +67,6 @@ impl Metrics {
             connection_errors: Family::default(),
             write_errors: Counter::default(),
             scrubbed_bytes: Counter::default(),
-            damaged_blocks: Counter::default(),
             has_last_write_failed: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         }
@@ -115,8 +113,6 @@ impl Metrics {
 
     pub fn record_scrub(&self, report: &ScrubReport) {
         self.scrubbed_bytes.inc_by(report.checked.byte_count);
-        self.damaged_blocks
-            .inc_by(report.damaged_blocks.len() as u64);
     }
 
     pub fn record_shutdown(&self) {
@@ -132,7 +128,6 @@ impl Metrics {
         registry.register("connection_errors", "Connections that ended with an error", self.connection_errors.clone());
         registry.register("write_errors", "Batches that could not be stored", self.write_errors.clone());
         registry.register("scrubbed_bytes", "Bytes of blocks that the scrub has checked", self.scrubbed_bytes.clone());
-        registry.register("damaged_blocks", "Blocks that the scrub has dropped", self.damaged_blocks.clone());
     }
 }
 
@@ -149,6 +144,7 @@ impl MetricSources {
             ("stored_operations", "New operations made durable", sum(|counters| counters.operations_received.get())),
             ("sent_block_bytes", "Bytes of blocks sent", blocks.sent_bytes),
             ("received_block_bytes", "Bytes of blocks received and verified", blocks.received_bytes),
+            ("damaged_blocks", "Stored blocks that were dropped as damaged or missing", self.block_store.get_damaged_block_count()),
             ("corrupt_blocks", "Received blocks that failed their hash check", blocks.corrupt_block_count),
             ("refused_files", "Offered files refused for a quota or a storage error", blocks.refused_root_count),
         ] {

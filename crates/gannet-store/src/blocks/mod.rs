@@ -17,7 +17,10 @@ use std::{
     fs::File,
     io,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, atomic::AtomicU64},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -99,6 +102,7 @@ struct Shared {
     pack_check_cursor: Mutex<Option<i64>>,
     /// Held while the index is searched for truncated blocks, so that concurrent reads share one search.
     truncation_lock: Mutex<()>,
+    damaged_block_count: AtomicU64,
     /// The stored paths of the volumes that are configured, or that were online when the store was opened.
     expected_paths: OnceLock<Vec<String>>,
     /// By volume number, the time of its last failed write.
@@ -128,6 +132,7 @@ impl BlockStore {
             incarnation: gannet_core::generate_random(),
             pack_check_cursor: Mutex::default(),
             truncation_lock: Mutex::default(),
+            damaged_block_count: AtomicU64::new(0),
             expected_paths: OnceLock::new(),
             write_failures: Mutex::default(),
             adopted_count: AtomicU64::new(0),
@@ -307,6 +312,11 @@ impl BlockStore {
         })
     }
 
+    /// Returns the number of blocks that were dropped as damaged or missing since the store was opened.
+    pub fn get_damaged_block_count(&self) -> u64 {
+        self.0.damaged_block_count.load(Relaxed)
+    }
+
     /// Drops the damaged blocks of `repository` on both sides of `location`, up to the next intact one.
     /// Otherwise a root whose manifest is supplied again would count as complete with damaged data blocks.
     fn drop_adjacent_damage(
@@ -354,6 +364,7 @@ impl BlockStore {
                     // The bytes stay in the pack, where `repair` finds them if only the index row was wrong.
                     index::remove_block(connection, repository, &location.record.id)?;
                     index::record_loss(connection, repository)?;
+                    self.0.damaged_block_count.fetch_add(1, Relaxed);
                     if location.get_data_range().is_some() {
                         dropped::insert_dropped(
                             connection,

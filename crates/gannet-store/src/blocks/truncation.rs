@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
+    sync::atomic::Ordering::Relaxed,
 };
 
 use gannet_core::{BlockId, RepositoryId};
@@ -73,6 +74,7 @@ impl BlockStore {
             (blocks, cursor) = self
                 .get_index()
                 .read(|connection| list_truncated_blocks(connection, &file_lengths, after))?;
+            (self.0.damaged_block_count).fetch_add(blocks.len() as u64, Relaxed);
             self.get_index().write(|connection| {
                 drop_blocks(connection, &file_lengths, &blocks)?;
                 for pack in file_lengths.iter().filter(|_| cursor.is_none()) {

@@ -199,3 +199,73 @@ fn commit_during_a_background_exchange_is_awaited_until_the_next_exchange_ends()
     }
     assert!(site.is_background_follower(relay, &REPOSITORY));
 }
+
+/// Returns the join number that a device with `rate_limit` announces after it has started to lead.
+fn announce_join_number(rate_limit: Option<u64>) -> u64 {
+    let mut site = Scheduler::new(PeerKey([3; 32]));
+    let relay = add_relay(&mut site);
+    site.set_rate_limit(relay, rate_limit);
+    poll_at(&mut site, relay, 0);
+    let link = site.add_remote(
+        LOCAL_KEY,
+        [REPOSITORY],
+        RemoteKind::Neighbor,
+        Path::default(),
+    );
+    match site.poll_message(link) {
+        Ok(Message::Repositories { join_number, .. }) => join_number,
+        other => panic!("expected `Repositories`, got {other:?}"),
+    }
+}
+
+#[test]
+fn device_that_arrives_later_displaces_only_a_leader_with_a_lower_rate_limit() {
+    for (leader_limit, local_limit, expected_is_follower) in [
+        (Some(5000), None, false),
+        (Some(5000), Some(50_000), false),
+        (Some(5000), Some(5000), true),
+        (Some(50_000), Some(5000), true),
+        (None, Some(5000), true),
+        (Some(u64::MAX), None, true),
+    ] {
+        let mut site = Scheduler::new(LOCAL_KEY);
+        add_neighbor(
+            &mut site,
+            PeerKey([3; 32]),
+            announce_join_number(leader_limit),
+        );
+        let relay = add_relay(&mut site);
+        site.set_rate_limit(relay, local_limit);
+        poll_at(&mut site, relay, 50);
+        let starts = [200, 2000]
+            .map(|time_ms| poll_at(&mut site, relay, time_ms).starts)
+            .concat();
+        assert_eq!(
+            starts[0].1.is_follower, expected_is_follower,
+            "{leader_limit:?}, {local_limit:?}"
+        );
+    }
+}
+
+#[test]
+fn displaced_leader_ends_its_subscription_with_one_exchange() {
+    for (key_byte, is_displaced) in [(7, true), (3, false)] {
+        let mut site = Scheduler::new(LOCAL_KEY);
+        let relay = add_relay(&mut site);
+        poll_at(&mut site, relay, 0);
+        assert!(site.try_subscribe(relay, REPOSITORY));
+        site.finish_exchange(relay, &REPOSITORY, ExchangeResult::Complete);
+        add_neighbor(&mut site, PeerKey([key_byte; 32]), 1);
+        let starts = poll_at(&mut site, relay, 10_000).starts;
+        assert_eq!(starts.len(), usize::from(is_displaced));
+        assert!(
+            starts
+                .iter()
+                .all(|(_, options)| options.is_follower && !options.skips_if_covered)
+        );
+        assert_eq!(site.try_subscribe(relay, REPOSITORY), !is_displaced);
+        site.finish_exchange(relay, &REPOSITORY, ExchangeResult::Complete);
+        add_neighbor(&mut site, PeerKey([1; 32]), 4);
+        assert!(!site.is_pending(relay, &REPOSITORY));
+    }
+}

@@ -21,6 +21,9 @@ use super::{
 /// How long a neighbor that reported activity and made no progress leads nothing.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(60);
 
+/// The low bits of a join number, which order the devices with equal rate limits.
+const JOIN_SEQUENCE_MASK: u64 = u32::MAX as u64;
+
 /// What one device has stated on the latest connection that it dialled.
 #[derive(Default)]
 pub(super) struct Announcement {
@@ -62,7 +65,7 @@ pub(super) struct Candidate {
     pub heartbeat_time: Duration,
 }
 
-/// Orders the devices of a site. The greatest leads: the first to reach a relay, and then the greatest key.
+/// Orders the devices of a site. The greatest leads: the highest rate limit, then the first to reach a relay, and then the greatest key.
 pub(super) type Rank = (u64, PeerKey);
 
 impl Scheduler {
@@ -192,20 +195,36 @@ impl Scheduler {
         }
     }
 
-    /// Takes an even join number above every neighbor's, once the remote `id` permits, as in Lamport's bakery
-    /// algorithm. So a device that arrives later never displaces a leader.
+    /// Takes an even sequence number above every neighbor's, once the remote `id` permits, as in Lamport's bakery
+    /// algorithm. So a device that arrives later displaces only a leader with a lower rate limit.
     pub(super) fn join_site(&mut self, id: RemoteId) {
         let relay = self.remotes.get(&id).filter(|remote| remote.is_relay());
         if self.join_number == 0
             && relay.is_some_and(|relay| self.get_join_deadline(relay) <= self.now)
         {
             let numbers = (self.iter_neighbors()).filter_map(|(_, neighbor)| {
-                Some(self.announcements.get(&neighbor.key)?.join_number)
+                Some(self.announcements.get(&neighbor.key)?.join_number & JOIN_SEQUENCE_MASK)
             });
-            self.join_number = numbers.max().unwrap_or(0).saturating_add(3) & !1;
+            let sequence = (numbers.max().unwrap_or(0) + 3).min(JOIN_SEQUENCE_MASK) & !1;
+            self.join_number = self.compute_join_offset() | sequence;
             self.join_time = self.now;
             self.handle_remote_change(true);
         }
+        // A relay with another rate limit may have connected or disconnected.
+        let join_number = self.compute_join_offset() | (self.join_number & JOIN_SEQUENCE_MASK);
+        if self.join_number > 0 && self.join_number != join_number {
+            self.join_number = join_number;
+            self.handle_remote_change(true);
+        }
+    }
+
+    /// Returns the high bits of the join number: 0 without a rate limit, and more for a lower limit.
+    /// A leader's limit applies to the transfers of the whole site.
+    fn compute_join_offset(&self) -> u64 {
+        let relays = self.remotes.values().filter(|remote| remote.is_relay());
+        let rate_limit = relays.filter_map(|relay| relay.rate_limit).min();
+        // The highest bit stays 0, so that a neighbor of 0.3.0 can take a greater number.
+        rate_limit.map_or(0, |limit| (1u64 << 30).saturating_sub(limit) << u32::BITS)
     }
 
     /// Lowers an even join number by 1, so that a leader whose first flight has left wins a tie with one that still waits.

@@ -91,6 +91,10 @@ pub(super) struct Remote {
     pub active: BTreeSet<RepositoryId>,
     pub kind: RemoteKind,
     pub path: Path,
+    /// The lower of this device's upload and download limits for it, in bytes per second.
+    pub rate_limit: Option<u64>,
+    /// The repositories whose changes it may send unasked.
+    pub subscriptions: BTreeSet<RepositoryId>,
     pub start_time: Duration,
     /// Whether the remote has sent its hello.
     pub has_answered: bool,
@@ -146,6 +150,8 @@ impl Scheduler {
             path,
             entries: BTreeMap::new(),
             active: BTreeSet::new(),
+            rate_limit: None,
+            subscriptions: BTreeSet::new(),
             start_time: self.now,
             has_answered: false,
             timeouts: BTreeMap::new(),
@@ -166,6 +172,13 @@ impl Scheduler {
             self.join_number = 0;
         }
         self.handle_remote_change(remote.is_some_and(|remote| remote.is_relay()));
+    }
+
+    /// Records the lower of this device's upload and download limits for the remote `id`, in bytes per second.
+    pub fn set_rate_limit(&mut self, id: RemoteId, rate_limit: Option<u64>) {
+        if let Some(remote) = self.remotes.get_mut(&id) {
+            remote.rate_limit = rate_limit;
+        }
     }
 
     /// Records that the remote `id` has answered, with a hello that states `kind`.
@@ -315,6 +328,7 @@ impl Scheduler {
         self.change_time = self.now;
         self.revision += u64::from(is_relay);
         (self.wakeups.has_messages, self.wakeups.has_roots) = (true, true);
+        self.end_subscriptions();
         self.wake_remotes(|_| true);
     }
 

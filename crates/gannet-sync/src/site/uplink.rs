@@ -12,7 +12,7 @@ use gannet_core::{PeerKey, RepositoryId};
 
 use super::{
     RemoteId, RemoteKind, Scheduler,
-    entry::{MAX_TIMEOUT_COUNT, Request, Role, State, Wait},
+    entry::{Cause, MAX_TIMEOUT_COUNT, Request, Role, State, Wait},
     message::MOVES_OPERATIONS,
     neighbors::Candidate,
     scheduler::{Decision, Remote},
@@ -32,6 +32,39 @@ impl Scheduler {
     pub fn set_streaming(&mut self, id: RemoteId, is_streaming: bool) {
         if let Some(remote) = self.remotes.get_mut(&id) {
             (remote.is_streaming, self.wakeups.has_messages) = (is_streaming, true);
+        }
+    }
+
+    /// Returns whether the relay `id` may send the changes of `repository` unasked, and records that it
+    /// then does. A neighbor of a higher rank would get the same changes over the same uplink.
+    pub fn try_subscribe(&mut self, id: RemoteId, repository: RepositoryId) -> bool {
+        let is_allowed = (self.remotes.get(&id)).is_some_and(|relay| {
+            // No input marks the end of an exclusion, so an excluded neighbor counts too.
+            self.find_leader(relay, &repository).is_none()
+                && !(self.iter_candidates(&repository, None)).any(|other| {
+                    other.rank > self.get_rank() && relay.timeouts.contains_key(&other.key)
+                })
+        });
+        if let Some(relay) = self.remotes.get_mut(&id).filter(|_| is_allowed) {
+            relay.subscriptions.insert(repository);
+        }
+        is_allowed
+    }
+
+    /// Requests an exchange of each subscribed repository that a neighbor leads. Any exchange ends a subscription.
+    pub(super) fn end_subscriptions(&mut self) {
+        for id in Vec::from_iter(self.remotes.keys().copied()) {
+            let relay = &self.remotes[&id];
+            let subscriptions = relay.subscriptions.iter().copied();
+            let followed = Vec::from_iter(
+                subscriptions.filter(|repository| self.find_leader(relay, repository).is_some()),
+            );
+            if let Some(relay) = self.remotes.get_mut(&id).filter(|_| !followed.is_empty()) {
+                for repository in &followed {
+                    relay.subscriptions.remove(repository);
+                }
+                self.request_exchanges(id, followed, Cause::Announcement);
+            }
         }
     }
 

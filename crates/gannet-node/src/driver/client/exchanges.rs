@@ -128,7 +128,9 @@ impl Client<'_> {
         options.wants_updates = self.is_device_at_relay()
             && self.context.is_only_source(&repository)
             && !options.is_follower
-            && options.pull_limit_bytes.is_none();
+            && options.pull_limit_bytes.is_none()
+            && (self.site.as_ref())
+                .is_none_or(|site| site.update(|site, id| site.try_subscribe(id, repository)));
         options.ignores_ticket = self.kind == Some(PartyKind::Device);
         options.defers_push |= self.is_device_at_relay()
             && (self.pending.get(&repository))

@@ -50,7 +50,10 @@ impl SiteLink {
             {
                 site.await_discovery(path.round_trip);
             }
-            site.add_remote(plan.url.pin, plan.repositories.iter().copied(), kind, path)
+            let id = site.add_remote(plan.url.pin, plan.repositories.iter().copied(), kind, path);
+            let limits = [plan.options.upload_limit, plan.options.download_limit];
+            site.set_rate_limit(id, limits.into_iter().flatten().min().map(u64::from));
+            id
         });
         service.wakeups.lock().insert(id, wakeup.clone());
         let mut tasks = JoinSet::new();

@@ -224,6 +224,18 @@ impl LocalDevice {
 
     /// Unregisters the repository `id`. Its history and blocks stay, and joining it again finds them.
     pub fn forget_repository(&self, id: &RepositoryId) -> Result<()> {
+        // Without their marks, the acknowledgements of unchecked relays would count after a later join.
+        let (repository, configs) = (
+            LocalRepository::new(self.clone(), *id),
+            self.0.registry.load()?,
+        );
+        let keys = configs
+            .get(id)
+            .into_iter()
+            .flat_map(|config| &config.unchecked_relays);
+        for key in keys.filter_map(|key| key.parse().ok()) {
+            repository.forget_acknowledgements(key)?;
+        }
         self.0.registry.update(|configs| {
             configs.remove(id);
             Ok(())

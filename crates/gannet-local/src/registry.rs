@@ -1,7 +1,7 @@
 //! The list of a device's repositories and their local settings, in one JSON file.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, Read},
     path::PathBuf,
@@ -47,6 +47,9 @@ pub struct RepositoryConfig {
     /// Whether a daemon leaves its remotes alone. Commits, explicit syncs and discovered peers continue.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_paused: bool,
+    /// The keys, in hexadecimal, of the relays whose acknowledgements do not count until a sync has checked them again.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unchecked_relays: BTreeSet<String>,
 }
 
 /// A relay or a peer that a repository syncs with.

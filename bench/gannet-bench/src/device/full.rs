@@ -164,6 +164,7 @@ impl FleetDevice for FullDevice {
                     name: String::new(),
                     working_directory: working_directory.clone(),
                     remotes: configs,
+                    unchecked_relays: Default::default(),
                 };
                 Ok(())
             })?;

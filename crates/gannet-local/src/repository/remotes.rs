@@ -25,7 +25,8 @@ impl LocalRepository {
     /// Returns the configured remotes, then any other relay that holds operations.
     pub fn list_known_remotes(&self, state: &RepositoryState) -> Result<Vec<KnownRemote>> {
         let (id, store) = (self.get_id(), self.get_device().get_store()?);
-        let configs = self.get_config()?.remotes.into_iter();
+        let settings = self.get_config()?;
+        let configs = settings.remotes.into_iter();
         let mut keys: Vec<_> = configs
             .map(|config| (config.url.pin, Some(config)))
             .collect();
@@ -36,7 +37,10 @@ impl LocalRepository {
         }
         let mut remotes = Vec::new();
         for (key, config) in keys {
-            let checkpoint = store.get_checkpoint(&key, &id)?;
+            let checkpoint = match settings.unchecked_relays.contains(&key.to_string()) {
+                true => Default::default(),
+                false => store.get_checkpoint(&key, &id)?,
+            };
             // Only a relay issues tickets.
             let (held, is_relay) = (
                 checkpoint.get_held(store, state)?,

@@ -145,7 +145,7 @@ pub(super) fn record_contact_results(device: &Device, results: ContactResults) {
 fn apply_result(repository: &Repository, remote: &PeerKey, result: &ContactResult) -> Result<()> {
     match result {
         ContactResult::Synced { was_reset, .. } => {
-            forget_unchecked_relays(repository, remote)?;
+            update_unchecked_relays(repository, remote)?;
             repository.record_shared_role_changes(false)?;
             repository.revoke_expired_invitations(remote, *was_reset)
         }
@@ -158,16 +158,24 @@ fn apply_result(repository: &Repository, remote: &PeerKey, result: &ContactResul
     }
 }
 
-/// After a sync with the configured relay `remote`, withdraws what unconfigured relays have acknowledged.
-/// No sync checks that any more.
-fn forget_unchecked_relays(repository: &Repository, remote: &PeerKey) -> Result<()> {
+/// After a sync with `remote`, makes its acknowledgements count. If it is a configured relay, those of
+/// unconfigured relays stop counting, since no sync checks them any more.
+fn update_unchecked_relays(repository: &Repository, remote: &PeerKey) -> Result<()> {
+    let key = remote.to_string();
+    if repository.get_config()?.unchecked_relays.contains(&key) {
+        repository.update_config(|config| Ok(config.unchecked_relays.remove(&key)))?;
+    }
     let remotes = (repository.local).list_known_remotes(&*repository.get_state()?)?;
-    if (remotes.iter())
-        .any(|known| known.key == *remote && known.is_relay && known.config.is_some())
+    let unconfigured = remotes.iter().filter(|known| known.config.is_none());
+    let keys = Vec::from_iter(unconfigured.map(|known| known.key.to_string()));
+    if !keys.is_empty()
+        && (remotes.iter())
+            .any(|known| known.key == *remote && known.is_relay && known.config.is_some())
     {
-        for known in remotes.iter().filter(|known| known.config.is_none()) {
-            repository.local.forget_acknowledgements(known.key)?;
-        }
+        repository.update_config(|config| {
+            config.unchecked_relays.extend(keys);
+            Ok(())
+        })?;
     }
     Ok(())
 }

@@ -1,8 +1,10 @@
 # Bug: clients-25
+# Variants: --follower-upload-limit
 """SI-2: a follower waits for a leader with a low download limit far longer than 5 T (about 70 s here).
 
 The devices were cloned over another link, so they remember no capacity of this one.
 The follower alone needs 8 s for the file. --control sets no limit.
+--follower-upload-limit gives the follower an upload limit that is lower than the leader's download limit.
 """
 
 from harness import *
@@ -18,6 +20,8 @@ follower, leader = sorted(devices, key=lambda device: device.key)
 uplink.delay_s = 0.15
 if not IS_CONTROL:
     leader.run("remote", "set", get_remote_name(leader), "--download-limit", "5kB")
+    if "--follower-upload-limit" in sys.argv:
+        follower.run("remote", "set", get_remote_name(follower), "--upload-limit", "4kB")
 for device in (leader, follower):
     require(Daemon(device, "--listen", "0.0.0.0:0").wait_for_event("complete", 30), "a daemon did not connect")
 time.sleep(5)

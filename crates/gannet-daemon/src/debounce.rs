@@ -33,6 +33,8 @@ pub(super) enum ChangeKind {
     Removal,
     /// It is the old or the new name of a renamed file.
     Rename,
+    /// It is a new directory. What moves into it before it is watched has no event for its new name.
+    NewDirectory,
     /// It has, or was renamed to, the name of a temporary file.
     Temporary,
     /// It is a complete part of a file set.
@@ -44,7 +46,9 @@ impl ChangeKind {
     fn get_delays(self) -> (Duration, Duration) {
         match self {
             // Long enough to include the mode and the timestamp that a program sets after writing.
-            Self::Complete => (Duration::from_millis(400), Duration::from_secs(5)),
+            Self::Complete | Self::NewDirectory => {
+                (Duration::from_millis(400), Duration::from_secs(5))
+            }
             // A program that moves the old file away writes the new one next.
             Self::Rename => (Duration::from_secs(1), Duration::from_secs(5)),
             Self::Temporary => (Duration::from_secs(3), Duration::from_secs(60)),
@@ -283,7 +287,7 @@ struct Timer {
     skips_delay: bool,
     /// Whether a commit has left the path out.
     is_deferred: bool,
-    /// Whether any of its events was a [`ChangeKind::Rename`].
+    /// Whether any of its events was a [`ChangeKind::Rename`] or a [`ChangeKind::NewDirectory`].
     has_rename: bool,
     /// When the other name of its rename is due, if it waits for that.
     postponed_deadline: Option<Instant>,
@@ -301,12 +305,15 @@ impl Timer {
         let unexpired =
             previous.filter(|timer| kind != ChangeKind::Removal || timer.get_deadline() > now);
         Self {
-            kind,
+            kind: match kind {
+                ChangeKind::NewDirectory => ChangeKind::Complete,
+                kind => kind,
+            },
             first_event: unexpired.map_or(now, |timer| timer.first_event),
             last_event: now,
             is_awaited: previous.is_some_and(|timer| timer.is_awaited),
             is_deferred: previous.is_some_and(|timer| timer.is_deferred),
-            has_rename: kind == ChangeKind::Rename
+            has_rename: matches!(kind, ChangeKind::Rename | ChangeKind::NewDirectory)
                 || previous.is_some_and(|timer| timer.has_rename),
             may_be_temporary: matches!(
                 kind,
@@ -401,6 +408,18 @@ mod tests {
             assert!(paths.contains(&"photos".into()) && paths.contains(&complete_path.into()));
             assert_eq!(debouncer.get_deadline(), None);
         }
+    }
+
+    #[test]
+    fn new_directory_waits_only_for_a_pending_rename() {
+        let (clock, mut debouncer) = (build_clock(), Debouncer::default());
+        debouncer.record_change("archive".into(), ChangeKind::NewDirectory, clock(0));
+        assert_eq!(debouncer.take_due(clock(400)), build_scope("archive"));
+        debouncer.record_change("archive".into(), ChangeKind::NewDirectory, clock(1000));
+        debouncer.record_change("photos".into(), ChangeKind::Rename, clock(1000));
+        assert_eq!(debouncer.take_due(clock(1400)), None);
+        let paths = ["archive", "photos"].map(PathBuf::from);
+        assert_eq!(take_paths(&mut debouncer, clock(2000)), paths);
     }
 
     #[test]

@@ -29,6 +29,7 @@ pub(super) fn list_changes(event: Event) -> Vec<(PathBuf, ChangeKind)> {
         {
             ChangeKind::InProgress
         }
+        (EventKind::Create(CreateKind::Folder), _) => ChangeKind::NewDirectory,
         _ => ChangeKind::Complete,
     };
     let is_write = matches!(

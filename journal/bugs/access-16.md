@@ -10,4 +10,4 @@
 
 **Tests.** `crates/gannet-cli/tests/regressions/access/purge_omits_other_paths_with_the_content.py`, `path_with_purged_content_is_not_listed.py`.
 
-**Still open.** `purge` does not name an edited copy from another epoch. Expected to fail: `crates/gannet-cli/tests/regressions/access/purge_omits_other_paths_with_the_content.py --edited-in-later-epoch`.
+**Still open.** `purge` does not name an edited copy from another epoch. Chunk boundaries are keyed by epoch, so finding it takes reading every other file on the device, or cutting every purged version again under each epoch's key. Neither was built. Expected to fail: `crates/gannet-cli/tests/regressions/access/purge_omits_other_paths_with_the_content.py --edited-in-later-epoch`.

@@ -31,7 +31,7 @@ use gannet_core::{
     RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, VerifiedSegment, Write,
     WriteOutcome,
 };
-use gannet_sqlite::{Database, Migration, Schema};
+use gannet_sqlite::{Database, DatabaseError, Migration, Schema};
 use parking_lot::{Mutex, RwLock};
 pub use repair::{LostOperations, RepairReport, VerifyReport};
 use rusqlite::Connection;
@@ -278,7 +278,22 @@ impl Store {
         } else {
             Database::open
         };
-        let mut index = open(&directory.join(INDEX_FILE_NAME), SCHEMA)?;
+        let index_path = directory.join(INDEX_FILE_NAME);
+        let mut index = open(&index_path, SCHEMA).or_else(|error| match error {
+            // Version 2 has the same tables, so its migration can wait until the disk has space.
+            DatabaseError::DiskFull { .. } => {
+                let migrations = &SCHEMA.migrations[..1];
+                open(
+                    &index_path,
+                    Schema {
+                        migrations,
+                        ..SCHEMA
+                    },
+                )
+                .map_err(|_| error)
+            }
+            _ => Err(error),
+        })?;
         if rows.is_none() {
             index.set_writer_cache(DEVICE_CACHE_KIB);
         }

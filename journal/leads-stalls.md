@@ -12,5 +12,8 @@ Each was tried once with the real program, on a loaded machine, to see whether i
 | A checkout after `rm -r` | Restore those 100,000 files | 45 s on the disk, and 10 s on tmpfs. |
 | A complete earlier version is not shown | The upload of the next version is killed, and another device syncs | It exits with status 3 and `waiting_for_content`, without the earlier version, and has the file once the author has synced again. |
 
+The sweep of narrow shared links (`GANNET_SWEEP_SEEDS=4000`) still has one connection timeout in each of seeds 2036, 2824 and 3685: 32 devices on an
+uplink of 2 kbit/s. Every sync of the simulation finishes. A real `sync` without `--wait` would exit with status 3 there; that was neither tried nor fixed.
+
 Not tried: the late formation in `field-day.toml` and `fleet-storm.toml`, an admin's sync after 1,000 joins, a saturated relay's memory,
 the delays of 1 s and 2.6 s, and a relay's writes during a compaction.

@@ -10,6 +10,7 @@ use crate::VersionId;
 const MAX_DISPLAYED_CONFLICTS: usize = 10;
 pub(crate) const TIMEOUT_MESSAGE: &str =
     "the database takes longer to read than the limit for its size";
+pub(crate) const DAMAGE_MESSAGE: &str = "is damaged or could not be read";
 
 /// A failed merge or comparison. Nothing was changed.
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +97,13 @@ impl Refusal {
     /// Returns whether it depends on the speed of this device, so that another attempt may succeed.
     pub fn is_timeout(&self) -> bool {
         matches!(self, Self::Limit(text) if text.ends_with(TIMEOUT_MESSAGE))
+    }
+
+    /// Returns whether another attempt may succeed: after a timeout, or after damage that SQLite reported,
+    /// since it reports a read that fails with `EIO` in the same way.
+    pub fn is_retryable(&self) -> bool {
+        self.is_timeout()
+            || matches!(self, Self::Unreadable(text) | Self::Schema(text) if text.contains(DAMAGE_MESSAGE))
     }
 
     /// Returns the conflicts that a choice can end.

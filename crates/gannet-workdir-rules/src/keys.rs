@@ -105,7 +105,7 @@ fn find_reused_key(
 }
 
 /// Returns the highest key so far of each table with `AUTOINCREMENT` that has had a row.
-fn read_sequences(
+pub(crate) fn read_sequences(
     pages: &mut Pages,
     tables: &BTreeMap<Vec<u8>, usize>,
 ) -> Option<BTreeMap<Vec<u8>, i64>> {

@@ -56,6 +56,8 @@ pub struct CheckoutReport {
     root: std::path::PathBuf,
     /// The number of replaced or removed files whose blocks were stored first.
     preserved_count: usize,
+    /// Those of `blocked` whose cause is an I/O error.
+    pub(super) io_failures: Vec<BlockedFile>,
 }
 
 /// A path that a checkout left as it was. Each later checkout tries again.
@@ -79,7 +81,24 @@ impl CheckoutReport {
         }
     }
 
+    /// Fails if an I/O error prevented the update of a path for which `is_requested` is true.
+    pub(super) fn check_io(&self, is_requested: impl Fn(&TreePath) -> bool) -> Result<()> {
+        let mut failures = self.io_failures.iter();
+        match failures.find(|file| is_requested(&file.path)) {
+            None => Ok(()),
+            Some(BlockedFile { path, reason }) => {
+                let message = format!("{reason}; the next sync tries again");
+                let convert_error = WorkdirError::from_io("update", path.as_str().as_ref());
+                Err(convert_error(std::io::Error::other(message)))
+            }
+        }
+    }
+
     fn add_error(&mut self, path: TreePath, error: &CheckoutError) {
+        if matches!(error, CheckoutError::Io(_)) {
+            let (path, reason) = (path.clone(), error.to_string());
+            self.io_failures.push(BlockedFile { path, reason });
+        }
         self.out_of_space_count += usize::from(matches!(error, CheckoutError::DiskFull));
         match error {
             CheckoutError::MissingContent => self.waiting.push(path),

@@ -219,7 +219,14 @@ impl Examiner<'_> {
                     .missing_files
                     .contains(&(*digest, candidate.stat.mtime_ns)),
             };
-            *stale_base = self.workdir.find_stale_base(&saved)?.map(Box::new);
+            *stale_base = match self.workdir.find_stale_base(&saved) {
+                // Only this file is deferred. `NotFound` would count as its deletion.
+                Err(WorkdirError::Local(LocalError::Io { source, .. })) if !is_absent(&source) => {
+                    let message = format!("cannot compare it with its earlier versions: {source}");
+                    return Err(Failure::Read(io::Error::new(source.kind(), message)));
+                }
+                result => result?.map(Box::new),
+            };
         }
         // A version of a half-written file would supersede the update before the save shows its base.
         match stale_base.as_deref() {

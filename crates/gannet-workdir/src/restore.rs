@@ -34,6 +34,18 @@ pub struct RestoreReport {
     pub unrestored: Vec<UnrestoredFile>,
     /// The update of the working directory that followed, if there is one.
     pub checkout: CheckoutReport,
+    /// The missing files that are written once a sync has fetched their content.
+    pub pending_paths: Vec<TreePath>,
+}
+
+impl RestoreReport {
+    /// Fails if one of the restored files is still missing, because its content is pending.
+    pub fn check_content(&self) -> Result<()> {
+        match self.pending_paths.first() {
+            Some(path) => Err(WorkdirError::ContentPending { path: path.clone() }),
+            None => Ok(()),
+        }
+    }
 }
 
 /// What a path in conflict gets as its content.
@@ -177,7 +189,16 @@ impl FileManager<'_> {
                     missing_paths.push(path.clone());
                 }
             }
-            report.checkout = locked.undo_deletions(missing_paths)?;
+            report.checkout = locked.undo_deletions(missing_paths.clone())?;
+            for waiting in &report.checkout.waiting {
+                // An earlier attempt has removed the record of the named file.
+                if missing_paths.binary_search(waiting).is_ok()
+                    || path == Some(waiting) && locked.workdir.state.get_record(waiting)?.is_none()
+                {
+                    report.pending_paths.push(waiting.clone());
+                }
+            }
+            report.checkout.check_io(|path| scope.contains(path))?;
         }
         Ok(report)
     }
@@ -537,6 +558,9 @@ impl FileManager<'_> {
         }) {
             return Err(create_changed_error());
         }
+        if matches!(resolution, Resolution::Keep(_)) {
+            self.require_seen_versions(&entries)?;
+        }
         let find_entry = |path: &TreePath| entries.iter().find(|entry| entry.path == *path);
         let is_shown = |entry: &&FileEntry| {
             shown_base
@@ -623,8 +647,26 @@ impl FileManager<'_> {
         }
         if let Some(locked) = &locked {
             report.checkout = locked.checkout(None)?;
+            report.checkout.check_io(|path| paths.contains(&path))?;
         }
         Ok(report)
+    }
+
+    /// Fails if the content of one of `entries` has not arrived, so that no user of this device can have seen it.
+    /// Released content never arrives, and is exempt.
+    fn require_seen_versions(&self, entries: &[FileEntry]) -> Result<()> {
+        let mut absent = Vec::new();
+        for entry in entries {
+            match self.require_contents([entry]) {
+                Ok(()) | Err(WorkdirError::VersionReleased { .. }) => {}
+                Err(
+                    WorkdirError::ContentPending { .. } | WorkdirError::ContentNotSelected { .. },
+                ) => absent.push(entry),
+                Err(error) => return Err(error),
+            }
+        }
+        // On a compacted device, only the working files have the content.
+        self.require_custody(absent)
     }
 
     /// Returns edits that write each entry's content to a path, superseding a base. It fails unless this
@@ -739,9 +781,10 @@ impl Locked<'_> {
             has_lost_base: false,
             has_moved_base: false,
         });
-        let blocked = self.run_tasks(tasks)?.blocked;
+        let unpinned_report = self.run_tasks(tasks)?;
         let mut report = self.checkout(None)?;
-        report.blocked.extend(blocked);
+        report.blocked.extend(unpinned_report.blocked);
+        report.io_failures.extend(unpinned_report.io_failures);
         repository.manage_files().require_contents(&unpinned)?;
         Ok(report)
     }

@@ -1,7 +1,7 @@
 //! Supplies [`find_origin`] with a saved file and the contents of its possible bases.
 
 use std::{
-    cell::OnceCell,
+    cell::{Cell, OnceCell},
     collections::HashSet,
     fs::File,
     io::{self, Read, Seek, Write},
@@ -9,7 +9,7 @@ use std::{
 
 use gannet_content::{Digest, read_blocks};
 use gannet_core::{BlockId, OperationId};
-use gannet_local::{FileEntry, Tree};
+use gannet_local::{FileEntry, LocalError, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_workdir_rules::{
     EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, find_origin,
@@ -20,7 +20,7 @@ use super::{
     Notice, Workdir, examine::compute_prefix_digest, filesystem::DirectoryCache,
     omitted::OmittedStatExt, plan::Task, record::Record, refill::WorkingFile,
 };
-use crate::{ManageFiles, Result};
+use crate::{ManageFiles, Result, WorkdirError};
 
 /// A save that was, or may have been, edited from an earlier base than its record's.
 #[derive(Clone)]
@@ -68,6 +68,8 @@ struct Evidence<'a> {
     bases: Vec<Option<BaseContent>>,
     /// The saved content and the bases, if one of them is too large to compare whole.
     reduced_texts: OnceCell<Vec<Option<Vec<u8>>>>,
+    /// Why a view among the bases could not be computed, if a later attempt may succeed.
+    view_error: Cell<Option<WorkdirError>>,
 }
 
 struct BaseContent {
@@ -78,7 +80,8 @@ struct BaseContent {
 }
 
 impl Workdir {
-    /// Returns the base of `saved` unless it is certainly the record's.
+    /// Returns the base of `saved` unless it is certainly the record's. It fails with [`LocalError::Io`] if a full
+    /// disk or a failed system call prevents the comparison with a view.
     pub(super) fn find_stale_base(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
         let record = saved.record;
         if record.content.get_digest() == saved.digest {
@@ -129,12 +132,15 @@ impl Workdir {
         }
         drop(tree);
         let workdir = self;
-        let origin = find_origin(&Evidence {
+        let evidence = Evidence {
             workdir,
             saved,
             bases,
             reduced_texts: OnceCell::new(),
-        });
+            view_error: Cell::new(None),
+        };
+        let origin = find_origin(&evidence);
+        evidence.view_error.take().map_or(Ok(()), Err)?;
         Ok(match (origin, saved.is_recreated) {
             (Origin::Stale(save), false) => Some(StaleBase::Earlier {
                 versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
@@ -325,6 +331,12 @@ fn has_live_content(tree: &Tree, path: &TreePath, digest: &Digest) -> Result<boo
         .any(|entry| entry.content.get_digest() == digest))
 }
 
+/// Returns whether `error` is a full disk or a failed system call, as opposed to absent or damaged content.
+fn is_system_failure(error: &WorkdirError) -> bool {
+    matches!(error, WorkdirError::Local(LocalError::Io { source, .. })
+        if source.kind() == io::ErrorKind::StorageFull || source.raw_os_error().is_some())
+}
+
 impl Evidence<'_> {
     /// Returns the saved content for `index` 0, and else that of the base at `index - 1`.
     fn read_version(&self, index: usize) -> Option<Vec<u8>> {
@@ -354,6 +366,11 @@ impl Evidence<'_> {
         match &base.content {
             ContentRef::Inline { .. } => (repository.manage_files())
                 .write_content(base.entry.as_ref()?, &mut output)
+                .map_err(|error| {
+                    if is_system_failure(&error) {
+                        self.view_error.set(Some(error));
+                    }
+                })
                 .ok(),
             ContentRef::Blocks(blocks) => read_blocks(
                 &repository.get_blocks().ok()?,

@@ -200,6 +200,7 @@ pub fn restore_files(context: &mut Context, arguments: &RestoreArguments) -> Res
         }
     };
     drop(progress);
+    report.check_content()?;
     print_restore_report(
         context.ui,
         &report,

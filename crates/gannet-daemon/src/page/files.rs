@@ -116,6 +116,7 @@ pub(super) fn restore_files(call: &Call) -> ApiResult {
                 .restore(workdir, path, Some(&source))?
         }
     };
+    report.check_content()?;
     check_checkout(&report.checkout)?;
     let blocked = (report.checkout.blocked.iter())
         .filter(|file| path.is_none_or(|path| file.path.is_within(path)))

@@ -131,7 +131,7 @@ impl<D: MergeDriver> Engine<'_, D> {
 
     fn convert_view_error(&self, error: MergeError, id: VersionId) -> MergeError {
         match error {
-            MergeError::Refused(refusal) if !refusal.is_timeout() => self.refuse_resolved(id),
+            MergeError::Refused(refusal) if !refusal.is_retryable() => self.refuse_resolved(id),
             error => error,
         }
     }

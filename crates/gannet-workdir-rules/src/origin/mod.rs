@@ -23,7 +23,7 @@ use self::{
     columns::Tables,
     comparison::Comparison,
     image::Image,
-    records::{Format, Label, Records},
+    records::{Format, Label, Records, has_only_new_rows},
     rows::RowComparison,
 };
 
@@ -190,7 +190,12 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Origin {
         .max_by_key(|missing| missing.count)
         .unwrap_or_default();
     let is_emptied = saved_size == 0 && sizes[0] > 0;
-    match missing.count == 0 && !is_emptied && (is_compared || extends_base(0)) {
+    let appends_rows = || {
+        let read_both = || Some([read_base(0)?, decompress_content(evidence.read_saved()?)]);
+        format == Some(Format::Sqlite)
+            && read_both().and_then(|[base, saved]| has_only_new_rows(&base, &saved)) == Some(true)
+    };
+    match missing.count == 0 && !is_emptied && (is_compared || extends_base(0) || appends_rows()) {
         true => Origin::Current,
         false => Origin::Ambiguous {
             missing,

@@ -7,7 +7,7 @@ use quick_xml::events::Event;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::office;
-use crate::sqlite;
+use crate::{keys::read_sequences, sqlite};
 
 /// The most records of one version. A version with more is not compared.
 const MAX_RECORD_COUNT: usize = 12 << 20;
@@ -292,6 +292,25 @@ fn visit_database_rows(content: &[u8], visit: &mut Visitor) -> Option<()> {
         })?;
     }
     Some(())
+}
+
+/// Returns whether the database `saved` has every row of `base`, and else only rows with ids that `AUTOINCREMENT`
+/// had not yet assigned in `base`. It then undoes no change that led to `base`.
+pub(super) fn has_only_new_rows(base: &[u8], saved: &[u8]) -> Option<bool> {
+    let read_range = |offset, buffer: &mut [u8]| sqlite::read_slice_range(base, offset, buffer);
+    let mut pages = sqlite::Pages::open(&read_range)?;
+    let tables = pages.list_tables()?;
+    let last_ids = read_sequences(&mut pages, &tables)?;
+    let old_rows = Records::collect(|visit| {
+        visit_database_rows(saved, &mut |record, label, row| {
+            let is_new = matches!(label, Some(Label::Row { table, number })
+                if last_ids.get(table).is_some_and(|last_id| number > *last_id));
+            if !is_new {
+                visit(record, label, row);
+            }
+        })
+    })?;
+    Some(old_rows.0 == Records::parse(Format::Sqlite, base)?.0)
 }
 
 /// Visits each geometry without its number, which a deletion changes.

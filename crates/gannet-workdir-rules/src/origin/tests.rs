@@ -606,3 +606,24 @@ fn a_save_that_cannot_be_compared_is_ambiguous() {
         );
     }
 }
+
+#[test]
+fn only_new_rows_of_a_database_need_no_earlier_base() {
+    let setup = "CREATE TABLE nests (id INTEGER PRIMARY KEY AUTOINCREMENT, tag);
+        INSERT INTO nests (tag) VALUES ('a'), ('b'), ('c')";
+    let [append, receive] =
+        ["new", "received"].map(|tag| format!("INSERT INTO nests (tag) VALUES ('{tag}')"));
+    let delete = "DELETE FROM nests WHERE tag = 'c'";
+    for (update, is_stale) in [
+        (&*receive, false),
+        (delete, false),
+        (&receive, true),
+        (delete, true),
+    ] {
+        let base = build_database(&[setup, update]);
+        let saved = build_database(&[setup, if is_stale { "" } else { update }, &append]);
+        // The earlier base cannot be compared.
+        let origin = find_origin(&create_save(&[b"erased", &base], &saved));
+        assert_eq!(origin == Origin::Current, !is_stale, "{update}: {origin:?}");
+    }
+}

@@ -26,7 +26,7 @@ use crate::{FileManager, ManageFiles, Result};
 pub const MERGE_FILE_NAME: &str = ".gannetmerge";
 /// Another release may merge what this one refuses.
 const OUTCOMES_NAME: &str = concat!("outcomes-", env!("CARGO_PKG_VERSION"));
-/// The unit of the backoff after a timeout.
+/// The unit of the backoff after a retryable refusal.
 const TIMEOUT_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// The result of the last automatic merge of a path.
@@ -46,7 +46,7 @@ pub(crate) struct Outcome {
     has_failed: bool,
     /// The tree's position at that time, if the result depends on the other files that may hold its keys.
     checked_position: Option<u64>,
-    /// How many merges of `live` have timed out in a row.
+    /// How many merges of `live` have ended in a row with a refusal that [`Refusal::is_retryable`].
     #[serde(default)]
     timeout_count: u32,
     /// When the last of them ended.
@@ -55,7 +55,7 @@ pub(crate) struct Outcome {
 }
 
 impl Outcome {
-    /// Returns whether a timeout is to be retried: the first at once, and later ones with exponential backoff.
+    /// Returns whether a retryable refusal is to be retried: the first at once, and later ones with exponential backoff.
     fn is_retry_due(&self) -> bool {
         let factor = 4_u32.saturating_pow(self.timeout_count.saturating_sub(1)) - 1;
         (self.timeout_time).is_some_and(|time| {
@@ -181,7 +181,7 @@ impl FileManager<'_> {
                         0
                     };
                     outcome = self.merge_automatically(path, &live, bases, scope, position)?;
-                    if outcome.refusal.as_ref().is_some_and(Refusal::is_timeout) {
+                    if outcome.refusal.as_ref().is_some_and(Refusal::is_retryable) {
                         outcome.timeout_count = timeout_count + 1;
                         outcome.timeout_time = Some(SystemTime::now());
                     }

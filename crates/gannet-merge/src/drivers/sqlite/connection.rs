@@ -12,7 +12,11 @@ use rusqlite::{
     types::{Assign, FromSql, FromSqlResult, ValueRef},
 };
 
-use crate::{MergeError, Refusal, Result, driver::Value, error::TIMEOUT_MESSAGE};
+use crate::{
+    MergeError, Refusal, Result,
+    driver::Value,
+    error::{DAMAGE_MESSAGE, TIMEOUT_MESSAGE},
+};
 
 /// How many instructions a statement runs between two checks of the deadline.
 const DEADLINE_CHECK_INTERVAL: i32 = 200;
@@ -106,6 +110,11 @@ impl From<rusqlite::Error> for MergeError {
             Some(OperationInterrupted) => Refusal::Limit(TIMEOUT_MESSAGE.to_owned()).into(),
             Some(TooBig | OutOfMemory) => {
                 Refusal::Limit(format!("the database needs too much memory: {error}")).into()
+            }
+            Some(DatabaseCorrupt) => {
+                let text =
+                    format!("SQLite cannot use the database, which {DAMAGE_MESSAGE}: {error}");
+                Refusal::Unreadable(text).into()
             }
             _ => Refusal::Unreadable(format!("SQLite cannot use the database: {error}")).into(),
         }

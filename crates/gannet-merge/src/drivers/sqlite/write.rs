@@ -17,7 +17,7 @@ use crate::{
     MergeError, Refusal, Result,
     driver::{MergeDriver, Value},
     engine::Plan,
-    error::refuse,
+    error::{DAMAGE_MESSAGE, refuse},
 };
 
 /// The time that writing may take, which runs the schema's constraints and index expressions.
@@ -74,7 +74,7 @@ fn check_integrity(primary: &Connection, table_names: &[&String]) -> Result<()> 
         let sql = format!("PRAGMA integrity_check({})", quote_name(name));
         let result: String = primary.query_row(&sql, [], |row| row.get(0))?;
         if result != "ok" {
-            refuse!(Unreadable, "table {name:?} is damaged: {result:?}");
+            refuse!(Unreadable, "table {name:?} {DAMAGE_MESSAGE}: {result:?}");
         }
     }
     Ok(())

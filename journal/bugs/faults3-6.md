@@ -1,0 +1,7 @@
+# After a purge, an append to a database got a false notice
+
+- **Found by:** the independent tester of faults in merged files.
+- **How it showed:** after `purge --keep-current`, a new feature was reported as having "replaced a received version".
+- **Cause:** the earlier bases were erased, so the save could not be compared. Only an append of bytes was exempt.
+- **Fix:** a database that has every row of its base, and else only ids above the `AUTOINCREMENT` sequences of that base, undoes no update, and gets no notice. Any other first save after a purge still gets it: without the erased version, a correction and a stale save cannot be told apart, and dropping the earlier bases would make a stale save silent.
+- **Tests:** `merge/edit_after_purge_gets_false_notice.py`, `only_new_rows_of_a_database_need_no_earlier_base`.

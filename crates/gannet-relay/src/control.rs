@@ -30,6 +30,7 @@ const CONTROL_FILE_NAME: &str = "control.json";
 const MAX_REQUEST_BYTES: u64 = 4096;
 /// The time for which the relay waits for a request, or for its answer to be read.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct ControlFile {
@@ -74,12 +75,21 @@ pub(crate) async fn start_control(
         secret: Default::default(),
     };
     getrandom::fill(&mut *control.secret).map_err(|error| io::Error::other(error.to_string()))?;
-    replace_file(
-        &directory.join(CONTROL_FILE_NAME),
-        &serde_json::to_vec(&control)?,
-        0o600,
-    )?;
+    let path = directory.join(CONTROL_FILE_NAME);
+    let content = zeroize::Zeroizing::new(serde_json::to_vec(&control)?);
+    // The previous port may belong to another program, and the file's space may be the last on the disk.
+    let _ = fs::remove_file(&path);
+    let write_file = move || replace_file(&path, &content, 0o600);
+    let mut is_written = write_file()
+        .inspect_err(|error| {
+            tracing::warn!(%error, "cannot accept the operator's commands until {CONTROL_FILE_NAME} can be written");
+        })
+        .is_ok();
     tokio::spawn(async move {
+        while !is_written {
+            sleep(WRITE_RETRY_INTERVAL).await;
+            is_written = run_blocking(write_file.clone()).await.is_ok();
+        }
         loop {
             let Ok((stream, _)) = listener.accept().await else {
                 sleep(IO_TIMEOUT).await;

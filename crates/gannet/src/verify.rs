@@ -6,8 +6,9 @@ use std::{
     fs,
 };
 
-use gannet_core::{BlockId, OperationId, RepositoryId};
+use gannet_core::{BlockId, Coverage, Locator, OperationId, RepositoryId};
 use gannet_local::tree::reset_index;
+use gannet_model::history::Ancestry;
 use gannet_store::{BlockStore, BlockStoreOptions, Store, history::LostOperations};
 use serde::{Deserialize, Serialize};
 
@@ -107,7 +108,7 @@ impl Repository {
 
     /// Returns those of [`Self::list_lost_roots`] that this store never held, since a clone of this home,
     /// or this home before it was restored, wrote them.
-    fn list_missing_roots(&self) -> Result<HashSet<BlockId>> {
+    pub(crate) fn list_missing_roots(&self) -> Result<HashSet<BlockId>> {
         let (id, store) = (self.get_id(), self.get_device().get_block_store()?);
         let mut roots = HashSet::from_iter(store.list_unconfirmed_roots(&id)?);
         roots.extend(store.list_confirmed_losses(&id)?);
@@ -124,14 +125,28 @@ impl Repository {
         let (state, history) = (self.local.get_state()?, self.get_history()?);
         let locate =
             |locator| -> Result<_> { Ok(state.locate(history, &locator)?.map(|(point, _)| point)) };
+        let (written_tips, is_complete) = self.local.list_written_tips()?;
         let mut tips = Vec::new();
-        for tip in self.local.list_written_tips()? {
-            tips.extend(locate(tip)?);
+        for tip in &written_tips {
+            tips.extend(locate(*tip)?);
+        }
+        // This home may have written any ancestor of its first recorded log, with Gannet 0.3.0.
+        let mut unrecorded = Coverage::default();
+        if let Some(tip) = written_tips.first().filter(|_| !is_complete) {
+            let log_start = Locator {
+                log: tip.log,
+                sequence: 0,
+                id: OperationId(tip.log.0),
+            };
+            if locate(log_start)?.is_some() {
+                unrecorded = Ancestry::find(history, &state, &log_start)?.coverage;
+            }
         }
         for (root, locator) in first_writers {
-            if locate(locator)?
-                .is_none_or(|point| tips.iter().any(|tip| state.is_log_ancestor(point, *tip)))
-            {
+            if locate(locator)?.is_none_or(|point| {
+                point.sequence < unrecorded.get_limit(point.branch)
+                    || tips.iter().any(|tip| state.is_log_ancestor(point, *tip))
+            }) {
                 roots.remove(&root);
             }
         }

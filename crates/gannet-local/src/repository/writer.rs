@@ -2,14 +2,14 @@
 
 use std::{
     collections::BTreeMap,
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Seek, SeekFrom, Write},
     path::PathBuf,
     time::{SystemTime, UNIX_EPOCH},
 };
 
 use gannet_core::{
-    EpochId, Locator, OperationId, PeerKey, Role, VerifiedSegment,
+    EpochId, Locator, LogId, OperationId, PeerKey, Role, VerifiedSegment,
     codec::{Reader, Writer},
 };
 use gannet_model::{
@@ -24,6 +24,12 @@ use crate::{LocalError, Result, home::acquire_lock};
 /// Exceeds the encoding of a locator and an epoch checkpoint. From this offset on, the lock file has
 /// the locator of the last operation that this home wrote in each of its earlier logs.
 const MAX_LOCK_FILE_BYTES: u64 = 256;
+/// Starts that list if it began with this home's first operation. Gannet 0.3.0 kept no such list.
+const COMPLETE_LIST_MARKER: Locator = Locator {
+    log: LogId::ZERO,
+    sequence: 0,
+    id: OperationId::ZERO,
+};
 
 /// The exclusive right to write one repository's operations, across threads and processes.
 ///
@@ -72,17 +78,21 @@ impl LocalRepository {
         read_lock_file(File::open(self.get_lock_path()).ok()?).0
     }
 
-    /// Returns the last operation that this home is known to have written in each log. Another home
-    /// with the same key, such as a clone, wrote the operations that are no ancestors of these.
-    pub fn list_written_tips(&self) -> Result<Vec<Locator>> {
+    /// Returns the last operation that this home is known to have written in each log, oldest first,
+    /// and whether it cannot have written in a log before those. It does not wait for the writer.
+    pub fn list_written_tips(&self) -> Result<(Vec<Locator>, bool)> {
         let path = self.get_lock_path();
-        let (lock, mut encoded) = (acquire_lock(&path)?, Vec::new());
-        ((&lock.0).read_to_end(&mut encoded)).map_err(LocalError::from_io("read", &path))?;
+        let mut encoded = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            encoded => encoded.map_err(LocalError::from_io("read", &path))?,
+        };
         let mut reader =
             Reader::new(encoded.split_off(encoded.len().min(MAX_LOCK_FILE_BYTES as usize)));
         let mut tips = Vec::from_iter(std::iter::from_fn(|| reader.read_locator().ok()));
         tips.extend(read_lock_file(&encoded[..]).0);
-        Ok(tips)
+        let is_complete = tips.first() == Some(&COMPLETE_LIST_MARKER);
+        tips.retain(|tip| *tip != COMPLETE_LIST_MARKER);
+        Ok((tips, is_complete))
     }
 
     /// Records the operation that this home wrote last, so that the next one extends its log.
@@ -251,11 +261,12 @@ impl RepositoryWriter {
         let mut file = &self.lock.0;
         file.rewind()?;
         let current_log = self.author.get_last_written().map(|locator| locator.log);
-        let Some(tip) = (read_lock_file(file).0).filter(|tip| Some(tip.log) != current_log) else {
+        let tip = read_lock_file(file).0;
+        if tip.map(|tip| tip.log) == current_log {
             return Ok(());
-        };
+        }
         let mut encoded = Vec::new();
-        encoded.write_locator(&tip);
+        encoded.write_locator(&tip.unwrap_or(COMPLETE_LIST_MARKER));
         file.seek(SeekFrom::Start(
             file.metadata()?.len().max(MAX_LOCK_FILE_BYTES),
         ))?;

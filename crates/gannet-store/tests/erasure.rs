@@ -393,3 +393,53 @@ fn prefix_of_an_interrupted_transfer_is_in_no_file_of_the_open_store() {
     erase_blocks(&store, is_odd, &|| true);
     assert!(!is_stored());
 }
+
+#[test]
+fn pack_from_before_an_erasure_is_erased_again() {
+    // One contiguous range is erased by a hole, and not by a rewrite.
+    let is_erased: fn(u64) -> bool = |index| index < get_block_count() / 2;
+    for is_reopened in [false, true] {
+        let directory = tempdir().unwrap();
+        fill_store(directory.path());
+        let pack = list_files(directory.path(), ".pack").remove(0);
+        let backup = fs::read(&pack).unwrap();
+        let mut store = open_store_with(directory.path(), true);
+        erase_blocks(&store, is_erased, &|| true);
+        fs::write(&pack, backup).unwrap();
+        match is_reopened {
+            true => store = open_store_with(directory.path(), true),
+            false => store.check_packs().unwrap(),
+        }
+        // The erased blocks are indexed, which makes the registration and the releases due.
+        assert_eq!(store.get_usage().unwrap().block_count, get_block_count());
+        assert!(store.require_complete_index(&REPOSITORY).is_err());
+    }
+}
+
+#[test]
+fn torn_copy_in_another_pack_is_erased_with_its_block() {
+    let directory = tempdir().unwrap();
+    let (block, store) = (create_block(0), open_store(directory.path()));
+    (store.put_blocks(&REPOSITORY, &[create_block(1), block.clone()])).unwrap();
+    let pack = list_files(directory.path(), ".pack").remove(0);
+    let file = fs::File::options().write(true).open(&pack).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1000).unwrap();
+    // A truncated pack takes no further commit.
+    let store = open_store(directory.path());
+    (store.put_blocks(&REPOSITORY, std::slice::from_ref(&block))).unwrap();
+    let count_copies = || {
+        let packs = list_files(directory.path(), ".pack").into_iter();
+        let has_copy = |bytes: &Vec<u8>| {
+            bytes
+                .windows(64)
+                .any(|part| *part == block.as_bytes()[..64])
+        };
+        packs
+            .map(|path| fs::read(path).unwrap())
+            .filter(has_copy)
+            .count()
+    };
+    assert_eq!(count_copies(), 2);
+    erase_blocks(&store, |index| index == 0, &|| true);
+    assert_eq!(count_copies(), 0);
+}

@@ -199,7 +199,8 @@ impl BlockStore {
             return Ok(false);
         }
         if !dropped.is_empty() {
-            return punch_around(&lease, gaps, dropped).map(|()| true);
+            punch_around(&lease, &gaps, dropped)?;
+            return self.commit_holes(&lease, &gaps).map(|()| true);
         }
         let gap_bytes: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let waste_bytes: u64 = gaps.iter().map(count_partial_page_bytes).sum();
@@ -227,7 +228,7 @@ impl BlockStore {
                 }
             }
             if has_holes && (!should_rewrite || (is_replaced && check_space().is_err())) {
-                return file.sync_all().with_path("sync", path).map(|()| true);
+                return self.commit_holes(&lease, &gaps).map(|()| true);
             }
         }
         if is_replaced {
@@ -250,6 +251,23 @@ impl BlockStore {
             let update = "UPDATE packs SET length = 0, is_full = 1 WHERE number = ?1";
             connection.execute(update, [lease.pack.number])?;
             Ok(true)
+        })
+    }
+
+    /// Makes the holes at `gaps` durable, and extends the leased pack by one byte. A copy of the
+    /// file from before the holes is then shorter than the index says, and is scanned if it is restored.
+    fn commit_holes(&self, lease: &PackLease, gaps: &[Range<u64>]) -> Result<(), StoreError> {
+        let (file, path) = (&lease.file.0, &lease.path);
+        file.sync_all().with_path("sync", path)?;
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        let length = lease.indexed_length + 1;
+        (file.set_len(length).and_then(|()| file.sync_all())).with_path("extend", path)?;
+        self.get_index().write(|connection| {
+            let update = "UPDATE packs SET length = ?2 WHERE number = ?1";
+            connection.execute(update, (lease.pack.number, length))?;
+            Ok(())
         })
     }
 
@@ -378,10 +396,10 @@ fn list_gaps(
     Ok(gaps)
 }
 
-/// Durably deallocates `gaps` of the leased pack except `dropped`, which cannot be read, and so cannot be moved.
+/// Deallocates `gaps` of the leased pack except `dropped`, which cannot be read, and so cannot be moved.
 fn punch_around(
     lease: &PackLease,
-    gaps: Vec<Range<u64>>,
+    gaps: &[Range<u64>],
     mut dropped: Records,
 ) -> Result<(), StoreError> {
     dropped.sort_unstable_by_key(|(_, record)| record.offset);
@@ -400,7 +418,7 @@ fn punch_around(
         }
         punch(start..gap.end)?;
     }
-    lease.file.0.sync_all().with_path("sync", &lease.path)
+    Ok(())
 }
 
 /// Returns the bytes of `gap` that share a page with a record.

@@ -12,7 +12,7 @@ use rusqlite::{Connection, OptionalExtension};
 
 use super::{
     BlockStore,
-    compaction::{Records, mark_sparse},
+    compaction::{Records, mark_number_sparse, mark_sparse},
     index::{self, BlockLocation, BlockRecord},
     pack::{BLOCK_HEADER_BYTES, Pack},
 };
@@ -24,6 +24,17 @@ pub(super) const VERSION_5_UPGRADE: &str = "
         repository BLOB NOT NULL, id BLOB NOT NULL, pack INTEGER NOT NULL, offset INTEGER NOT NULL,
         length INTEGER NOT NULL, PRIMARY KEY (repository, id)) WITHOUT ROWID;
 ";
+
+/// Turns format version 5 into 6. A row says that `pack` may have a damaged or torn copy of a block,
+/// which must be erased with that block.
+pub(super) const VERSION_6_UPGRADE: &str = "
+    CREATE TABLE damaged_copies (
+        repository BLOB NOT NULL, id BLOB NOT NULL, pack INTEGER NOT NULL,
+        PRIMARY KEY (repository, id, pack)) WITHOUT ROWID;
+";
+
+/// The repository of the dropped records that only cover an unreadable range.
+const PLACEHOLDER_REPOSITORY: RepositoryId = RepositoryId([0; 32]);
 
 impl BlockStore {
     /// Reads each dropped record again, indexes it if it is intact, and forgets it if it is not.
@@ -116,7 +127,37 @@ pub(super) fn insert_dropped(
             record.offset,
             record.length,
         ))?;
+    if *repository != PLACEHOLDER_REPOSITORY {
+        insert_damaged_copy(connection, repository, pack, &record.id)?;
+    }
     Ok(())
+}
+
+pub(super) fn insert_damaged_copy(
+    connection: &Connection,
+    repository: &RepositoryId,
+    pack: &Pack,
+    block: &BlockId,
+) -> Result<(), StoreError> {
+    connection
+        .prepare_cached("INSERT OR IGNORE INTO damaged_copies VALUES (?1, ?2, ?3)")?
+        .execute((&repository.0, &block.0, pack.number))?;
+    Ok(())
+}
+
+/// Has the next compaction remove every damaged copy of `block`.
+pub(crate) fn erase_damaged_copies(
+    connection: &Connection,
+    repository: &RepositoryId,
+    block: &BlockId,
+) -> Result<(), StoreError> {
+    let pack_numbers: Vec<i64> = connection
+        .prepare_cached(
+            "DELETE FROM damaged_copies WHERE repository = ?1 AND id = ?2 RETURNING pack",
+        )?
+        .query_map((&repository.0, &block.0), |row| row.get(0))?
+        .collect::<Result<_, _>>()?;
+    (pack_numbers.into_iter()).try_for_each(|number| mark_number_sparse(connection, number))
 }
 
 /// Covers `range` of `pack`, whose records a scan could not read, with dropped records that match no block.
@@ -133,7 +174,7 @@ pub(super) fn insert_unreadable_range(
             length: ((range.end - offset).saturating_sub(BLOCK_HEADER_BYTES))
                 .min(MAX_BLOCK_BYTES as u64),
         };
-        insert_dropped(connection, &RepositoryId([0; 32]), pack, &record)?;
+        insert_dropped(connection, &PLACEHOLDER_REPOSITORY, pack, &record)?;
     }
     Ok(())
 }

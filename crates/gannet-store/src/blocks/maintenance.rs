@@ -14,6 +14,7 @@ use rusqlite::OptionalExtension;
 use super::{
     BlockStore, BlockStoreOptions, BlockUsage, INDEX_FILE_NAME,
     discovery::{is_pack_name, list_file_names},
+    dropped::erase_damaged_copies,
     index::{self, BlockRecord},
     pack::{Pack, has_header},
 };
@@ -55,6 +56,7 @@ impl BlockStore {
         let mut packs: BTreeMap<i64, (Pack, Vec<BlockRecord>)> = BTreeMap::new();
         self.get_index().write(|connection| {
             for block in blocks {
+                erase_damaged_copies(connection, repository, block)?;
                 if let Some(location) = index::remove_block(connection, repository, block)? {
                     removed.block_count += 1;
                     removed.byte_count += location.record.length;

@@ -55,6 +55,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::withdrawn::VERSION_3_UPGRADE),
         Migration::Function(transfer::registration::upgrade_to_version_4),
         Migration::Sql(dropped::VERSION_5_UPGRADE),
+        Migration::Sql(dropped::VERSION_6_UPGRADE),
     ],
     is_durable: true,
 };
@@ -419,6 +420,7 @@ fn open_exclusive_index(path: &Path) -> Result<Database, DatabaseError> {
             let statements = [
                 transfer::registration::VERSION_4_TABLES,
                 dropped::VERSION_5_UPGRADE,
+                dropped::VERSION_6_UPGRADE,
             ];
             let statements = (statements.concat()).replace("CREATE TABLE ", "CREATE TABLE memory.");
             tracing::warn!(%error, "opening the block index without migrating it");

@@ -22,7 +22,7 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use super::{
     BlockStore,
     compaction::mark_sparse,
-    dropped::insert_unreadable_range,
+    dropped::{insert_damaged_copy, insert_unreadable_range},
     index::{self, BlockLocation, BlockRecord},
     replacement::get_final_name,
     volume::Volume,
@@ -127,7 +127,10 @@ impl BlockStore {
         let metadata = lease.file.0.metadata().with_path("measure", &lease.path)?;
         let (file_length, indexed_length) = (metadata.len(), lease.indexed_length);
         if file_length < indexed_length {
-            self.reindex_on_mismatch(lease, 0..file_length)?;
+            if !self.reindex_on_mismatch(lease, 0..file_length)? {
+                // An older copy may have blocks that were erased since. The releases are then applied again.
+                self.adopt_blocks(lease, 0..file_length, &|_| true)?;
+            }
             // An append would fill the gap with zeros, which only reading every block reveals.
             self.drop_truncated_blocks(std::slice::from_ref(&lease.pack))?;
         } else if file_length > indexed_length
@@ -211,11 +214,12 @@ impl BlockStore {
         loop {
             let mut records: BTreeMap<RepositoryId, Vec<BlockRecord>> = BTreeMap::new();
             let (mut record_count, mut has_duplicates) = (0, false);
-            let mut gaps = Vec::new();
+            let (mut gaps, mut damaged_copies) = (Vec::new(), Vec::new());
             while record_count < MAX_ADOPTED_RECORDS
                 && let Some((repository, record, bytes)) = read_record(&mut scanner, lease)?
             {
                 let Some(bytes) = bytes else {
+                    damaged_copies.push((repository, record.id));
                     continue;
                 };
                 gaps.extend(
@@ -257,6 +261,9 @@ impl BlockStore {
                     adopted_count += (records.len() - duplicates.len()) as u64;
                     let number = index::get_repository_number(connection, repository)?;
                     require_registration(connection, number)?;
+                }
+                for (repository, block) in &damaged_copies {
+                    insert_damaged_copy(connection, repository, &lease.pack, block)?;
                 }
                 for gap in &gaps {
                     insert_unreadable_range(connection, &lease.pack, gap)?;

@@ -45,9 +45,18 @@ impl BlockStore {
         *cursor = (packs.get(CHECKED_PACK_COUNT - 1)).map(|(pack, _)| pack.number);
         let mut truncated = Vec::new();
         for (pack, indexed_length) in packs {
-            if self.measure_pack(&pack)? < indexed_length {
-                truncated.push(pack);
+            let file_length = self.measure_pack(&pack)?;
+            if file_length >= indexed_length {
+                continue;
             }
+            // Once the index has the file's length, nothing would find the erased blocks of an older copy.
+            if file_length > 0
+                && let Ok(Some(mut lease)) = self.try_lease_pack(&pack)
+                && let Err(error) = self.adopt_tail(&mut lease)
+            {
+                tracing::warn!(%error, "cannot scan a truncated pack");
+            }
+            truncated.push(pack);
         }
         self.drop_truncated_blocks(&truncated)
     }

@@ -21,7 +21,7 @@ use crate::{
     BlockStore, StoreError,
     blocks::{
         compaction::{mark_number_sparse, mark_sparse},
-        dropped::remove_dropped,
+        dropped::{erase_damaged_copies, remove_dropped},
         index,
     },
 };
@@ -235,6 +235,7 @@ pub(super) fn erase_block(
     block: &BlockId,
 ) -> Result<u64, StoreError> {
     super::partials::replace_partial(connection, number, block, None)?;
+    erase_damaged_copies(connection, repository, block)?;
     if let Some(pack_number) = remove_dropped(connection, repository, block)? {
         mark_number_sparse(connection, pack_number)?;
     }

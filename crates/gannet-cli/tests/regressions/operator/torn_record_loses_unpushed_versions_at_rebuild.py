@@ -17,7 +17,9 @@ author.run("commit")
 if not IS_CONTROL:
     limit_bytes = max(path.stat().st_size for path in author.home.rglob("*.pack")) + 8192
     author.write_file("video.mp4", os.urandom(60_000))
-    require(author.run("commit", prefix=["prlimit", f"--fsize={limit_bytes}", "--core=0"], expected=None).returncode, "the commit succeeded")
+    require(
+        author.run("commit", prefix=["prlimit", f"--fsize={limit_bytes}", "--core=0"], expected=None).returncode, "the commit succeeded"
+    )
     (author.directory / "video.mp4").unlink()
 versions = {}
 for _ in range(5):
@@ -29,5 +31,7 @@ author.run("verify")
 for path in author.home.rglob("blocks.sqlite*"):
     path.unlink()
 repair = author.run("verify", "--repair", expected=None)
-lost_count = sum(author.run("cat", "survey.dat", "--at", operation, expected=None).stdout != content for operation, content in versions.items())
+lost_count = sum(
+    author.run("cat", "survey.dat", "--at", operation, expected=None).stdout != content for operation, content in versions.items()
+)
 report_result(lost_count == 0, "all 5 versions are readable", f"{lost_count} are not; repair: {describe_result(repair)}")

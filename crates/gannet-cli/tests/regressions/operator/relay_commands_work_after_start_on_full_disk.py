@@ -10,7 +10,7 @@ root = set_up()
 mount_tmpfs(root / "disk", "30m")
 relay = Relay(root / "disk")
 create_team(root, relay.url, ["author"])
-relay.stop(signal.SIGKILL)
+relay.stop()
 # An earlier command on the full disk has used the spare file. 0.3.0 wrote no control file.
 for name in ["spare-for-commands", "control.json"]:
     (relay.data / name).unlink(missing_ok=True)

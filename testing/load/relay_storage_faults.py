@@ -2,6 +2,7 @@
 
 Checks: a `safe` device's files can be cloned from the relay alone; at the end every unpurged version is readable,
 every device is `safe` and verifies, and the relay has erased the purged content. Exits 1 on a violation.
+The `space` check also reports a damaged or torn copy of an unpurged block, which stays until its pack is compacted.
 """
 
 import pathlib

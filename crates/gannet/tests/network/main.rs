@@ -8,6 +8,7 @@ mod harness;
 mod interruptions;
 #[cfg(target_os = "linux")]
 mod late_loss;
+#[cfg(target_os = "linux")]
 mod middlebox;
 mod mirrors;
 mod peers;

@@ -197,7 +197,9 @@ class Relay(Node):
                 )
                 self.snapshot = shutil.rmtree(self.snapshot)
         elif fault == "volume":
-            shutil.rmtree(self.root / rng.choice(["v0", "v1"]))
+            shutil.rmtree(volume := self.root / rng.choice(["v0", "v1"]))
+            volume.mkdir()
+            (volume / "gannet-volume").touch()
         elif fault == "relay_power":
             self.cut_power(rng.random() < 0.5)
         environment = self.create_fault_environment("eio", rng.randrange(150)) if fault == "relay_eio" else None

@@ -63,6 +63,13 @@ pub const TIMELY_REDEMPTION: ExtensionKind = ExtensionKind {
     is_critical: false,
 };
 
+/// The keys of an invitation that an import ended before its expiry, and of the invitation that replaces it.
+pub const INVITATION_SUCCESSOR: ExtensionKind = ExtensionKind {
+    number: 16,
+    role: Role::Reader,
+    is_critical: false,
+};
+
 /// Eight bytes for each version that its author wrote and no longer holds.
 pub const EVICTION_REPORT: ExtensionKind = ExtensionKind {
     number: 20,
@@ -87,6 +94,7 @@ const BODY_KINDS: &[ExtensionKind] = &[
     ROLE_CHANGE,
     GRANT_ORIGIN,
     TIMELY_REDEMPTION,
+    INVITATION_SUCCESSOR,
     EVICTION_REPORT,
 ];
 

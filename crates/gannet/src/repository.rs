@@ -2,7 +2,7 @@
 
 mod apply;
 mod leave;
-mod members;
+pub(crate) mod members;
 mod subscription;
 
 use std::{fmt, io::Write, sync::Arc};

@@ -112,9 +112,10 @@ pub fn create_log_entry(
         (Body::Changes(_), Some(Ok(payload))) => LogEvent::Changed(payload),
         (Body::Extension(body), _) => match body.kind {
             KEY_BINDING => LogEvent::KeyBound,
-            kinds::ROLE_CHANGE | kinds::GRANT_ORIGIN | kinds::TIMELY_REDEMPTION => {
-                LogEvent::GrantsAnnotated
-            }
+            kinds::ROLE_CHANGE
+            | kinds::GRANT_ORIGIN
+            | kinds::TIMELY_REDEMPTION
+            | kinds::INVITATION_SUCCESSOR => LogEvent::GrantsAnnotated,
             INVITATION_TARGETS => LogEvent::InvitationExtended,
             RELAY_ADDRESS => LogEvent::RelayAnnounced,
             SUCCESSION => LogEvent::OrganizationKeyRevealed,

@@ -27,6 +27,7 @@ use crate::{
         OverriddenGrants, find_active_grant, iter_grants, list_revocations,
         list_undefeated_redemptions, map_overridden_records,
     },
+    repository::members::create_successor_body,
 };
 
 /// The most ids in the causes of one block. Each takes 67 bytes.
@@ -286,18 +287,15 @@ impl Planner {
                     );
                     let presence = person.get_presence().max(device.presence);
                     let invitation_count = report.invitations.len();
-                    // A link that was replaced only because its first repository ended may have been used in the others.
-                    let is_awaited = roles.is_some_and(|roles| {
-                        matches!(credential, Credential::Invitation { first_repository, .. }
-                            if roles.get(first_repository) == Some(&None))
-                            && self.list_device_keys(device).is_empty()
-                            && !self.is_blocked(directory, &self.get_key(credential).signing, roles)
-                    });
+                    let is_current = is_primary || device.concurrent.contains(credential);
+                    if let Some(roles) = roles.filter(|_| !is_current) {
+                        self.record_successor(directory, device, credential, roles);
+                    }
                     is_open |= self.add_credential(
                         directory,
                         names,
                         credential,
-                        is_primary || is_awaited || device.concurrent.contains(credential),
+                        is_current,
                         (roles.unwrap_or(&no_roles), presence),
                         &mut report,
                     );
@@ -357,6 +355,36 @@ impl Planner {
         }
         report.access_changes.sort_unstable();
         report
+    }
+
+    /// Names the invitation of `device` as the successor of its replaced `credential`, in each repository of `roles` in
+    /// which that is still open. A join that has not arrived may have used it.
+    fn record_successor(
+        &mut self,
+        directory: &Directory,
+        device: &DeviceRecord,
+        credential: &Credential,
+        roles: &Roles,
+    ) {
+        if !self.is_redeemable(directory, credential) || !self.list_device_keys(device).is_empty() {
+            return;
+        }
+        let [key, successor] = [credential, &device.credential].map(|c| self.get_key(c).signing);
+        for (id, _) in roles.iter().filter(|(_, role)| role.is_some()) {
+            if let Some(plan) = self.plans.get_mut(id)
+                && plan.get_role(&key).is_some()
+            {
+                plan.bodies.push(create_successor_body(&key, &successor));
+            }
+        }
+    }
+
+    /// Returns whether `credential` is an invitation that has not expired, and that only imports have revoked.
+    fn is_redeemable(&self, directory: &Directory, credential: &Credential) -> bool {
+        let key = self.get_key(credential).signing;
+        matches!(credential, Credential::Invitation { expiry_s, .. } if *expiry_s as i64 > get_unix_time_s())
+            && !directory.blocked_keys.contains(&key)
+            && !(self.plans.values()).any(|plan| plan.has_foreign_revocation(directory, &key))
     }
 
     /// Returns the value of [`Self::shared_keys`].
@@ -445,7 +473,9 @@ impl Planner {
                 (self.plans.get(id)).and_then(|plan| plan.get_role(&key.signing))
                 && (is_ended || Some(old_role) != *role)
             {
-                ended.insert(*id, None);
+                // An invitation that only lacks its first repository follows a role change, as an open one does.
+                let is_kept = !is_ended && self.is_redeemable(directory, credential);
+                ended.insert(*id, role.filter(|_| is_kept));
             }
         }
         self.assign_roles(directory, key, names.clone(), terms, &ended);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use gannet_core::{DeviceKey, GrantRecord, PeerKey, RepositoryState, Role};
 
+use super::successors::find_open_successor;
 use crate::{
     ModelError, RemovalOptions, Repository, Result,
     member::{
@@ -96,7 +97,7 @@ impl Repository {
     }
 
     /// Handles each invitation whose only use is beyond its cutoff, although this device did not mean to end its
-    /// access: it granted the invitation again with another role, or granted that device directly.
+    /// access: it granted the invitation again with another role, replaced it, or granted that device directly.
     fn admit_late_redeemers(&self) -> Result<Vec<PeerKey>> {
         let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
         if find_active_grant(&state, &own_key).is_none_or(|grant| grant.role < Role::Admin) {
@@ -128,6 +129,7 @@ impl Repository {
                 continue;
             }
             let replacement = find_active_grant(&state, &invitation.key.signing)
+                .or_else(|| find_open_successor(&state, invitation))
                 .filter(|grant| grant.invitation.is_some() && is_own(grant));
             let direct_grant = self.find_direct_grant(&state, invitation, &key.signing)?;
             let Some(successor) = replacement.or(direct_grant.filter(|grant| is_own(grant))) else {
@@ -144,8 +146,8 @@ impl Repository {
             // A lower role keeps the cutoff, as in any role change.
             let is_widened =
                 successor.role >= invitation.role && self.widen_cutoff(&invitation.key)?;
-            if replacement.is_some() {
-                self.revoke_keys(&[invitation.key], &RemovalOptions::default(), false)?;
+            if let Some(replacement) = replacement {
+                self.revoke_keys(&[replacement.key], &RemovalOptions::default(), false)?;
             }
             admitted_keys.extend((is_widened || replacement.is_some()).then_some(key.signing));
         }

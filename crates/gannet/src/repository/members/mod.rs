@@ -11,10 +11,12 @@ mod relays;
 mod removal;
 mod roles;
 mod silence;
+mod successors;
 mod timely_redemptions;
 
 use gannet_core::{DeviceKey, RepositoryState, Role};
 
+pub(crate) use self::successors::create_successor_body;
 pub use self::{
     activity::ACTIVITY_INTERVAL,
     manager::MemberManager,

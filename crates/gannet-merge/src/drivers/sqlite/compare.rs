@@ -292,7 +292,8 @@ impl Sides<'_> {
                     return Ok(edit);
                 }
             };
-            if is_restored {
+            // If a row has moved, a question about one cell would mix two different rows.
+            if is_restored && moved.is_none() {
                 edit.replaced = edit.updated.values().flatten().copied().collect();
                 edit.has_unpaired_rows = !edit.replaced.is_empty();
                 return Ok(edit);

@@ -11,7 +11,7 @@
 | `restore --at` makes offline edits unmergeable | Fixed: merging-1 |
 | "changed differently" for a cell that one user changed | The text already named the row. It was still wrong, and `--prefer` could revert the cell, if a third version lacked the row. Fixed, with a test in `crates/gannet-merge/tests/merge/ambiguities.rs`. A CSV edit whose lineage release 0.3.0 recorded names no cells, so it keeps the old text |
 | `restore --deleted-since` after a rename of a view | Run: it restores nothing, and names the new path |
-| After `!*`, devices that hold a view list no conflict | Run: still so. Those devices keep their merged file, and the others list the conflict and have every row in the copies. Not changed |
+| After `!*`, devices that hold a view list no conflict | Open as [remainders-4](bugs/remainders-4.md). Those devices keep their merged file, and the others list the conflict and have every row in the copies. Not changed |
 | `purge --keep-current` beside a concurrent edit | merge3-15 corrects the advice. The purging device still lists a conflict that others merge |
 | No command merges 66 heads | Read only: `--merge` refuses above 64 heads and loses nothing, and `--tool` has no limit. Not changed |
 | An answer in a lineage above 24 KiB is dropped | Read only: a later merge then refuses or asks again. Not changed |

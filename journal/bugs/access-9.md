@@ -11,3 +11,5 @@
 **Tests.** `crates/gannet-cli/tests/regressions/access/writer_removal_cancels_approved_purge.py`, `voided_purge_is_not_reported.py`.
 
 **Second fix.** A purge without its own deletion or copy is written once for each log with an edit of the version or its last successor, and holds while any of them is effective. Replicas of 0.3.0 evaluate that unchanged. Cost: up to one more purge operation per such log, and `release list` counts a version under each. A purge still becomes void, and listed, if removals exclude the latest named edit of all those logs. Test: `voided_purge_is_not_reported.py --require-erasure`.
+
+**Still open.** Concurrent removals of all who edited a file cancel an approved `purge --keep-current`; the content is readable again until the purge is repeated. Expected to fail: `crates/gannet-cli/tests/regressions/access/two_removals_cancel_approved_purge.py`.

@@ -9,3 +9,5 @@
 **Fix.** An announcement sets the port if the remote has none, and that of `sync URL` takes precedence. An announcement never replaces a port, since a stolen admin device could then cut members off from its removal; a changed port needs `remote set --url`.
 
 **Test.** `crates/gannet-cli/tests/regressions/clients/announced_https_port_is_ignored.py`
+
+**Still open.** An announcement does not change a remote's existing `https=` port; each member needs `remote set --url`. Expected to fail: `crates/gannet-cli/tests/regressions/clients/announced_change_of_https_port_is_ignored.py`.

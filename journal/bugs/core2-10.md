@@ -9,3 +9,5 @@
 **Fix.** A file that cannot be parsed is damage. `verify` reads the requests, selection, refill state, eviction count, announced relays, accepted losses and the three files of releases. The repair deletes a damaged one, and names the commands to repeat. It does not reset the records of invitations, removals and member notices, because their default could give access or hide a notice; an error names such a file.
 
 **Test.** `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_request_file.py`, also with `--selection`.
+
+**Still open.** A damaged record of member notices makes `status` fail and advise `verify --repair`, which finds nothing. Expected to fail: `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_member_notices.py`.

@@ -11,3 +11,5 @@
 **Tests.** `crates/gannet-cli/tests/regressions/inputs/retention_trusts_author_clock.py`, `reports/retention_uses_author_clock.py`, `inputs/retention_trusts_admin_clock.py`, and the tests in `crates/gannet/src/release/receipts.rs`.
 
 **Repeated steps.** Two forward steps still released a version of today, because the second counted in full. Each interval now counts for at most a tenth of the period, or a day, so no period of 10 days or more passes in fewer than 11 steps. No rule can do without a bound: a device that is switched on once a day and one whose clock steps by a day at each start store the same bytes. Cost: an admin that syncs more rarely than that bound releases later. Test: `retention_trusts_admin_clock.py --two-steps`.
+
+**Still open.** Each forward step of an admin's clock after the first shortens retention by up to a tenth of `--days`, so 11 steps release versions of today. Expected to fail: `crates/gannet-cli/tests/regressions/inputs/retention_trusts_repeated_clock_steps.py`.

@@ -11,3 +11,5 @@
 **Limit.** A rounded conversion of records that are both unpaired and reordered is not detected.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/converted_csv_columns_merge_with_old_units.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.
+
+**Still open.** If you convert and round most columns of a CSV file and also sort it, a colleague's record in the old units is merged with no question. Expected to fail: `crates/gannet-cli/tests/regressions/merge/rounded_conversion_of_sorted_records_merges.py`.

@@ -1,0 +1,11 @@
+# remainders-2: lowering a person to reader excludes the work of a concurrent join (open)
+
+**Found by** the independent tester of membership and erasure, as a lead.
+
+**Symptom.** Bob joined as a writer and synced a file. An import that had not received his join made him a reader, and the file left the tree. The status names it, and advises `--widen-cutoff`.
+
+**Cause.** The lowering has a cutoff, which holds none of his operations.
+
+**Not fixed.** Keeping the work would let the link's holder write with the former role at any later time.
+
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/access/lowering_excludes_concurrent_join.py`.

@@ -1,0 +1,11 @@
+# remainders-3: a cancelled purge leaves a file waiting for erased content (open)
+
+**Found by** the project's own review of purges, as a lead.
+
+**Symptom.** Devices erased a file after an approved purge. A concurrent removal of the purging admin brought the file back, and every sync exited with status 3.
+
+**Cause.** The removal excludes the deletion, and no replica has the content.
+
+**Not fixed.** An offline device may still have the content, so deleting the file unasked would let a stolen admin destroy it. `--widen-cutoff` or another `purge` ends the wait.
+
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/access/cancelled_purge_waits_for_erased_content.py`.

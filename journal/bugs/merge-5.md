@@ -13,3 +13,5 @@
 **Limit.** Keys are not traced through an edit of a view whose lineage is not recorded, and an uncommitted file is not examined.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/ids_in_other_file_are_renumbered_without_question.py`, and in that directory `purged_database_is_not_committed_again.py`.
+
+**Still open.** A merge changes feature ids with no question if the file that holds them is not yet committed, so they then name other features. Expected to fail: `crates/gannet-cli/tests/regressions/merge/uncommitted_ids_are_renumbered_without_question.py`.

@@ -2,7 +2,7 @@
 
 **Found by** the independent tester of membership and erasure, as a lead.
 
-**Symptom.** Bob joined as a writer and synced a file. An import that had not received his join made him a reader, and the file left the tree. The status names it, and advises `--widen-cutoff`.
+**Symptom.** Bob joined as a writer and synced a file. An import that had not received his join made him a reader, and the file left the tree. The status names it, and advises `--widen-cutoff`, which returns the file and also makes him a writer again.
 
 **Cause.** The lowering has a cutoff, which holds none of his operations.
 

@@ -11,5 +11,8 @@
 | A join that is concurrent with an import's role change has its work excluded | Run. A higher role keeps the work. After a change to reader it is excluded, as after a `member role` without a sync. Keeping it would let the link's holder write with the former role at any later time. |
 | A join that is concurrent with `none` for the invitation's first repository loses the others | Shown and fixed: [access-37](bugs/access-37.md) |
 | An import of `none` that fails after its revocation blocks the device | Not run. The withdrawal follows the revocation on purpose, so that a crash grants nothing. `organization restore --device` undoes it. |
+| A link whose slashes have JSON escapes is committed | Shown and fixed, as a variant of [known-B8](bugs/known-B8.md) |
+| A contest returns if the admin that decided it is lowered concurrently | Not run. `status` shows the contest, and another removal decides it. |
+| After `member remove --all` and a deliberate `member add`, a sync advises `member remove` | Not run. The directory still blocks the key, and the message also names `organization restore`. |
 | Two imports that create one name give two repositories | Not run. Later imports refuse the name and ask for an id. |
 | The leads about purges and retention: cancelled purges, `--versions`, undecryptable versions, a rotated key's approval, and cleartext in views | Not tried with the membership fixes. |

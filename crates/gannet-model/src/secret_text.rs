@@ -40,7 +40,13 @@ pub fn list_embedded_secrets(content: &[u8]) -> Vec<EmbeddedSecret> {
         .then(|| Vec::from_iter(content.iter().copied().filter(|byte| *byte != 0)));
     let text = narrowed.as_deref().unwrap_or(content);
     let mut secrets = Vec::new();
-    for prefix in [LINK_PREFIX.to_owned(), LINK_PREFIX.to_ascii_uppercase()] {
+    // Some JSON encoders escape each slash.
+    let escaped_prefix = LINK_PREFIX.replace('/', "\\/");
+    for prefix in [
+        LINK_PREFIX.to_owned(),
+        LINK_PREFIX.to_ascii_uppercase(),
+        escaped_prefix,
+    ] {
         let indexes = memmem::find_iter(text, &prefix);
         secrets.extend(indexes.filter_map(|index| parse_link(&text[index + prefix.len()..])));
     }

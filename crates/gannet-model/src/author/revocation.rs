@@ -404,7 +404,7 @@ pub(super) fn list_contest_winners(
             && losers.iter().any(has_file_changes)
             && !membership.is_contested(&revoker.key.signing)
             && membership.can_revoke(state, revoker, invitation)
-            && (revoker.role == Role::Admin || invitation.issuer == Some(revoker.id))
+            && may_confirm(revoker, invitation)
             && !iter_grants(state).any(|grant| {
                 redemptions
                     .iter()
@@ -415,6 +415,15 @@ pub(super) fn list_contest_winners(
         }
     }
     winners
+}
+
+/// Returns whether a direct grant by `revoker` can stand for a redemption of `invitation`. Release 0.3.0 takes an admin's
+/// grant for a membership in the device's own right, and would not remove a linked device with its linker.
+fn may_confirm(revoker: &GrantRecord, invitation: &GrantRecord) -> bool {
+    match revoker.role {
+        Role::Admin => invitation.invitation.is_some_and(|terms| !terms.is_link),
+        _ => invitation.issuer == Some(revoker.id),
+    }
 }
 
 /// Returns the grants of `key` that its removal by `revoker` revokes.

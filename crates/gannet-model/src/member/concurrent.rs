@@ -12,6 +12,7 @@ use gannet_core::{
 
 use super::{
     RoleChanges, find_sponsor, is_grant_active, is_grant_issued, iter_grants, list_revocations,
+    role_changes::is_continuation,
 };
 use crate::{Result, history::Ancestry};
 
@@ -251,9 +252,22 @@ impl<'a> Removals<'a> {
                 .is_some_and(|issuer| issuer.role == Role::Admin && issuer.invitation.is_none())
             || (get_issuer(target).is_some_and(|issuer| issuer.invitation.is_some())
                 && iter_grants(state).any(is_rival))
+            || is_continuation(state, grant)
             || !is_known(target.record_index)?
         {
             return Ok(false);
+        }
+        // A lowering writes its grant before it revokes the higher one.
+        for higher in iter_grants(state)
+            .filter(|other| other.key.signing == grant.key.signing && other.role > grant.role)
+        {
+            let mut was_active = is_known(higher.record_index)?;
+            for &index in list_revocations(state, &higher.id) {
+                was_active = was_active && !is_known(index)?;
+            }
+            if was_active {
+                return Ok(false);
+            }
         }
         // Another revocation of the key or of its issuers, or a lower role, explains the grant as well.
         let chain = HashSet::<GrantId>::from_iter(

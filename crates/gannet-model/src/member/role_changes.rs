@@ -181,6 +181,13 @@ pub(super) fn list_confirmed_redemptions(state: &RepositoryState) -> HashSet<Gra
         .collect()
 }
 
+/// Returns whether a [`ROLE_CHANGE`] says that `grant` continues an earlier one.
+pub(super) fn is_continuation(state: &RepositoryState, grant: &GrantRecord) -> bool {
+    (state.get_membership_records().iter())
+        .filter_map(|record| parse_role_change(state, record))
+        .any(|[continuation, _]| continuation.id == grant.id)
+}
+
 /// Returns the two grants that `record` names, if it is a valid [`ROLE_CHANGE`] by the issuer of the first.
 fn parse_role_change<'a>(
     state: &'a RepositoryState,

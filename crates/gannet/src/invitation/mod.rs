@@ -9,7 +9,7 @@ mod own_devices;
 mod recovery;
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -179,12 +179,16 @@ impl Device {
             self.record_link(None)?;
             self.record_renewed_link(&key)?;
         }
+        let mut origins = match terms.is_link {
+            true => HashMap::new(),
+            false => self.map_origin_bodies()?,
+        };
         for (_, repository, role, _) in entries {
             if terms.is_link {
                 repository.report_missing_name()?;
             }
             repository.lock()?.run_transaction(|transaction| {
-                for body in bodies.drain(..) {
+                for body in bodies.drain(..).chain(origins.remove(&repository.get_id())) {
                     transaction.push_body(body)?;
                 }
                 Ok(transaction.add_grant(&key, role, [&options.name, ""], Some(terms))?)

@@ -22,6 +22,8 @@ pub struct Directory {
     key: Option<OrganizationKey>,
     /// By repository and key, the grants and revocations as of a removal that the directory made and can undo.
     pub(super) withdrawals: BTreeMap<(RepositoryId, PeerKey), BTreeSet<String>>,
+    /// Those of them that only lowered a role.
+    pub(super) lowerings: BTreeSet<(RepositoryId, PeerKey)>,
     /// The devices that were removed other than through the directory. They get no grants.
     pub(super) blocked_keys: BTreeSet<PeerKey>,
     /// Those of them that were removed from every repository, so that a concurrent grant ends too.
@@ -139,6 +141,9 @@ pub(crate) enum Entry {
         #[serde(with = "As::<DisplayFromStr>")]
         key: PeerKey,
         marks: BTreeSet<String>,
+        /// Whether the key kept a lower role.
+        #[serde(default, skip_serializing_if = "is_default")]
+        is_lowering: bool,
     },
     Block {
         #[serde(with = "As::<DisplayFromStr>")]
@@ -318,7 +323,14 @@ impl Directory {
                 repository,
                 key,
                 marks,
-            } => replace_value(&mut self.withdrawals, (repository, key), marks),
+                is_lowering,
+            } => {
+                let is_changed = match is_lowering {
+                    true => self.lowerings.insert((repository, key)),
+                    false => self.lowerings.remove(&(repository, key)),
+                };
+                replace_value(&mut self.withdrawals, (repository, key), marks) || is_changed
+            }
             Entry::Block {
                 key,
                 is_blocked: true,

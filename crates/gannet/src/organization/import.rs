@@ -84,6 +84,7 @@ impl Organization {
                                 repository: *id,
                                 key,
                                 marks,
+                                is_lowering: false,
                             });
                         }
                     }

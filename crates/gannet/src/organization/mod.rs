@@ -4,6 +4,7 @@
 //! `docs/organizations.md` describes it.
 
 pub(crate) mod admins;
+mod admission;
 pub(crate) mod directory;
 mod former_admins;
 mod import;

@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 
 use gannet_core::{
-    Body, Coverage, Extension, GrantId, Locator, MAX_CUTOFF_COUNT, RepositoryState,
+    Body, Coverage, Extension, GrantId, Locator, MAX_CUTOFF_COUNT, RepositoryId, RepositoryState,
     codec::{Reader, Writer},
 };
 use gannet_model::{history::Ancestry, kinds::GRANT_ORIGIN};
 
 use super::Organization;
-use crate::{Repository, Result};
+use crate::{Device, Repository, Result};
 
 /// What a [`GRANT_ORIGIN`] says about the grants that follow it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,17 +96,40 @@ pub(crate) fn copy_origin_body(state: &RepositoryState, grant: &GrantId) -> Opti
     Some(map_grant_origins(state).get(grant)?.to_body(1))
 }
 
+impl Device {
+    /// Returns the origin of a user's grants in each repository that a directory of this device lists.
+    fn map_user_origins(&self) -> Result<HashMap<RepositoryId, GrantOrigin>> {
+        let mut origins = HashMap::new();
+        for organization in self.list_organizations()? {
+            // An unreadable directory must not prevent the grant.
+            if let Ok(directory) = organization.read_directory() {
+                let origin = organization.create_grant_origin(false)?;
+                for id in directory.repositories.keys() {
+                    origins.entry(*id).or_insert_with(|| origin.clone());
+                }
+            }
+        }
+        Ok(origins)
+    }
+
+    /// Returns the body that precedes a user's grant in each repository that a directory of this device lists.
+    pub(crate) fn map_origin_bodies(&self) -> Result<HashMap<RepositoryId, Body>> {
+        let origins = self.map_user_origins()?.into_iter();
+        Ok(origins
+            .map(|(id, origin)| (id, origin.to_body(1)))
+            .collect())
+    }
+}
+
 impl Repository {
     /// Returns the body that precedes a user's grant, if a directory of this device lists the repository.
     pub(crate) fn create_origin_body(&self) -> Result<Option<Body>> {
-        for organization in self.get_device().list_organizations()? {
-            // An unreadable directory must not prevent the grant.
-            if (organization.read_directory())
-                .is_ok_and(|directory| directory.repositories.contains_key(&self.get_id()))
-            {
-                return Ok(Some(organization.create_grant_origin(false)?.to_body(1)));
-            }
-        }
-        Ok(None)
+        Ok((self.get_device().map_origin_bodies()?).remove(&self.get_id()))
+    }
+
+    /// As [`Self::create_origin_body`], for a wider cutoff that admits a device without a new grant.
+    pub(crate) fn create_admission_body(&self) -> Result<Option<Body>> {
+        let origins = self.get_device().map_user_origins()?;
+        Ok((origins.get(&self.get_id())).map(|origin| origin.to_body(0)))
     }
 }

@@ -27,7 +27,7 @@ use crate::{
         OverriddenGrants, find_active_grant, iter_grants, list_revocations,
         list_undefeated_redemptions, map_overridden_records,
     },
-    repository::members::create_successor_body,
+    repository::members::{create_successor_body, find_open_successor},
 };
 
 /// The most ids in the causes of one block. Each takes 67 bytes.
@@ -110,6 +110,7 @@ impl Planner {
                     if !state
                         .get_membership()
                         .is_invitation(&invitation.key.signing)
+                        && find_open_successor(&state, invitation).is_none()
                         && (repository.find_direct_grant(&state, invitation, &grant.key.signing)?)
                             .is_none()
                     {
@@ -600,8 +601,24 @@ impl Plan {
         let fingerprint = self.list_deliberate_marks(key);
         match directory.withdrawals.get(&(self.repository.get_id(), *key)) {
             Some(recorded) if fingerprint.is_subset(recorded) => false,
-            _ => !self.late_redeemers.contains(key) || fingerprint.len() > 1,
+            _ => {
+                fingerprint.len() > 1
+                    || !(self.late_redeemers.contains(key)
+                        || self.has_withdrawn_invitation(directory, key))
+            }
         }
+    }
+
+    /// Returns whether `key` used an invitation here whose revocations an entry of `directory` lists.
+    fn has_withdrawn_invitation(&self, directory: &Directory, key: &PeerKey) -> bool {
+        (iter_grants(&self.state).filter(|grant| grant.key.signing == *key))
+            .filter_map(|grant| self.state.iter_issuers(grant).next())
+            .filter(|issuer| issuer.invitation.is_some())
+            .any(|invitation| {
+                let key = invitation.key.signing;
+                (directory.withdrawals.get(&(self.repository.get_id(), key)))
+                    .is_some_and(|marks| list_revocation_marks(&self.state, &key).is_subset(marks))
+            })
     }
 
     /// Returns the [`list_revocation_marks`] of `key`, without those that only follow from its removal.
@@ -664,7 +681,13 @@ impl Plan {
             {
                 continue;
             }
-            if new_role < old_role && self.lacks_revocation(directory, &key.signing) {
+            // A removal does not repeat a lower role, and overrides it when that arrives.
+            let is_repetition = new_role.is_some()
+                || !(directory.lowerings).contains(&(self.repository.get_id(), key.signing));
+            if new_role < old_role
+                && is_repetition
+                && self.lacks_revocation(directory, &key.signing)
+            {
                 self.deferred_count += 1;
                 continue;
             }

@@ -229,6 +229,7 @@ impl Plan {
                 repository,
                 key: *key,
                 marks: list_revocation_marks(&state, key),
+                is_lowering: false,
             }));
             keys.retain(|key| !self.assignments.contains_key(&key.signing));
             if !keys.is_empty() {
@@ -245,6 +246,7 @@ impl Plan {
                     repository: self.repository.get_id(),
                     key: key.signing,
                     marks: list_revocation_marks(&*self.repository.get_state()?, &key.signing),
+                    is_lowering: true,
                 });
             }
             result = result.and(outcome.map(drop));

@@ -132,7 +132,17 @@ fn merge_entries(mut higher: Entry, lower: Entry) -> Entry {
         (Entry::Device { record, .. }, Entry::Device { record: other, .. }) => {
             merge_device_records(record, other)
         }
-        (Entry::Withdrawal { marks, .. }, Entry::Withdrawal { marks: other, .. }) => {
+        (
+            Entry::Withdrawal {
+                marks, is_lowering, ..
+            },
+            Entry::Withdrawal {
+                marks: other,
+                is_lowering: is_other_lowering,
+                ..
+            },
+        ) => {
+            *is_lowering &= is_other_lowering;
             marks.extend(other.iter().cloned())
         }
         (

@@ -1,9 +1,9 @@
 # Bug: known-B8
-# Variants: --utf-16 --large --wrapped --foreign --key
+# Variants: --utf-16 --large --wrapped --escaped --foreign --key
 """OR-9: a commit skips and names a file that holds an open invitation or a secret key, and commits the other files.
 It commits the file once the invitation has ended.
 
---utf-16, --large and --wrapped store the link in those ways. --foreign: the link is of a repository that the device lacks.
+--utf-16, --large, --wrapped and --escaped store the link in those ways. --foreign: the link is of a repository that the device lacks.
 --key stores a device key. --control stores a placeholder link.
 """
 
@@ -25,6 +25,8 @@ elif "--key" in sys.argv:
     secret = (alice.home / "device.key").read_text()
 if "--wrapped" in sys.argv:
     secret = "\r\n".join(textwrap.wrap(secret, 40))
+if "--escaped" in sys.argv:
+    secret = secret.replace("/", "\\/")
 text = "a line of notes\r\n" * (200_000 if "--large" in sys.argv else 1) + f'Bob,"{secret}"\r\n'
 alice.write("notes.txt", text.encode("utf-16" if "--utf-16" in sys.argv else "utf-8"))
 alice.write("survey.txt", b"no secret")

@@ -11,8 +11,8 @@ use super::removal::is_record_held;
 use crate::{
     Cutoff, RemovalPlan, Repository, Result,
     member::{
-        RoleChanges, find_active_grant, is_grant_active, iter_grants, list_disputed_grants,
-        list_revocations,
+        RoleChanges, find_active_grant, find_sponsor, is_grant_active, iter_grants,
+        list_disputed_grants, list_revocations,
     },
 };
 
@@ -206,10 +206,9 @@ fn has_later_grant(state: &RepositoryState, excluded: &ExcludedRevocation) -> bo
         grant.key.signing == excluded.target.key.signing
             && grant.depth > depth
             && !is_revoked(grant)
-            && state
-                .iter_issuers(grant)
-                .next()
-                .is_some_and(|issuer| issuer.id == excluded.author.id || issuer.role == Role::Admin)
+            && find_sponsor(state, grant).is_some_and(|sponsor| {
+                sponsor.id == excluded.author.id || sponsor.role == Role::Admin
+            })
     })
 }
 

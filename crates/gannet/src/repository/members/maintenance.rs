@@ -36,7 +36,8 @@ impl Repository {
         let mut admitted_keys = self.admit_late_redeemers()?;
         admitted_keys.extend(self.end_used_invitations()?);
         let timely_keys = self.admit_timely_redeemers()?;
-        if [&removed_keys, &admitted_keys, &timely_keys]
+        let grantee_keys = self.confirm_contested_grantees()?;
+        if [&removed_keys, &admitted_keys, &timely_keys, &grantee_keys]
             .iter()
             .all(|keys| keys.is_empty())
             && repeated_keys.is_empty()
@@ -53,6 +54,9 @@ impl Repository {
         let repetitions = repeated_keys.iter().map(|key| {
             (key, "was revoked by a member that this device removed or lowered concurrently, so this device repeated that revocation; `gannet member add` grants it again")
         });
+        let grantees = grantee_keys.iter().map(|key| {
+            (key, "was added by this device while that shared an invitation with another, and gets keys again")
+        });
         let state = self.get_state()?;
         let confirmations = timely_keys.iter().map(|key| match state.get_membership().is_member(key) {
             true => (key, "used its invitation before that expired, as a member has confirmed, and is a member again"),
@@ -67,6 +71,7 @@ impl Repository {
                 .chain(admissions)
                 .chain(confirmations)
                 .chain(repetitions)
+                .chain(grantees)
                 .map(describe_change),
         );
         Ok(descriptions)
@@ -130,7 +135,11 @@ impl Repository {
             }
             let replacement = find_active_grant(&state, &invitation.key.signing)
                 .or_else(|| find_open_successor(&state, invitation))
-                .filter(|grant| grant.invitation.is_some() && is_own(grant));
+                .filter(|grant| grant.invitation.is_some() && is_own(grant))
+                .filter(|grant| {
+                    grant.key == invitation.key
+                        || self.may_admit_redeemer(invitation, &key.signing, grant.role)
+                });
             let direct_grant = self.find_direct_grant(&state, invitation, &key.signing)?;
             let Some(successor) = replacement.or(direct_grant.filter(|grant| is_own(grant))) else {
                 continue;

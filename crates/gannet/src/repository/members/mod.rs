@@ -1,6 +1,7 @@
 //! Granting and revoking access.
 
 mod activity;
+mod contests;
 mod excluded_revocations;
 mod inquiry;
 mod maintenance;
@@ -16,7 +17,7 @@ mod timely_redemptions;
 
 use gannet_core::{DeviceKey, RepositoryState, Role};
 
-pub(crate) use self::successors::create_successor_body;
+pub(crate) use self::successors::{create_successor_body, find_open_successor};
 pub use self::{
     activity::ACTIVITY_INTERVAL,
     manager::MemberManager,

@@ -15,7 +15,7 @@ pub(crate) fn create_successor_body(key: &PeerKey, successor: &PeerKey) -> Body 
 
 /// Returns the open invitation that replaces `invitation`, directly or through others.
 /// It is `None` if a device revoked `invitation` without naming a successor, as for a leaked link.
-pub(super) fn find_open_successor<'a>(
+pub(crate) fn find_open_successor<'a>(
     state: &'a RepositoryState,
     invitation: &GrantRecord,
 ) -> Option<&'a GrantRecord> {

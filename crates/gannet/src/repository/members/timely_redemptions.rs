@@ -65,7 +65,17 @@ impl Repository {
                 self.lock()?
                     .run_transaction(|transaction| Ok(transaction.push_body(confirmation)?))?;
             }
-            let is_admitted = (is_confirmed || is_witness) && self.widen_cutoff(&invitation.key)?;
+            let is_admitted = (is_confirmed || is_witness)
+                && state
+                    .get_membership()
+                    .can_revoke(&state, own_grant, invitation)
+                && self.may_admit_redeemer(invitation, &redemption.key.signing, invitation.role)
+                && self.widen_cutoff(&invitation.key)?;
+            // An origin makes the author of a concurrent removal in the directory check this repository.
+            if is_admitted && let Some(origin) = self.create_admission_body()? {
+                self.lock()?
+                    .run_transaction(|transaction| Ok(transaction.push_body(origin)?))?;
+            }
             keys.extend((is_witness || is_admitted).then_some(redemption.key.signing));
         }
         Ok(keys)

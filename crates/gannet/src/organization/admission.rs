@@ -1,0 +1,75 @@
+//! Decides whether a sync may admit a device whose use of an invitation arrived after that was revoked.
+
+use gannet_core::{GrantRecord, MemberState, PeerKey, Role};
+
+use super::{directory::Presence, planner::Planner};
+use crate::{
+    Repository, Result,
+    member::{iter_grants, list_revocations},
+};
+
+impl Repository {
+    /// Returns whether nothing on this device says that the device `key`, which used `invitation`, has lost `role` since.
+    /// Its removal wrote nothing to this repository, in which it had no grant. An unreadable source counts as a removal.
+    pub(crate) fn may_admit_redeemer(
+        &self,
+        invitation: &GrantRecord,
+        key: &PeerKey,
+        role: Role,
+    ) -> bool {
+        match self.check_directories(invitation, key, role) {
+            Ok(Some(is_listed)) => is_listed,
+            Ok(None) => self.has_removal_of(key).is_ok_and(|is_removed| !is_removed),
+            Err(_) => false,
+        }
+    }
+
+    /// Returns whether the directory gives `role` to the holder of `invitation`, and does not block `key`.
+    /// It is `None` if no directory has either.
+    fn check_directories(
+        &self,
+        invitation: &GrantRecord,
+        key: &PeerKey,
+        role: Role,
+    ) -> Result<Option<bool>> {
+        let planner = Planner::default();
+        for organization in self.get_device().list_organizations()? {
+            let directory = organization.read_directory()?;
+            if !directory.repositories.contains_key(&self.get_id()) {
+                continue;
+            }
+            if directory.blocked_keys.contains(key) {
+                return Ok(Some(false));
+            }
+            for person in directory.people.values() {
+                for device in person.devices.values() {
+                    if (device.iter_credentials())
+                        .any(|credential| planner.get_key(credential) == invitation.key)
+                    {
+                        let roles = directory.resolve_roles(person);
+                        return Ok(Some(
+                            device.presence == Presence::Listed
+                                && roles.get(&self.get_id()).copied().flatten() >= Some(role),
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether any repository of this device has removed `key`.
+    fn has_removal_of(&self, key: &PeerKey) -> Result<bool> {
+        for repository in self.get_device().list_repositories()? {
+            let state = repository.get_state()?;
+            if state.get_membership().get_member_state(key) == MemberState::Revoked
+                && iter_grants(&state).any(|grant| {
+                    grant.key.signing == *key && !list_revocations(&state, &grant.id).is_empty()
+                })
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

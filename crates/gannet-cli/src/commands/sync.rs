@@ -154,7 +154,8 @@ pub fn require_all_answers(
     losses: &VerifyReport,
 ) -> Result<()> {
     let has_lost_operations = device.count_lost_operations()? > 0;
-    let lost_ids = BTreeSet::from_iter(losses.lost_versions.iter().map(|lost| lost.repository));
+    let versions = losses.lost_versions.iter().chain(&losses.missing_versions);
+    let lost_ids = BTreeSet::from_iter(versions.map(|lost| lost.repository));
     for repository in device.list_repositories()? {
         let id = repository.get_id();
         if !has_lost_operations && !lost_ids.contains(&id) {

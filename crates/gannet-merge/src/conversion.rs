@@ -89,6 +89,7 @@ impl ColumnChanges {
                 old == new
             };
             (numbers.is_none()
+                && (notations.iter()).all(|notation| notation.contains(['9', 'Y']))
                 && (notations.iter()).any(|notation| notation.matches(['9', 'Y']).count() > 1)
                 && (notations[0] != notations[1] || is_reordered()))
             .then_some(notations)
@@ -139,11 +140,11 @@ pub(crate) fn find_scaling(mut numbers: [Vec<f64>; 2]) -> Option<&'static str> {
         numbers.sort_unstable_by(f64::total_cmp);
     }
     let [old, new] = &numbers;
-    let list_scaled = |factor: f64| {
+    let list_matches = |factor: f64, offset: f64| {
         let mut candidates = new.iter().peekable();
         Vec::from_iter(old.iter().filter(|number| {
-            let [min, max] =
-                [-1.0, 1.0].map(|sign| *number * factor * (1.0 + sign * EXACT_TOLERANCE));
+            let [min, max] = [-1.0, 1.0]
+                .map(|sign| (*number * factor + offset) * (1.0 + sign * EXACT_TOLERANCE));
             while candidates.next_if(|other| **other < min).is_some() {}
             candidates.next_if(|other| **other <= max).is_some()
         }))
@@ -153,27 +154,29 @@ pub(crate) fn find_scaling(mut numbers: [Vec<f64>; 2]) -> Option<&'static str> {
         Vec::from_iter(numbers[start..].iter().copied().take(count))
     };
     // Inserted and corrected rows shift the median.
-    let mut factors = Vec::new();
+    let (mut factors, mut offsets) = (Vec::new(), Vec::new());
     for number in list_middle(old, 3) {
-        factors.extend(
-            list_middle(new, MAX_SAMPLE_COUNT)
-                .iter()
-                .map(|other| other / number),
-        );
+        for other in list_middle(new, MAX_SAMPLE_COUNT) {
+            factors.push(other / number);
+            offsets.push(other - number);
+        }
     }
     factors.retain(|factor| is_unit_factor(*factor));
     factors.dedup();
     let is_scaled = |factor| {
-        let mut scaled = list_scaled(factor);
+        let mut scaled = list_matches(factor, 0.0);
         let count = scaled.len();
         scaled.dedup();
-        is_majority(count, old.len()) && scaled.len() >= MIN_SCALED_COUNT
+        is_majority(count, old.len())
+            && scaled.len() >= MIN_SCALED_COUNT
+            // A range of serial numbers has multiples of small numbers, but has their sums with a constant too.
+            && (offsets.iter()).all(|offset| list_matches(1.0, *offset).len() < count)
     };
-    (list_scaled(1.0).len() * 2 < old.len() && factors.into_iter().any(is_scaled))
+    (list_matches(1.0, 0.0).len() * 2 < old.len() && factors.into_iter().any(is_scaled))
         .then_some(SCALING)
 }
 
-/// Replaces each word of `text` with `a`, each run of four digits with `Y`, and each other number with `9`.
+/// Replaces each sequence of words in `text` with `a`, each run of four digits with `Y`, and each other number with `9`.
 fn to_notation(text: &str) -> String {
     let classify_byte = |byte: &u8| match byte {
         b'0'..=b'9' => b'9',
@@ -182,12 +185,13 @@ fn to_notation(text: &str) -> String {
     };
     let classes = Vec::from_iter(text.as_bytes().iter().map(classify_byte));
     let runs = classes.chunk_by(|left, right| left == right);
-    runs.map(|run| {
-        if run == b"9999" {
-            'Y'
-        } else {
-            char::from(run[0])
+    let mut notation = String::new();
+    for run in runs {
+        match run {
+            b"9999" => notation.push('Y'),
+            [b'a', ..] if notation.ends_with("a ") => _ = notation.pop(),
+            _ => notation.push(char::from(run[0])),
         }
-    })
-    .collect()
+    }
+    notation
 }

@@ -14,6 +14,7 @@ use crate::{
 pub const PATHS_TABLE: &str = "(file names)";
 
 /// What becomes of the keys of one file in later versions, as far as recorded lineages tell.
+#[derive(Default)]
 pub struct KeyChanges {
     /// Each changes some key.
     maps: Vec<TableMaps>,
@@ -66,6 +67,21 @@ impl KeyChanges {
         });
         let maps = Vec::from_iter(maps.filter(TableMaps::changes_keys));
         (!maps.is_empty()).then_some(Self { maps, roles })
+    }
+
+    /// Assumes a change of each key that `edit` inserted, which stands for a merge that cannot be computed.
+    /// `view` is the traced file, if that is a view of the edit's `version`.
+    pub fn add_insertions(&mut self, edit: &Lineage, version: &VersionId, view: Option<&Lineage>) {
+        let view_keys = view.and_then(|view| view.find_parent(version));
+        let mut maps = TableMaps::default();
+        for (table, writes) in &edit.writes {
+            let keys = writes.inserted.iter_keys().filter_map(|key| {
+                view_keys.map_or(Some(key), |parent| parent.keys.get(table).get(key))
+            });
+            let pairs = keys.map(|key| (key, key.wrapping_add(1)));
+            maps.set(table, KeyMap::from_pairs(pairs));
+        }
+        self.maps.push(maps);
     }
 
     /// Returns the maps of the tables after whose keys `column` of `table` is named.

@@ -61,7 +61,12 @@ impl Graph<'_> {
                 || matches!(&version.provenance, Provenance::Recorded(lineage)
                     if lineage.get_view_digest().is_some_and(|digest| digests.contains(&digest)))
         };
-        versions.iter().any(|version| version.is_restored)
+        // Undoing a deletion returns the content of the parent, so it resets no sequence.
+        let is_unchanged = |version: &Version| {
+            let mut parents = (version.parents.iter()).filter_map(|id| self.history.0.get(id));
+            parents.any(|parent| parent.digest == version.digest)
+        };
+        (versions.iter()).any(|version| version.is_restored && !is_unchanged(version))
             || !digests.is_empty()
                 && (self
                     .history

@@ -39,9 +39,9 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
         let mut earlier = vec![EarlierValues::default(); tables.len()];
         for head in (0..self.plan.heads.len()).filter(|head| self.has_concurrent_insertions(*head))
         {
-            for id in self.list_earlier_versions(head) {
+            for (id, node) in self.list_earlier_versions(head) {
                 if store.list_missing(&[id])?.is_empty() {
-                    match self.add_earlier_values(store, id, head, &mut earlier) {
+                    match self.add_earlier_values(store, (id, node), head, &mut earlier) {
                         // An intermediate version may be incomplete, or have other columns.
                         Err(MergeError::Refused(_)) => {}
                         result => result?,
@@ -90,14 +90,14 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
         })
     }
 
-    /// Returns the latest ancestors of `head` that some other head lacks.
-    fn list_earlier_versions(&self, head: usize) -> Vec<VersionId> {
+    /// Returns the latest ancestors of `head` that some other head lacks, each with the node that covers it.
+    fn list_earlier_versions(&self, head: usize) -> Vec<(VersionId, usize)> {
         let (graph, mut ids) = (self.graph, Vec::new());
         let head_node = graph.heads[head];
         for node in (graph.nodes[head_node].ancestors.ones()).filter(|node| !graph.is_common(*node))
         {
-            ids.extend((node != head_node).then_some(graph.nodes[node].id));
-            ids.extend(graph.iter_joined_ids(node));
+            ids.extend((node != head_node).then_some((graph.nodes[node].id, node)));
+            ids.extend(graph.iter_joined_ids(node).map(|id| (id, node)));
         }
         ids.sort_unstable_by(|left, right| right.cmp(left));
         let count = MAX_EARLIER_VERSION_BYTES / graph.head_size.max(1);
@@ -105,11 +105,11 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
         ids
     }
 
-    /// Adds the values that the version `id` has in the inserted rows which `head` changed since.
+    /// Adds the values that the version `id` of `node` has in the inserted rows which `head` changed since.
     fn add_earlier_values(
         &self,
         store: &dyn VersionStore,
-        id: VersionId,
+        (id, node): (VersionId, usize),
         head: usize,
         earlier: &mut [EarlierValues],
     ) -> Result<()> {
@@ -134,7 +134,9 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
                 (writes.updated.values()).fold(KeySet::default(), |all, keys| all.union(keys));
             let earlier_keys = updated.compose(&lineage.parents[0].keys.get(name).invert());
             for (index, row) in plan.rows.iter().enumerate() {
-                if find_inserting_node(row).is_some()
+                // Before the insertion, the key belonged to another row.
+                if find_inserting_node(row)
+                    .is_some_and(|first| self.graph.descends_from(node, first))
                     && let Some(key) = row.keys[head].and_then(|key| earlier_keys.get(key))
                     && let Some(values) = driver.read_row(&dataset, &plan.table, key)?
                     && let Some(hash) = self.hash_shared_values(table_index, head, values)

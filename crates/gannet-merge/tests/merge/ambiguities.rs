@@ -135,6 +135,55 @@ fn column_with_another_meaning_takes_a_new_record_only_after_a_choice() {
 }
 
 #[test]
+fn notes_that_lose_their_numbers_are_no_conversion() {
+    let base = "site,eggs,note\nA,1,revisit 3/6\nB,2,revisit 5/6\nC,3,\n";
+    let left = "site,eggs,note\nA,1,done\nB,2,done\nC,3,\n";
+    let texts = [base, left, &[base, "D,4,wet\n"].concat()];
+    let merged = merge_texts(Format::Csv, texts, MergeOptions::AUTOMATIC).unwrap();
+    assert_eq!(merged, [left, "D,4,wet\n"].concat());
+}
+
+#[test]
+fn sorted_conversion_with_many_new_records_is_refused() {
+    let base = "site,length\nA,12\nB,17\nC,25\nD,31\n";
+    let appended =
+        String::from_iter((0..20).map(|index| format!("new{index},{}\n", 101 + index * 11)));
+    let left = format!("site,length\nD,310\nC,250\nB,170\nA,120\n{appended}");
+    let texts = [base, &left, &[base, "E,20\n"].concat()];
+    let refusal = merge_texts(Format::Csv, texts, MergeOptions::AUTOMATIC).unwrap_err();
+    assert!(refusal.to_string().contains("one factor"), "{refusal}");
+}
+
+#[test]
+fn records_that_resemble_a_deleted_one_are_no_corrected_copies() {
+    let base = "site,day,species,eggs\nA,mon,tern,1\n";
+    let add_record = |record: &str| [base, record].concat().into_bytes();
+    let sides = [
+        add_record("B,tue,gull,2\n"),
+        base.replace(",1", ",9").into_bytes(),
+    ];
+    let (mut store, sides) = MemoryStore::with_fork(base.as_bytes(), &sides);
+    let deleted = store.add_version(0, &sides[..1], add_record(""), Provenance::Unstated);
+    let heads = [
+        sides[1],
+        store.add_version(
+            0,
+            &[deleted],
+            add_record("C,tue,gull,2\n"),
+            Provenance::Unstated,
+        ),
+        store.add_version(
+            2,
+            &[deleted],
+            add_record("D,tue,gull,2\n"),
+            Provenance::Unstated,
+        ),
+    ];
+    let (merged, _) = (store.merge_heads(Format::Csv, &heads, MergeOptions::AUTOMATIC)).unwrap();
+    assert_eq!(String::from_utf8(merged).unwrap().lines().count(), 4);
+}
+
+#[test]
 fn bulk_edits_that_keep_the_meaning_merge_with_a_new_record() {
     for [base, left, record] in [
         [

@@ -15,7 +15,7 @@ use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    other_files::{AncestryCache, is_named_within},
+    other_files::{AncestryCache, UnseenOperations, is_named_within},
     store::ViewDirectory,
     versions::{PathVersions, to_version_ids},
     views::to_base,
@@ -356,13 +356,14 @@ fn select_valid_outcomes(
         }
         for name in std::mem::take(&mut names) {
             let outcome = &outcomes[name];
-            let depths = 0..=outcome.live.last().map_or(0, |id| id.depth);
+            let max_depth = outcome.live.last().map_or(0, |id| id.depth);
             // Renaming or deleting a file can end a question about its name.
             let has_question = (outcome.refusal.iter().flat_map(Refusal::get_conflicts))
                 .any(|conflict| conflict.table == PATHS_TABLE);
             let mut is_stale = has_question;
             for path in &changed_paths {
-                is_stale = is_stale || is_named_within(tree, path, depths.clone())?;
+                is_stale = is_stale
+                    || is_named_within(tree, path, &UnseenOperations::default(), max_depth)?;
             }
             match is_stale {
                 true => drop(valid.remove(name)),

@@ -4,14 +4,14 @@
 //! version that is concurrent with the update, so that the merge on every device checks the other file against it.
 
 use gannet_local::{BaseSource, Tree};
-use gannet_merge::{Format, KeyChanges, VersionId, list_named_keys};
-use gannet_model::{Base, TreePath, VersionRef};
+use gannet_merge::{Format, KeyChanges, Lineage, MergeError, VersionId, list_named_keys};
+use gannet_model::{Base, TreePath};
 
 use super::{
     automatic::{MergeSetting, ViewScope},
     other_files::AncestryCache,
     store::ViewDirectory,
-    versions::{PathVersions, to_version_ids},
+    versions::{Deletion, PathVersions, to_version_ids},
 };
 use crate::{FileManager, ManageFiles, Result, Workdir, plan::Plan};
 
@@ -65,12 +65,13 @@ impl FileManager<'_> {
             return Ok(Vec::new());
         }
         let (setting, mut referenced) = (MergeSetting::load(self.repository, tree)?, Vec::new());
+        let mut ancestries = AncestryCache::new(self.repository);
         for path in paths.filter(|path| setting.find_exclusion(path).is_none()) {
             if let Some(held) = bases
                 .get_held_file(path)?
                 .filter(|held| held.base.source_path == *path)
             {
-                match self.is_referenced(tree, &held.base) {
+                match self.is_referenced(tree, &held.base, &mut ancestries) {
                     Ok(is_referenced) => referenced.extend(is_referenced.then_some(held.base)),
                     Err(error) => {
                         tracing::warn!(%error, ?path, "cannot check other files for keys")
@@ -92,25 +93,69 @@ impl FileManager<'_> {
         self.commit_entries(copies, Vec::new(), &message).map(drop)
     }
 
-    /// Returns whether this device wrote a file beside the one with `base`, which holds a key that `tree` changes.
-    fn is_referenced(&self, tree: &Tree, base: &Base) -> Result<bool> {
-        let (repository, path) = (self.repository, &base.source_path);
-        let find_position = |path, &VersionId { depth, id_prefix }: &VersionId| -> Result<_> {
-            let entry = repository.find_version(tree, path, &VersionRef { depth, id_prefix })?;
-            Ok(entry.map(|entry| entry.position))
+    /// Returns the keys of the file `old` that may differ in the file with the versions `renamed`, or `None` if all may.
+    fn trace_renamed_keys(
+        &self,
+        versions: &PathVersions,
+        old: (&[VersionId], Option<&Lineage>),
+        renamed: &[VersionId],
+    ) -> Result<Option<KeyChanges>> {
+        let history = &versions.history;
+        let trace_keys =
+            |view| KeyChanges::trace(history, [old, (renamed, view)]).unwrap_or_default();
+        if old.0 == renamed {
+            return Ok(Some(KeyChanges::default()));
+        }
+        if !history.has_different_contents(renamed) {
+            return Ok(Some(trace_keys(None)));
+        }
+        let store = ViewDirectory::new(self.repository).lock()?;
+        match store.load_view(versions, renamed) {
+            Ok((view, _)) => return Ok(Some(trace_keys(Some(&view.lineage)))),
+            // The deletion of a conflict with its copies renamed no merge.
+            Err(MergeError::Refused(refusal)) if !refusal.is_retryable() => {
+                return Ok(Some(trace_keys(None)));
+            }
+            // A sync fetches no superseded version. Their merge changes only the keys of rows that their ancestor lacks.
+            Err(_) => {}
+        }
+        let Some(&base) = history.find_bases(renamed).first() else {
+            return Ok(None);
         };
+        let (mut changes, common) = (trace_keys(None), history.collect_ancestors([base], None));
+        for member in old.0.iter().filter(|member| !common.contains(member)) {
+            let Some(edit) = versions.compare_databases(&store, base, *member) else {
+                return Ok(None);
+            };
+            changes.add_insertions(&edit, member, old.1);
+        }
+        Ok(Some(changes))
+    }
+
+    /// Returns whether this device wrote a file beside the one with `base`, which holds a key that `tree` changes.
+    fn is_referenced(
+        &self,
+        tree: &Tree,
+        base: &Base,
+        ancestries: &mut AncestryCache,
+    ) -> Result<bool> {
+        let (repository, path) = (self.repository, &base.source_path);
         let members = to_version_ids(&base.versions);
         let live = tree.list_live_entries(path)?;
         let live = to_version_ids(live.iter().flat_map(|entry| &entry.base.versions));
-        let positions = members.iter().map(|id| find_position(path, id));
-        let position = positions
-            .collect::<Result<Option<Vec<_>>>>()?
-            .into_iter()
-            .flatten()
-            .max();
         // A commit would end the conflict between the members.
-        let Some(position) = position.filter(|_| live.iter().any(|id| !members.contains(id)))
-        else {
+        if !live.is_empty() && live.iter().all(|id| members.contains(id)) {
+            return Ok(false);
+        }
+        // Each merge that includes a member checks the files that precede that member.
+        let mut unseen = Vec::new();
+        for version in &base.versions {
+            let Some(entry) = repository.find_version(tree, path, version)? else {
+                return Ok(false);
+            };
+            unseen.push(ancestries.find_unseen_operations((entry.version, version.depth))?);
+        }
+        let Some(position) = unseen.iter().map(|operations| operations.position).max() else {
             return Ok(false);
         };
         let mut other_paths = tree.list_paths_changed_after(position)?;
@@ -124,6 +169,25 @@ impl FileManager<'_> {
             PathVersions::load(repository, path)?,
             ViewDirectory::new(repository),
         );
+        // Only the rows of a database have keys that another file can hold.
+        if versions.detect_format(&[&members[..], &live].concat()) != Format::Sqlite {
+            return Ok(false);
+        }
+        let descends_from_members = |ids: &[VersionId]| {
+            let ancestors =
+                (versions.history).collect_ancestors(ids.iter().copied(), Some(members[0]));
+            members.iter().all(|id| ancestors.contains(id))
+        };
+        let rename = (versions.deletions.iter()).rfind(|deletion| {
+            live.is_empty() && deletion.may_be_rename && descends_from_members(&deletion.versions)
+        });
+        // A commit must not bring back content that a purge or a removal has taken out of the history.
+        let purged = repository.list_purged_versions()?;
+        if (base.versions.iter()).any(|version| purged.contains(&(path.clone(), *version)))
+            || rename.is_none() && !descends_from_members(&live)
+        {
+            return Ok(false);
+        }
         let old_view = directory.read_view(base);
         let new_view = (tree.get_file(path)?).and_then(|entry| {
             Some((
@@ -135,21 +199,14 @@ impl FileManager<'_> {
         let new = (new_view.as_ref()).map_or((&live[..], None), |(view, members)| {
             (&members[..], Some(&view.lineage))
         });
-        let Some(changes) = KeyChanges::trace(&versions.history, [old, new]) else {
-            return Ok(false);
+        // `None` says that any key may change.
+        let changes = match rename {
+            Some(rename) => self.trace_renamed_keys(&versions, old, &rename.versions)?,
+            None => match KeyChanges::trace(&versions.history, [old, new]) {
+                None => return Ok(false),
+                changes => changes,
+            },
         };
-        // A commit must not bring back content that a purge or a removal has taken out of the history.
-        let (purged, ancestors) = (
-            repository.list_purged_versions()?,
-            versions
-                .history
-                .collect_ancestors(live.iter().copied(), Some(members[0])),
-        );
-        if (base.versions.iter()).any(|version| purged.contains(&(path.clone(), *version)))
-            || !members.iter().all(|id| ancestors.contains(id))
-        {
-            return Ok(false);
-        }
         let own_key = repository.create_author_index()?.get_own_key().0;
         let find_own_version = |versions: &PathVersions| {
             (versions.history.0.iter())
@@ -158,16 +215,18 @@ impl FileManager<'_> {
         };
         // The merge of a later version by this device checks the files that precede it.
         let own_depth = find_own_version(&versions).map_or(0, |id| id.depth);
-        // A requested merge has checked the keys of its heads in the files that its author had.
-        let resolutions = Vec::from_iter(versions.resolutions.iter().filter(|id| {
-            old_view.is_none()
-                && !members.contains(id)
+        // A requested merge, like the merge before a rename, has checked the keys of its heads in the files that its author had.
+        let resolutions = versions.resolutions.iter().filter(|id| {
+            !members.contains(id)
                 && (versions.history.collect_ancestors([**id], Some(members[0])))
                     .contains(&members[0])
-        }));
-        let mut ancestries = AncestryCache::new(repository);
+        });
+        let checked_operations = (resolutions.map(|id| (versions.files[id].0, id.depth)))
+            .chain(rename.map(Deletion::get_operation));
+        let checked_operations = Vec::from_iter(checked_operations.filter(|_| old_view.is_none()));
         'paths: for other_path in &other_paths {
-            let has_key_in_name = changes.affects_name(other_path);
+            let has_key_in_name =
+                (changes.as_ref()).is_none_or(|changes| changes.affects_name(other_path));
             if !has_key_in_name && !Format::has_rows(other_path) {
                 continue;
             }
@@ -175,23 +234,21 @@ impl FileManager<'_> {
             let Some(id) = find_own_version(&other).filter(|id| id.depth > own_depth) else {
                 continue;
             };
-            if find_position(other_path, &id)? <= Some(position)
+            if !(unseen.iter())
+                .all(|operations| operations.contains((other.files[&id].0, id.depth)))
                 || tree.list_live_entries(other_path)?.is_empty()
             {
                 continue;
             }
             let points = ancestries.locate_heads(tree, other_path, &[id]);
-            for resolution in &resolutions {
-                if ancestries.descends_from_heads(
-                    (versions.files[resolution].0, resolution.depth),
-                    &points,
-                )? {
+            for operation in &checked_operations {
+                if ancestries.descends_from_heads(*operation, &points)? {
                     continue 'paths;
                 }
             }
-            if has_key_in_name {
+            let Some(changes) = changes.as_ref().filter(|_| !has_key_in_name) else {
                 return Ok(true);
-            }
+            };
             let missing = other.list_missing(&[id]);
             if !missing.is_empty() {
                 other.request_versions(&missing)?;

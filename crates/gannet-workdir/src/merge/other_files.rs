@@ -2,13 +2,10 @@
 //!
 //! A version that descends from all heads of the merge was written beside the merged file, so it has merged keys.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use gannet_core::{OperationId, Point};
-use gannet_local::{LocalRepository, Tree};
+use gannet_core::{OperationId, Point, scan_entries};
+use gannet_local::{LocalError, LocalRepository, Tree};
 use gannet_merge::{VersionId, list_named_keys};
 use gannet_model::{TreePath, VersionRef, history::Ancestry};
 
@@ -18,15 +15,34 @@ use crate::Result;
 /// The depth and the point of the operation of each head. It is `None` if a head has no operation.
 pub(super) type HeadPoints = Option<Vec<(u64, Point)>>;
 
-/// Returns whether `path` has a number that may be a key, and a live version with one of `depths`.
+/// Returns whether `path` has a number that may be a key, and a live version of at most `max_depth` among `operations`.
 pub(super) fn is_named_within(
     tree: &Tree,
     path: &TreePath,
-    depths: RangeInclusive<u64>,
+    operations: &UnseenOperations,
+    max_depth: u64,
 ) -> Result<bool> {
     Ok(list_named_keys(path).next().is_some()
         && (tree.list_live_entries(path)?.iter())
-            .any(|entry| depths.contains(&entry.base.versions[0].depth)))
+            .map(|entry| (entry.version, entry.base.versions[0].depth))
+            .any(|operation| operation.1 <= max_depth && operations.contains(operation)))
+}
+
+/// The operations that one operation does not descend from. The default value has all operations.
+#[derive(Default)]
+pub(super) struct UnseenOperations {
+    /// No segment up to this position has one.
+    pub position: u64,
+    /// They include each operation of at least this depth.
+    min_depth: u64,
+    /// They include these, and no other less deep one.
+    concurrent_ids: BTreeSet<OperationId>,
+}
+
+impl UnseenOperations {
+    pub fn contains(&self, (operation, depth): (OperationId, u64)) -> bool {
+        depth >= self.min_depth || self.concurrent_ids.contains(&operation)
+    }
 }
 
 /// Caches the ancestors of operations.
@@ -66,7 +82,13 @@ impl<'a> AncestryCache<'a> {
         else {
             return Ok(false);
         };
-        let ancestry = match self.ancestries.entry(operation) {
+        let ancestry = self.find_ancestry(operation)?;
+        Ok((heads.iter())
+            .all(|(_, point)| point.sequence < ancestry.coverage.get_limit(point.branch)))
+    }
+
+    fn find_ancestry(&mut self, operation: OperationId) -> Result<&Ancestry> {
+        Ok(match self.ancestries.entry(operation) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let locator = self.repository.find_operation(&operation.to_string())?;
@@ -74,9 +96,34 @@ impl<'a> AncestryCache<'a> {
                     (self.repository.get_history()?, self.repository.get_state()?);
                 entry.insert(Ancestry::find(history, &state, &locator)?)
             }
-        };
-        Ok((heads.iter())
-            .all(|(_, point)| point.sequence < ancestry.coverage.get_limit(point.branch)))
+        })
+    }
+
+    /// Returns the operations that `operation`, which has `depth`, does not descend from.
+    /// Unlike positions, they do not depend on the order in which this device received operations.
+    pub fn find_unseen_operations(
+        &mut self,
+        (operation, depth): (OperationId, u64),
+    ) -> Result<UnseenOperations> {
+        let repository = self.repository;
+        let ancestry = self.find_ancestry(operation)?;
+        let (history, state) = (repository.get_history()?, repository.get_state()?);
+        let (repository_id, position) = (state.get_repository(), ancestry.complete_position);
+        let mut concurrent_ids = BTreeSet::new();
+        for entry in scan_entries(history, repository_id, position, state.get_position()) {
+            let entry = entry.map_err(LocalError::from)?;
+            let covered_count = ancestry.coverage.count_covered(&entry);
+            if !ancestry.coverage.covers(&entry) && entry.first_depth + covered_count <= depth {
+                let segment =
+                    (history.read_hashed(&repository_id, &entry)).map_err(LocalError::from)?;
+                concurrent_ids.extend(segment.get_ids().iter().skip(covered_count as usize));
+            }
+        }
+        Ok(UnseenOperations {
+            position,
+            min_depth: depth + 1,
+            concurrent_ids,
+        })
     }
 
     /// Returns the latest of `versions` that do not descend from all `heads`.

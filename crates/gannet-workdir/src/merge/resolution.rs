@@ -123,6 +123,11 @@ impl FileManager<'_> {
         let reason = match MergeSetting::load(self.repository, tree)?.find_exclusion(path) {
             _ if live.len() < 2 => "another device deleted, renamed or replaced it",
             Some(reason) => reason,
+            None if (self.find_current_view(&outcomes, path, &live))
+                .is_some_and(|view| view.base.versions.len() == live.len()) =>
+            {
+                "its versions are merged, but a device deleted or renamed it without one of them"
+            }
             None => {
                 "a version or a common ancestor is not on this device, or the disk is too full to merge them"
             }

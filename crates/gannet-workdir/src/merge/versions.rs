@@ -10,18 +10,18 @@ use std::{
 };
 
 use gannet_content::{ChangedPages, ContentError, MAX_PARALLEL_FILE_BYTES, read_blocks};
-use gannet_core::OperationId;
+use gannet_core::{Locator, OperationId};
 use gannet_local::{FileEntry, LocalError, LocalRepository, LogOptions};
 use gannet_merge::{
     Format, History, Lineage, MergeError, MergeOptions, Provenance, Refusal, SQLITE_MAGIC, Version,
     VersionId, VersionStore,
 };
-use gannet_model::{Content, FileData, LogEvent, TreePath, VersionRef};
+use gannet_model::{Content, FileData, LogEvent, TreePath, VersionRef, history::Ancestry};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::{
-    other_files::{AncestryCache, HeadPoints, is_named_within},
+    other_files::{AncestryCache, HeadPoints, UnseenOperations, is_named_within},
     store::ViewStore,
 };
 use crate::{ManageFiles, Result, database::hash_file, staged_output::MAX_WRITE_BYTES};
@@ -33,14 +33,34 @@ const RESTORE_MESSAGE_PREFIX: &str = "Restore ";
 /// How every release starts the message of an operation that ends a conflict.
 const RESOLUTION_MESSAGE_PREFIX: &str = "Resolve the conflict in ";
 
+/// An operation that deleted a path.
+pub(super) struct Deletion {
+    locator: Locator,
+    depth: u64,
+    device: [u8; 32],
+    /// The versions that it supersedes.
+    pub versions: Vec<VersionId>,
+    /// Whether it wrote another file with the path's extension, as a rename does.
+    pub may_be_rename: bool,
+}
+
+impl Deletion {
+    /// Returns its id and its depth.
+    pub fn get_operation(&self) -> (OperationId, u64) {
+        (self.locator.id, self.depth)
+    }
+}
+
 /// Every version of a path that this device can decrypt.
 pub(super) struct PathVersions<'a> {
     repository: &'a LocalRepository,
     pub path: &'a TreePath,
     pub history: History,
     pub files: BTreeMap<VersionId, (OperationId, FileData)>,
-    /// The operations that deleted the path, with their depths and the versions that they supersede.
-    deletions: Vec<((OperationId, u64), Vec<VersionId>)>,
+    /// In ascending order of depth.
+    pub deletions: Vec<Deletion>,
+    /// The result of [`Self::list_recreations`].
+    recreations: Vec<(VersionId, Vec<VersionId>)>,
     /// The versions that ended a conflict.
     pub resolutions: BTreeSet<VersionId>,
     /// The absent versions that a partial merge leaves out. It is cancelled when one of them arrives.
@@ -66,6 +86,22 @@ fn derive_version_id(path: &TreePath, operation: &OperationId, depth: u64) -> Ve
     }
 }
 
+/// Returns whether `message` is that of a restore of `path`, or of a directory above it.
+fn is_restore_message(message: &str, path: &TreePath) -> bool {
+    message
+        .strip_prefix(RESTORE_MESSAGE_PREFIX)
+        .is_some_and(|name| {
+            name == "."
+                || path.as_str().starts_with(name)
+                || name.starts_with("the files deleted since ")
+        })
+}
+
+fn has_same_extension(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|path| Path::new(path).extension().unwrap_or_default());
+    left.eq_ignore_ascii_case(right)
+}
+
 /// Returns the ids of `versions` in ascending order.
 pub(super) fn to_version_ids<'a>(
     versions: impl IntoIterator<Item = &'a VersionRef>,
@@ -80,6 +116,7 @@ impl<'a> PathVersions<'a> {
     pub fn load(repository: &'a LocalRepository, path: &'a TreePath) -> Result<Self, LocalError> {
         let (mut history, mut files) = (History::default(), BTreeMap::new());
         let (mut deletions, mut resolutions) = (Vec::new(), BTreeSet::new());
+        let mut roots = Vec::new();
         let options = LogOptions {
             path: Some(path.clone()),
             ..LogOptions::default()
@@ -92,13 +129,22 @@ impl<'a> PathVersions<'a> {
             {
                 let parents = to_version_ids(&payload.changes[index].supersedes);
                 let Some(file) = &payload.changes[index].file else {
-                    deletions.push(((entry.locator.id, entry.depth), parents));
+                    deletions.push(Deletion {
+                        locator: entry.locator,
+                        depth: entry.depth,
+                        device: entry.author.signing.0,
+                        versions: parents,
+                        may_be_rename: (payload.changes.iter()).any(|change| {
+                            change.file.is_some() && has_same_extension(&change.path, path)
+                        }),
+                    });
                     return Ok(());
                 };
                 let (id, key) = (
                     to_version_id(&VersionRef::new(entry.depth, &entry.locator.id)),
                     entry.author.signing,
                 );
+                roots.extend(parents.is_empty().then_some((id, entry.locator)));
                 let version = Version {
                     parents,
                     author: Some(entry.author_name)
@@ -112,7 +158,7 @@ impl<'a> PathVersions<'a> {
                         }
                         None => Provenance::Unstated,
                     },
-                    is_restored: payload.message.starts_with(RESTORE_MESSAGE_PREFIX),
+                    is_restored: is_restore_message(&payload.message, path),
                 };
                 resolutions.extend(
                     payload
@@ -126,20 +172,23 @@ impl<'a> PathVersions<'a> {
             Ok(())
         })?;
         substitute_equal_contents(repository, &mut files)?;
-        deletions.sort_by_key(|((operation, depth), _)| (*depth, *operation));
+        deletions.sort_by_key(|deletion| (deletion.depth, deletion.locator.id));
+        roots.sort_by_key(|(id, _)| *id);
         let mut versions = Self {
             repository,
             path,
             history,
             files,
             deletions,
+            recreations: Vec::new(),
             resolutions,
             awaited: Vec::new(),
             other_files: Vec::new(),
             other_paths: Vec::new(),
             read_lock: Mutex::default(),
         };
-        for (id, deleted) in versions.list_recreations() {
+        versions.recreations = versions.list_recreations(&roots)?;
+        for (id, deleted) in versions.recreations.clone() {
             let history = &mut versions.history.0;
             let digest = history[&id].digest;
             let parents = deleted
@@ -153,17 +202,56 @@ impl<'a> PathVersions<'a> {
         Ok(versions)
     }
 
-    /// Returns each version without parents that follows a deletion, with the versions that this deleted.
+    /// Returns each of `roots`, which have no parents, with the versions that the last deletion before it deleted.
     /// If it has their content, as after a rename back or a restore by release 0.3.0, it continues them.
-    fn list_recreations(&self) -> Vec<(VersionId, Vec<VersionId>)> {
-        let roots = (self.history.0.iter()).filter(|(_, version)| version.parents.is_empty());
-        let recreations = roots.filter_map(|(id, _)| {
-            let index = (self.deletions).partition_point(|((_, depth), _)| *depth < id.depth);
-            let mut deleted = self.deletions[..index].last()?.1.clone();
-            deleted.retain(|parent| parent < id && self.history.0.contains_key(parent));
-            Some((*id, deleted))
-        });
-        recreations.collect()
+    ///
+    /// Only a deletion that it descends from counts, so that no later operation changes a link that a merge has used.
+    fn list_recreations(
+        &self,
+        roots: &[(VersionId, Locator)],
+    ) -> Result<Vec<(VersionId, Vec<VersionId>)>, LocalError> {
+        let list_deleted = |deletion: &Deletion| {
+            let versions = deletion.versions.iter().copied();
+            Vec::from_iter(versions.filter(|id| self.history.0.contains_key(id)))
+        };
+        let (mut recreations, mut deleted_digests) = (Vec::new(), BTreeSet::new());
+        let (mut deletion_count, mut has_deleted_view) = (0, false);
+        for (id, locator) in roots {
+            while let Some(deletion) =
+                (self.deletions.get(deletion_count)).filter(|deletion| deletion.depth < id.depth)
+            {
+                let deleted = list_deleted(deletion);
+                has_deleted_view |= self.history.has_different_contents(&deleted);
+                deleted_digests.extend(deleted.iter().map(|id| self.history.0[id].digest));
+                deletion_count += 1;
+            }
+            let version = &self.history.0[id];
+            // Finding the ancestors scans the history, which a file with new content does not need.
+            if !has_deleted_view && !deleted_digests.contains(&version.digest) {
+                continue;
+            }
+            let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
+            let mut ancestry = None;
+            for deletion in self.deletions[..deletion_count].iter().rev() {
+                if deletion.device != version.device {
+                    let ancestry = match &mut ancestry {
+                        Some(ancestry) => ancestry,
+                        None => ancestry.insert(Ancestry::find(history, &state, locator)?),
+                    };
+                    let point = state.locate(history, &deletion.locator)?;
+                    if !point.is_some_and(|(point, _)| {
+                        point.sequence < ancestry.coverage.get_limit(point.branch)
+                    }) {
+                        continue;
+                    }
+                }
+                let mut deleted = list_deleted(deletion);
+                deleted.retain(|parent| parent < id);
+                recreations.push((*id, deleted));
+                break;
+            }
+        }
+        Ok(recreations)
     }
 
     /// Returns the history in which each version that recreated a deleted view continues that view, if only
@@ -174,7 +262,7 @@ impl<'a> PathVersions<'a> {
         heads: &[VersionId],
     ) -> Result<Cow<'_, History>, MergeError> {
         let mut history = Cow::Borrowed(&self.history);
-        for (id, deleted) in self.list_recreations().into_iter().rev() {
+        for (id, deleted) in self.recreations.iter().cloned().rev() {
             let is_descendant =
                 |head: &VersionId| history.collect_ancestors([*head], Some(id)).contains(&id);
             if !history.has_different_contents(&deleted)
@@ -220,7 +308,7 @@ impl<'a> PathVersions<'a> {
     }
 
     /// Has a merge of the databases `heads` look for their keys in each GeoPackage, CSV and TSV
-    /// file that was written after their common ancestor.
+    /// file that the author of their common ancestor did not have.
     pub fn add_other_files(&mut self, heads: &[VersionId]) -> Result<()> {
         self.select_other_files(heads, false).map(drop)
     }
@@ -235,11 +323,9 @@ impl<'a> PathVersions<'a> {
         }
         let mut bases = self.history.find_bases(heads);
         if bases.is_empty() {
-            bases.extend(
-                self.list_recreations()
-                    .into_iter()
-                    .flat_map(|(_, deleted)| deleted),
-            );
+            let unlinked =
+                (self.recreations.iter()).filter(|(id, _)| self.history.0[id].parents.is_empty());
+            bases.extend(unlinked.flat_map(|(_, deleted)| deleted));
         }
         let Some(&VersionId { depth, id_prefix }) = bases.first() else {
             return Ok(false);
@@ -248,16 +334,18 @@ impl<'a> PathVersions<'a> {
         let base =
             self.repository
                 .find_version(&tree, self.path, &VersionRef { depth, id_prefix })?;
-        let mut paths = tree.list_paths_changed_after(base.map_or(0, |base| base.position))?;
+        let mut ancestries = AncestryCache::new(self.repository);
+        let unseen = base.map(|base| ancestries.find_unseen_operations((base.version, depth)));
+        let unseen = &unseen.transpose()?.unwrap_or_default();
+        let mut paths = tree.list_paths_changed_after(unseen.position)?;
         // A file that was named after a key of the view is deeper than all heads.
         let max_depth = (heads.iter().map(|head| head.depth).max()).filter(|_| is_view_shown);
         for path in paths.iter().filter(|path| *path != self.path) {
-            if is_named_within(&tree, path, depth + 1..=max_depth.unwrap_or(u64::MAX))? {
+            if is_named_within(&tree, path, unseen, max_depth.unwrap_or(u64::MAX))? {
                 self.other_paths.push(path.to_string());
             }
         }
         paths.retain(|path| path != self.path && Format::has_rows(path));
-        let mut ancestries = AncestryCache::new(self.repository);
         let points = is_view_shown
             .then(|| ancestries.locate_heads(&tree, self.path, heads))
             .flatten();
@@ -266,7 +354,7 @@ impl<'a> PathVersions<'a> {
         for path in &paths {
             let mut entries = tree.list_live_entries(path)?;
             deleted_paths.extend(entries.is_empty().then_some(path));
-            entries.retain(|entry| entry.base.versions[0].depth > depth);
+            entries.retain(|entry| unseen.contains((entry.version, entry.base.versions[0].depth)));
             let mut has_merged_keys = false;
             for entry in &entries {
                 let operation = (entry.version, entry.base.versions[0].depth);
@@ -274,7 +362,7 @@ impl<'a> PathVersions<'a> {
             }
             if has_merged_keys {
                 let other = PathVersions::load(self.repository, path)?;
-                let ids = other.list_premerge_files(&mut ancestries, &points, depth)?;
+                let ids = other.list_premerge_files(&mut ancestries, &points, unseen)?;
                 // The live versions replace a superseded one that was released.
                 if !other.has_released_version(&other.list_missing(&ids))? {
                     later_digests.extend(other.history.0.values().map(|version| version.digest));
@@ -293,7 +381,7 @@ impl<'a> PathVersions<'a> {
             .filter(|_| !later_digests.is_empty())
         {
             let other = PathVersions::load(self.repository, path)?;
-            let mut ids = other.list_premerge_files(&mut ancestries, &points, depth)?;
+            let mut ids = other.list_premerge_files(&mut ancestries, &points, unseen)?;
             ids.retain(|id| {
                 let mut later = other.history.0.range(id..);
                 later.any(|(_, version)| later_digests.contains(&version.digest))
@@ -305,18 +393,19 @@ impl<'a> PathVersions<'a> {
         Ok(!later_digests.is_empty())
     }
 
-    /// Returns the versions above `min_depth` that are live among the operations which do not descend from all `heads`.
+    /// Returns the versions by `unseen` operations that are live among the operations which do not descend from all `heads`.
     fn list_premerge_files(
         &self,
         ancestries: &mut AncestryCache,
         heads: &HeadPoints,
-        min_depth: u64,
+        unseen: &UnseenOperations,
     ) -> Result<Vec<VersionId>> {
         let mut ids = ancestries.list_premerge_versions(self, heads)?;
-        ids.retain(|id| id.depth > min_depth);
-        for (operation, deleted) in &self.deletions {
+        ids.retain(|id| unseen.contains((self.files[id].0, id.depth)));
+        for deletion in &self.deletions {
+            let deleted = &deletion.versions;
             if ids.iter().any(|id| deleted.contains(id))
-                && !ancestries.descends_from_heads(*operation, heads)?
+                && !ancestries.descends_from_heads(deletion.get_operation(), heads)?
             {
                 ids.retain(|id| !deleted.contains(id));
             }

@@ -1,0 +1,11 @@
+# merge4-8: renaming a merged GeoPackage changed copied ids
+
+**Found by** the third independent tester of the merge fixes.
+
+**Symptom.** An id that a colleague had copied offline named another feature in the renamed file, with no question.
+
+**Cause.** A held file whose path had no live version was not checked.
+
+**Fix.** If the deleting operation wrote a file with the same extension, the held file is checked against the merge of the deleted versions. If their content is absent, each id that is new since their ancestor counts as changed. The device then keeps its file, as an edit that conflicts with the deletion. A rename that is committed as a copy and a separate deletion is not recognized.
+
+**Tests.** `crates/gannet-cli/tests/regressions/merge/renamed_merged_file_changes_copied_ids.py`.

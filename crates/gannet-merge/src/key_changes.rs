@@ -28,6 +28,32 @@ impl KeyChanges {
         history: &History,
         [old, new]: [(&[VersionId], Option<&Lineage>); 2],
     ) -> Option<Self> {
+        let mut changes = Self::follow_lineages(history, [old, new]);
+        let [known, all] =
+            [old.0, new.0].map(|ids| history.collect_ancestors(ids.iter().copied(), None));
+        // A restore records no lineage, and reverses the key changes since the version that it returns.
+        for id in all
+            .difference(&known)
+            .filter(|id| history.0[id].is_restored)
+        {
+            let source =
+                (all.range(..id)).rfind(|source| history.0[source].digest == history.0[id].digest);
+            if let Some(source) = source {
+                for maps in
+                    Self::follow_lineages(history, [(&[*source], None), (&[*id], None)]).maps
+                {
+                    changes.maps.extend([maps.invert(), maps]);
+                }
+            }
+        }
+        (!changes.maps.is_empty()).then_some(changes)
+    }
+
+    /// Like [`Self::trace`], but takes a restore for an edit that keeps its keys.
+    fn follow_lineages(
+        history: &History,
+        [old, new]: [(&[VersionId], Option<&Lineage>); 2],
+    ) -> Self {
         let follow_merge = |keys: &TableMaps, lineage: &Lineage, parent: &VersionId| {
             Some(keys.combine(&lineage.find_parent(parent)?.keys, KeyMap::compose))
         };
@@ -66,7 +92,7 @@ impl KeyChanges {
             None => traces.get(id).cloned(),
         });
         let maps = Vec::from_iter(maps.filter(TableMaps::changes_keys));
-        (!maps.is_empty()).then_some(Self { maps, roles })
+        Self { maps, roles }
     }
 
     /// Assumes a change of each key that `edit` inserted, which stands for a merge that cannot be computed.

@@ -3,6 +3,8 @@
 //! Only this device knows which file it showed when the keys were copied. It commits that file again, as a
 //! version that is concurrent with the update, so that the merge on every device checks the other file against it.
 
+use std::path::Path;
+
 use gannet_local::{BaseSource, Tree};
 use gannet_merge::{Format, KeyChanges, Lineage, MergeError, VersionId, list_named_keys};
 use gannet_model::{Base, TreePath};
@@ -14,6 +16,11 @@ use super::{
     versions::{Deletion, PathVersions, to_version_ids},
 };
 use crate::{FileManager, ManageFiles, Result, Workdir, plan::Plan};
+
+fn has_same_extension(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|path| Path::new(path).extension().unwrap_or_default());
+    left.eq_ignore_ascii_case(right)
+}
 
 impl Workdir {
     /// Updates the views, commits each referenced file that the checkout would update, and plans the checkout.
@@ -159,6 +166,18 @@ impl FileManager<'_> {
             return Ok(false);
         };
         let mut other_paths = tree.list_paths_changed_after(position)?;
+        // A deleted database may continue in any file of its type that was written after the held one.
+        let mut may_be_renamed = false;
+        for other in
+            (other_paths.iter()).filter(|other| live.is_empty() && has_same_extension(other, path))
+        {
+            may_be_renamed |= tree.list_live_entries(other)?.iter().any(|entry| {
+                let operation = (entry.version, entry.base.versions[0].depth);
+                unseen
+                    .iter()
+                    .all(|operations| operations.contains(operation))
+            });
+        }
         other_paths.retain(|other| {
             other != path && (Format::has_rows(other) || list_named_keys(other).next().is_some())
         });
@@ -178,9 +197,8 @@ impl FileManager<'_> {
                 (versions.history).collect_ancestors(ids.iter().copied(), Some(members[0]));
             members.iter().all(|id| ancestors.contains(id))
         };
-        let rename = (versions.deletions.iter()).rfind(|deletion| {
-            live.is_empty() && deletion.may_be_rename && descends_from_members(&deletion.versions)
-        });
+        let rename = (versions.deletions.iter())
+            .rfind(|deletion| may_be_renamed && descends_from_members(&deletion.versions));
         // A commit must not bring back content that a purge or a removal has taken out of the history.
         let purged = repository.list_purged_versions()?;
         if (base.versions.iter()).any(|version| purged.contains(&(path.clone(), *version)))

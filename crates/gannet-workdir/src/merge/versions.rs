@@ -40,8 +40,6 @@ pub(super) struct Deletion {
     device: [u8; 32],
     /// The versions that it supersedes.
     pub versions: Vec<VersionId>,
-    /// Whether it wrote another file with the path's extension, as a rename does.
-    pub may_be_rename: bool,
 }
 
 impl Deletion {
@@ -97,11 +95,6 @@ fn is_restore_message(message: &str, path: &TreePath) -> bool {
         })
 }
 
-fn has_same_extension(left: &str, right: &str) -> bool {
-    let [left, right] = [left, right].map(|path| Path::new(path).extension().unwrap_or_default());
-    left.eq_ignore_ascii_case(right)
-}
-
 /// Returns the ids of `versions` in ascending order.
 pub(super) fn to_version_ids<'a>(
     versions: impl IntoIterator<Item = &'a VersionRef>,
@@ -134,9 +127,6 @@ impl<'a> PathVersions<'a> {
                         depth: entry.depth,
                         device: entry.author.signing.0,
                         versions: parents,
-                        may_be_rename: (payload.changes.iter()).any(|change| {
-                            change.file.is_some() && has_same_extension(&change.path, path)
-                        }),
                     });
                     return Ok(());
                 };

@@ -1,10 +1,11 @@
 # Bug: merge4-8
-# Variants: --edited --old-id --deleted
+# Variants: --edited --copied --old-id --deleted
 # Requires: ogr2ogr
 """Alice copies an id to a CSV file. Bob has merged the GeoPackage without that file, and renames the merged file.
 
 Alice's id then names another nest, and nobody is asked.
 --edited: he commits an edit before the rename. No conflict is expected with --old-id, where her id is unchanged, and with --deleted.
+--copied: he commits a copy, and then deletes the original.
 --control: Bob edits the merged file instead.
 """
 
@@ -23,6 +24,10 @@ def main():
         bob.run("commit")
     is_deleted = "--deleted" in sys.argv and not IS_CONTROL
     if is_deleted:
+        (bob.directory / GEOPACKAGE).unlink()
+    elif "--copied" in sys.argv and not IS_CONTROL:
+        bob.write("season.gpkg", (bob.directory / GEOPACKAGE).read_bytes())
+        bob.run("commit")
         (bob.directory / GEOPACKAGE).unlink()
     elif not IS_CONTROL:
         (bob.directory / GEOPACKAGE).rename(bob.directory / "season.gpkg")

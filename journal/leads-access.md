@@ -14,5 +14,6 @@
 | A link whose slashes have JSON escapes is committed | Shown and fixed, as a variant of [known-B8](bugs/known-B8.md) |
 | A contest returns if the admin that decided it is lowered concurrently | Not run. `status` shows the contest, and another removal decides it. |
 | After `member remove --all` and a deliberate `member add`, a sync advises `member remove` | Not run. The directory still blocks the key, and the message also names `organization restore`. |
+| `organization_load.py` fails for the seeds 112, 113 and 125 | Run. Seeds 112 and 125 showed [access4-9](bugs/access4-9.md). They still fail, since a repository that was granted to a used invitation needs another import, as documented. In 113 the load never uses a new link, which works. |
 | Two imports that create one name give two repositories | Not run. Later imports refuse the name and ask for an id. |
 | The leads about purges and retention: cancelled purges, `--versions`, undecryptable versions, a rotated key's approval, and cleartext in views | Not tried with the membership fixes. |

@@ -92,9 +92,11 @@ impl Repository {
         Ok(descriptions)
     }
 
-    /// Returns whether grants have arrived that [`Self::apply_directory_removals`] has not checked, as after `discover`.
+    /// Returns whether grants have arrived that [`Self::apply_directory_removals`] has not checked, as after `discover`,
+    /// or an import has granted a used invitation again.
     pub(crate) fn has_unchecked_grants(&self) -> bool {
-        (self.list_unchecked_origins()).is_ok_and(|(origins, _)| !origins.is_empty())
+        ((self.list_unchecked_origins()).is_ok_and(|(origins, _)| !origins.is_empty())
+            || self.has_regranted_invitation())
             && (self.get_device().list_organizations()).is_ok_and(|list| !list.is_empty())
     }
 

@@ -101,6 +101,17 @@ impl Repository {
         Ok(None)
     }
 
+    /// Returns whether an invitation is open although an earlier grant of it has an excluded use. An import that undoes a
+    /// removal causes that, and no operation needs to arrive for [`Self::admit_late_redeemers`] to apply.
+    pub(crate) fn has_regranted_invitation(&self) -> bool {
+        self.get_state().is_ok_and(|state| {
+            list_redemptions(&state).iter().any(|(invitation, uses)| {
+                uses.iter().any(|grant| !is_grant_issued(&state, &grant.id))
+                    && (state.get_membership()).is_invitation(&invitation.key.signing)
+            })
+        })
+    }
+
     /// Handles each invitation whose only use is beyond its cutoff, although this device did not mean to end its
     /// access: it granted the invitation again with another role, replaced it, or granted that device directly.
     fn admit_late_redeemers(&self) -> Result<Vec<PeerKey>> {

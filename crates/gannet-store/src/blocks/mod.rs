@@ -357,7 +357,8 @@ impl BlockStore {
         repository: &RepositoryId,
         locations: &[BlockLocation],
     ) -> Result<(), StoreError> {
-        self.get_index().write(|connection| {
+        let dropped_count = self.get_index().write(|connection| {
+            let mut dropped_count = 0;
             for location in locations {
                 if index::find_block(connection, repository, &location.record.id)?.as_ref()
                     == Some(location)
@@ -365,7 +366,7 @@ impl BlockStore {
                     // The bytes stay in the pack, where `repair` finds them if only the index row was wrong.
                     index::remove_block(connection, repository, &location.record.id)?;
                     index::record_loss(connection, repository)?;
-                    self.0.damaged_block_count.fetch_add(1, Relaxed);
+                    dropped_count += 1;
                     if location.get_data_range().is_some() {
                         dropped::insert_dropped(
                             connection,
@@ -376,8 +377,10 @@ impl BlockStore {
                     }
                 }
             }
-            Ok(())
-        })
+            Ok::<_, StoreError>(dropped_count)
+        })?;
+        self.0.damaged_block_count.fetch_add(dropped_count, Relaxed);
+        Ok(())
     }
 
     /// Returns false if the bytes are gone, and an error if the failure says nothing about them.

@@ -83,7 +83,6 @@ impl BlockStore {
             (blocks, cursor) = self
                 .get_index()
                 .read(|connection| list_truncated_blocks(connection, &file_lengths, after))?;
-            (self.0.damaged_block_count).fetch_add(blocks.len() as u64, Relaxed);
             self.get_index().write(|connection| {
                 drop_blocks(connection, &file_lengths, &blocks)?;
                 for pack in file_lengths.iter().filter(|_| cursor.is_none()) {
@@ -94,6 +93,7 @@ impl BlockStore {
                 }
                 Ok::<_, StoreError>(())
             })?;
+            (self.0.damaged_block_count).fetch_add(blocks.len() as u64, Relaxed);
         }
         Ok(())
     }

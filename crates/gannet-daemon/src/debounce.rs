@@ -16,6 +16,9 @@ pub(super) const REMOVAL_DELAY: Duration = Duration::from_secs(1);
 /// The longest time between recording the two names of one rename, which arrive as separate events.
 const MAX_RENAME_EVENT_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The longest time that a new directory waits for renames to pause.
+const MAX_NEW_DIRECTORY_DELAY: Duration = Duration::from_secs(60);
+
 /// The bounds of the pause between commits of open files while earlier commits wait for the link.
 const MIN_BACKLOG_PAUSE: Duration = Duration::from_secs(5);
 const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(60);
@@ -143,6 +146,31 @@ impl Debouncer {
         }
     }
 
+    /// While a new directory is pending, makes it and all renames wait until renames pause. Its scan would
+    /// cover the new names of later renames, and an earlier one may have no event for its new name.
+    fn postpone_renames(&mut self) {
+        let directories = self.paths.values().filter(|timer| timer.is_new_directory);
+        let renames = (self.paths.values()).filter(|timer| timer.kind == ChangeKind::Rename);
+        let (Some(first_creation), Some(last_rename)) = (
+            directories.map(|timer| timer.first_event).min(),
+            renames.map(|timer| timer.last_event).max(),
+        ) else {
+            return;
+        };
+        let deadline = (last_rename + ChangeKind::Rename.get_delays().0)
+            .min(first_creation + MAX_NEW_DIRECTORY_DELAY);
+        for timer in self.paths.values_mut() {
+            if timer.may_be_renamed()
+                && matches!(
+                    timer.kind,
+                    ChangeKind::Complete | ChangeKind::InProgress | ChangeKind::Rename
+                )
+            {
+                timer.postponed_deadline = Some(deadline);
+            }
+        }
+    }
+
     /// Has a file that a commit left out, because it was being written, committed again.
     pub(super) fn record_deferral(&mut self, path: PathBuf, now: Instant) {
         let path = match find_set(&path).and_then(|set| set.list_main_paths().pop()) {
@@ -235,6 +263,7 @@ impl Debouncer {
         if self.get_deadline()? <= now {
             self.merge_into_renamed_directories();
             self.postpone_new_names(now);
+            self.postpone_renames();
         }
         if self.get_deadline()? > now {
             return None;
@@ -289,6 +318,8 @@ struct Timer {
     is_deferred: bool,
     /// Whether any of its events was a [`ChangeKind::Rename`] or a [`ChangeKind::NewDirectory`].
     has_rename: bool,
+    /// Whether any of its events was a [`ChangeKind::NewDirectory`], and none has removed it since.
+    is_new_directory: bool,
     /// When the other name of its rename is due, if it waits for that.
     postponed_deadline: Option<Instant>,
     /// Whether it has a temporary name, or was written or deleted while it was pending.
@@ -315,6 +346,9 @@ impl Timer {
             is_deferred: previous.is_some_and(|timer| timer.is_deferred),
             has_rename: matches!(kind, ChangeKind::Rename | ChangeKind::NewDirectory)
                 || previous.is_some_and(|timer| timer.has_rename),
+            is_new_directory: kind == ChangeKind::NewDirectory
+                || kind != ChangeKind::Removal
+                    && previous.is_some_and(|timer| timer.is_new_directory),
             may_be_temporary: matches!(
                 kind,
                 ChangeKind::InProgress | ChangeKind::Removal | ChangeKind::Temporary
@@ -420,6 +454,33 @@ mod tests {
         assert_eq!(debouncer.take_due(clock(1400)), None);
         let paths = ["archive", "photos"].map(PathBuf::from);
         assert_eq!(take_paths(&mut debouncer, clock(2000)), paths);
+    }
+
+    #[test]
+    fn continuous_renames_into_new_directories_are_never_split() {
+        let (clock, mut debouncer) = (build_clock(), Debouncer::default());
+        let (mut pending_paths, mut commit_times_ms) = (Vec::<PathBuf>::new(), Vec::new());
+        for index in 0..720 {
+            let now = clock(index * 100);
+            if index < 700 {
+                for (path, kind) in [
+                    (format!("sorted/{}", index / 10), ChangeKind::NewDirectory),
+                    (format!("card/{index}"), ChangeKind::Rename),
+                ] {
+                    if kind == ChangeKind::Rename || index % 10 == 0 {
+                        debouncer.record_change(path.clone().into(), kind, now);
+                        pending_paths.push(path.into());
+                    }
+                }
+            }
+            let paths = take_paths(&mut debouncer, now);
+            if !paths.is_empty() {
+                pending_paths.sort();
+                assert_eq!(paths, std::mem::take(&mut pending_paths));
+                commit_times_ms.push(index * 100);
+            }
+        }
+        assert_eq!(commit_times_ms, [60_000, 70_900]);
     }
 
     #[test]

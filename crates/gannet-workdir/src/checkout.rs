@@ -325,7 +325,8 @@ impl Locked<'_> {
         let replaced = Vec::from_iter(replaced);
         let mut preservation = self.preserve_last_copies(&replaced)?;
         // Without them, a stale save only has less evidence.
-        let _ = workdir.store_replaced_bases(&replaced);
+        let staged_bytes = jobs.iter().map(|(task, _)| task.get_size()).sum();
+        let _ = workdir.store_replaced_bases(&replaced, staged_bytes);
         report.preserved_count += preservation.stored_count;
         jobs.retain(|(task, _)| {
             let error = preservation.errors.remove(&task.path);

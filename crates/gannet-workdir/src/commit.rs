@@ -1,7 +1,6 @@
 //! Records the working directory's changes as operations.
 
 mod missing_files;
-mod recreated_files;
 mod renamed_saves;
 mod rewrites;
 
@@ -21,7 +20,7 @@ use rayon::prelude::*;
 
 use self::renamed_saves::RenamedSaves;
 use super::{
-    Locked, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
+    Locked, Notice, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
     commit_recovery::{WrittenFile, encode_journal},
     durability::SyncFailures,
     examine::{Alternatives, ExaminationResult, Examiner},
@@ -152,11 +151,12 @@ impl Workdir {
     /// that is being written is left for a later commit.
     pub fn commit(&self, options: &CommitOptions) -> Result<CommitReport> {
         let locked = self.lock()?;
-        if options.scope.is_none_or(Scope::is_all) {
+        let unread_paths = match options.scope.is_none_or(Scope::is_all) {
             // Unlinking changes a file's ctime, which the scan that follows then records.
-            locked.remove_unneeded_links()?;
-        }
-        let mut report = locked.commit_with_policy(options, true, BTreeSet::new())?;
+            true => locked.remove_unneeded_links()?,
+            false => HashSet::new(),
+        };
+        let mut report = locked.commit_with_policy(options, true, BTreeSet::new(), unread_paths)?;
         // After a failure the content is fetched instead.
         let _ = locked.store_adopted_content(&report.adopted_paths);
         if options.is_before_sync && options.scope.is_none_or(Scope::is_all) {
@@ -192,7 +192,7 @@ impl Locked<'_> {
         if !options.is_before_sync {
             options.lost_base_policy = LostBasePolicy::CommitAll;
         }
-        self.commit_with_policy(&options, includes_deletions, forced_paths)
+        self.commit_with_policy(&options, includes_deletions, forced_paths, HashSet::new())
     }
 
     /// Returns whether the unedited files with a lost version get a new one.
@@ -210,11 +210,13 @@ impl Locked<'_> {
         })
     }
 
+    /// `unread_paths` is the result of [`Self::remove_unneeded_links`].
     fn commit_with_policy(
         &self,
         options: &CommitOptions,
         includes_deletions: bool,
         mut forced_paths: BTreeSet<TreePath>,
+        unread_paths: HashSet<String>,
     ) -> Result<CommitReport> {
         let workdir = self.workdir;
         let LostBases {
@@ -335,7 +337,7 @@ impl Locked<'_> {
                 .collect(),
             renamed_saves: match scan.candidates.is_empty() {
                 true => RenamedSaves::default(),
-                false => RenamedSaves::new(workdir, &scan.missing)?,
+                false => RenamedSaves::new(workdir, &scan.missing, unread_paths)?,
             },
             batch: Batch::default(),
             report,
@@ -414,6 +416,8 @@ struct Batch {
     /// For each edit that writes a file, in order.
     files: Vec<WrittenFile>,
     update: StateUpdate,
+    /// Those of its deletions.
+    notices: Vec<Notice>,
 }
 
 impl Committer<'_> {
@@ -459,7 +463,12 @@ impl Committer<'_> {
         // A file that was moved over an equal one needs its own version: that of its source is
         // being deleted, and another device may have deleted that of its target.
         let is_move_target = record.is_some_and(|record| {
-            !record.stat.matches_after_rename(&candidate.stat)
+            // A snapshot's size and mtime are not those of the main file, which a checkpoint also changes.
+            let is_replaced = match record.is_database() {
+                true => record.stat.inode != candidate.stat.inode,
+                false => !record.stat.matches_after_rename(&candidate.stat),
+            };
+            is_replaced
                 && self
                     .unmatched_deletions
                     .contains_key(record.content.get_digest())
@@ -569,7 +578,6 @@ impl Committer<'_> {
     }
 
     fn write_batch(&mut self) -> Result<()> {
-        self.restore_deleted_updates()?;
         if !self.options.is_before_merge {
             self.add_rewrites()?;
         }
@@ -577,6 +585,7 @@ impl Committer<'_> {
             edits,
             files,
             mut update,
+            mut notices,
         } = std::mem::take(&mut self.batch);
         let workdir = self.examiner.workdir;
         if edits.is_empty() && update.records.is_empty() {
@@ -620,7 +629,7 @@ impl Committer<'_> {
             (self.report.skipped).extend(workdir.discard_cached_content(failures));
             reach_fault_point()?;
             self.report.operation_ids.extend(commit.operation_ids);
-            let (mut bases, mut notices) = (commit.bases, Vec::new());
+            let mut bases = commit.bases;
             for WrittenFile {
                 path,
                 content,

@@ -385,6 +385,23 @@ impl Workdir {
         Ok(tasks)
     }
 
+    /// Returns whether the disk has room to commit the `modified` files and to check out all selected ones.
+    fn has_space_for_pending_files(&self, modified: &HashSet<TreePath>) -> Result<bool> {
+        let files = self.repository.manage_files();
+        let (selection, mut checkout_bytes) = (files.get_selection()?, 0_u64);
+        for entry in self.repository.get_tree()?.iter_block_files()? {
+            let entry = entry?;
+            if !self.has_file(&entry)? && self.is_selected(&selection, &entry)? {
+                checkout_bytes = checkout_bytes.saturating_add(entry.size);
+            }
+        }
+        let block_bytes = (modified.iter())
+            .filter_map(|path| self.root_path.join(&**path).symlink_metadata().ok())
+            .map(|metadata| metadata.len())
+            .fold(checkout_bytes, u64::saturating_add);
+        files.has_space_for(block_bytes, checkout_bytes)
+    }
+
     fn list_modified_paths(&self) -> Result<HashSet<TreePath>> {
         Ok((self.list_changes(&Scope::all())?.changes.into_iter())
             .map(|change| change.path)
@@ -425,7 +442,10 @@ impl Locked<'_> {
             Some(roots) => roots.clone(),
             None => repository.manage_files().list_version_roots(&|_| true)?,
         };
-        earlier_roots = &earlier_roots - &workdir.list_compared_roots()?;
+        let compared_roots = workdir.list_compared_roots()?;
+        if !compared_roots.is_empty() && workdir.has_space_for_pending_files(&modified)? {
+            earlier_roots = &earlier_roots - &compared_roots;
+        }
         let mut files = workdir.list_working_files(|root| earlier_roots.contains(root))?;
         // A checkout still needs the blocks of a current file that it has not written.
         let mut needed_roots = HashSet::new();

@@ -273,7 +273,7 @@ impl Workdir {
         Ok(())
     }
 
-    fn count_purges(&self) -> Result<usize> {
+    pub(super) fn count_purges(&self) -> Result<usize> {
         let releases =
             (self.repository.get_state()?).list_releases(self.repository.get_history()?)?;
         Ok((releases

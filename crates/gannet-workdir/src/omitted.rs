@@ -48,8 +48,9 @@ impl OmittedStatExt for FileStat {
     }
 }
 
-/// Returns the new path of each renamed directory with one of the `missing` files unchanged below it.
+/// Returns the new path of each renamed directory with one of the `missing` files unchanged directly in it.
 /// Only the rename of a directory gives a file another path and leaves its ctime as it was.
+/// It proves nothing about the parent, out of which the directory may have moved.
 pub(super) fn find_renamed_directories<'a>(
     missing: &[(&'a str, FileStat)],
     found: impl Iterator<Item = &'a FoundFile>,
@@ -62,15 +63,7 @@ pub(super) fn find_renamed_directories<'a>(
         let ((old, old_name), (new, new_name)) = (split_path(path), split_path(&file.path));
         (**stat == file.stat && old_name == new_name).then_some((old, new))
     };
-    let mut directories: HashMap<_, _> = found.filter_map(find_directories).collect();
-    // A directory that kept its name moved with its parent.
-    for (mut old, mut new) in directories.clone() {
-        while !old.is_empty() && split_path(old).1 == split_path(new).1 {
-            (old, new) = (split_path(old).0, split_path(new).0);
-            directories.entry(old).or_insert(new);
-        }
-    }
-    directories
+    found.filter_map(find_directories).collect()
 }
 
 /// Returns those of the untracked, ignored `files` that are one of `omitted` in another directory.

@@ -12,7 +12,7 @@ use gannet_core::{BlockId, OperationId};
 use gannet_local::{FileEntry, LocalError, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_workdir_rules::{
-    EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, find_origin,
+    EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, StaleSave, find_origin,
     reduce_texts,
 };
 
@@ -28,14 +28,6 @@ pub(super) enum StaleBase {
     Earlier {
         /// The versions that it supersedes.
         versions: Vec<VersionRef>,
-        missing: MissingRecords,
-    },
-    /// Like [`Self::Earlier`], for a file that was removed. Unless the commit restores the removed version,
-    /// the save supersedes nothing.
-    Recreated {
-        versions: Vec<VersionRef>,
-        /// The [`FileEntry::version`] of the removed version.
-        replaced_id: OperationId,
         missing: MissingRecords,
     },
     /// It supersedes the record's base. See [`Origin::Ambiguous`].
@@ -146,11 +138,18 @@ impl Workdir {
                 versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
                 missing: save.missing,
             }),
-            (Origin::Stale(save), true) => replaced_id.map(|replaced_id| StaleBase::Recreated {
-                versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
-                replaced_id,
-                missing: save.missing,
-            }),
+            // A new file that starts from the same template gives the same bytes.
+            (Origin::Stale(StaleSave { mut missing, .. }), true) => {
+                // A purge may have followed the removal, and erases only the notices that precede it.
+                if self.count_purges()? > 0 {
+                    missing.labels.clear();
+                }
+                replaced_id.map(|replaced_id| StaleBase::Ambiguous {
+                    replaced_id,
+                    missing,
+                    is_truncated: false,
+                })
+            }
             (
                 Origin::Ambiguous {
                     missing,
@@ -248,8 +247,8 @@ impl Workdir {
     }
 
     /// On a compacted device, stores the blocks of each file that `tasks` update and an editor may have loaded,
-    /// as far as they fit. A later save is compared with that version.
-    pub(super) fn store_replaced_bases(&self, tasks: &[&Task]) -> Result<()> {
+    /// if they fit beside `file_bytes` of staged files. A later save is compared with that version.
+    pub(super) fn store_replaced_bases(&self, tasks: &[&Task], file_bytes: u64) -> Result<()> {
         let files = self.repository.manage_files();
         if tasks.is_empty() || !files.get_selection()?.is_compact() {
             return Ok(());
@@ -260,8 +259,12 @@ impl Workdir {
             WorkingFile::new(&task.path, old)
                 .filter(|_| is_compared && !self.is_unread(&task.path, old))
         });
-        self.rebuild_files(&files.select_incomplete(replaced.collect())?)
-            .map(drop)
+        let replaced = files.select_incomplete(replaced.collect())?;
+        let block_bytes = replaced.iter().map(|file| file.size).sum();
+        if !replaced.is_empty() && files.has_space_for(block_bytes, file_bytes)? {
+            self.rebuild_files(&replaced)?;
+        }
+        Ok(())
     }
 
     /// Returns the earlier bases of the file that `task` writes.
@@ -292,7 +295,7 @@ impl StaleBase {
                 source_path: base.source_path.clone(),
                 versions: versions.clone(),
             },
-            Self::Recreated { .. } | Self::Ambiguous { .. } => base.clone(),
+            Self::Ambiguous { .. } => base.clone(),
         }
     }
 
@@ -305,12 +308,7 @@ impl StaleBase {
                 record_count: missing.count,
                 records: missing.labels,
             },
-            Self::Recreated {
-                replaced_id,
-                missing,
-                ..
-            }
-            | Self::Ambiguous {
+            Self::Ambiguous {
                 replaced_id,
                 missing,
                 ..

@@ -81,6 +81,10 @@ impl Budget {
     }
 }
 
+fn estimate_stored_bytes(size: u64) -> u64 {
+    size.saturating_add(size / 128 + FILE_OVERHEAD_BYTES)
+}
+
 impl FileManager<'_> {
     /// Returns those of the files at `paths` in `tree` that are not fetched for lack of disk space.
     pub fn list_files_without_space(
@@ -124,7 +128,7 @@ impl FileManager<'_> {
         let estimate_usage = |index: usize, present_bytes: u64| {
             let bytes = match files[index].size.saturating_sub(present_bytes) {
                 0 => 0,
-                bytes => bytes.saturating_add(bytes / 128 + FILE_OVERHEAD_BYTES),
+                bytes => estimate_stored_bytes(bytes),
             };
             Usage {
                 block_bytes: bytes * u64::from(!is_complete[index]),
@@ -178,6 +182,15 @@ impl FileManager<'_> {
             }
         }
         Ok((fitting, others))
+    }
+
+    /// Returns whether any space is left above the reserve after `block_bytes` in the home and
+    /// `file_bytes` in the working directory.
+    pub(super) fn has_space_for(&self, block_bytes: u64, file_bytes: u64) -> Result<bool> {
+        Ok(self.measure_budget()?.0.has_room(Usage {
+            block_bytes: estimate_stored_bytes(block_bytes),
+            file_bytes: estimate_stored_bytes(file_bytes),
+        }))
     }
 
     fn list_wanted_roots(&self) -> Result<HashSet<gannet_core::BlockId>> {

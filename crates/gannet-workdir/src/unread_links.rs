@@ -166,22 +166,38 @@ impl Workdir {
 
 impl Locked<'_> {
     /// Removes the links whose files were read or are missing, and those without a record.
-    pub(super) fn remove_unneeded_links(&self) -> Result<()> {
+    /// Returns the missing paths whose link proved that nothing had read them.
+    pub(super) fn remove_unneeded_links(&self) -> Result<HashSet<String>> {
         let (state, links) = (&self.workdir.state, &self.workdir.state.unread_links);
         let Ok(entries) = fs::read_dir(&links.directory) else {
-            return Ok(());
+            return Ok(HashSet::new());
         };
+        let mut unread_paths = HashSet::new();
         let mut unneeded_names: HashSet<_> =
             entries.flatten().map(|entry| entry.file_name()).collect();
         let mut directories = DirectoryCache::new(&self.workdir.root);
         state.for_each_stat("", |path, stat| {
             let name = OsString::from(format_link_name(path));
-            if unneeded_names.contains(&name)
-                && let Some(metadata) = links.read_metadata(path, stat.inode)
-                && !matches!(directories.get_node(path), Ok(None))
-                && (has_unread_mark(&metadata, &stat)
-                    || is_database_size(metadata.len())
-                        && self.workdir.remove_database_link(&mut directories, path))
+            let Some(metadata) = (unneeded_names.contains(&name))
+                .then(|| links.read_metadata(path, stat.inode))
+                .flatten()
+            else {
+                return;
+            };
+            let (node, is_unread) = (
+                directories.get_node(path),
+                has_unread_mark(&metadata, &stat),
+            );
+            let is_missing = matches!(node, Ok(None));
+            if is_missing && is_unread {
+                unread_paths.insert(path.to_owned());
+            }
+            // The link of a renamed database goes with its record, once the commit has paired its side files.
+            let is_renamed = gannet_platform::get_link_count(&metadata) > 1
+                && !matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
+            if is_unread && !is_missing
+                || is_database_size(metadata.len())
+                    && (is_renamed || self.workdir.remove_database_link(&mut directories, path))
             {
                 unneeded_names.remove(&name);
             }
@@ -191,7 +207,7 @@ impl Locked<'_> {
         }
         // This fails while a link remains. Without the directory, commits skip all of the above.
         let _ = fs::remove_dir(&links.directory);
-        Ok(())
+        Ok(unread_paths)
     }
 }
 

@@ -61,6 +61,11 @@ pub fn sync_read_only_file(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Returns the number of names that a file has.
+pub fn get_link_count(metadata: &std::fs::Metadata) -> u64 {
+    std::os::unix::fs::MetadataExt::nlink(metadata)
+}
+
 /// Returns the read and write bits of the group and of others that a file lacks, or that a directory
 /// makes useless to the files in it.
 pub fn get_denied_permissions(metadata: &std::fs::Metadata) -> u32 {

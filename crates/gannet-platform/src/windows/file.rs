@@ -142,6 +142,11 @@ pub fn read_clock_ns(file: &File) -> io::Result<i64> {
     Ok(FileStat::read(file)?.mtime_ns)
 }
 
+/// The metadata of a path has no link count on Windows, where Gannet creates no lasting links.
+pub fn get_link_count(_: &fs::Metadata) -> u64 {
+    1
+}
+
 /// Windows has no permission bits.
 pub fn get_denied_permissions(_: &fs::Metadata) -> u32 {
     0

@@ -1,14 +1,16 @@
 //! Keeps an update whose file was renamed before or after a save from a stale buffer.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use gannet_content::Digest;
 use gannet_model::{Base, FileSet, TreePath, VersionRef};
 
 use super::Committer;
 use crate::{
-    Result, Workdir,
+    ManageFiles, Notice, Result, Workdir,
+    access_times::has_unread_mark,
     filesystem::{DirectoryCache, FileStat, split_path},
+    omitted::is_created_before,
     record::Record,
     saves::{SavedFile, StaleBase},
     state::StateUpdate,
@@ -20,6 +22,8 @@ pub(super) struct RenamedSaves {
     /// By content, the record with the earlier bases of each such missing file.
     sources: HashMap<Digest, Record>,
     added_files: Vec<AddedFile>,
+    /// The missing files that were unread when this commit removed their links.
+    unread_paths: HashSet<String>,
 }
 
 struct AddedFile {
@@ -29,7 +33,11 @@ struct AddedFile {
 }
 
 impl RenamedSaves {
-    pub fn new(workdir: &Workdir, missing: &[(TreePath, Record)]) -> Result<Self> {
+    pub fn new(
+        workdir: &Workdir,
+        missing: &[(TreePath, Record)],
+        unread_paths: HashSet<String>,
+    ) -> Result<Self> {
         let mut sources = HashMap::new();
         for (_, record) in missing {
             let source = match record.earlier_bases.is_empty() {
@@ -41,6 +49,7 @@ impl RenamedSaves {
         Ok(Self {
             sources,
             added_files: Vec::new(),
+            unread_paths,
         })
     }
 
@@ -91,14 +100,25 @@ fn list_keys<'a>(path: &'a str, digest: &'a Digest, stat: &FileStat) -> [MatchKe
 impl Committer<'_> {
     /// Bases each of `deletions` whose file is a stale save under a new name on the version that it was edited
     /// from. As after a rename and an edit offline, the update then stays under the old name, in a conflict.
+    /// That takes proof of the rename, or that nothing read the update: a new file from the same template gives
+    /// the same bytes. Without either, the deletion stands and gets a notice.
     pub(super) fn rebase_renamed_saves(
         &mut self,
         deletions: &mut [(TreePath, Record)],
     ) -> Result<()> {
         let workdir = self.examiner.workdir;
+        let deleted_digests: HashSet<_> = (deletions.iter())
+            .map(|(_, record)| record.content.get_digest())
+            .collect();
+        let (mut notices, links) = (BTreeMap::new(), &workdir.state.unread_links);
         let mut targets = HashMap::<_, Vec<_>>::new();
         for file in &self.renamed_saves.added_files {
-            for key in list_keys(&file.path, &file.digest, &file.stat) {
+            // A file with the content of a deleted one is that one, renamed.
+            let is_renamed = deleted_digests.contains(&file.digest);
+            for key in list_keys(&file.path, &file.digest, &file.stat)
+                .into_iter()
+                .filter(|key| !is_renamed || matches!(key, MatchKey::Content(_)))
+            {
                 targets.entry(key).or_default().push(file);
             }
         }
@@ -126,6 +146,9 @@ impl Committer<'_> {
             .into_iter()
             .flatten()
             .flatten();
+            let is_unread = self.renamed_saves.unread_paths.contains(path.as_str())
+                || (links.read_metadata(path, record.stat.inode))
+                    .is_some_and(|metadata| has_unread_mark(&metadata, &record.stat));
             for target in files {
                 let Ok(file) = (directories.open_parent(&target.path))
                     .and_then(|(directory, _)| workdir.open_guarded(directory, &target.path))
@@ -147,16 +170,37 @@ impl Committer<'_> {
                     is_update_unread: false,
                     has_missing_source: false,
                 };
-                if let Some(StaleBase::Earlier { versions, .. }) =
+                let Some(StaleBase::Earlier { versions, missing }) =
                     workdir.find_stale_base(&saved)?
-                {
+                else {
+                    continue;
+                };
+                let target_path = workdir.root_path.join(&*target.path);
+                let is_same_file = target.stat.inode == record.stat.inode
+                    && is_created_before(&target_path, &target.stat, &record.stat);
+                if is_unread || is_same_file {
+                    notices.remove(path);
                     let paths = FileSet::find(path)
                         .map_or_else(|| vec![path.clone()], |set| set.list_paths());
                     stale_versions.extend(paths.into_iter().map(|path| (path, versions.clone())));
                     break;
                 }
+                let entry = (workdir.repository.manage_files())
+                    .find_available_base_entry(&self.versions.tree, &record.base)?;
+                if let Some(entry) = entry {
+                    notices
+                        .entry(path.clone())
+                        .or_insert(Notice::UpdateReplaced {
+                            path: path.to_string(),
+                            operation_id: entry.version.to_string(),
+                            record_count: missing.count,
+                            records: missing.labels,
+                        });
+                }
             }
         }
+        notices.retain(|path, _| !stale_versions.contains_key(path));
+        self.batch.notices.extend(notices.into_values());
         for (path, record) in deletions {
             if let Some(versions) = stale_versions
                 .remove(path)

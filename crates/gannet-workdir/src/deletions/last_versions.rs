@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
 
 use gannet_content::Digest;
-use gannet_core::{DeviceKey, Locator, MAX_BODY_BYTES, Role};
+use gannet_core::{Locator, MAX_BODY_BYTES, Role};
 use gannet_local::{FileEntry, LogOptions};
 use gannet_model::{
     Base, Change, Edit, FileData, LogEntry, LogEvent, MAX_CHANGES_PER_OPERATION, Payload, TreePath,
@@ -26,7 +26,6 @@ pub(crate) struct DeletedVersion {
 pub(crate) struct DeletingOperation {
     pub version: VersionRef,
     locator: Locator,
-    pub author: DeviceKey,
     /// The index of its commit in [`DeletedFiles::additions`].
     pub commit_index: usize,
     pub is_purge: bool,
@@ -219,7 +218,6 @@ impl FileManager<'_> {
                 let deletion = DeletingOperation {
                     version: VersionRef::new(operation.depth, &operation.locator.id),
                     locator: operation.locator,
-                    author: operation.author,
                     commit_index: commit_index.unwrap_or_default(),
                     is_purge,
                 };

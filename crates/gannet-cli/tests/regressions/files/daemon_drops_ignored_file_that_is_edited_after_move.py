@@ -21,11 +21,12 @@ alice.write_file(".gannetignore", "*.log\n")
 sync_devices(alice, bob)
 alice.start_daemon()
 require_condition(wait_until(lambda: alice.count_events("complete"), 30), "the daemon did not complete")
-if IS_CONTROL:
-    append_line("old/station.log")
-(alice.directory / "old/station.log").rename(alice.directory / "new/station.log")
-if not IS_CONTROL:
-    append_line("new/station.log")
+with pause_process(alice.daemon):
+    if IS_CONTROL:
+        append_line("old/station.log")
+    (alice.directory / "old/station.log").rename(alice.directory / "new/station.log")
+    if not IS_CONTROL:
+        append_line("new/station.log")
 
 
 def is_committed():

@@ -19,8 +19,9 @@ sync_devices(alice, bob)
 sync_devices(bob)
 alice.start_daemon()
 require_condition(wait_until(lambda: alice.count_events("complete"), 30), "the daemon did not complete")
-(alice.directory / "archive").mkdir(exist_ok=True)
-(alice.directory / "photos").rename(alice.directory / "archive/photos")
+with pause_process(alice.daemon):
+    (alice.directory / "archive").mkdir(exist_ok=True)
+    (alice.directory / "photos").rename(alice.directory / "archive/photos")
 
 
 def has_settled():

@@ -1,0 +1,23 @@
+# Bug: files4-2
+"""An admin deletes a file, purges it and puts a clean copy under its name. The commit writes the purged rows again.
+
+--control uses another name.
+"""
+
+from harness import *
+
+TABLE = "plot,species,count\n" + "".join(f"north-{index},gull,{index * 7}\n" for index in range(5))
+root = create_root()
+alice, bob = create_team(root, Relay(root), ["alice", "bob"])
+alice.write_file("counts.csv", TABLE)
+sync_devices(alice, bob)
+bob.write_file("counts.csv", TABLE + "confidential nest site,falcon,1\n")
+sync_devices(bob, alice)
+require_condition(b"confidential" in alice.read_file("counts.csv"), "alice did not receive the row")
+(alice.directory / "counts.csv").unlink()
+sync_devices(alice, bob)
+alice.run_command("purge", "counts.csv")
+alice.write_file("clean.csv" if IS_CONTROL else "counts.csv", TABLE)
+sync_devices(alice, bob, expected=None)
+paths = [path for path, content in bob.read_files().items() if b"confidential" in content]
+report_result(not paths, "no working file with the purged row", paths)

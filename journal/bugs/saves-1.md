@@ -11,7 +11,6 @@
 
 A plain correction must need no command, so the second history loses the row unless the access time proves the update unread. No rule on content can separate them.
 
-**Fixed.** The same notice resulted if a program deleted the file, a commit ran, and it then wrote a stale buffer. The commit now first writes the deleted update again, and bases the save on the earlier version.
-It does not if a colleague or a purge deleted the file, or if it was renamed. A file set returns whole. A crash between the two operations leaves a conflict.
+**Open again.** The same notice results if a program deletes the file, a commit runs, and it then writes a stale buffer. Writing the deleted update again first fixed that, but put deleted and purged rows into new files, so it was undone: see [files4-2](files4-2.md).
 
-**Test.** `leads/similar_row_in_stale_save_replaces_received_row.py`, an expected failure without `--recreate`. `leads/stale_save_after_committed_deletion_drops_update.py` and `files/stale_save_of_dbase_table_drops_row.py --recreated-set` pass.
+**Test.** Expected to fail: `leads/similar_row_in_stale_save_replaces_received_row.py`, `leads/stale_save_after_committed_deletion_drops_update.py` except `--deleted-by-colleague` and `--renamed`, and `files/stale_save_of_dbase_table_drops_row.py --recreated-set`.

@@ -23,6 +23,7 @@ use super::{
     install::{MAX_SEPARATE_SYNCS, should_sync_separately},
     merge::ViewScope,
     plan::{Plan, Task},
+    received_renames::RenameCollector,
     record::Record,
     staged_output::StagedOutput,
     state::{StateUpdate, Variable},
@@ -175,12 +176,15 @@ impl Locked<'_> {
         let mut deletions = DeletionCounter::default();
         let guard = workdir.running_checkout.start(&tasks);
         workdir.prepare_permissions(&tree, &tasks, &waiting)?;
+        let mut renames = RenameCollector::default();
         let tasks = tasks.into_iter().map(|task| {
             let task = workdir.load_task(&tree, task)?;
+            renames.add_task(workdir, &task)?;
             deletions.add_task(workdir, &tree, &task).map(|()| task)
         });
         let mut report =
             self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
+        renames.store_sources(workdir)?;
         report.waiting.extend(waiting);
         report.has_committed = has_committed;
         let blocked = report.blocked.iter().map(|file| &file.path);
@@ -295,6 +299,10 @@ impl Locked<'_> {
                     (workdir.find_use(&mut directories, task, old, stager.clock_ns)?)
                         .map_or(inspected, Err)
                 }
+                _ => inspected,
+            };
+            let inspected = match (&inspected, &task.entry) {
+                (Ok(Some(_)), None) => workdir.check_rule_removal(&task.path)?.and(inspected),
                 _ => inspected,
             };
             let required_bytes = task.get_size().saturating_add(FILE_OVERHEAD_BYTES);

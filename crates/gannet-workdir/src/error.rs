@@ -170,6 +170,10 @@ pub(super) enum CheckoutError {
     SideFile(super::SideFileProblem),
     #[error("it changes together with {0:?}, which is edited, open or cannot be updated")]
     OtherPart(TreePath),
+    #[error(
+        "its directory was renamed or deleted, and without its rules {0:?} would be committed; move or delete the ignored files there"
+    )]
+    IgnoredFileRemains(String),
     #[error("a block of it is missing")]
     MissingContent,
     #[error("it is this device's last copy of its version, whose blocks must be fetched first")]

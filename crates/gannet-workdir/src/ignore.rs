@@ -1,6 +1,7 @@
 //! `.gannetignore` files and the built-in rules, with git's syntax and precedence.
 
 use std::{
+    collections::HashSet,
     io::{self, Read},
     sync::{Arc, LazyLock},
 };
@@ -10,7 +11,8 @@ use gix_ignore::glob::{Pattern, pattern::Case, wildmatch};
 
 use super::{
     Workdir,
-    filesystem::{Directory, is_absent, split_path},
+    error::CheckoutError,
+    filesystem::{Directory, Node, is_absent, list_ancestors, split_path},
 };
 use crate::ManageFiles;
 
@@ -109,6 +111,87 @@ impl RuleFile {
             prefix_length: directory.len() + usize::from(!directory.is_empty()),
             parent,
         })
+    }
+}
+
+impl Workdir {
+    /// Fails if `path` is the ignore file of a directory that has left the tree, and its removal would
+    /// make the next commit record an untracked file that stays there.
+    pub(super) fn check_rule_removal(
+        &self,
+        path: &TreePath,
+    ) -> crate::Result<Result<(), CheckoutError>> {
+        let parent = split_path(path).0;
+        if path.get_name() != IGNORE_FILE_NAME || parent.is_empty() {
+            return Ok(Ok(()));
+        }
+        let (tree, prefix) = (self.get_tree()?, TreePath::new_unchecked(parent));
+        if tree.iter_files(Some(&prefix))?.next().is_some() {
+            return Ok(Ok(()));
+        }
+        let mut tracked_paths = HashSet::new();
+        (self.state).for_each_stat(parent, |path, _| _ = tracked_paths.insert(path.to_owned()))?;
+        Ok(match self.find_exposed_file(parent, &tracked_paths) {
+            Ok(None) => Ok(()),
+            Ok(Some(path)) => Err(CheckoutError::IgnoredFileRemains(path)),
+            Err(error) => Err(error.into()),
+        })
+    }
+
+    /// Returns an untracked file below `path` that only the tracked ignore files at or below `path` ignore.
+    fn find_exposed_file(
+        &self,
+        path: &str,
+        tracked_paths: &HashSet<String>,
+    ) -> io::Result<Option<String>> {
+        let mut inherited = IgnoreRules::new(self.is_name_folding());
+        for ancestor in Vec::from_iter(
+            list_ancestors(path)
+                .skip(1)
+                .filter(|path| !path.is_empty())
+                .chain([""]),
+        )
+        .into_iter()
+        .rev()
+        {
+            if !ancestor.is_empty() && inherited.is_ignored(ancestor, true) {
+                return Ok(None);
+            }
+            inherited =
+                inherited.enter_directory(&self.root.open_descendant(ancestor)?, ancestor)?;
+        }
+        if inherited.is_ignored(path, true) {
+            return Ok(None);
+        }
+        // Each has the current rules, or `None` inside a directory that they ignore, and the rules without those files.
+        let mut pending = vec![(path.to_owned(), Some(inherited.clone()), inherited)];
+        while let Some((parent, current, mut remaining)) = pending.pop() {
+            let directory = self.root.open_descendant(&parent)?;
+            let current =
+                (current.map(|rules| rules.enter_directory(&directory, &parent))).transpose()?;
+            if !tracked_paths.contains(&format!("{parent}/{IGNORE_FILE_NAME}")) {
+                remaining = remaining.enter_directory(&directory, &parent)?;
+            }
+            let mut names = Vec::new();
+            directory.for_each_name(|name, _| names.extend(String::from_utf8(name.to_vec())))?;
+            for name in names {
+                let (node, child) = (directory.get_node(&name)?, format!("{parent}/{name}"));
+                let is_directory = node == Some(Node::Directory);
+                if remaining.is_ignored(&child, is_directory) || is_version_control_path(&name) {
+                    continue;
+                }
+                let rules =
+                    (current.clone()).filter(|rules| !rules.is_ignored(&child, is_directory));
+                match node {
+                    Some(Node::Directory) => pending.push((child, rules, remaining.clone())),
+                    Some(Node::File(_)) if rules.is_none() && !tracked_paths.contains(&child) => {
+                        return Ok(Some(child));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
     }
 }
 

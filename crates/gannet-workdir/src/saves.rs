@@ -165,8 +165,8 @@ impl Workdir {
         })
     }
 
-    /// Returns the record that the file of `record` had under its old name, if this device has renamed it
-    /// and not saved it since, and an editor may have an earlier version.
+    /// Returns the record that the file of `record` had under its old name, if it was renamed and
+    /// not saved on this device since, and an editor may have an earlier version.
     pub(super) fn find_rename_source(&self, record: &Record) -> Result<Option<Record>> {
         let path = &record.base.source_path;
         Ok(self.state.get_removed_record(path)?.filter(|source| {
@@ -174,6 +174,14 @@ impl Workdir {
                 && source.content.get_digest() == record.content.get_digest()
                 && !source.earlier_bases.is_empty()
         }))
+    }
+
+    /// Returns the record that has the earlier bases of the file of `record`: that one, or its rename source.
+    pub(super) fn find_compared_record(&self, record: &Record) -> Result<Option<Record>> {
+        match record.earlier_bases.is_empty() {
+            true => self.find_rename_source(record),
+            false => Ok(Some(record.clone())),
+        }
     }
 
     /// Like [`Self::find_stale_base`], with the versions under the file's old name. No version of the new name

@@ -368,6 +368,7 @@ impl State {
         if update.records.is_empty()
             && update.pending.is_empty()
             && update.settled.is_empty()
+            && update.rename_sources.is_empty()
             && update.directories.is_empty()
             && update.variables.is_empty()
         {

@@ -127,6 +127,15 @@ impl Committer<'_> {
                     .or_default()
                     .insert(name, reason);
             }
+            // A directory may be listable although nothing in it is committed.
+            if matches!(reason, Unmounted | Unreadable(_)) {
+                for path in list_entries(&workdir.root_path.join(path)).flat_map(list_files) {
+                    if let Ok(metadata) = read_path_metadata(&path) {
+                        let key = RenameKey::Stat((metadata.size, metadata.mtime_ns));
+                        targets.insert(key, reason.clone());
+                    }
+                }
+            }
             if matches!(
                 reason,
                 BeingWritten | OutOfSpace(_) | Unreadable(_) | SideFile(_) | EmbeddedSecret

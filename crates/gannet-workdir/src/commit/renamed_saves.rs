@@ -40,10 +40,7 @@ impl RenamedSaves {
     ) -> Result<Self> {
         let mut sources = HashMap::new();
         for (_, record) in missing {
-            let source = match record.earlier_bases.is_empty() {
-                true => workdir.find_rename_source(record)?,
-                false => Some(record.clone()),
-            };
+            let source = workdir.find_compared_record(record)?;
             sources.extend(source.map(|source| (*record.content.get_digest(), source)));
         }
         Ok(Self {

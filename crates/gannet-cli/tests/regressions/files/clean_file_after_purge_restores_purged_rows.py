@@ -20,4 +20,5 @@ alice.run_command("purge", "counts.csv")
 alice.write_file("clean.csv" if IS_CONTROL else "counts.csv", TABLE)
 sync_devices(alice, bob, expected=None)
 paths = [path for path, content in bob.read_files().items() if b"confidential" in content]
-report_result(not paths, "no working file with the purged row", paths)
+paths += ["status"] if "confidential" in alice.run_command("status", expected=None).text else []
+report_result(not paths, "no working file or notice with the purged row", paths)

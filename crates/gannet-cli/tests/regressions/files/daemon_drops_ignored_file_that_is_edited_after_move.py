@@ -20,7 +20,7 @@ sync_devices(alice)
 alice.write_file(".gannetignore", "*.log\n")
 sync_devices(alice, bob)
 alice.start_daemon()
-require_condition(wait_until(lambda: alice.count_events("complete"), 30), "the daemon did not complete")
+require_condition(wait_until(lambda: alice.count_events("complete"), COMMAND_TIMEOUT_S), "the daemon did not complete")
 with pause_process(alice.daemon):
     if IS_CONTROL:
         append_line("old/station.log")
@@ -34,6 +34,6 @@ def is_committed():
     return "new/station.log" in paths or alice.get_json("status", expected=None)["notices"]
 
 
-require_condition(wait_until(is_committed, 40), "the daemon committed nothing")
+require_condition(wait_until(is_committed, COMMAND_TIMEOUT_S), "the daemon committed nothing")
 sync_devices(alice, bob)
 report_result(bob.read_files() == alice.read_files(), alice.read_files(), f"{bob.read_files()}, alice is {alice.get_status()}")

@@ -8,7 +8,10 @@ The receiver's private file also becomes readable by others.
 from harness import *
 
 os.umask(0o022)
-root = create_root()
+root = create_root(has_mounts=True)
+# On a shared disk, a rename or a syncfs can wait for other processes' writes.
+for name in ("alice", "bob", "relay"):
+    mount_tmpfs(root / name, 512)
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])
 for index in range(250):
     alice.write_file(f"photos/{index}.jpg", f"photo {index}")
@@ -18,7 +21,7 @@ sync_devices(alice, bob)
 (bob.directory / "photos/0.jpg").chmod(0o600)
 sync_devices(bob)
 alice.start_daemon()
-require_condition(wait_until(lambda: alice.count_events("complete"), 30), "the daemon did not complete")
+require_condition(wait_until(lambda: alice.count_events("complete"), COMMAND_TIMEOUT_S), "the daemon did not complete")
 with pause_process(alice.daemon):
     (alice.directory / "archive").mkdir(exist_ok=True)
     (alice.directory / "photos").rename(alice.directory / "archive/photos")
@@ -29,8 +32,9 @@ def has_settled():
     return verdict == "safe" or "mass_deletion" in kinds and "not_held" not in kinds
 
 
-require_condition(wait_until(has_settled, 40), f"the daemon did not settle: {alice.get_status()}")
+require_condition(wait_until(has_settled, COMMAND_TIMEOUT_S), f"the daemon did not settle: {alice.get_status()}")
 sync_devices(bob)
-actual = (alice.get_status(), len(bob.list_files()), oct((bob.directory / "archive/photos/0.jpg").stat().st_mode & 0o777))
+path = bob.directory / "archive/photos/0.jpg"
+actual = (alice.get_status(), len(bob.list_files()), path.exists() and oct(path.stat().st_mode & 0o777))
 expected = (("safe", []), len(alice.list_files()), "0o600")
 report_result(actual == expected, f"status, file count and mode {expected}", actual)

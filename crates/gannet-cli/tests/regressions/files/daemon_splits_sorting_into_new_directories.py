@@ -7,7 +7,10 @@ No file is deleted. --control creates the directories before the daemon starts.
 from harness import *
 
 FILE_COUNT = 600
-root = create_root()
+root = create_root(has_mounts=True)
+# On a shared disk, a rename or a syncfs can wait for other processes' writes.
+for name in ("alice", "bob", "relay"):
+    mount_tmpfs(root / name, 512)
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])
 for index in range(FILE_COUNT):
     alice.write_file(f"card/{index}.jpg", f"photo {index}")
@@ -15,13 +18,13 @@ for index in range(FILE_COUNT):
         (alice.directory / f"sorted/{index // 10}").mkdir(parents=True, exist_ok=True)
 sync_devices(alice)
 alice.start_daemon()
-require_condition(wait_until(lambda: alice.count_events("complete"), 30), "the daemon did not complete")
+require_condition(wait_until(lambda: alice.count_events("complete"), COMMAND_TIMEOUT_S), "the daemon did not complete")
 for index in range(FILE_COUNT):
     directory = alice.directory / f"sorted/{index // 10}"
     directory.mkdir(parents=True, exist_ok=True)
     (alice.directory / f"card/{index}.jpg").rename(directory / f"{index}.jpg")
     time.sleep(0.005)
-wait_until(lambda: alice.get_status()[0] == "safe", 20)
+wait_until(lambda: alice.get_status()[0] == "safe", COMMAND_TIMEOUT_S)
 sync_devices(bob)
 actual, expected = (alice.get_status(), len(bob.list_files())), (("safe", []), FILE_COUNT)
 report_result(actual == expected, f"status and bob's file count {expected}", actual)

@@ -3,7 +3,7 @@
 //! Such a removal frees space here and deletes nothing elsewhere. The record stays, marked as omitted,
 //! so that no checkout brings the file back until the rule is gone or another device changes it.
 
-use std::{collections::HashMap, path::Path, time::UNIX_EPOCH};
+use std::{collections::HashMap, fs::File, path::Path, time::UNIX_EPOCH};
 
 use gannet_model::{Edit, TreePath};
 
@@ -48,10 +48,10 @@ impl OmittedStatExt for FileStat {
     }
 }
 
-/// Returns the new path of each renamed directory with one of the `missing` files unchanged directly in it.
+/// Returns the new path of each renamed directory with one of the `missing` files unchanged below it.
 /// Only the rename of a directory gives a file another path and leaves its ctime as it was.
-/// It proves nothing about the parent, out of which the directory may have moved.
 pub(super) fn find_renamed_directories<'a>(
+    root_path: &Path,
     missing: &[(&'a str, FileStat)],
     found: impl Iterator<Item = &'a FoundFile>,
 ) -> HashMap<&'a str, &'a str> {
@@ -63,7 +63,29 @@ pub(super) fn find_renamed_directories<'a>(
         let ((old, old_name), (new, new_name)) = (split_path(path), split_path(&file.path));
         (**stat == file.stat && old_name == new_name).then_some((old, new))
     };
-    found.filter_map(find_directories).collect()
+    let mut directories: HashMap<_, _> = found.filter_map(find_directories).collect();
+    // By directory, the latest ctime that a record below it has, when it still had its old path.
+    let mut recorded_ctimes_ns = HashMap::new();
+    for (path, stat) in missing.iter().filter(|_| !directories.is_empty()) {
+        for directory in list_ancestors(path).skip(1) {
+            let ctime_ns = recorded_ctimes_ns.entry(directory).or_insert(stat.ctime_ns);
+            *ctime_ns = stat.ctime_ns.max(*ctime_ns);
+        }
+    }
+    // A move changes a directory's own ctime, so one without a later ctime moved with its parent.
+    let has_kept_parent = |old: &str, new: &str| {
+        let stat = File::open(root_path.join(new)).and_then(|file| FileStat::read(&file));
+        (stat.ok().zip(recorded_ctimes_ns.get(old)))
+            .is_some_and(|(stat, recorded_ns)| stat.ctime_ns <= *recorded_ns)
+    };
+    for (mut old, mut new) in directories.clone() {
+        while !old.is_empty() && split_path(old).1 == split_path(new).1 && has_kept_parent(old, new)
+        {
+            (old, new) = (split_path(old).0, split_path(new).0);
+            directories.entry(old).or_insert(new);
+        }
+    }
+    directories
 }
 
 /// Returns those of the untracked, ignored `files` that are one of `omitted` in another directory.

@@ -119,7 +119,11 @@ impl Workdir {
         self.add_missing_files(&missing, &mut scan)?;
         // FAT and exFAT have no ctime.
         let renamed_directories = match !scan.omitted.is_empty() && self.has_modes() {
-            true => find_renamed_directories(&missing, changed.iter().chain(&ignored).copied()),
+            true => find_renamed_directories(
+                &self.root_path,
+                &missing,
+                changed.iter().chain(&ignored).copied(),
+            ),
             false => HashMap::new(),
         };
         changed.extend(find_moved_files(

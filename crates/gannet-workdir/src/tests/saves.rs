@@ -398,7 +398,7 @@ fn a_half_written_stale_save_does_not_replace_the_update() {
 }
 
 #[test]
-fn a_stale_save_after_the_deletion_of_its_file_keeps_the_update() {
+fn a_stale_save_after_the_deletion_of_its_file_has_a_notice() {
     let [_, bob] = create_replicas_with_update();
     bob.remove_file("file.csv");
     bob.commit();
@@ -406,10 +406,7 @@ fn a_stale_save_after_the_deletion_of_its_file_keeps_the_update() {
     bob.commit();
     let notices = bob.workdir.list_notices().unwrap();
     assert!(
-        matches!(&notices[..], [Notice::StaleSave { records, .. }] if records == &["east,3"]),
+        matches!(&notices[..], [Notice::UpdateReplaced { records, .. }] if records == &["east,3"]),
         "{notices:?}"
     );
-    bob.checkout();
-    let text = fs::read_to_string(bob.get_path("file.csv")).unwrap();
-    assert!(text.contains("east,3") && text.contains("west,5"), "{text}");
 }

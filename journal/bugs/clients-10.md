@@ -6,7 +6,7 @@
 
 **Cause.** Each connection tells the relay all that remains, and learned of the others' traffic only every 5 s.
 
-**Fix.** The shared record is now written and read after each 64th of the budget. At 1 MB/s, a sync beside a daemon used 5.1 MB instead of 7.6 MB.
+**Fix.** The shared record is now written and read after each 64th of the budget (see also network4-4). At 1 MB/s, a sync beside a daemon used 5.1 MB instead of 7.6 MB.
 
 **Still open.** The bytes in flight are not bounded, and on loopback they are the whole budget. Left to try: granting the budget in parts, which needs a control message that raises a connection's limit.
 

@@ -9,3 +9,7 @@
 **Fix.** The test counts what TCP carried: more than half of the 2 MB, as its old limit implied, and over 100 kB of each transfer. It no longer bounds the datagrams that the policer drops. The transport is unchanged.
 
 **Test.** The same test passed 60 of 60 runs under that load.
+
+**The bound on UDP.** A review found that nothing bounded the UDP traffic any more. In real time no useful bound is independent of load. What passes the policer is bounded by the policer, whatever the program does. What it drops depends on the capacity that the sender measures, which a starved emulator falsifies, and each pause of over 1.1 s restarts the period that detects throttling.
+
+So `policer_receives_at_most_one_jump_before_throttling_is_measured` runs the same link and transfers in virtual time. Each transfer may send one jump window plus what the policer passes in one period, 744 kB with the dropped packets. The upload sends 526 kB and the download 508 kB. The old test did not see the upload's dropped packets. The test in real time shows that the change to TCP follows.

@@ -6,7 +6,7 @@ use gannet_transport::{DialerHandle, LinkBytes, url::RemoteUrl};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{Day, LinkRecords, run_blocking};
@@ -14,8 +14,8 @@ use super::{Day, LinkRecords, run_blocking};
 /// How often new traffic is recorded, and the least traffic for which that is worth a write.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_SAVED_BYTES: u64 = 1000;
-/// Traffic is also recorded after each of this many parts of a budget, so that other connections
-/// count it, and a killed process loses little.
+/// Traffic is also recorded when it reaches the remaining budget divided by this. So what concurrent connections
+/// have not counted of each other shrinks with that remainder, and a killed process loses little.
 const BUDGET_PART_COUNT: u64 = 64;
 /// The budget is checked again when a link of this many bytes per second could have used it up.
 const ASSUMED_RATE: f64 = 50e6;
@@ -102,19 +102,42 @@ impl Meter {
     }
 
     /// Completes after [`SAVE_INTERVAL`], or once a part of the remaining budget is unsaved.
-    async fn wait_until_save_is_due(&self) {
-        let Some(budget) = self.daily_budget.filter(|_| !self.is_budget_exhausted()) else {
-            return sleep(SAVE_INTERVAL).await;
-        };
-        let part_bytes = (budget / BUDGET_PART_COUNT).max(MIN_SAVED_BYTES);
-        let part_time = Duration::from_secs_f64(part_bytes as f64 / ASSUMED_RATE);
-        let (deadline, mut previous_bytes) = (Instant::now() + SAVE_INTERVAL, 0);
-        let mut min_interval = MIN_CHECK_INTERVAL;
-        while previous_bytes < part_bytes && Instant::now() < deadline {
+    /// Meanwhile it reads the record, since an idle connection must close when others use up the budget.
+    async fn wait_until_save_is_due(self: &Arc<Self>) {
+        let (deadline, mut min_interval) = (Instant::now() + SAVE_INTERVAL, MIN_CHECK_INTERVAL);
+        while Instant::now() < deadline {
+            let Some(remaining_bytes @ 1..) = self.count_remaining_bytes() else {
+                // The last bytes of a budget are saved at once.
+                let is_due = self.daily_budget.is_some_and(|budget| {
+                    let saved = self.saved.lock();
+                    saved.day_bytes < budget && self.count_unsaved_bytes(&saved) >= MIN_SAVED_BYTES
+                });
+                return if !is_due {
+                    sleep_until(deadline).await
+                };
+            };
+            let part_bytes = (remaining_bytes / BUDGET_PART_COUNT).max(MIN_SAVED_BYTES);
+            let part_time = Duration::from_secs_f64(part_bytes as f64 / ASSUMED_RATE);
             sleep(part_time.clamp(min_interval, SAVE_INTERVAL)).await;
-            let unsaved_bytes = self.count_unsaved_bytes(&self.saved.lock());
-            let is_idle = std::mem::replace(&mut previous_bytes, unsaved_bytes) == unsaved_bytes;
+            if self.count_unsaved_bytes(&self.saved.lock()) >= part_bytes {
+                return;
+            }
+            let meter = self.clone();
+            run_blocking(move || meter.read_record()).await;
+            let is_idle = self.count_remaining_bytes() == Some(remaining_bytes);
             min_interval = adapt_check_interval(min_interval, is_idle);
+        }
+    }
+
+    /// Counts the traffic that other connections have recorded since the latest update.
+    fn read_record(&self) {
+        let day = self.saved.lock().day;
+        let day_bytes = (self.records.as_ref())
+            .and_then(|records| records.read_daily_bytes(&self.url.pin).remove(&day));
+        let mut saved = self.saved.lock();
+        if let Some(day_bytes) = day_bytes.filter(|bytes| *bytes > saved.day_bytes) {
+            saved.day_bytes = day_bytes;
+            self.has_saved.notify_one();
         }
     }
 

@@ -70,6 +70,12 @@ pub trait Authorizer: Send + Sync + 'static {
         false
     }
 
+    /// Returns a future that completes once a result of [`Self::limit_connection`] or
+    /// [`Self::is_operations_only`] for `key` has changed since this call. The connection is then closed.
+    fn wait_for_settings_change(&self, _key: PeerKey) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
+
     /// Returns whether a connection from `address` is answered at all.
     fn accepts_address(&self, _address: std::net::SocketAddr) -> bool {
         true
@@ -173,6 +179,7 @@ impl<A: Authorizer> Server<A> {
         stop: watch::Receiver<bool>,
     ) {
         let (key, address) = (connection.get_peer_key(), connection.get_remote_address());
+        let settings_change = self.authorizer.wait_for_settings_change(key);
         let mut options = self.options.clone();
         self.authorizer.limit_connection(&key, &mut options);
         let (wire, endpoints, close) = Wire::new(options);
@@ -193,6 +200,8 @@ impl<A: Authorizer> Server<A> {
             let reason = tokio::select! {
                 reason = reason_receiver => reason.ok(),
                 () = permit.wait_until_replaced() => Some(OVERLOADED),
+                // Limits are stated once per connection. The initiator dials again.
+                () = settings_change => None,
             };
             send_close_reason(close, reason);
         };

@@ -261,6 +261,11 @@ impl Dialer {
         }
     }
 
+    /// Makes the next wait or connection resolve the host name again, as after a change of the network.
+    pub fn expire_resolution(&self) {
+        *self.server.resolution_time.lock() = None;
+    }
+
     /// Returns the round-trip time of the answered probe that the next connection will use.
     pub fn get_probe_round_trip(&self) -> Option<Duration> {
         self.probe_result

@@ -43,6 +43,7 @@ impl Repository {
         path: &Path,
         on_progress: &dyn Fn(&BundleReport),
     ) -> Result<BundleReport> {
+        self.upgrade_seen_announcements();
         let reader = BundleReader::open_for(path, self.get_id())?;
         let mut application = Application {
             repository: self,

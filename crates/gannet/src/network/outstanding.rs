@@ -509,7 +509,10 @@ pub(super) fn has_content_to_transfer(
         if !wants.is_ok_and(|wants| wants.is_empty()) {
             return Ok(true);
         }
-        if repository.has_answered_all_roots(remote)? {
+        // The answers of an unchecked relay are kept, and count only after the next sync with it.
+        let is_unchecked =
+            (repository.get_config()?.unchecked_relays).contains(&remote.to_string());
+        if !is_unchecked && repository.has_answered_all_roots(remote)? {
             return Ok(false);
         }
         let status = repository.get_holding_status()?;

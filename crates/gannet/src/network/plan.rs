@@ -1,6 +1,10 @@
 //! Groups the remotes of several repositories into one plan per connection.
 
-use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+    time::Duration,
+};
 
 use gannet_core::{PeerKey, RepositoryId};
 use gannet_node::driver::{ConnectionOptions, RemotePlan};
@@ -78,6 +82,25 @@ pub(super) fn is_operations_only_peer(
     let remotes = (configs.get(repository).into_iter()).flat_map(|config| &config.remotes);
     let mut remotes = remotes.filter(|remote| remote.url.pin == *key).peekable();
     remotes.peek().is_some() && remotes.all(|remote| remote.operations_only)
+}
+
+/// For each pin with such a setting, its upload and download limits and its operations-only repositories.
+pub(super) type PeerSettings = BTreeMap<PeerKey, ([Option<NonZeroU64>; 2], BTreeSet<RepositoryId>)>;
+
+/// Returns the results of [`apply_peer_limits`] and [`is_operations_only_peer`] for all pins in `configs`.
+pub(super) fn list_peer_settings(configs: &Configs) -> PeerSettings {
+    let mut settings = PeerSettings::new();
+    for (id, config) in configs {
+        for remote in &config.remotes {
+            let ([upload, download], operations_only) = settings.entry(remote.url.pin).or_default();
+            *upload = select_lower(*upload, remote.upload_limit);
+            *download = select_lower(*download, remote.download_limit);
+            operations_only
+                .extend(is_operations_only_peer(configs, &remote.url.pin, id).then_some(*id));
+        }
+    }
+    settings.retain(|_, values| *values != Default::default());
+    settings
 }
 
 /// Returns whether a connection that runs one plan also runs the other.

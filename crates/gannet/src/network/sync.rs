@@ -85,6 +85,7 @@ pub(super) fn sync_once(
 ) -> Result<(SyncReport, bool)> {
     let mut report = SyncReport::default();
     let (mut remotes, mut directories) = (Vec::new(), BTreeSet::new());
+    (repositories.iter()).for_each(Repository::upgrade_seen_announcements);
     let configs = device.get_registry().load()?;
     // A budget belongs to the device, so another repository may be the one that has it.
     let only_remote = options.only_remote.clone().map(|mut remote| {

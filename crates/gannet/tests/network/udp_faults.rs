@@ -95,6 +95,7 @@ fn sync_and_clone_change_to_tcp_where_udp_is_throttled() {
     };
     network.throttle_udp(100);
     // The middlebox also sees the relay's datagrams that the policer drops, so those are no measure.
+    // `policer_receives_at_most_one_jump_before_throttling_is_measured` bounds them in virtual time.
     let tcp_bytes @ [upload_bytes, download_bytes] = run_sync_and_clone(&network, UdpRule::Forward);
     assert!(
         upload_bytes + download_bytes > 1_000_000 && upload_bytes.min(download_bytes) > 100_000,

@@ -94,6 +94,8 @@ pub(super) struct RemoteContext {
     on_status_change: Arc<Notify>,
     pub(super) stop: watch::Sender<bool>,
     pub(super) sync_request: Notify,
+    /// Changes with each notification of `sync_request`, which wakes only one task.
+    sync_requests: watch::Sender<()>,
     /// The index for [`RemotePlan::get_token`]. A change ends the connection.
     pub(super) token_index: watch::Sender<usize>,
     /// The number of a connection whose block transfers have failed, with the cause.
@@ -147,6 +149,7 @@ impl Remote {
             on_status_change,
             stop: watch::Sender::new(false),
             sync_request: Notify::new(),
+            sync_requests: watch::Sender::new(()),
             token_index: watch::Sender::new(0),
             failed_transfer: watch::Sender::new(None),
             meter: OnceLock::new(),
@@ -173,6 +176,7 @@ impl Remote {
 
     /// Syncs every repository now, without waiting for the next attempt.
     pub fn request_sync(&self) {
+        self.shared.sync_requests.send_replace(());
         let link = self.get_status().link.clone();
         link.inspect(|link| link.restart_offers());
         self.shared.sync_request.notify_one();
@@ -380,7 +384,7 @@ impl RemoteContext {
             tokio::select! {
                 () = dialer.wait_until_reachable(self.plan.options.idle_timeout, probe_request, report_error) => return true,
                 // Starting again probes every route at once.
-                () = self.sync_request.notified() => {}
+                () = self.sync_request.notified() => dialer.expire_resolution(),
                 () = self.wait_for_stop() => return false,
             }
         }
@@ -390,10 +394,17 @@ impl RemoteContext {
         // A queue of 32 packets alone takes 18 s at 22 kbit/s.
         let timeout = dialer.extend_timeout(self.plan.options.idle_timeout.saturating_mul(5) / 4);
         // A handshake that may only be queued continues after its timeout, unless this is a single sync.
+        let mut sync_requests = self.sync_requests.subscribe();
+        let is_connected = || self.status.borrow().state == ConnectionState::Connected;
         let report_timeout = async {
             sleep(timeout).await;
-            if self.status.borrow().state != ConnectionState::Connected {
+            if !is_connected() {
                 self.report_failure(TransportError::ConnectTimeout { timeout }.into());
+                // After a change of the network, a new attempt probes every route at once.
+                if sync_requests.changed().await.is_ok() && !is_connected() {
+                    dialer.expire_resolution();
+                    return Err(TransportError::ConnectTimeout { timeout }.into());
+                }
             }
             std::future::pending().await
         };

@@ -182,12 +182,14 @@ impl Scheduler {
             .is_some_and(|woken_at| now >= woken_at + SEND_TIMEOUT);
         let was_blocked = std::mem::replace(&mut source.is_blocked, is_blocked);
         let has_paused = (source.streams.exclusive_until.take_if(|time| *time <= now)).is_some();
-        if has_stalled
-            || (is_blocked && !was_blocked)
-            || source.ban_state.note_timeout(now)
-            || source.is_slow_neighbor(now)
-        {
+        let has_changed =
+            has_stalled || (is_blocked && !was_blocked) || source.ban_state.note_timeout(now);
+        let is_slow_neighbor = self.is_slow_neighbor(link);
+        if has_changed || is_slow_neighbor {
             self.wake_source_roots(link);
+        }
+        if is_slow_neighbor {
+            self.request_source_permits(link);
         }
         if has_paused {
             self.release_streamed_roots(link);

@@ -6,7 +6,7 @@ use super::{BlockKey, HolderState, Root, RootIndex, Scheduler, Source};
 use crate::blocks::{LinkId, UplinkEvent};
 
 /// A neighbor that serves fewer bytes per second than this is not preferred to the relay.
-const MIN_NEIGHBOR_RATE: u64 = 16 * 1024;
+pub(super) const MIN_NEIGHBOR_RATE: u64 = 16 * 1024;
 /// The round-trip time of a neighbor that has not answered yet.
 const NEIGHBOR_ROUND_TRIP: Duration = Duration::from_millis(100);
 
@@ -159,16 +159,46 @@ impl Scheduler {
             may_hold_root
                 && source.is_neighbor
                 && source.is_healthy(self.now)
-                && !source.is_slow_neighbor(self.now)
+                && !self.is_slow_neighbor(holder.link)
         })
+    }
+
+    /// Returns whether the peer of `link` is a neighbor. Only the link that this device dialled is marked.
+    pub(super) fn has_neighbor_peer(&self, link: LinkId) -> bool {
+        self.iter_peer_sources(link)
+            .any(|source| source.is_neighbor)
+    }
+
+    /// Returns whether the peer of `link` is a neighbor that is slow on any of its links.
+    pub(super) fn is_slow_neighbor(&self, link: LinkId) -> bool {
+        self.uplink_events.is_some()
+            && self.has_neighbor_peer(link)
+            && self
+                .iter_peer_sources(link)
+                .any(|source| source.is_slow(self.now))
+    }
+
+    /// Asks for the permits of the roots that `link` holds. No relay asks for one while all blocks are assigned.
+    pub(super) fn request_source_permits(&mut self, link: LinkId) {
+        for (_, index) in self.sources[&link].roots.clone() {
+            let holders = self.roots[&index].holders.iter();
+            let complete = holders.filter(|holder| holder.state == HolderState::Complete);
+            for other in Vec::from_iter(complete.map(|holder| holder.link)) {
+                self.request_permit(other, index);
+            }
+        }
+    }
+
+    fn iter_peer_sources(&self, link: LinkId) -> impl Iterator<Item = &Source> {
+        let peer = self.sources[&link].peer;
+        (self.sources.values()).filter(move |source| source.peer == peer)
     }
 }
 
 impl Source {
-    /// Returns whether it is a neighbor that answers its requests more slowly than a thin uplink would.
-    pub(super) fn is_slow_neighbor(&self, now: Duration) -> bool {
-        self.is_neighbor
-            && !self.flights.is_empty()
-            && self.meter.estimate_rate(now) < MIN_NEIGHBOR_RATE
+    /// Returns whether it answers its requests, or streams, more slowly than a thin uplink would.
+    fn is_slow(&self, now: Duration) -> bool {
+        (self.streams.is_pending() && self.streams.exclusive_until.is_none())
+            || (!self.flights.is_empty() && self.meter.estimate_rate(now) < MIN_NEIGHBOR_RATE)
     }
 }

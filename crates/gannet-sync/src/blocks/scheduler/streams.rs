@@ -14,7 +14,9 @@ use gannet_core::{
     transfer::StoreRevision,
 };
 
-use super::{BlockKey, HolderState, Root, Scheduler};
+use super::{
+    BlockKey, HolderState, Root, Scheduler, meter::estimate_duration, sharing::MIN_NEIGHBOR_RATE,
+};
 use crate::{
     blocks::{
         LinkError, LinkId, PartyKind,
@@ -180,7 +182,7 @@ impl Scheduler {
             message: "StreamData",
         };
         self.get_source(link).received_bytes += piece.len() as u64;
-        let streams = self.note_stream_activity(link);
+        let streams = self.note_stream_data(link, piece.len() as u64);
         let stream = streams.arriving.as_mut().ok_or(unexpected.clone())?;
         let missing_bytes = stream.payload_bytes.checked_sub(piece.len());
         stream.payload_bytes = missing_bytes.ok_or(unexpected.clone())?;
@@ -314,6 +316,21 @@ impl Scheduler {
         let deadline = self.now + STREAM_TIMEOUT;
         let streams = &mut self.get_source(link).streams;
         streams.exclusive_until = Some(deadline);
+        streams
+    }
+
+    /// Like [`Self::note_stream_activity`], but a neighbor gains only the time that `byte_count` takes at
+    /// [`MIN_NEIGHBOR_RATE`]. A slower stream, as under a rate limit, must not keep its roots from a relay.
+    fn note_stream_data(&mut self, link: LinkId, byte_count: u64) -> &mut IncomingStreams {
+        let max_deadline = self.now + STREAM_TIMEOUT;
+        if self.uplink_events.is_none() || !self.has_neighbor_peer(link) {
+            return self.note_stream_activity(link);
+        }
+        let streams = &mut self.get_source(link).streams;
+        if let Some(deadline) = &mut streams.exclusive_until {
+            *deadline =
+                max_deadline.min(*deadline + estimate_duration(byte_count, MIN_NEIGHBOR_RATE));
+        }
         streams
     }
 

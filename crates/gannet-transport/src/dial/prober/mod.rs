@@ -190,9 +190,19 @@ impl Prober {
     /// Records that `address` accepted a stream on `route` and failed its handshake.
     pub fn record_failed_address(&mut self, route: Route, address: IpAddr) {
         let is_proxied = route != Route::Tcp && self.server.has_proxy();
-        if !is_proxied && !self.failed_addresses.contains(&(route, address)) {
+        if is_proxied {
+            return;
+        }
+        if !self.failed_addresses.contains(&(route, address)) {
             self.failed_addresses.push((route, address));
             self.exclude_former_addresses();
+        }
+        // The latest resolution has `address`, but a captive portal may have given that answer.
+        if self.failed_addresses.contains(&(route, address))
+            && let Some(next_time) = &mut self.next_resolution_time
+            && let Some(time) = self.server.resolution_time.lock().take()
+        {
+            *next_time = time + FAILED_RESOLUTION_INTERVAL;
         }
     }
 

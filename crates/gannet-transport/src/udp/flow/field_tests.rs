@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use gannet_link::{LinkParameters, list_field_links};
+use gannet_link::{Impairment, LinkParameters, list_field_links};
 
-use super::simulation::{Outcome, Scenario};
+use super::{
+    congestion::MAX_JUMP_WINDOW_BYTES,
+    simulation::{Outcome, Scenario},
+};
 
 fn run_exchange(link_name: &str, seed: u64, upload_bytes: usize, download_bytes: usize) -> Outcome {
     let mut links = list_field_links().into_iter();
@@ -53,6 +56,31 @@ fn client_measures_a_throttled_rate_in_either_direction() {
             );
         }
     }
+}
+
+/// The link and the transfers of `sync_and_clone_change_to_tcp_where_udp_is_throttled`, which runs in real time.
+#[test]
+fn policer_receives_at_most_one_jump_before_throttling_is_measured() {
+    let link = LinkParameters::for_site(Duration::from_millis(100), [20_000; 2], 0.0);
+    let policer = Impairment::RateLimit {
+        kbit_s: 100,
+        burst_bytes: 32_000,
+        max_delay: Duration::ZERO,
+        is_udp_only: true,
+    };
+    let byte_counts = [(1_000_000, 0), (0, 1_000_000)].map(|(upload_bytes, download_bytes)| {
+        let scenario = Scenario {
+            impairment: Some(policer),
+            ..Scenario::new(link, 1, &[upload_bytes], download_bytes)
+        };
+        scenario.run().unwrap().bytes_before_throttling.unwrap()
+    });
+    // One jump, and then what the policer passes: its burst, and 12.5 kB/s for a period of 4.5 s.
+    let max_bytes = MAX_JUMP_WINDOW_BYTES as usize + 32_000 + 56_250;
+    assert!(
+        byte_counts.iter().all(|count| *count < max_bytes),
+        "{byte_counts:?} bytes of UDP"
+    );
 }
 
 #[test]

@@ -57,6 +57,8 @@ pub(super) struct Outcome {
     pub completion_times: Vec<Duration>,
     /// Each device's first throttled period.
     pub throttlings: Vec<Option<Throttling>>,
+    /// The bytes sent in both directions, dropped ones included, until the first device measured throttling.
+    pub bytes_before_throttling: Option<usize>,
     pub link: Link,
     /// The arrivals before which the driver or the address validation would have timed out.
     pub timeout_count: usize,
@@ -99,6 +101,7 @@ struct Network {
     drain_times: [Duration; 2],
     queue_delays: Vec<(Duration, Duration)>,
     packet_count: usize,
+    sent_bytes: usize,
 }
 
 impl Scenario {
@@ -172,7 +175,9 @@ impl Scenario {
             drain_times: [Duration::ZERO; 2],
             queue_delays: Vec::new(),
             packet_count: 0,
+            sent_bytes: 0,
         };
+        let mut bytes_before_throttling = None;
         if let Some(impairment) = self.impairment {
             network.link.set_impairment(impairment);
         }
@@ -287,6 +292,9 @@ impl Scenario {
                 ));
             }
             let clients = parties.iter().step_by(2);
+            if clients.clone().any(|party| party.throttling.is_some()) {
+                bytes_before_throttling.get_or_insert(network.sent_bytes);
+            }
             if let Some(completion_times) =
                 clients.clone().map(|party| party.completion_time).collect()
                 && (self.idle_time.is_zero() || is_finished.iter().all(|is_finished| *is_finished))
@@ -298,6 +306,7 @@ impl Scenario {
                 return Ok(Outcome {
                     completion_times,
                     throttlings: clients.map(|party| party.throttling).collect(),
+                    bytes_before_throttling,
                     max_late_queue_delay: late_delays
                         .map(|(_, delay)| *delay)
                         .max()
@@ -430,6 +439,7 @@ impl Network {
                 Datagram::Packet { packet, .. } => packet.size,
                 Datagram::Probe(_) => PROBE.len(),
             };
+        self.sent_bytes += size;
         let link = &scenario.link;
         let (direction, kbit_s) = [
             (Direction::Download, link.download_kbit_s),

@@ -21,7 +21,7 @@ use gannet_transport::{Listener, url::RemoteUrl};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Runtime},
-    sync::{Notify, oneshot},
+    sync::{Notify, oneshot, watch},
     task::JoinHandle,
 };
 
@@ -30,11 +30,14 @@ use super::{
     backlog::Backlog,
     endpoint::create_node,
     engine::Engine,
-    plan::{apply_peer_limits, group_remotes, is_operations_only_peer, is_same_plan},
+    plan::{
+        PeerSettings, apply_peer_limits, group_remotes, is_operations_only_peer, is_same_plan,
+        list_peer_settings,
+    },
     task::call_outside_runtime,
     workers::Request,
 };
-use crate::{ChangeOrigin, Device, HomeListener, Result};
+use crate::{ChangeOrigin, Configs, Device, HomeListener, Result};
 
 /// The most peers that a device serves at once.
 const MAX_PEER_CONNECTION_COUNT: usize = 256;
@@ -107,6 +110,8 @@ struct Shared {
     peers: Mutex<BTreeMap<PeerKey, RemoteUrl>>,
     /// Held from reading the settings until their plans run, so that older plans never replace newer ones.
     planning: Mutex<()>,
+    /// The settings at the latest reload, which accepted connections follow.
+    peer_settings: watch::Sender<PeerSettings>,
     estimators: Mutex<[super::estimate::Estimator; 2]>,
     home_changed: Arc<Notify>,
 }
@@ -118,6 +123,7 @@ struct ChangeObserver<F>(F);
 #[derive(Clone)]
 struct MemberAccess {
     device: Device,
+    peer_settings: watch::Receiver<PeerSettings>,
     is_link_local_only: bool,
 }
 
@@ -155,6 +161,9 @@ impl LiveNetwork {
         let context = runtime.enter();
         // The node opens it lazily, and a failure must be reported at the start.
         device.get_block_store()?;
+        for repository in device.list_repositories()? {
+            repository.upgrade_seen_announcements();
+        }
         let node = create_node(device, true)?.with_site_sharing();
         let ids = device.get_registry().load()?.keys().copied().collect();
         let shared = Arc::new(Shared {
@@ -164,6 +173,7 @@ impl LiveNetwork {
             inbound_counters: Arc::default(),
             peers: Mutex::default(),
             planning: Mutex::default(),
+            peer_settings: watch::Sender::default(),
             estimators: Mutex::default(),
             home_changed: Arc::default(),
         });
@@ -208,6 +218,7 @@ impl LiveNetwork {
         };
         let access = MemberAccess {
             device: shared.device.clone(),
+            peer_settings: shared.peer_settings.subscribe(),
             is_link_local_only,
         };
         let server = Server::new(
@@ -383,9 +394,12 @@ impl<F: Fn(RepositoryId) + Send + Sync> SyncObserver for ChangeObserver<F> {
 impl Shared {
     fn update_remotes(&self) -> Result<()> {
         let _guard = self.planning.lock();
+        let configs = self.device.get_registry().load()?;
+        self.peer_settings
+            .send_replace(list_peer_settings(&configs));
         self.engine
             .remotes
-            .set_plans(self.plan_remotes()?, is_same_plan);
+            .set_plans(self.plan_remotes(&configs)?, is_same_plan);
         Ok(())
     }
 
@@ -399,8 +413,7 @@ impl Shared {
         (urls.into_iter().flatten()).filter(|url| !self.peers.lock().contains_key(&url.pin))
     }
 
-    fn plan_remotes(&self) -> Result<Vec<RemotePlan>> {
-        let configs = self.device.get_registry().load()?;
+    fn plan_remotes(&self, configs: &Configs) -> Result<Vec<RemotePlan>> {
         let followed = configs.iter().filter(|_| self.follows_remotes);
         let remotes = followed
             .flat_map(|(id, config)| config.remotes.iter().map(|remote| (*id, remote.clone())));
@@ -430,9 +443,9 @@ impl Shared {
                     idle_timeout: NEIGHBOR_IDLE_TIMEOUT,
                     ..ConnectionOptions::default()
                 };
-                apply_peer_limits(&configs, &url.pin, &mut options);
+                apply_peer_limits(configs, &url.pin, &mut options);
                 let mut operations_only = shared.clone();
-                operations_only.retain(|id| is_operations_only_peer(&configs, &url.pin, id));
+                operations_only.retain(|id| is_operations_only_peer(configs, &url.pin, id));
                 plans.push(RemotePlan {
                     is_member_only: true,
                     operations_only,
@@ -462,6 +475,15 @@ impl Authorizer for MemberAccess {
     fn is_operations_only(&self, key: &PeerKey, repository: &RepositoryId) -> bool {
         let configs = self.device.get_registry().load();
         configs.is_ok_and(|configs| is_operations_only_peer(&configs, key, repository))
+    }
+
+    fn wait_for_settings_change(&self, key: PeerKey) -> impl Future<Output = ()> + Send {
+        let mut receiver = self.peer_settings.clone();
+        let initial = receiver.borrow().get(&key).cloned();
+        async move {
+            // The sender is dropped only after the servers have stopped.
+            drop((receiver.wait_for(|settings| settings.get(&key) != initial.as_ref())).await);
+        }
     }
 
     fn accepts_address(&self, address: SocketAddr) -> bool {

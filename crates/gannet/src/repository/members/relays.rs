@@ -108,6 +108,17 @@ impl Repository {
         Ok(())
     }
 
+    /// Adds the ids of the stored announcements to a file of release 0.3.0, which has only URLs. Call it before
+    /// operations arrive, so that a repeated announcement among them counts as new.
+    pub(crate) fn upgrade_seen_announcements(&self) {
+        let seen = (self.local).read_json::<BTreeMap<String, bool>>(ANNOUNCED_EXTENSION);
+        let is_url = |key: &String| key.parse::<RemoteUrl>().is_ok();
+        if seen.is_ok_and(|seen| !seen.is_empty() && seen.keys().all(is_url)) {
+            // The call that follows the arrival reports the error.
+            drop(self.adopt_announced_relays());
+        }
+    }
+
     /// Adds each newly announced relay as a remote, and removes those that only removed admins announced.
     /// It never replaces a remote, so a stolen admin device cannot cut members off from its own removal.
     pub(crate) fn adopt_announced_relays(&self) -> Result<()> {

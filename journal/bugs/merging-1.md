@@ -9,3 +9,5 @@
 **Fix.** After a restore, such a sign marks the changed rows as replaced, so only a concurrent edit of those or a reference to them needs a choice. Devices of 0.3.0 still list a conflict.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/restore_at_makes_offline_edits_unmergeable.py`.
+
+**Partly undone** for store4-4: the merge is refused again if a key of that table also has other values, as when a new row reuses a key after the restore. Expected to fail: the variant `--merged-file`.

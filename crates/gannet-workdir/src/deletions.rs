@@ -196,6 +196,7 @@ impl FileManager<'_> {
             self.undo_committed_deletions(locked.as_ref(), Some(path), 0, &|_| true, &message)?;
         if let Some(locked) = &locked {
             report.checkout = locked.checkout(None)?;
+            report.checkout.check_io(|failed| failed.is_within(path))?;
         }
         Ok(report)
     }
@@ -225,6 +226,7 @@ impl FileManager<'_> {
             locked.workdir.remove_notices(|notice, _| {
                 matches!(notice, Notice::FilesDeleted { operation_id, .. } if path.is_none() && restored_id.starts_with(operation_id))
             })?;
+            (report.checkout).check_io(|failed| path.is_none_or(|path| failed.is_within(path)))?;
         }
         Ok(report)
     }

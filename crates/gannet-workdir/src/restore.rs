@@ -191,9 +191,11 @@ impl FileManager<'_> {
             }
             report.checkout = locked.undo_deletions(missing_paths.clone())?;
             for waiting in &report.checkout.waiting {
-                // An earlier attempt has removed the record of the named file.
+                // A repeated restore finds nothing missing, because the first one has removed the records.
+                let may_be_repeated =
+                    path == Some(waiting) || report.file_count == 0 && scope.contains(waiting);
                 if missing_paths.binary_search(waiting).is_ok()
-                    || path == Some(waiting) && locked.workdir.state.get_record(waiting)?.is_none()
+                    || may_be_repeated && locked.workdir.state.get_record(waiting)?.is_none()
                 {
                     report.pending_paths.push(waiting.clone());
                 }

@@ -302,7 +302,8 @@ impl BlockStore {
             }
         }
         if let Some(location) = &failed_location {
-            self.drop_truncated_blocks(std::slice::from_ref(&location.pack))?;
+            let indexed_length = self.get_indexed_length(&location.pack)?.unwrap_or(0);
+            self.scan_truncated_packs(vec![(location.pack.clone(), indexed_length)])?;
             self.drop_adjacent_damage(repository, location)?;
         }
         self.drop_damaged_blocks(repository, failed_location.as_slice())?;

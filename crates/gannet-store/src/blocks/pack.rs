@@ -132,7 +132,7 @@ impl BlockStore {
                 self.adopt_blocks(lease, 0..file_length, &|_| true)?;
             }
             // An append would fill the gap with zeros, which only reading every block reveals.
-            self.drop_truncated_blocks(std::slice::from_ref(&lease.pack))?;
+            self.drop_truncated_blocks(std::slice::from_ref(&lease.pack), &[])?;
         } else if file_length > indexed_length
             && (indexed_length == 0
                 || !self.reindex_on_mismatch(lease, indexed_length..file_length)?)

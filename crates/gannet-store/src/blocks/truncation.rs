@@ -43,27 +43,39 @@ impl BlockStore {
             Ok::<_, StoreError>(rows.take(CHECKED_PACK_COUNT).collect::<Result<_, _>>()?)
         })?;
         *cursor = (packs.get(CHECKED_PACK_COUNT - 1)).map(|(pack, _)| pack.number);
-        let mut truncated = Vec::new();
+        self.scan_truncated_packs(packs)
+    }
+
+    /// Scans those of `packs` that are shorter than their given indexed length, and drops the blocks that they lack.
+    pub(super) fn scan_truncated_packs(&self, packs: Vec<(Pack, u64)>) -> Result<(), StoreError> {
+        let (mut truncated, mut unscanned_numbers) = (Vec::new(), Vec::new());
         for (pack, indexed_length) in packs {
             let file_length = self.measure_pack(&pack)?;
             if file_length >= indexed_length {
                 continue;
             }
             // Once the index has the file's length, nothing would find the erased blocks of an older copy.
+            let adopt = |lease: Option<_>| lease.map(|mut lease| self.adopt_tail(&mut lease));
             if file_length > 0
-                && let Ok(Some(mut lease)) = self.try_lease_pack(&pack)
-                && let Err(error) = self.adopt_tail(&mut lease)
+                && let Err(error) =
+                    (self.try_lease_pack(&pack)).and_then(|lease| adopt(lease).transpose())
             {
                 tracing::warn!(%error, "cannot scan a truncated pack");
+                unscanned_numbers.push(pack.number);
             }
             truncated.push(pack);
         }
-        self.drop_truncated_blocks(&truncated)
+        self.drop_truncated_blocks(&truncated, &unscanned_numbers)
     }
 
     /// Drops the blocks that the files of `packs` lack. If there are any, it reads the whole index,
     /// and those packs take no further commit, so that their files can still be restored.
-    pub(super) fn drop_truncated_blocks(&self, packs: &[Pack]) -> Result<(), StoreError> {
+    /// The packs with `unscanned_numbers` keep their indexed length, so that the next check scans them.
+    pub(super) fn drop_truncated_blocks(
+        &self,
+        packs: &[Pack],
+        unscanned_numbers: &[i64],
+    ) -> Result<(), StoreError> {
         let _exclusive = self.0.truncation_lock.lock();
         let mut file_lengths = FileLengths::new();
         for pack in packs {
@@ -85,10 +97,10 @@ impl BlockStore {
                 .read(|connection| list_truncated_blocks(connection, &file_lengths, after))?;
             self.get_index().write(|connection| {
                 drop_blocks(connection, &file_lengths, &blocks)?;
-                for pack in file_lengths.iter().filter(|_| cursor.is_none()) {
+                for (number, length) in file_lengths.iter().filter(|_| cursor.is_none()) {
                     connection.execute(
-                        "UPDATE packs SET length = ?2, is_full = 1 WHERE number = ?1",
-                        pack,
+                        "UPDATE packs SET length = coalesce(?2, length), is_full = 1 WHERE number = ?1",
+                        (number, (!unscanned_numbers.contains(number)).then_some(length)),
                     )?;
                 }
                 Ok::<_, StoreError>(())

@@ -22,7 +22,7 @@ use crate::{
 /// How many rows that lost one value are tried as the origin of a row that gained it.
 const MAX_ORIGIN_COUNT: usize = 16;
 
-/// With `is_restored`, a sign of other keys marks the changed rows as replaced, and is no error.
+/// With `is_restored`, a sign of other keys is no error in a table whose rows were only deleted or inserted.
 pub fn compare_databases(old: &Database, new: &Database, is_restored: bool) -> Result<Lineage> {
     check_additions(old, new)?;
     let mut lineage = Lineage::new_unchanged();
@@ -219,7 +219,8 @@ impl Sides<'_> {
         Ok(count as u64)
     }
 
-    /// Compares a table whose keys name its rows. Fails at any sign that the rows got other keys, unless `is_restored`.
+    /// Compares a table whose keys name its rows. Fails at any sign that the rows got other keys, unless `is_restored`
+    /// and no row was updated or moved.
     fn compare_by_key(&self, is_restored: bool) -> Result<TableEdit> {
         let (mut edit, table) = (TableEdit::default(), self.new.1);
         let (mut old_hashes, mut new_hashes) = (HashSet::default(), Vec::new());
@@ -292,10 +293,8 @@ impl Sides<'_> {
                     return Ok(edit);
                 }
             };
-            // If a row has moved, a question about one cell would mix two different rows.
-            if is_restored && moved.is_none() {
-                edit.replaced = edit.updated.values().flatten().copied().collect();
-                edit.has_unpaired_rows = !edit.replaced.is_empty();
+            // A key with other values may name another row, and a question about one cell would mix the two.
+            if is_restored && moved.is_none() && edit.updated.values().flatten().next().is_none() {
                 return Ok(edit);
             }
             refuse!(

@@ -86,7 +86,7 @@ impl FileManager<'_> {
             &format!("Keep every version of {:.200}", path.as_str()),
         )?;
         drop(locked);
-        let mut report = self.resolve_conflict(workdir, path, None)?;
+        let mut report = self.resolve_copied_conflict(workdir, path, &copies)?;
         report.operation_ids.splice(..0, commit.operation_ids);
         Ok(report)
     }

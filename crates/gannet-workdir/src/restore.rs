@@ -357,7 +357,7 @@ impl FileManager<'_> {
         path: &TreePath,
         kept_copy: Option<&TreePath>,
     ) -> Result<RestoreReport> {
-        self.end_conflict(workdir, path, Resolution::Keep(kept_copy), None)
+        self.end_conflict(workdir, path, Resolution::Keep(kept_copy), None, &[])
     }
 
     /// Ends the conflict at `path`, with a merge of its versions: by row for databases, CSV and TSV
@@ -377,7 +377,7 @@ impl FileManager<'_> {
         path: &TreePath,
         choices: &MergeChoices,
     ) -> Result<RestoreReport> {
-        self.end_conflict(workdir, path, Resolution::Merge(choices), None)
+        self.end_conflict(workdir, path, Resolution::Merge(choices), None, &[])
     }
 
     /// Ends the conflict at `path` with what `run_tool` leaves in [`ToolFiles::merged`]. It is called once
@@ -388,7 +388,7 @@ impl FileManager<'_> {
         path: &TreePath,
         run_tool: &dyn Fn(&ToolFiles) -> std::io::Result<()>,
     ) -> Result<RestoreReport> {
-        self.end_conflict(workdir, path, Resolution::Tool(run_tool), None)
+        self.end_conflict(workdir, path, Resolution::Tool(run_tool), None, &[])
     }
 
     /// Like [`Self::resolve_conflict`], but it fails and writes nothing unless the files in conflict are
@@ -405,6 +405,7 @@ impl FileManager<'_> {
             path,
             Resolution::Keep(Some(kept_copy)),
             Some(compared),
+            &[],
         )
     }
 
@@ -416,7 +417,13 @@ impl FileManager<'_> {
         choices: &MergeChoices,
         compared: &[FileEntry],
     ) -> Result<RestoreReport> {
-        self.end_conflict(workdir, path, Resolution::Merge(choices), Some(compared))
+        self.end_conflict(
+            workdir,
+            path,
+            Resolution::Merge(choices),
+            Some(compared),
+            &[],
+        )
     }
 
     /// Commits each of `copies` as the successor of its original, which is then in conflict again.
@@ -439,12 +446,23 @@ impl FileManager<'_> {
         Ok(())
     }
 
+    /// Like [`Self::resolve_conflict`], after each of `copied` was committed under another name.
+    pub(super) fn resolve_copied_conflict(
+        &self,
+        workdir: Option<&Workdir>,
+        path: &TreePath,
+        copied: &[FileEntry],
+    ) -> Result<RestoreReport> {
+        self.end_conflict(workdir, path, Resolution::Keep(None), None, copied)
+    }
+
     fn end_conflict(
         &self,
         workdir: Option<&Workdir>,
         path: &TreePath,
         resolution: Resolution,
         compared: Option<&[FileEntry]>,
+        copied: &[FileEntry],
     ) -> Result<RestoreReport> {
         let locked = workdir.map(Workdir::lock).transpose()?;
         let versions = LiveVersions::new(self.repository.get_tree()?)?;
@@ -560,9 +578,6 @@ impl FileManager<'_> {
         }) {
             return Err(create_changed_error());
         }
-        if matches!(resolution, Resolution::Keep(_)) {
-            self.require_seen_versions(&entries)?;
-        }
         let find_entry = |path: &TreePath| entries.iter().find(|entry| entry.path == *path);
         let is_shown = |entry: &&FileEntry| {
             shown_base
@@ -573,6 +588,17 @@ impl FileManager<'_> {
             Some(copy) => find_entry(copy).or(copies.iter().find(|entry| entry.path == *copy)),
             None => entries.iter().find(is_shown).or(find_entry(path)),
         };
+        if matches!(resolution, Resolution::Keep(_)) {
+            let is_kept = |entry: &FileEntry| {
+                kept.is_some_and(|kept| {
+                    kept.content.get_digest() == entry.content.get_digest()
+                        || FileSet::is_shared(&kept.path, &entry.path)
+                }) || (copied.iter())
+                    .any(|copy| copy.content.get_digest() == entry.content.get_digest())
+            };
+            let discarded = entries.iter().filter(|entry| !is_kept(entry));
+            self.require_seen_versions(workdir, &paths, discarded, compared.is_some())?;
+        }
         // The kept content is written anew. If only the others were deleted, two devices that resolve
         // the conflict in opposite ways would together delete the file.
         let edited_copies = Vec::from_iter(copies.iter().filter_map(|original| {
@@ -654,21 +680,59 @@ impl FileManager<'_> {
         Ok(report)
     }
 
-    /// Fails if the content of one of `entries` has not arrived, so that no user of this device can have seen it.
-    /// Released content never arrives, and is exempt.
-    fn require_seen_versions(&self, entries: &[FileEntry]) -> Result<()> {
-        let mut absent = Vec::new();
-        for entry in entries {
-            match self.require_contents([entry]) {
-                Ok(()) | Err(WorkdirError::VersionReleased { .. }) => {}
-                Err(
-                    WorkdirError::ContentPending { .. } | WorkdirError::ContentNotSelected { .. },
-                ) => absent.push(entry),
-                Err(error) => return Err(error),
+    /// Fails unless a user of this device could have seen each of the `discarded` versions. One that `workdir`
+    /// selects must be in one of the files at `paths`. For any other, and if `is_compared`, its content suffices.
+    ///
+    /// It requests no content, which may not fit the disk. Released content never arrives, and is exempt.
+    fn require_seen_versions<'a>(
+        &self,
+        workdir: Option<&Workdir>,
+        paths: &[&TreePath],
+        discarded: impl Iterator<Item = &'a FileEntry>,
+        is_compared: bool,
+    ) -> Result<()> {
+        let mut records = Vec::new();
+        if let Some(workdir) = workdir {
+            for path in paths {
+                records.extend(workdir.state.get_record(path)?);
             }
         }
-        // On a compacted device, only the working files have the content.
-        self.require_custody(absent)
+        let selection = self.get_selection()?;
+        for entry in discarded {
+            if records.iter().any(|record| {
+                record.content.get_digest() == entry.content.get_digest()
+                    || record.base.source_path == entry.base.source_path
+                        && (entry.base.versions.iter()).all(|id| record.base.versions.contains(id))
+            }) {
+                continue;
+            }
+            let is_selected = match workdir {
+                Some(workdir) => workdir.is_selected(&selection, entry)?,
+                None => selection.contains(entry),
+            };
+            if self.repository.is_content_complete(&entry.content)? {
+                if is_selected && workdir.is_some() && !is_compared {
+                    let message = "no working file has this version yet; run `gannet sync` to write it, or delete that path with `gannet apply`";
+                    let convert_error =
+                        WorkdirError::from_io("discard", entry.path.as_str().as_ref());
+                    return Err(convert_error(std::io::Error::other(message)));
+                }
+                continue;
+            }
+            let store = self.repository.get_device().get_block_store()?;
+            let (id, root) = (self.repository.get_id(), entry.content.get_root());
+            if (store.get_withdrawals(&id, root.as_slice())?.iter()).all(Option::is_none) {
+                return Err(match is_selected {
+                    true => WorkdirError::ContentPending {
+                        path: entry.path.clone(),
+                    },
+                    false => WorkdirError::ContentNotSelected {
+                        path: entry.base.source_path.clone(),
+                    },
+                });
+            }
+        }
+        Ok(())
     }
 
     /// Returns edits that write each entry's content to a path, superseding a base. It fails unless this

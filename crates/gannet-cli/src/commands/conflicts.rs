@@ -3,6 +3,7 @@
 use std::{fs, io, process::Command, time::UNIX_EPOCH};
 
 use anyhow::Result;
+use gannet::FileSet;
 use gannet::workdir::{MergeChoices, ToolFiles};
 use serde_json::json;
 
@@ -73,7 +74,12 @@ pub fn resolve_conflict(context: &mut Context, arguments: &ResolveArguments) -> 
         preferred_author: arguments.prefer.clone(),
     };
     let workdir = workdir.as_ref();
-    let report = run_with_content(context, repository, || {
+    // A version that is fetched and discarded in one run was never seen.
+    let is_kept = |pending: &str| match &kept_copy {
+        Some(copy) => copy.as_str() == pending || FileSet::is_shared(copy, pending),
+        None => arguments.merge || arguments.tool.is_some(),
+    };
+    let report = run_with_content(context, repository, is_kept, || {
         Ok(match &arguments.tool {
             Some(command) => {
                 repository

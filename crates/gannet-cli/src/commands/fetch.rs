@@ -9,15 +9,18 @@ use gannet::{
 
 use crate::context::Context;
 
-/// Runs `resolve`, and if it lacks content, syncs `repository` and runs it again. It does not if the
-/// sync changed a conflict, since the user has not seen the new versions.
+/// Runs `resolve`, and if it lacks the content of a path for which `is_kept` is true, syncs `repository` and runs it
+/// again. It does not if the sync changed a conflict, since the user has not seen the new versions.
 pub fn run_with_content<T>(
     context: &Context,
     repository: &Repository,
+    is_kept: impl Fn(&str) -> bool,
     resolve: impl Fn() -> gannet::Result<T>,
 ) -> Result<T> {
     let error = match resolve() {
-        Err(error @ Error::Workdir(WorkdirError::ContentPending { .. })) => error,
+        Err(Error::Workdir(WorkdirError::ContentPending { path })) if is_kept(path.as_str()) => {
+            Error::Workdir(WorkdirError::ContentPending { path })
+        }
         result => return Ok(result?),
     };
     let list_versions = || -> Result<_> {

@@ -680,8 +680,9 @@ impl FileManager<'_> {
         Ok(report)
     }
 
-    /// Fails unless a user of this device could have seen each of the `discarded` versions. One that `workdir`
-    /// selects must be in one of the files at `paths`. For any other, and if `is_compared`, its content suffices.
+    /// Fails unless a user of this device could have seen each of the `discarded` versions: it must be
+    /// in one of the files at `paths`. Without `workdir`, or if `is_compared`, its content suffices. A version that
+    /// is not selected is exempt, since the user then chooses from the list of conflicts.
     ///
     /// It requests no content, which may not fit the disk. Released content never arrives, and is exempt.
     fn require_seen_versions<'a>(
@@ -710,8 +711,11 @@ impl FileManager<'_> {
                 Some(workdir) => workdir.is_selected(&selection, entry)?,
                 None => selection.contains(entry),
             };
+            if !is_selected {
+                continue;
+            }
             if self.repository.is_content_complete(&entry.content)? {
-                if is_selected && workdir.is_some() && !is_compared {
+                if workdir.is_some() && !is_compared {
                     let message = "no working file has this version yet; run `gannet sync` to write it, or delete that path with `gannet apply`";
                     let convert_error =
                         WorkdirError::from_io("discard", entry.path.as_str().as_ref());
@@ -722,13 +726,8 @@ impl FileManager<'_> {
             let store = self.repository.get_device().get_block_store()?;
             let (id, root) = (self.repository.get_id(), entry.content.get_root());
             if (store.get_withdrawals(&id, root.as_slice())?.iter()).all(Option::is_none) {
-                return Err(match is_selected {
-                    true => WorkdirError::ContentPending {
-                        path: entry.path.clone(),
-                    },
-                    false => WorkdirError::ContentNotSelected {
-                        path: entry.base.source_path.clone(),
-                    },
+                return Err(WorkdirError::ContentPending {
+                    path: entry.path.clone(),
                 });
             }
         }

@@ -75,9 +75,14 @@ pub fn resolve_conflict(context: &mut Context, arguments: &ResolveArguments) -> 
     };
     let workdir = workdir.as_ref();
     // A version that is fetched and discarded in one run was never seen.
-    let is_kept = |pending: &str| match &kept_copy {
-        Some(copy) => copy.as_str() == pending || FileSet::is_shared(copy, pending),
-        None => arguments.merge || arguments.tool.is_some(),
+    // If there is a working file, the pending version with its name may be one that is discarded.
+    let has_file = workdir.is_some_and(|workdir| workdir.get_root().join(path.as_str()).exists());
+    let kept_path = kept_copy.as_ref().or((!has_file).then_some(&path));
+    let is_kept = |pending: &str| {
+        arguments.merge
+            || arguments.tool.is_some()
+            || kept_path
+                .is_some_and(|kept| kept.as_str() == pending || FileSet::is_shared(kept, pending))
     };
     let report = run_with_content(context, repository, is_kept, || {
         Ok(match &arguments.tool {

@@ -588,6 +588,17 @@ impl FileManager<'_> {
             Some(copy) => find_entry(copy).or(copies.iter().find(|entry| entry.path == *copy)),
             None => entries.iter().find(is_shown).or(find_entry(path)),
         };
+        // A part that this device's version lacks stands for its set, and not for a deletion of it.
+        if let (None, Some(set)) = (kept, set)
+            && let Some(main) = set.list_main_paths().iter().find_map(find_entry)
+        {
+            drop(locked);
+            let later = self.end_conflict(workdir, &main.path, resolution, compared, copied)?;
+            return Ok(RestoreReport {
+                operation_ids: [report.operation_ids, later.operation_ids].concat(),
+                ..later
+            });
+        }
         if matches!(resolution, Resolution::Keep(_)) {
             let is_kept = |entry: &FileEntry| {
                 kept.is_some_and(|kept| {

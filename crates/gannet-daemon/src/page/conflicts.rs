@@ -203,10 +203,17 @@ fn list_versions(repository: &Repository, path: &TreePath) -> ApiResult<Vec<Vers
     else {
         return Ok(Vec::new());
     };
-    let named = (unit
-        .iter()
-        .filter_map(|part| tree.get_file(&part.path).transpose()))
-    .collect::<Result<Version, _>>()?;
+    let mut paths = Vec::from_iter(unit.iter().map(|part| part.path.clone()));
+    // A set is resolved whole, also with its parts that are in no conflict.
+    if let Some(set) = FileSet::find(path).filter(|set| set.is_main(path))
+        && (unit.len() > 1 || unit[0].deletion.is_some())
+    {
+        let others = set.list_paths().into_iter();
+        paths.extend(others.filter(|other| unit.iter().all(|part| part.path != *other)));
+    }
+    let named = (paths.iter())
+        .filter_map(|path| tree.get_file(path).transpose())
+        .collect::<Result<Version, _>>()?;
     let copies = unit[0].copies.iter().map(|main| {
         let others = unit[1..].iter().flat_map(|part| &part.copies);
         let others = others.filter(|copy| FileSet::is_shared(&main.path, &copy.path));

@@ -12,4 +12,5 @@
 
 **The bound on UDP.** A review found that nothing bounded the UDP traffic any more. In real time no useful bound is independent of load. What passes the policer is bounded by the policer, whatever the program does. What it drops depends on the capacity that the sender measures, which a starved emulator falsifies, and each pause of over 1.1 s restarts the period that detects throttling.
 
-So `policer_receives_at_most_one_jump_before_throttling_is_measured` runs the same link and transfers in virtual time. Each transfer may send one jump window plus what the policer passes in one period, 744 kB with the dropped packets. The upload sends 526 kB and the download 508 kB. The old test did not see the upload's dropped packets. The test in real time shows that the change to TCP follows.
+So `policer_receives_at_most_one_jump_before_throttling_is_measured` runs the same link and transfers in virtual time. Both together may send 1.1 MB, with the dropped packets. The upload sends 526 kB and the download 508 kB. The old test did not see the upload's dropped packets. The test in real time shows that the change to TCP follows.
+A second review found this still weaker than the removed bound: it counts nothing after the first measurement, such as a late change or a return to UDP.

@@ -167,6 +167,9 @@ impl Debouncer {
                 )
             {
                 timer.postponed_deadline = Some(deadline);
+            } else if matches!(timer.kind, ChangeKind::Removal | ChangeKind::Temporary) {
+                // A removed directory or a temporary name may cover the old name of a postponed rename.
+                timer.postponed_deadline = Some(deadline.max(timer.get_deadline()));
             }
         }
     }
@@ -481,6 +484,28 @@ mod tests {
             }
         }
         assert_eq!(commit_times_ms, [60_000, 70_900]);
+    }
+
+    #[test]
+    fn removed_directory_and_temporary_name_wait_for_postponed_renames() {
+        for (path, kind) in [
+            ("card1", ChangeKind::Removal),
+            ("card1/.hidden", ChangeKind::Temporary),
+        ] {
+            let (clock, mut debouncer) = (build_clock(), Debouncer::default());
+            debouncer.record_change("sorted".into(), ChangeKind::NewDirectory, clock(0));
+            debouncer.record_change(path.into(), kind, clock(0));
+            let mut expected = Vec::from(["sorted", path].map(PathBuf::from));
+            for index in 0..=50 {
+                let (old_path, now) = (PathBuf::from(format!("card2/{index}")), clock(index * 100));
+                debouncer.record_change(old_path.clone(), ChangeKind::Rename, now);
+                expected.push(old_path);
+                assert_eq!(debouncer.take_due(now), None);
+            }
+            expected.sort();
+            assert_eq!(take_paths(&mut debouncer, clock(6000)), expected);
+            assert_eq!(debouncer.get_deadline(), None);
+        }
     }
 
     #[test]

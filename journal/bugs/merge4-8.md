@@ -6,6 +6,6 @@
 
 **Cause.** A held file whose path had no live version was not checked.
 
-**Fix.** If a file with the same extension was written after the held one, the held file is checked against the merge of the deleted versions. If their content is absent, each id that is new since their ancestor counts as changed. The device then keeps its file, as an edit that conflicts with the deletion. Cost: the same conflict after a plain deletion, if another such file changed too.
+**Fix.** If a file with the same extension was written after the held one, the held file is checked against the merge of the deleted versions. If their content is absent, each id that is new since their ancestor counts as changed. The device then keeps its file, as an edit that conflicts with the deletion. Cost: the same conflict after a plain deletion, if a colleague changed another such file too (merge5-2).
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/renamed_merged_file_changes_copied_ids.py`.

@@ -110,6 +110,11 @@ impl KeyChanges {
         self.maps.push(maps);
     }
 
+    /// Returns whether there is no key map, so that no key changes.
+    pub fn is_empty(&self) -> bool {
+        self.maps.is_empty()
+    }
+
     /// Returns the maps of the tables after whose keys `column` of `table` is named.
     fn list_maps(&self, table: &str, column: &str) -> Vec<&KeyMap> {
         let maps = (self.maps.iter().flat_map(|maps| &maps.0)).filter(|(target, _)| {

@@ -3,11 +3,14 @@
 //! Only this device knows which file it showed when the keys were copied. It commits that file again, as a
 //! version that is concurrent with the update, so that the merge on every device checks the other file against it.
 
-use std::path::Path;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    path::Path,
+};
 
-use gannet_local::{BaseSource, Tree};
+use gannet_local::{BaseSource, LocalError, LogOptions, Tree};
 use gannet_merge::{Format, KeyChanges, Lineage, MergeError, VersionId, list_named_keys};
-use gannet_model::{Base, TreePath};
+use gannet_model::{Base, LogEvent, TreePath, VersionRef};
 
 use super::{
     automatic::{MergeSetting, ViewScope},
@@ -16,6 +19,9 @@ use super::{
     versions::{Deletion, PathVersions, to_version_ids},
 };
 use crate::{FileManager, ManageFiles, Result, Workdir, plan::Plan};
+
+/// For each operation that has been read, the versions that it deleted at each path.
+type DeletionCache = BTreeMap<VersionRef, BTreeMap<TreePath, Vec<VersionId>>>;
 
 fn has_same_extension(left: &str, right: &str) -> bool {
     let [left, right] = [left, right].map(|path| Path::new(path).extension().unwrap_or_default());
@@ -73,12 +79,13 @@ impl FileManager<'_> {
         }
         let (setting, mut referenced) = (MergeSetting::load(self.repository, tree)?, Vec::new());
         let mut ancestries = AncestryCache::new(self.repository);
+        let mut deletions = DeletionCache::new();
         for path in paths.filter(|path| setting.find_exclusion(path).is_none()) {
             if let Some(held) = bases
                 .get_held_file(path)?
                 .filter(|held| held.base.source_path == *path)
             {
-                match self.is_referenced(tree, &held.base, &mut ancestries) {
+                match self.is_referenced(tree, &held.base, &mut ancestries, &mut deletions) {
                     Ok(is_referenced) => referenced.extend(is_referenced.then_some(held.base)),
                     Err(error) => {
                         tracing::warn!(%error, ?path, "cannot check other files for keys")
@@ -139,12 +146,44 @@ impl FileManager<'_> {
         Ok(Some(changes))
     }
 
+    /// Returns whether the last deletion of `path` superseded exactly `members`. It reads each operation once.
+    fn is_deleted_unchanged(
+        &self,
+        tree: &Tree,
+        path: &TreePath,
+        members: &[VersionId],
+        deletions: &mut DeletionCache,
+    ) -> Result<bool> {
+        let Some(deletion) = tree.find_deletion(path)? else {
+            return Ok(false);
+        };
+        if let Entry::Vacant(vacant) = deletions.entry(deletion) {
+            let deleted = vacant.insert(BTreeMap::new());
+            let options = LogOptions {
+                path: Some(path.clone()),
+                ..LogOptions::default()
+            };
+            self.repository.for_each_log_entry(&options, |entry| {
+                if VersionRef::new(entry.depth, &entry.locator.id) == deletion
+                    && let LogEvent::Changed(payload) = &entry.event
+                {
+                    for change in (payload.changes.iter()).filter(|change| change.file.is_none()) {
+                        deleted.insert(change.path.clone(), to_version_ids(&change.supersedes));
+                    }
+                }
+                Ok::<_, LocalError>(())
+            })?;
+        }
+        Ok((deletions[&deletion].get(path)).is_some_and(|versions| versions == members))
+    }
+
     /// Returns whether this device wrote a file beside the one with `base`, which holds a key that `tree` changes.
     fn is_referenced(
         &self,
         tree: &Tree,
         base: &Base,
         ancestries: &mut AncestryCache,
+        deletions: &mut DeletionCache,
     ) -> Result<bool> {
         let (repository, path) = (self.repository, &base.source_path);
         let members = to_version_ids(&base.versions);
@@ -152,6 +191,10 @@ impl FileManager<'_> {
         let live = to_version_ids(live.iter().flat_map(|entry| &entry.base.versions));
         // A commit would end the conflict between the members.
         if !live.is_empty() && live.iter().all(|id| members.contains(id)) {
+            return Ok(false);
+        }
+        // A rename of the held file itself changes no key.
+        if live.is_empty() && self.is_deleted_unchanged(tree, path, &members, deletions)? {
             return Ok(false);
         }
         // Each merge that includes a member checks the files that precede that member.
@@ -165,18 +208,20 @@ impl FileManager<'_> {
         let Some(position) = unseen.iter().map(|operations| operations.position).max() else {
             return Ok(false);
         };
+        let is_unseen =
+            |operation| (unseen.iter()).all(|operations| operations.contains(operation));
         let mut other_paths = tree.list_paths_changed_after(position)?;
         // A deleted database may continue in any file of its type that was written after the held one.
-        let mut may_be_renamed = false;
+        let mut rename_targets = Vec::new();
         for other in
             (other_paths.iter()).filter(|other| live.is_empty() && has_same_extension(other, path))
         {
-            may_be_renamed |= tree.list_live_entries(other)?.iter().any(|entry| {
-                let operation = (entry.version, entry.base.versions[0].depth);
-                unseen
-                    .iter()
-                    .all(|operations| operations.contains(operation))
-            });
+            let entries = tree.list_live_entries(other)?;
+            if (entries.iter())
+                .any(|entry| is_unseen((entry.version, entry.base.versions[0].depth)))
+            {
+                rename_targets.push(other.clone());
+            }
         }
         other_paths.retain(|other| {
             other != path && (Format::has_rows(other) || list_named_keys(other).next().is_some())
@@ -197,8 +242,9 @@ impl FileManager<'_> {
                 (versions.history).collect_ancestors(ids.iter().copied(), Some(members[0]));
             members.iter().all(|id| ancestors.contains(id))
         };
-        let rename = (versions.deletions.iter())
-            .rfind(|deletion| may_be_renamed && descends_from_members(&deletion.versions));
+        let rename = (versions.deletions.iter()).rfind(|deletion| {
+            !rename_targets.is_empty() && descends_from_members(&deletion.versions)
+        });
         // A commit must not bring back content that a purge or a removal has taken out of the history.
         let purged = repository.list_purged_versions()?;
         if (base.versions.iter()).any(|version| purged.contains(&(path.clone(), *version)))
@@ -225,7 +271,25 @@ impl FileManager<'_> {
                 changes => changes,
             },
         };
+        if changes.as_ref().is_some_and(KeyChanges::is_empty) {
+            return Ok(false);
+        }
         let own_key = repository.create_author_index()?.get_own_key().0;
+        // A file that only this device has written since the held one is not the target of another device's rename.
+        let has_received_target = || -> Result<bool> {
+            for target in &rename_targets {
+                let target = PathVersions::load(repository, target)?;
+                if (target.history.0.iter()).any(|(id, version)| {
+                    version.device != own_key && is_unseen((target.files[id].0, id.depth))
+                }) {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        if rename.is_some() && !has_received_target()? {
+            return Ok(false);
+        }
         let find_own_version = |versions: &PathVersions| {
             (versions.history.0.iter())
                 .rfind(|(_, version)| version.device == own_key)
@@ -252,8 +316,7 @@ impl FileManager<'_> {
             let Some(id) = find_own_version(&other).filter(|id| id.depth > own_depth) else {
                 continue;
             };
-            if !(unseen.iter())
-                .all(|operations| operations.contains((other.files[&id].0, id.depth)))
+            if !is_unseen((other.files[&id].0, id.depth))
                 || tree.list_live_entries(other_path)?.is_empty()
             {
                 continue;

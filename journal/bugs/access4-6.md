@@ -1,7 +1,8 @@
-# A device that a contest's winner added concurrently stayed contested
+# A device that a contest's winner added concurrently stays contested
 
 - **Found by** the independent tester of the third membership fixes.
-- **How it showed.** It got no keys, and `status` advised a removal although no rival remained.
+- **How it shows.** It gets no keys, and `status` advises a removal although no rival remains.
 - **Cause.** Since the second fix of access-14 the loser's redemption stays effective, so each grant under the winner's redemption stays contested.
-- **Fix.** The winner's sync grants that device again under its confirmed grant. An admin's grant would cause access4-7. If the winner runs 0.3.0, an admin must run `member add`.
-- **Test.** `crates/gannet-cli/tests/regressions/access/contest_winner_device_stays_contested.py`
+- **Failed attempt.** The winner's sync granted that device again under its confirmed grant. That caused [access5-1](access5-1.md), [access5-2](access5-2.md) and [access5-4](access5-4.md), which give access that an admin had ended, so it is undone. An automatic grant by an admin would cause access4-7.
+- **Still open.** An admin must run `member add` for that device. A fix needs a confirmation that ends with its original grant, also on release 0.3.0.
+- **Test.** Expected to fail: `crates/gannet-cli/tests/regressions/access/contest_winner_device_stays_contested.py`, also with `--admin`. Its variant `--removed` passes.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gannet_core::{
-    Admission, Body, DeviceKey, Extension, Grant, GrantId, GrantRecord, History, InvitationTerms,
+    Admission, Body, DeviceKey, Extension, Grant, GrantId, History, InvitationTerms,
     MAX_CUTOFF_COUNT, RepositoryId, Revoke, Role, SegmentSink, SegmentSource, StorageError,
     VerifiedSegment, forward_reads,
 };
@@ -159,14 +159,9 @@ impl Transaction<'_> {
         let plan = RemovalPlan::new(self.history, &state, self.grant, keys, options, &winners)?;
         for winner in (winners.iter().filter(|_| !is_dry_run)).filter_map(|id| state.get_grant(id))
         {
-            self.confirm_grant(winner)?;
+            self.replace_grant(&winner.key, winner.role, Some(winner.id))?;
         }
         Ok(plan)
-    }
-
-    /// Gives the device of the contested `grant` the same role under the grant of the signer. A linked device stays linked.
-    pub fn confirm_grant(&mut self, grant: &GrantRecord) -> Result<()> {
-        self.replace_grant(&grant.key, grant.role, Some(grant.id))
     }
 
     /// As [`Transaction::remove_members`], for one device.

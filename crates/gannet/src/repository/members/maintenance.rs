@@ -36,8 +36,7 @@ impl Repository {
         let mut admitted_keys = self.admit_late_redeemers()?;
         admitted_keys.extend(self.end_used_invitations()?);
         let timely_keys = self.admit_timely_redeemers()?;
-        let grantee_keys = self.confirm_contested_grantees()?;
-        if [&removed_keys, &admitted_keys, &timely_keys, &grantee_keys]
+        if [&removed_keys, &admitted_keys, &timely_keys]
             .iter()
             .all(|keys| keys.is_empty())
             && repeated_keys.is_empty()
@@ -54,9 +53,6 @@ impl Repository {
         let repetitions = repeated_keys.iter().map(|key| {
             (key, "was revoked by a member that this device removed or lowered concurrently, so this device repeated that revocation; `gannet member add` grants it again")
         });
-        let grantees = grantee_keys.iter().map(|key| {
-            (key, "was added by this device while that shared an invitation with another, and gets keys again")
-        });
         let state = self.get_state()?;
         let confirmations = timely_keys.iter().map(|key| match state.get_membership().is_member(key) {
             true => (key, "used its invitation before that expired, as a member has confirmed, and is a member again"),
@@ -71,7 +67,6 @@ impl Repository {
                 .chain(admissions)
                 .chain(confirmations)
                 .chain(repetitions)
-                .chain(grantees)
                 .map(describe_change),
         );
         Ok(descriptions)

@@ -1,7 +1,6 @@
 //! Granting and revoking access.
 
 mod activity;
-mod contests;
 mod excluded_revocations;
 mod inquiry;
 mod maintenance;

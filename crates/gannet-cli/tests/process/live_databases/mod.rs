@@ -106,6 +106,14 @@ fn databases_and_shapefiles_stay_whole_under_kills_and_cuts() {
     };
     wait_until("the daemons deliver every row", || {
         thread::sleep(Duration::from_secs(2));
+        // As the manual advises, a user opens a database that is skipped after a crash (check-2).
+        for device in &devices {
+            if device.directory.join("delete.gpkg-journal").exists()
+                && device.get_status()["skipped"][0]["path"] == "delete.gpkg"
+            {
+                read_database(&get_database_path(&device.directory, "delete"));
+            }
+        }
         devices.iter().try_for_each(check_rows).is_ok()
     });
     drop(daemons);

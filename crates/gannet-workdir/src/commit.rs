@@ -222,7 +222,7 @@ impl Locked<'_> {
         let LostBases {
             paths: lost_bases,
             purged_paths,
-        } = workdir.classify_lost_bases()?;
+        } = workdir.classify_lost_bases(u64::MAX)?;
         let mut waiting_paths = &lost_bases - &purged_paths;
         if !waiting_paths.is_empty() && self.should_commit_lost_bases(options)? {
             forced_paths.append(&mut waiting_paths);

@@ -80,9 +80,9 @@ impl Locked<'_> {
 impl Workdir {
     pub(super) fn plan_checkout(&self, tree: &Tree) -> Result<Plan> {
         let selection = self.repository.manage_files().get_selection()?;
-        let lost_bases = self.find_lost_bases()?;
         let pending = self.state.list_pending()?;
         let current = (tree.get_cursor()?, selection.compute_digest());
+        let lost_bases = self.classify_lost_bases(current.0.history.position)?.paths;
         let stored = self.state.get_checkout_cursor()?;
         let changed_paths = match &stored {
             Some((cursor, digest)) if *digest == current.1 && lost_bases.is_empty() => {

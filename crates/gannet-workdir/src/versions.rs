@@ -126,7 +126,7 @@ impl Workdir {
     /// restored from a backup, or that this device wrote and its removal excludes.
     /// A checkout keeps them, and a commit records them again. Each may be the only copy of its content.
     pub fn find_lost_bases(&self) -> Result<BTreeSet<TreePath>> {
-        Ok(self.classify_lost_bases()?.paths)
+        Ok(self.classify_lost_bases(u64::MAX)?.paths)
     }
 
     /// Returns the superseded versions of `path` that descend from `base`, and that this device wrote. A file
@@ -217,12 +217,15 @@ impl Workdir {
         Ok(entries)
     }
 
-    pub(super) fn classify_lost_bases(&self) -> Result<LostBases> {
+    /// A version counts as lost unless the history has it at or below `position`. A caller that acts on a tree
+    /// passes that tree's position, since a running sync may have returned versions that the tree still lacks.
+    pub(super) fn classify_lost_bases(&self, position: u64) -> Result<LostBases> {
         let (repository, mut lost) = (&self.repository, LostBases::default());
         let cursor = self
             .state
             .decode_variable(Variable::RecordCursor, TreeCursor::decode)?;
         if let Some(cursor) = cursor
+            && cursor.history.position <= position
             && repository.is_cursor_valid(&cursor)?
             && !repository.has_own_exclusion_after(cursor.history.position)?
         {
@@ -236,7 +239,7 @@ impl Workdir {
             return Ok(lost);
         }
         let versions = records.iter().flat_map(|(_, base, _)| &base.versions);
-        let missing = repository.find_missing_versions(versions.copied())?;
+        let missing = repository.find_missing_versions_at(position, versions.copied())?;
         let excluded = repository.list_own_excluded_versions()?;
         let is_absent = |version: &_| missing.contains(version) || excluded.contains(version);
         records.retain(|(_, base, _)| base.versions.iter().any(is_absent));

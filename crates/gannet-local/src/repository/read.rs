@@ -224,9 +224,19 @@ impl LocalRepository {
         &self,
         versions: impl IntoIterator<Item = VersionRef>,
     ) -> Result<BTreeSet<VersionRef>> {
+        self.find_missing_versions_at(u64::MAX, versions)
+    }
+
+    /// Like [`Self::find_missing_versions`], for the history up to `position`.
+    pub fn find_missing_versions_at(
+        &self,
+        position: u64,
+        versions: impl IntoIterator<Item = VersionRef>,
+    ) -> Result<BTreeSet<VersionRef>> {
         Ok(find_missing_versions(
             self.get_history()?,
             &*self.get_state()?,
+            position,
             versions.into_iter().collect(),
         )?)
     }

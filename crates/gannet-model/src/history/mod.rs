@@ -211,14 +211,15 @@ pub fn find_operation(
     found.ok_or(Error::UnknownOperation { operation })
 }
 
-/// Returns the `versions` whose operations `state` does not hold.
+/// Returns the `versions` whose operations `state` does not hold at or below `position`.
 pub fn find_missing_versions(
     history: &dyn History,
     state: &RepositoryState,
+    position: u64,
     mut versions: BTreeSet<VersionRef>,
 ) -> Result<BTreeSet<VersionRef>> {
     let repository = state.get_repository();
-    for entry in scan_entries(history, repository, 0, state.get_position()) {
+    for entry in scan_entries(history, repository, 0, position.min(state.get_position())) {
         let entry = entry?;
         let end_depth = entry.first_depth + entry.get_operation_count();
         let first = VersionRef::new(entry.first_depth, &OperationId::ZERO);

@@ -47,6 +47,33 @@ fn merged_file_keeps_the_rows_of_its_lost_member() {
 }
 
 #[test]
+fn version_that_returns_after_the_tree_was_read_is_still_lost_for_its_checkout() {
+    // With an unrelated operation first, the returned history differs from the one that covered the records.
+    for has_other_operation in [false, true] {
+        let [local, remote] = create_replicas();
+        local.write_file("edited", "first");
+        converge(&local, &remote);
+        let (local, backup) = local.create_backup("home");
+        local.write_file("edited", "second");
+        local.write_file("new", "text");
+        converge(&local, &remote);
+        let local = local.restore_backup("home", &backup);
+        if has_other_operation {
+            local.write_file("other", "text");
+            local.commit_with_policy(LostBasePolicy::Defer);
+        }
+        let tree = local.workdir.get_tree().unwrap();
+        local.pull(&remote);
+        let tasks = local.workdir.plan_checkout(&tree).unwrap().tasks;
+        let protections = Vec::from_iter(tasks.into_iter().map(|task| {
+            let task = local.workdir.load_task(&tree, task).unwrap();
+            (task.path.to_string(), task.has_lost_base)
+        }));
+        assert_eq!(protections, [("edited".into(), true), ("new".into(), true)]);
+    }
+}
+
+#[test]
 fn deferred_edit_supersedes_the_version_that_the_exchange_returns() {
     let [local, remote] = create_replicas();
     local.write_file("counts.csv", TABLE);

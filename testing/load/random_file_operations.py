@@ -13,6 +13,7 @@ With it, each content that no user has replaced must be on every device at the e
 
 import argparse
 import collections
+import itertools
 import pathlib
 import random
 import sys
@@ -339,7 +340,11 @@ def check_undo(device):
     complete_command(device, "sync")
     after = read_tree(device)
     missing = {path: token for path, token in expected.items() if token not in after.values()}
-    if missing or kind in ("state", "evict") and get_head(device) != head_id or kind == "state" and after != before:
+    operations = itertools.takewhile(lambda operation: operation["id"] != head_id, device.get_json("log")["operations"])
+    # An eviction is reported in an operation of its own, which changes no file.
+    allowed_events = [("relay", "Reported files that it evicted")] if kind == "evict" else []
+    has_new_operation = any((operation["kind"], operation["message"]) not in allowed_events for operation in operations)
+    if missing or kind in ("state", "evict") and has_new_operation or kind == "state" and after != before:
         fail_check(f"undo {kind}: missing {missing}, differences {sorted(set(before.items()) ^ set(after.items()))}")
     check_sets(device, after)
 

@@ -10,6 +10,7 @@ What became of the limits and unscripted leads that could lose data or answer wr
 | A document is opened between the last check of its lock file and the rename | Open. Undoing the update after a later check would give an editor that opened the new file an older one. The replaced version counts as read, so the save is compared with it. |
 | A file that is deleted between a crash and its recovery comes back | Open. Power loss can keep half of a rename, which leaves the same absent name, and the other choice would delete the file everywhere. |
 | An application opens a database through its own SQLite during a sync of the bindings | Open, not reproduced. POSIX locks of one process do not exclude each other, so it needs a VFS with other locks, or a second process. |
+| A rename over an existing file, followed by a stale save | Fixed with [files2b-1](bugs/files2b-1.md). |
 | A failed `rmdir` brings a directory back | Fixed: [files-22](bugs/files-22.md). |
 | `resolve --keep` brings back a deleted .qix | Fixed: [files-23](bugs/files-23.md). |
 | Only dBASE version 3 is compared | Fixed: [files-24](bugs/files-24.md). |

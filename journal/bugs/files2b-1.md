@@ -1,7 +1,7 @@
-# files2b-1: A stale save after a received rename dropped an update (partly open)
+# files2b-1: A stale save after a received rename dropped an update
 
 - **Found by** the fourth independent tester of working files, as a lead.
 - **How it showed.** The colleague's row left every directory, with no notice.
 - **Cause.** Only a commit kept the earlier bases of a renamed file.
-- **Fix.** A checkout keeps them too, for a new file with the content of one that it removes. Cost: [files2b-2](files2b-2.md) also follows a received rename. Still open: if the update and the rename arrive together, or the new name is written by a later checkout, nothing but a name relates the two paths, which is the guess behind [files4-1](files4-1.md).
-- **Test.** `crates/gannet-cli/tests/regressions/files/stale_save_after_received_rename_drops_update.py`; `--with-update` is expected to fail.
+- **Fix.** Before its removals, a checkout passes each removed file's bases to its new path, also one that has a file or waits for content. Where the contents differ, it follows the history: the operation that deleted the path wrote its last content elsewhere, or added exactly one file of its name. A wrong match by name only has the next save compared with one more version. If the new path has a version with the loaded content, a stale save is merged as usual. Cost: [files5-5](files5-5.md) follows more renames. Not covered: one commit that changes both the name and the content, which nothing relates, and a rename whose old name another file takes before the checkout.
+- **Test.** `crates/gannet-cli/tests/regressions/files/stale_save_after_received_rename_drops_update.py`, and `stale_save_after_other_renames_drops_update.py` beside it

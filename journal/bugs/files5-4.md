@@ -2,6 +2,6 @@
 
 - **Found by** the fifth independent tester of working files.
 - **How it showed.** An unread row left the file on every device, with no notice.
-- **Cause.** From reading: `RenameCollector` keeps only sources with earlier bases, so the new name's first version counts as never loaded.
-- **Fix.** Open; not attempted.
+- **Cause.** A checkout marked the new name as unread, so its first version counted as never loaded and was not compared.
+- **Fix.** A received rename marks the new name as unread only if the old one was.
 - **Test.** `crates/gannet-cli/tests/regressions/files/stale_save_drops_first_update_after_received_rename.py`

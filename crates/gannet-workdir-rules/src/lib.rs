@@ -21,7 +21,7 @@ mod rewrites;
 mod sqlite;
 
 pub use self::{
-    earlier_bases::EarlierBases,
+    earlier_bases::{EarlierBases, MAX_BASE_COUNT},
     graph::VersionGraph,
     keys::may_reuse_keys,
     naming::{LiveVersion, Named, select_named},

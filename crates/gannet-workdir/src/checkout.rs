@@ -23,7 +23,6 @@ use super::{
     install::{MAX_SEPARATE_SYNCS, should_sync_separately},
     merge::ViewScope,
     plan::{Plan, Task},
-    received_renames::RenameCollector,
     record::Record,
     staged_output::StagedOutput,
     state::{StateUpdate, Variable},
@@ -176,15 +175,13 @@ impl Locked<'_> {
         let mut deletions = DeletionCounter::default();
         let guard = workdir.running_checkout.start(&tasks);
         workdir.prepare_permissions(&tree, &tasks, &waiting)?;
-        let mut renames = RenameCollector::default();
+        workdir.store_rename_sources(&tree, &tasks, &waiting)?;
         let tasks = tasks.into_iter().map(|task| {
             let task = workdir.load_task(&tree, task)?;
-            renames.add_task(workdir, &task)?;
             deletions.add_task(workdir, &tree, &task).map(|()| task)
         });
         let mut report =
             self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
-        renames.store_sources(workdir)?;
         report.waiting.extend(waiting);
         report.has_committed = has_committed;
         let blocked = report.blocked.iter().map(|file| &file.path);
@@ -301,8 +298,8 @@ impl Locked<'_> {
                 }
                 _ => inspected,
             };
-            let inspected = match (&inspected, &task.entry) {
-                (Ok(Some(_)), None) => workdir.check_rule_removal(&task.path)?.and(inspected),
+            let inspected = match &inspected {
+                Ok(Some(_)) => workdir.check_rule_removal(task)?.and(inspected),
                 _ => inspected,
             };
             let required_bytes = task.get_size().saturating_add(FILE_OVERHEAD_BYTES);
@@ -427,8 +424,11 @@ impl Stager<'_> {
         let contents = contents.collect::<Result<Vec<_>>>()?;
         let stage = |slot: usize| match (&jobs[slot].0.entry, &contents[slot]) {
             (Some(entry), content) => {
-                let earlier_bases = self.locked.workdir.derive_earlier_bases(jobs[slot].0)?;
-                let staged = self.stage(slot, entry, content.as_ref(), &jobs[slot])?;
+                let (earlier_bases, is_loaded) = self
+                    .locked
+                    .workdir
+                    .derive_earlier_bases(jobs[slot].0, entry)?;
+                let staged = self.stage(slot, entry, content.as_ref(), &jobs[slot], is_loaded)?;
                 Ok(staged.map(|record| {
                     Some(Record {
                         earlier_bases,
@@ -475,9 +475,10 @@ impl Stager<'_> {
         entry: &FileEntry,
         content: Option<&Content>,
         job: &Job,
+        is_loaded: bool,
     ) -> Result<Result<Record, CheckoutError>> {
         let name = slot.to_string();
-        let error = match self.write_file(slot, entry, content, job) {
+        let error = match self.write_file(slot, entry, content, job, is_loaded) {
             Ok(stat) => {
                 let database = self.locked.installer.read_staged_fields(&name, entry.size);
                 return Ok(Ok(Record {
@@ -499,13 +500,14 @@ impl Stager<'_> {
         }))
     }
 
-    /// `content` is `None` for a view.
+    /// `content` is `None` for a view. With `is_loaded`, the file is not marked as unread.
     fn write_file(
         &self,
         slot: usize,
         entry: &FileEntry,
         content: Option<&Content>,
         job @ (_, old): &Job,
+        is_loaded: bool,
     ) -> Result<FileStat, ContentError> {
         let (workdir, name) = (self.locked.workdir, &slot.to_string());
         let file = self
@@ -537,7 +539,9 @@ impl Stager<'_> {
         }
         output.finish().map_err(ContentError::Output)?;
         // A time that the file system cannot represent is no reason to withhold the file.
-        let _ = set_mtime(&file, entry.mtime_ns).and_then(|()| mark_unread(&file));
+        if set_mtime(&file, entry.mtime_ns).is_ok() && !is_loaded {
+            let _ = mark_unread(&file);
+        }
         let stat = FileStat::read(&file).map_err(ContentError::Output)?;
         let is_in_place = self.locked.installer.is_copied_in_place(name, old.clone());
         if self.is_syncing && !is_in_place.map_err(ContentError::Output)? {

@@ -14,7 +14,6 @@ use gannet_content::{Digest, MAX_PARALLEL_FILE_BYTES, get_thread_pool};
 use gannet_core::OperationId;
 use gannet_local::TreeCursor;
 use gannet_model::{Content, ContentRef, Edit, FileSet, MAX_INLINE_BYTES, TreePath};
-use gannet_workdir_rules::EarlierBases;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -251,6 +250,8 @@ impl Locked<'_> {
         if let Some(mount_points) = &scan.mount_points {
             workdir.write_mount_points(mount_points)?;
         }
+        // Without them, a later rename of those directories only has less evidence.
+        let _ = workdir.store_directory_ids(std::mem::take(&mut scan.directory_ids));
         // These were unedited when the lock was taken.
         let suspended = workdir.read_suspended_paths()?;
         let unedited = (scan.candidates).extract_if(.., |candidate| {
@@ -430,10 +431,7 @@ impl Committer<'_> {
         // The comparison with earlier bases decompresses a file, so its size does not bound the memory.
         let is_parallel = |candidate: &Candidate| {
             candidate.stat.size <= MAX_PARALLEL_FILE_BYTES
-                && (candidate.record.as_ref()).is_none_or(|old| {
-                    old.earlier_bases.is_empty()
-                        && matches!(examiner.workdir.find_rename_source(old), Ok(None))
-                })
+                && (candidate.record.as_ref()).is_none_or(|old| old.earlier_bases.is_empty())
         };
         let create_cache = || DirectoryCache::new(&examiner.workdir.root);
         let results =
@@ -539,7 +537,7 @@ impl Committer<'_> {
                     *count = count.saturating_sub(1);
                 }
                 if candidate.record.is_none() {
-                    (self.renamed_saves).add_file(&path, digest, stat, &mut batch.update);
+                    self.renamed_saves.add_file(&path, digest, stat);
                 }
                 let content = match file.content {
                     Content::Inline(_) => ContentRef::Inline { hash: digest },
@@ -556,10 +554,7 @@ impl Committer<'_> {
                     executable: file.executable,
                     stat,
                     database,
-                    earlier_bases: (candidate.record.as_ref())
-                        .map_or_else(EarlierBases::default, |old| {
-                            old.inherit_earlier_bases(&digest)
-                        }),
+                    earlier_bases: (self.renamed_saves).inherit_earlier_bases(candidate, &digest),
                     stale_base,
                 });
                 batch.edits.push(Edit {

@@ -171,9 +171,13 @@ pub(super) enum CheckoutError {
     #[error("it changes together with {0:?}, which is edited, open or cannot be updated")]
     OtherPart(TreePath),
     #[error(
-        "its directory was renamed or deleted, and without its rules {0:?} would be committed; move or delete the ignored files there"
+        "another device moved or deleted it, and without its rules {0:?} would be committed; move or delete the files that it ignores, or delete it to sync them"
     )]
-    IgnoredFileRemains(String),
+    IgnoreRulesRemoved(String),
+    #[error(
+        "another device moved or deleted it and wrote other rules, with which {0:?} would be committed; move or delete the files that it ignores"
+    )]
+    IgnoreRulesReplaced(String),
     #[error("a block of it is missing")]
     MissingContent,
     #[error("it is this device's last copy of its version, whose blocks must be fetched first")]

@@ -1,18 +1,21 @@
 //! `.gannetignore` files and the built-in rules, with git's syntax and precedence.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     io::{self, Read},
     sync::{Arc, LazyLock},
 };
 
-use gannet_model::TreePath;
+use gannet_local::Tree;
+use gannet_model::{STATE_DIRECTORY_NAME, TreePath};
 use gix_ignore::glob::{Pattern, pattern::Case, wildmatch};
 
 use super::{
     Workdir,
     error::CheckoutError,
     filesystem::{Directory, Node, is_absent, list_ancestors, split_path},
+    plan::Task,
+    record::Record,
 };
 use crate::ManageFiles;
 
@@ -115,69 +118,101 @@ impl RuleFile {
 }
 
 impl Workdir {
-    /// Fails if `path` is the ignore file of a directory that has left the tree, and its removal would
-    /// make the next commit record an untracked file that stays there.
+    /// Fails if `task` removes an ignore file, or replaces one that was moved away, and the next commit
+    /// would then record an untracked file that stays here. Only an edit of the rules asks for that.
     pub(super) fn check_rule_removal(
         &self,
-        path: &TreePath,
+        task: &Task,
     ) -> crate::Result<Result<(), CheckoutError>> {
-        let parent = split_path(path).0;
-        if path.get_name() != IGNORE_FILE_NAME || parent.is_empty() {
+        let Some(record) = task.record.as_ref().filter(|_| is_ignore_file(&task.path)) else {
             return Ok(Ok(()));
-        }
-        let (tree, prefix) = (self.get_tree()?, TreePath::new_unchecked(parent));
-        if tree.iter_files(Some(&prefix))?.next().is_some() {
+        };
+        let (tree, parent) = (self.get_tree()?, split_path(&task.path).0);
+        if task.entry.is_some() && !self.has_left_directory(&tree, record)? {
             return Ok(Ok(()));
         }
         let mut tracked_paths = HashSet::new();
         (self.state).for_each_stat(parent, |path, _| _ = tracked_paths.insert(path.to_owned()))?;
-        Ok(match self.find_exposed_file(parent, &tracked_paths) {
-            Ok(None) => Ok(()),
-            Ok(Some(path)) => Err(CheckoutError::IgnoredFileRemains(path)),
-            Err(error) => Err(error.into()),
+        let exposed_path = self.find_exposed_file(&tree, parent, &tracked_paths);
+        Ok(match (exposed_path, &task.entry) {
+            (Ok(None), _) => Ok(()),
+            (Ok(Some(path)), None) => Err(CheckoutError::IgnoreRulesRemoved(path)),
+            (Ok(Some(path)), Some(_)) => Err(CheckoutError::IgnoreRulesReplaced(path)),
+            (Err(error), _) => Err(error.into()),
         })
     }
 
-    /// Returns an untracked file below `path` that only the tracked ignore files at or below `path` ignore.
+    /// Returns whether the ignore file of `record` was deleted since, or was overwritten by an
+    /// operation that wrote its content to another directory.
+    fn has_left_directory(&self, tree: &Tree, record: &Record) -> crate::Result<bool> {
+        let (path, version) = (&record.base.source_path, record.base.versions.first());
+        if tree.find_deletion(path)?.as_ref() > version {
+            return Ok(true);
+        }
+        for entry in tree.iter_files(None)? {
+            let entry = entry?;
+            if is_ignore_file(&entry.path)
+                && entry.path != *path
+                && entry.content.get_digest() == record.content.get_digest()
+                && let Some(later) = (entry.base.versions.iter()).find(|id| Some(*id) > version)
+                && self.repository.find_version(tree, path, later)?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the ignore file `path` as it is in `tree`.
+    fn read_tree_rules(&self, tree: &Tree, path: &str) -> crate::Result<Vec<u8>> {
+        let (entry, mut content) = (tree.get_file(&TreePath::new_unchecked(path))?, Vec::new());
+        if let Some(entry) = entry.filter(|entry| entry.size <= MAX_IGNORE_FILE_BYTES) {
+            (self.repository.manage_files()).write_content(&entry, &mut content)?;
+        }
+        Ok(content)
+    }
+
+    /// Returns an untracked file below `path` that is ignored now, and is not once the tracked ignore
+    /// files at or below `path` are those of `tree`.
     fn find_exposed_file(
         &self,
+        tree: &Tree,
         path: &str,
         tracked_paths: &HashSet<String>,
     ) -> io::Result<Option<String>> {
         let mut inherited = IgnoreRules::new(self.is_name_folding());
-        for ancestor in Vec::from_iter(
-            list_ancestors(path)
-                .skip(1)
-                .filter(|path| !path.is_empty())
-                .chain([""]),
-        )
-        .into_iter()
-        .rev()
-        {
+        let ancestors = (list_ancestors(path).chain([""])).filter(|ancestor| *ancestor != path);
+        for ancestor in BTreeSet::from_iter(ancestors) {
             if !ancestor.is_empty() && inherited.is_ignored(ancestor, true) {
                 return Ok(None);
             }
             inherited =
                 inherited.enter_directory(&self.root.open_descendant(ancestor)?, ancestor)?;
         }
-        if inherited.is_ignored(path, true) {
+        if !path.is_empty() && inherited.is_ignored(path, true) {
             return Ok(None);
         }
-        // Each has the current rules, or `None` inside a directory that they ignore, and the rules without those files.
+        // Each has the current rules, or `None` inside a directory that they ignore, and the future rules.
         let mut pending = vec![(path.to_owned(), Some(inherited.clone()), inherited)];
         while let Some((parent, current, mut remaining)) = pending.pop() {
             let directory = self.root.open_descendant(&parent)?;
             let current =
                 (current.map(|rules| rules.enter_directory(&directory, &parent))).transpose()?;
-            if !tracked_paths.contains(&format!("{parent}/{IGNORE_FILE_NAME}")) {
-                remaining = remaining.enter_directory(&directory, &parent)?;
-            }
+            let rules_path = join_path(&parent, IGNORE_FILE_NAME);
+            remaining = match tracked_paths.contains(&rules_path) {
+                // Rules that cannot be read yet protect nothing.
+                true => remaining.extend(self.read_tree_rules(tree, &rules_path).ok(), &parent),
+                false => remaining.enter_directory(&directory, &parent)?,
+            };
             let mut names = Vec::new();
             directory.for_each_name(|name, _| names.extend(String::from_utf8(name.to_vec())))?;
             for name in names {
-                let (node, child) = (directory.get_node(&name)?, format!("{parent}/{name}"));
+                let (node, child) = (directory.get_node(&name)?, join_path(&parent, &name));
                 let is_directory = node == Some(Node::Directory);
-                if remaining.is_ignored(&child, is_directory) || is_version_control_path(&name) {
+                if remaining.is_ignored(&child, is_directory)
+                    || is_version_control_path(&name)
+                    || name == STATE_DIRECTORY_NAME
+                {
                     continue;
                 }
                 let rules =
@@ -247,19 +282,18 @@ impl<'a> MissingPathMatcher<'a> {
     }
 
     fn read_committed_rules(&self, directory: &str) -> crate::Result<Option<Vec<u8>>> {
-        let path = format!("{directory}/{IGNORE_FILE_NAME}");
-        let path = TreePath::new_unchecked(path.trim_start_matches('/'));
-        if self.workdir.state.get_record(&path)?.is_none() {
+        let (workdir, path) = (self.workdir, join_path(directory, IGNORE_FILE_NAME));
+        if workdir.state.get_record(&path)?.is_none() {
             return Ok(None);
         }
-        let (repository, mut content) = (&self.workdir.repository, Vec::new());
-        let entry = repository.get_tree()?.get_file(&path)?;
-        if let Some(entry) = entry.filter(|entry| entry.size <= MAX_IGNORE_FILE_BYTES) {
-            repository
-                .manage_files()
-                .write_content(&entry, &mut content)?;
-        }
-        Ok(Some(content))
+        (workdir.read_tree_rules(&workdir.repository.get_tree()?, &path)).map(Some)
+    }
+}
+
+fn join_path(directory: &str, name: &str) -> String {
+    match directory {
+        "" => name.to_owned(),
+        _ => format!("{directory}/{name}"),
     }
 }
 

@@ -262,7 +262,8 @@ impl<'a> Installer<'a> {
             Ok(old) => old,
             Err(error) => return Ok(Err(error)),
         };
-        let staged_link = (step.old.and(step.new.as_ref()))
+        let staged_link = (step.new.as_ref())
+            .filter(|new| step.old.is_some() || self.workdir.has_renamed_bases(&step.path, new))
             .and_then(|new| self.workdir.stage_unread_link(&slot, new));
         reach_fault_point()?;
         if let Err(error) = self.swap_files(step, old.as_ref(), &slot, directory, name) {

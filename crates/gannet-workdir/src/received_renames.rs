@@ -1,4 +1,4 @@
-//! Keeps a received rename from widening local permissions, or from losing a file's earlier bases.
+//! Keeps a received rename from widening local permissions.
 //! A checkout runs it as a removal in one batch, and a creation in a later one, or in a later checkout if the content must be fetched.
 
 use std::{
@@ -14,13 +14,7 @@ use gannet_model::{ContentRef, TreePath};
 use gannet_platform::{get_denied_permissions, remove_permissions};
 use parking_lot::Mutex;
 
-use super::{
-    Workdir,
-    filesystem::list_ancestors,
-    plan::{PlannedTask, Task},
-    record::Record,
-    state::{StateUpdate, Variable},
-};
+use super::{Workdir, filesystem::list_ancestors, plan::PlannedTask, state::Variable};
 use crate::Result;
 
 /// The most directories that are told apart for one [`SourceKey`], which bounds the cost of equal files.
@@ -42,43 +36,6 @@ pub(super) struct RunningCheckout {
 enum SourceKey {
     Content(Digest),
     Name(String),
-}
-
-/// Pairs the new files of a checkout with the removed ones of which an editor may have an earlier version.
-#[derive(Default)]
-pub(super) struct RenameCollector {
-    /// By content, the record with the earlier bases of each such removed file.
-    sources: HashMap<Digest, Record>,
-    renames: Vec<(TreePath, Record)>,
-}
-
-impl RenameCollector {
-    /// Adds `task` before it runs. Removals come first.
-    pub fn add_task(&mut self, workdir: &Workdir, task: &Task) -> Result<()> {
-        match (task.record.as_deref(), &task.entry) {
-            (Some(record), None) => {
-                let source = workdir.find_compared_record(record)?;
-                (self.sources).extend(source.map(|source| (*record.content.get_digest(), source)));
-            }
-            (None, Some(entry)) if entry.base.source_path == task.path => {
-                let source = self.sources.get(entry.content.get_digest());
-                (self.renames).extend(source.map(|source| (task.path.clone(), source.clone())));
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Stores the source of each renamed file that was written, for [`Workdir::find_rename_source`].
-    pub fn store_sources(self, workdir: &Workdir) -> Result<()> {
-        let mut update = StateUpdate::default();
-        for (path, source) in self.renames {
-            if workdir.state.get_record(&path)?.is_some() {
-                update.rename_sources.push((path, source));
-            }
-        }
-        Ok(workdir.state.apply(&update)?)
-    }
 }
 
 /// Ends a [`RunningCheckout`] when it is dropped.

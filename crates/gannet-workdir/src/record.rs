@@ -20,6 +20,7 @@ const FLAG_DATABASE: u8 = 2;
 /// Release 0.2.0 wrote line samples of the replaced versions.
 const FLAG_LINE_SAMPLES: u8 = 4;
 const FLAG_EARLIER_BASES: u8 = 8;
+const FLAG_FORMER_PATHS: u8 = 16;
 
 /// The versions that a file was checked out from or committed as.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,7 +100,8 @@ impl Record {
         output.write_u8(
             (u8::from(self.executable) * FLAG_EXECUTABLE)
                 | (u8::from(self.is_database()) * FLAG_DATABASE)
-                | (u8::from(!self.earlier_bases.is_empty()) * FLAG_EARLIER_BASES),
+                | (u8::from(!self.earlier_bases.is_empty()) * FLAG_EARLIER_BASES)
+                | (u8::from(self.earlier_bases.has_former_paths()) * FLAG_FORMER_PATHS),
         );
         output.write_raw(self.content.get_digest());
         let blocks = match &self.content {
@@ -140,7 +142,7 @@ impl Record {
                 .transpose()?,
             earlier_bases: match flags & (FLAG_EARLIER_BASES | FLAG_LINE_SAMPLES) {
                 0 => EarlierBases::default(),
-                FLAG_EARLIER_BASES => EarlierBases::decode(reader)?,
+                FLAG_EARLIER_BASES => EarlierBases::decode(reader, flags & FLAG_FORMER_PATHS != 0)?,
                 _ => skip_line_samples(reader)?,
             },
         })

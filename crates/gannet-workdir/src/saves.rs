@@ -76,47 +76,26 @@ impl Workdir {
     /// disk or a failed system call prevents the comparison with a view.
     pub(super) fn find_stale_base(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
         let record = saved.record;
-        if record.content.get_digest() == saved.digest {
+        if record.content.get_digest() == saved.digest || record.earlier_bases.is_empty() {
             return Ok(None);
-        }
-        if record.earlier_bases.is_empty() {
-            return self.find_base_before_rename(saved);
         }
         let (tree, path) = (self.repository.get_tree()?, &record.base.source_path);
         // A conflict copy that the user moved over the file comes from no buffer.
         if saved.has_missing_source && has_live_content(&tree, path, saved.digest)? {
             return Ok(None);
         }
-        let find_entry = |versions: &[VersionRef]| {
-            let base = Base {
-                source_path: path.clone(),
-                versions: versions.to_vec(),
-            };
-            self.repository
-                .manage_files()
-                .find_available_base_entry(&tree, &base)
-        };
-        let mut earlier_bases = record.earlier_bases.clone();
-        if earlier_bases.iter().any(<[_]>::is_empty) {
-            // Release 0.2.0 recorded only that the file had been replaced.
-            let graph = self.repository.load_version_graph(&tree, &record.base)?;
-            let parents = record
-                .base
-                .versions
-                .iter()
-                .flat_map(|version| graph.get_parents(version));
-            earlier_bases =
-                EarlierBases::default().with_replaced(&Vec::from_iter(parents.copied()), false);
-        }
-        let entry = find_entry(&record.base.versions)?;
+        let find_entry =
+            |base: &Base| (self.repository.manage_files()).find_available_base_entry(&tree, base);
+        let earlier_bases = self.complete_earlier_bases(&tree, record)?;
+        let entry = find_entry(&record.base)?;
         let replaced_id = entry.as_ref().map(|entry| entry.version);
         let mut bases = vec![Some(BaseContent {
             content: record.content.clone(),
             size: record.stat.size,
             entry,
         })];
-        for versions in earlier_bases.iter() {
-            bases.push(find_entry(versions)?.map(|entry| BaseContent {
+        for base in earlier_bases.iter_with_paths(path) {
+            bases.push(find_entry(&base)?.map(|entry| BaseContent {
                 content: entry.content.clone(),
                 size: entry.size,
                 entry: Some(entry),
@@ -165,72 +144,25 @@ impl Workdir {
         })
     }
 
-    /// Returns the record that the file of `record` had under its old name, if it was renamed and
-    /// not saved on this device since, and an editor may have an earlier version.
-    pub(super) fn find_rename_source(&self, record: &Record) -> Result<Option<Record>> {
-        let path = &record.base.source_path;
-        Ok(self.state.get_removed_record(path)?.filter(|source| {
-            source.base.source_path != *path
-                && source.content.get_digest() == record.content.get_digest()
-                && !source.earlier_bases.is_empty()
-        }))
-    }
-
-    /// Returns the record that has the earlier bases of the file of `record`: that one, or its rename source.
-    pub(super) fn find_compared_record(&self, record: &Record) -> Result<Option<Record>> {
-        match record.earlier_bases.is_empty() {
-            true => self.find_rename_source(record),
-            false => Ok(Some(record.clone())),
+    /// Returns the earlier bases of `record`, for which release 0.2.0 recorded only that there were some.
+    pub(super) fn complete_earlier_bases(
+        &self,
+        tree: &Tree,
+        record: &Record,
+    ) -> Result<EarlierBases> {
+        if !record.earlier_bases.iter().any(<[_]>::is_empty) {
+            return Ok(record.earlier_bases.clone());
         }
-    }
-
-    /// Like [`Self::find_stale_base`], with the versions under the file's old name. No version of the new name
-    /// precedes the update, so a stale save supersedes nothing.
-    fn find_base_before_rename(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
-        let Some(record) = &self
-            .find_rename_source(saved.record)?
-            .filter(|_| !saved.is_recreated)
-        else {
-            return Ok(None);
-        };
-        let (is_update_unread, has_missing_source) = (false, false);
-        let base = self.find_stale_base(&SavedFile {
-            record,
-            is_update_unread,
-            has_missing_source,
-            ..*saved
-        })?;
-        Ok(match base {
-            Some(StaleBase::Earlier { missing, .. }) => Some(StaleBase::Earlier {
-                versions: Vec::new(),
-                missing,
-            }),
-            Some(StaleBase::Ambiguous {
-                missing,
-                is_truncated,
-                ..
-            }) => {
-                let tree = self.repository.get_tree()?;
-                let entry = (self.repository.manage_files())
-                    .find_available_base_entry(&tree, &saved.record.base)?;
-                entry.map(|entry| StaleBase::Ambiguous {
-                    replaced_id: entry.version,
-                    missing,
-                    is_truncated,
-                })
-            }
-            _ => None,
-        })
+        let graph = self.repository.load_version_graph(tree, &record.base)?;
+        let parents = (record.base.versions.iter()).flat_map(|version| graph.get_parents(version));
+        let parents = Vec::from_iter(parents.copied());
+        Ok(EarlierBases::default().with_replaced(&parents, false))
     }
 
     /// Returns the roots that [`Self::find_stale_base`] would read for the next save of each file.
     pub(super) fn list_compared_roots(&self) -> Result<HashSet<BlockId>> {
         let (tree, mut roots) = (self.repository.get_tree()?, HashSet::new());
         self.state.try_for_each_record(|_, record| -> Result<()> {
-            let record = match record.earlier_bases.is_empty() {
-                true => self.find_rename_source(&record)?.unwrap_or(record),
-                false => record,
-            };
             if record.earlier_bases.is_empty()
                 || record.stat.size > MAX_COMPARED_BYTES
                 || record.stat.is_omitted()
@@ -238,16 +170,14 @@ impl Workdir {
                 return Ok(());
             }
             roots.extend(record.content.get_root());
-            for version in record
-                .earlier_bases
-                .iter()
-                .flatten()
-                .chain(&record.base.versions)
-            {
-                let entry =
-                    (self.repository).find_version(&tree, &record.base.source_path, version)?;
-                let entry = entry.filter(|entry| entry.size <= MAX_COMPARED_BYTES);
-                roots.extend(entry.and_then(|entry| entry.content.get_root()));
+            let earlier_bases = (record.earlier_bases).iter_with_paths(&record.base.source_path);
+            for base in earlier_bases.chain([record.base.clone()]) {
+                for version in &base.versions {
+                    let entry =
+                        (self.repository).find_version(&tree, &base.source_path, version)?;
+                    let entry = entry.filter(|entry| entry.size <= MAX_COMPARED_BYTES);
+                    roots.extend(entry.and_then(|entry| entry.content.get_root()));
+                }
             }
             Ok(())
         })?;
@@ -275,20 +205,37 @@ impl Workdir {
         Ok(())
     }
 
-    /// Returns the earlier bases of the file that `task` writes.
-    pub(super) fn derive_earlier_bases(&self, task: &Task) -> Result<EarlierBases> {
-        let Some(old) = &task.record else {
+    /// Returns the earlier bases of the file that `task` writes with `entry`, and whether a program
+    /// may already have loaded that content under the file's former path.
+    pub(super) fn derive_earlier_bases(
+        &self,
+        task: &Task,
+        entry: &FileEntry,
+    ) -> Result<(EarlierBases, bool)> {
+        if let Some(old) = &task.record {
+            let is_unread = self.is_unread(&task.path, old);
+            let bases = (old.earlier_bases.clone()).with_replaced(&old.base.versions, is_unread);
+            return Ok((bases, false));
+        }
+        Ok(match self.state.get_removed_record(&task.path)? {
+            None => Default::default(),
             // An editor may still have the file that was removed from this path.
-            let removed = self.state.get_removed_record(&task.path)?;
-            return Ok(removed.map_or_else(EarlierBases::default, |old| {
-                old.earlier_bases.with_replaced(&old.base.versions, false)
-            }));
-        };
-        let is_unread = self.is_unread(&task.path, old);
-        Ok((old.earlier_bases.clone()).with_replaced(&old.base.versions, is_unread))
+            Some(old) if old.base.source_path == entry.base.source_path => (
+                (old.earlier_bases).with_replaced(&old.base.versions, false),
+                false,
+            ),
+            // See `store_rename_sources`.
+            Some(source) => {
+                let mut bases = source.earlier_bases;
+                let is_loaded = source.content.get_digest() == entry.content.get_digest()
+                    && (bases.remove_newest(&source.base.versions)
+                        || bases.remove_newest(&entry.base.versions));
+                (bases, is_loaded)
+            }
+        })
     }
 
-    fn is_unread(&self, path: &str, record: &Record) -> bool {
+    pub(super) fn is_unread(&self, path: &str, record: &Record) -> bool {
         (DirectoryCache::new(&self.root).open_parent(path))
             .and_then(|(directory, _)| self.open_guarded(directory, path))
             .is_ok_and(|file| self.was_never_read(path, &file, &record.stat))

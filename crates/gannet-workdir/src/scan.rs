@@ -10,6 +10,7 @@ use super::{
     Workdir,
     database::DatabaseFiles,
     directories::DirectoryChanges,
+    directory_ids::DirectoryIds,
     filesystem::{FileStat, list_ancestors},
     ignore::{MissingPathMatcher, is_version_control_path},
     mounts::{MountPoints, PortableStatExt},
@@ -42,6 +43,8 @@ pub(super) struct Scan {
     pub skipped: Vec<SkippedPath>,
     /// The mount points to remember, if they differ from the remembered ones.
     pub mount_points: Option<MountPoints>,
+    /// The ids of the scanned directories with a tracked file that an ignore rule matches.
+    pub directory_ids: DirectoryIds,
 }
 
 impl Scan {
@@ -118,7 +121,7 @@ impl Workdir {
         scan.directories = self.scan_directories(scope, &listing.directories, is_known)?;
         self.add_missing_files(&missing, &mut scan)?;
         // FAT and exFAT have no ctime.
-        let renamed_directories = match !scan.omitted.is_empty() && self.has_modes() {
+        let mut renamed_directories = match !scan.omitted.is_empty() && self.has_modes() {
             true => find_renamed_directories(
                 &self.root_path,
                 &missing,
@@ -126,12 +129,22 @@ impl Workdir {
             ),
             false => HashMap::new(),
         };
+        let directory_ids = self.read_directory_ids()?;
+        renamed_directories.extend(directory_ids.find_renamed_directories(
+            &self.root_path,
+            &scan.omitted,
+            &ignored,
+        ));
         changed.extend(find_moved_files(
             &self.root_path,
             &mut scan.omitted,
             &renamed_directories,
             ignored,
         ));
+        scan.directory_ids = DirectoryIds::read_from_parents(
+            &self.root_path,
+            unchanged.iter().chain(&changed).copied(),
+        );
         unchanged.retain(|file| is_known(&file.path));
         changed.extend(self.find_hidden_edits(unchanged, &listing.mount_points)?);
         changed.retain(|file| is_known(&file.path));

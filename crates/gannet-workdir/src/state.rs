@@ -77,6 +77,8 @@ pub(super) enum Variable {
     MountPoints = 20,
     /// The recent notices.
     Notices = 21,
+    /// The ids of the directories with a tracked file that an ignore rule matches.
+    DirectoryIds = 22,
 }
 
 /// How a directory with a marker in the tree relates to the working directory.
@@ -93,7 +95,7 @@ pub(super) enum DirectoryState {
 pub(super) struct StateUpdate {
     /// Records to write, or with `None` to remove.
     pub records: Vec<(TreePath, Option<Record>)>,
-    /// By new path, the record of a renamed file under its old one. [`State::get_removed_record`] returns it.
+    /// By new path, the record of a file whose rename is about to be checked out. [`State::get_removed_record`] returns it.
     pub rename_sources: Vec<(TreePath, Record)>,
     /// Paths that the next checkout must examine, each with the reason that stopped the last one.
     pub pending: Vec<(TreePath, Option<String>)>,

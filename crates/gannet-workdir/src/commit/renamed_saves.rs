@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use gannet_content::Digest;
+use gannet_local::CONFLICT_MARKER;
 use gannet_model::{Base, FileSet, TreePath, VersionRef};
+use gannet_workdir_rules::EarlierBases;
 
 use super::Committer;
 use crate::{
@@ -13,14 +15,14 @@ use crate::{
     omitted::is_created_before,
     record::Record,
     saves::{SavedFile, StaleBase},
-    state::StateUpdate,
+    scan::Candidate,
 };
 
 /// Relates the new files of a commit to the missing ones of which an editor may have an earlier version.
 #[derive(Default)]
 pub(super) struct RenamedSaves {
-    /// By content, the record with the earlier bases of each such missing file.
-    sources: HashMap<Digest, Record>,
+    /// By content, and then by name, the earlier bases of each such missing file.
+    sources: HashMap<Digest, BTreeMap<String, EarlierBases>>,
     added_files: Vec<AddedFile>,
     /// The missing files that were unread when this commit removed their links.
     unread_paths: HashSet<String>,
@@ -38,10 +40,22 @@ impl RenamedSaves {
         missing: &[(TreePath, Record)],
         unread_paths: HashSet<String>,
     ) -> Result<Self> {
-        let mut sources = HashMap::new();
-        for (_, record) in missing {
-            let source = workdir.find_compared_record(record)?;
-            sources.extend(source.map(|source| (*record.content.get_digest(), source)));
+        let mut sources = HashMap::<_, BTreeMap<_, _>>::new();
+        let mut missing = (missing.iter())
+            .filter(|(_, record)| !record.earlier_bases.is_empty())
+            .peekable();
+        if missing.peek().is_some() {
+            let tree = workdir.repository.get_tree()?;
+            for (path, record) in missing {
+                let bases = workdir.complete_earlier_bases(&tree, record)?;
+                sources
+                    .entry(*record.content.get_digest())
+                    .or_default()
+                    .insert(
+                        path.get_name().to_owned(),
+                        EarlierBases::default().with_renamed(bases, &record.base.source_path),
+                    );
+            }
         }
         Ok(Self {
             sources,
@@ -50,17 +64,28 @@ impl RenamedSaves {
         })
     }
 
-    /// Adds a file that had no record. If it is a missing one, `update` keeps its earlier bases for the next save.
-    pub fn add_file(
-        &mut self,
-        path: &TreePath,
-        digest: Digest,
-        stat: FileStat,
-        update: &mut StateUpdate,
-    ) {
-        if let Some(source) = self.sources.get(&digest) {
-            update.rename_sources.push((path.clone(), source.clone()));
+    /// Returns the earlier bases of the new version of `candidate`, which has `digest`. A rename is no save,
+    /// so a file with the content of a missing one has the bases of that, unless that is its conflict copy.
+    pub fn inherit_earlier_bases(&self, candidate: &Candidate, digest: &Digest) -> EarlierBases {
+        let path = &candidate.path;
+        let bases = (candidate.record.as_ref()).map_or_else(EarlierBases::default, |old| {
+            old.inherit_earlier_bases(digest)
+        });
+        let source = self.sources.get(digest).and_then(|sources| {
+            (sources.get_key_value(path.get_name())).or_else(|| sources.first_key_value())
+        });
+        match source {
+            Some((name, renamed))
+                if candidate.record.is_none() || !name.contains(CONFLICT_MARKER) =>
+            {
+                bases.with_renamed(renamed.clone(), path)
+            }
+            _ => bases,
         }
+    }
+
+    /// Adds a file that had no record.
+    pub fn add_file(&mut self, path: &TreePath, digest: Digest, stat: FileStat) {
         if !self.sources.is_empty() {
             let path = path.clone();
             self.added_files.push(AddedFile { path, digest, stat });
@@ -175,7 +200,8 @@ impl Committer<'_> {
                 let target_path = workdir.root_path.join(&*target.path);
                 let is_same_file = target.stat.inode == record.stat.inode
                     && is_created_before(&target_path, &target.stat, &record.stat);
-                if is_unread || is_same_file {
+                // A deletion cannot supersede a version under a former path.
+                if (is_unread || is_same_file) && !versions.is_empty() {
                     notices.remove(path);
                     let paths = FileSet::find(path)
                         .map_or_else(|| vec![path.clone()], |set| set.list_paths());
@@ -199,10 +225,7 @@ impl Committer<'_> {
         notices.retain(|path, _| !stale_versions.contains_key(path));
         self.batch.notices.extend(notices.into_values());
         for (path, record) in deletions {
-            if let Some(versions) = stale_versions
-                .remove(path)
-                .filter(|versions| !versions.is_empty())
-            {
+            if let Some(versions) = stale_versions.remove(path) {
                 record.base = Base {
                     versions,
                     ..record.base.clone()

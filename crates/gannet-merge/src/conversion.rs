@@ -13,6 +13,8 @@ const MIN_FACTOR: f64 = 1.5;
 const FACTOR_TOLERANCE: f64 = 0.05;
 /// The relative difference that floating-point arithmetic explains.
 const EXACT_TOLERANCE: f64 = 1e-6;
+/// The most decimal places to which a converted number is taken to be rounded.
+const MAX_DECIMAL_PLACES: i32 = 6;
 const SCALING: &str = "multiplied its values by one factor";
 
 /// The filled cells of one column that a version gave other values.
@@ -132,7 +134,7 @@ pub(crate) fn parse_number(text: &str) -> Option<f64> {
     text.trim().replace(',', ".").parse().ok()
 }
 
-/// Describes the conversion, if `new` has most of the numbers `old` times one exact factor, in any order.
+/// Describes the conversion, if `new` has most of the numbers `old` times one factor, exact or rounded, in any order.
 pub(crate) fn find_scaling(mut numbers: [Vec<f64>; 2]) -> Option<&'static str> {
     for numbers in &mut numbers {
         numbers.retain(|number| number.is_normal());
@@ -140,11 +142,13 @@ pub(crate) fn find_scaling(mut numbers: [Vec<f64>; 2]) -> Option<&'static str> {
         numbers.sort_unstable_by(f64::total_cmp);
     }
     let [old, new] = &numbers;
-    let list_matches = |factor: f64, offset: f64| {
+    let list_matches = |factor: f64, offset: f64, rounding_step: f64| {
         let mut candidates = new.iter().peekable();
         Vec::from_iter(old.iter().filter(|number| {
-            let [min, max] = [-1.0, 1.0]
-                .map(|sign| (*number * factor + offset) * (1.0 + sign * EXACT_TOLERANCE));
+            let expected = *number * factor + offset;
+            let tolerance =
+                (rounding_step.min(expected * FACTOR_TOLERANCE)).max(expected * EXACT_TOLERANCE);
+            let (min, max) = (expected - tolerance, expected + tolerance);
             while candidates.next_if(|other| **other < min).is_some() {}
             candidates.next_if(|other| **other <= max).is_some()
         }))
@@ -161,19 +165,38 @@ pub(crate) fn find_scaling(mut numbers: [Vec<f64>; 2]) -> Option<&'static str> {
             offsets.push(other - number);
         }
     }
+    // The rounding errors of all numbers cancel in their mean.
+    let [old_mean, new_mean] =
+        [old, new].map(|numbers| numbers.iter().sum::<f64>() / numbers.len() as f64);
+    factors.push(new_mean / old_mean);
     factors.retain(|factor| is_unit_factor(*factor));
     factors.dedup();
-    let is_scaled = |factor| {
-        let mut scaled = list_matches(factor, 0.0);
+    let is_scaled = |factor, rounding_step| {
+        let mut scaled = list_matches(factor, 0.0, rounding_step);
         let count = scaled.len();
         scaled.dedup();
         is_majority(count, old.len())
             && scaled.len() >= MIN_SCALED_COUNT
             // A range of serial numbers has multiples of small numbers, but has their sums with a constant too.
-            && (offsets.iter()).all(|offset| list_matches(1.0, *offset).len() < count)
+            && (offsets.iter()).all(|offset| list_matches(1.0, *offset, rounding_step).len() < count)
     };
-    (list_matches(1.0, 0.0).len() * 2 < old.len() && factors.into_iter().any(is_scaled))
-        .then_some(SCALING)
+    // Among many more new numbers, some are near every product.
+    let rounding_step = find_rounding_step(new).filter(|_| new.len() < old.len() * 2);
+    let mut steps = std::iter::once(0.0).chain(rounding_step);
+    (list_matches(1.0, 0.0, 0.0).len() * 2 < old.len()
+        && steps.any(|step| factors.iter().any(|factor| is_scaled(*factor, step))))
+    .then_some(SCALING)
+}
+
+/// Returns the largest power of ten, up to 1, of which most `numbers` are multiples.
+fn find_rounding_step(numbers: &[f64]) -> Option<f64> {
+    let mut steps = (0..=MAX_DECIMAL_PLACES).map(|places| 10_f64.powi(-places));
+    steps.find(|step| {
+        let quotients = numbers.iter().map(|number| number / step);
+        let multiples =
+            quotients.filter(|quotient| (quotient - quotient.round()).abs() < EXACT_TOLERANCE);
+        is_majority(multiples.count(), numbers.len())
+    })
 }
 
 /// Replaces each sequence of words in `text` with `a`, each run of four digits with `Y`, and each other number with `9`.

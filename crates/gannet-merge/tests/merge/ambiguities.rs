@@ -473,6 +473,37 @@ fn converted_records_without_pairs_take_a_new_record_only_after_a_choice() {
     }
 }
 
+#[test]
+fn rounded_conversion_of_sorted_records_is_refused() {
+    let lengths = Vec::from_iter((0..40).map(|index| 10.0 + f64::from(index * 37 % 83) / 7.0));
+    let format_table = |lengths: &[f64], places: usize| {
+        let format_record = |length: &f64| format!("{length:.places$},{:.places$}\n", length * 3.0);
+        "length,width\n".to_owned() + &String::from_iter(lengths.iter().map(format_record))
+    };
+    for record_count in [5, 12, 40] {
+        let base = format_table(&lengths[..record_count], 3);
+        let right = base.clone() + "12.9,33.3\n";
+        for (factor, offset, places) in [
+            (2.54, 0.0, 0),
+            (2.54, 0.0, 1),
+            (0.3048, 0.0, 2),
+            (1.0, 40.0, 1),
+        ] {
+            let old_lengths = lengths[..record_count].iter();
+            let mut new_lengths =
+                Vec::from_iter(old_lengths.map(|length| length * factor + offset));
+            new_lengths.sort_by(|left, right| right.total_cmp(left));
+            let left = format_table(&new_lengths, places);
+            let result = merge_texts(Format::Csv, [&base, &left, &right], MergeOptions::AUTOMATIC);
+            assert_eq!(
+                result.is_err_and(|refusal| refusal.to_string().contains("one factor")),
+                offset == 0.0,
+                "record_count {record_count}, factor {factor}, places {places}"
+            );
+        }
+    }
+}
+
 /// Adds a run of plain edits by `device` to `parent`, each with `base` and one of `suffixes`. Returns the last.
 fn add_edits(
     store: &mut MemoryStore,

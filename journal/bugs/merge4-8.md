@@ -9,3 +9,5 @@
 **Fix.** If a file with the same extension was written after the held one, the held file is checked against the merge of the deleted versions. If their content is absent, each id that is new since their ancestor counts as changed. The device then keeps its file, as an edit that conflicts with the deletion. Cost: the same conflict after a plain deletion, if a colleague changed another such file too (merge5-2).
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/renamed_merged_file_changes_copied_ids.py`.
+
+**Another extension.** A rename to `nests.sqlite` skipped the check, as an independent tester of the merge fixes suspected. A new file of any name now counts if it is a database, or has the size of one and has not arrived. Moving the merged file over an existing file with another extension is still not checked. Test: `crates/gannet-cli/tests/regressions/merge/merged_file_under_other_name_changes_copied_ids.py`.

@@ -6,8 +6,9 @@
 
 **Cause.** Each file with the same extension that was written after the held one counted as a possible target of a rename.
 
-**Partial fix.** A file that only this device has written since then no longer counts.
+**Fix.** A file that only this device has written since then does not count. Nor does a colleague's edit of a database that has the same tables as before, if none of them has a key that changes. The operation alone could not tell that edit from moving the merged file over it.
+Cost: up to three files are read for each candidate, and only once a copied id is known to change.
 
-**Open.** A colleague's edit of another GeoPackage still counts (`--colleague-edit`). Its operation has the same changes as one that moves the merged file over that GeoPackage. Counting only new paths would therefore let copied ids change silently, which is worse than the conflict. A fix must compare the files' contents, and was not tried.
+**Limit.** The conflict remains if the other database is new, has a layer with the same name, gained or lost a layer, or is not on this device yet.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/edit_of_other_geopackage_undoes_deletion.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/edit_of_other_geopackage_undoes_deletion.py`. The `--moved-over` variants of `merged_file_under_other_name_changes_copied_ids.py` show that a real move still counts.

@@ -4,8 +4,9 @@
 
 **Symptom.** A colleague renames the merged file and renames it back, creates a new file under its old name, or deletes it and restores a version from before the merge. An id that was copied offline then names another feature, with no question. Release 0.3.0 does the same.
 
-**Cause.** From reading: `is_referenced` looks for a rename only if the path has no live version, and the recreated version does not descend from the held one.
+**Cause.** `is_referenced` looked for a deletion only if the path had no live version. A recreated version does not descend from the held one, and the lineage of a restore after a deletion omits the rows that it dropped.
 
-**Open.** No fix was tried, for lack of time. The check must also follow the deletion of a path that has a live version, and trace the keys into the recreated file.
+**Fix.** If a live version was created or restored after the deletion, the keys are traced into the deleted file, as for a rename, and on from the recreated version. A return to earlier content also counts the key changes that it reverses. The device then commits its database again.
+Cost: a conflict where a new, unrelated file replaces a merged one in which a copied id had changed.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/recreated_merged_file_changes_copied_ids.py`.

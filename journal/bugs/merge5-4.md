@@ -6,6 +6,8 @@
 
 **Cause.** From reading: the device that copied an id lacks a colleague's superseded version, so it cannot compute the merge, and `trace_renamed_keys` assumes that each key that it inserted changes.
 
-**Open.** No fix was tried, for lack of time. Without the assumption, ids would change silently (merge4-8), which is worse. A fix must fetch the superseded versions before the checkout, or identify the renamed file and compare its rows.
+**Fix.** The assumption stays, since without it ids would change silently (merge4-8). A renamed file that has the held file's rows under all those keys now refutes it.
+
+**Limit.** The conflict remains if a colleague also edited one of those rows, if another new database arrived too, or if the renamed file's content has not arrived.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/rename_that_changes_no_id_conflicts.py`.

@@ -1,6 +1,6 @@
 //! Selects the driver for a file.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use tempfile::TempDir;
 
@@ -191,6 +191,41 @@ impl Format {
                 }
             }
             Ok(())
+        })
+    }
+
+    /// Returns the names of the tables of the file `path`.
+    pub(crate) fn list_table_names(self, path: &Path) -> Result<BTreeSet<String>> {
+        with_driver!(self, driver => {
+            let tables = driver.list_tables(&[driver.open(path)?])?;
+            Ok(tables.into_iter().map(|table| table.name).collect())
+        })
+    }
+
+    /// Returns whether both `paths` have the same row under each key for which the predicate that
+    /// `select_table` returns for the name of its table is true.
+    pub(crate) fn has_equal_rows<F: Fn(Key) -> bool>(
+        self,
+        paths: [&Path; 2],
+        select_table: impl Fn(&str) -> Option<F>,
+    ) -> Result<bool> {
+        with_driver!(self, driver => {
+            let datasets = [driver.open(paths[0])?, driver.open(paths[1])?];
+            for (dataset, other) in datasets.iter().zip(datasets.iter().rev()) {
+                for table in driver.list_tables(std::slice::from_ref(dataset))? {
+                    let Some(is_selected) = select_table(&table.name) else {
+                        continue;
+                    };
+                    for key in driver.list_row_keys(dataset, &table)? {
+                        if is_selected(key)
+                            && driver.read_row(dataset, &table, key)? != driver.read_row(other, &table, key)?
+                        {
+                            return Ok(false);
+                        }
+                    }
+                }
+            }
+            Ok(true)
         })
     }
 

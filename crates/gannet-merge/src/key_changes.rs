@@ -110,9 +110,45 @@ impl KeyChanges {
         self.maps.push(maps);
     }
 
+    /// Adds the key changes of `other`.
+    pub fn add_changes(&mut self, other: Self) {
+        self.maps.extend(other.maps);
+        self.roles.extend(other.roles);
+    }
+
+    /// Adds the inverse of each key change, as a restore of the older file applies it.
+    pub fn add_inverses(&mut self) {
+        let inverses = Vec::from_iter(self.maps.iter().map(TableMaps::invert));
+        self.maps.extend(inverses);
+    }
+
     /// Returns whether there is no key map, so that no key changes.
     pub fn is_empty(&self) -> bool {
         self.maps.is_empty()
+    }
+
+    /// Returns the maps of `table` that change a key.
+    fn list_table_maps(&self, table: &str) -> Vec<&KeyMap> {
+        let maps = (self.maps.iter().flat_map(|maps| &maps.0))
+            .filter(|(name, map)| *name == table && map.changes_keys());
+        maps.map(|(_, map)| map).collect()
+    }
+
+    /// Returns whether the databases `old` and `new` have the same tables, of which none has a key that changes.
+    pub fn is_unrelated_edit(&self, old: &Path, new: &Path) -> Result<bool> {
+        let names = Format::Sqlite.list_table_names(new)?;
+        Ok(
+            (names.iter()).all(|name| self.list_table_maps(name).is_empty())
+                && names == Format::Sqlite.list_table_names(old)?,
+        )
+    }
+
+    /// Returns whether each key that changes has the same row in the databases `old` and `new`, or none in both.
+    pub fn has_equal_rows(&self, old: &Path, new: &Path) -> Result<bool> {
+        Format::Sqlite.has_equal_rows([old, new], |table| {
+            let maps = self.list_table_maps(table);
+            (!maps.is_empty()).then_some(move |key| changes_key(&maps, key))
+        })
     }
 
     /// Returns the maps of the tables after whose keys `column` of `table` is named.

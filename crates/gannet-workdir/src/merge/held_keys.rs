@@ -14,11 +14,12 @@ use gannet_model::{Base, LogEvent, TreePath, VersionRef};
 
 use super::{
     automatic::{MergeSetting, ViewScope},
+    convert_error,
     other_files::AncestryCache,
     store::ViewDirectory,
     versions::{Deletion, PathVersions, to_version_ids},
 };
-use crate::{FileManager, ManageFiles, Result, Workdir, plan::Plan};
+use crate::{FileManager, ManageFiles, Result, Workdir, database::is_database_size, plan::Plan};
 
 /// For each operation that has been read, the versions that it deleted at each path.
 type DeletionCache = BTreeMap<VersionRef, BTreeMap<TreePath, Vec<VersionId>>>;
@@ -146,6 +147,76 @@ impl FileManager<'_> {
         Ok(Some(changes))
     }
 
+    /// Like [`Self::trace_renamed_keys`], for the file `new` that `recreations` created after `deletion`.
+    fn trace_recreated_keys(
+        &self,
+        versions: &PathVersions,
+        [old, new]: [(&[VersionId], Option<&Lineage>); 2],
+        deletion: &Deletion,
+        recreations: &[VersionId],
+    ) -> Result<Option<KeyChanges>> {
+        let history = &versions.history;
+        let Some(mut changes) = self.trace_renamed_keys(versions, old, &deletion.versions)? else {
+            return Ok(None);
+        };
+        changes.add_changes(KeyChanges::trace(history, [old, new]).unwrap_or_default());
+        for id in recreations {
+            let later = KeyChanges::trace(history, [(&[*id], None), new]);
+            changes.add_changes(later.unwrap_or_default());
+            // Returning to an earlier version reverses the key changes between that and the deleted file.
+            if let Some(source) = versions.find_equal_predecessor(id) {
+                let Some(mut reversed) =
+                    self.trace_renamed_keys(versions, (&[source], None), &deletion.versions)?
+                else {
+                    return Ok(None);
+                };
+                reversed.add_inverses();
+                changes.add_changes(reversed);
+            }
+        }
+        Ok(Some(changes))
+    }
+
+    /// Returns whether `target`, whose `received` versions descend in depth, is known to give none of the keys of
+    /// `changes` to another row: it is an edit of an unrelated database, or has the held file's rows under them.
+    fn is_harmless_target(
+        &self,
+        tree: &Tree,
+        (versions, members): (&PathVersions, &[VersionId]),
+        (target, received): (&PathVersions, &[VersionId]),
+        changes: &KeyChanges,
+    ) -> Result<bool> {
+        let live = tree.list_live_entries(target.path)?;
+        let [live] = to_version_ids(live.iter().flat_map(|entry| &entry.base.versions))[..] else {
+            return Ok(false);
+        };
+        let store = ViewDirectory::new(self.repository).lock()?;
+        let [old_path, new_path, held_path] =
+            ["old", "new", "held"].map(|name| store.temporary_directory.join(name));
+        let write_file = |versions: &PathVersions, id, path| {
+            store.check_space(versions.files.get(&id).map_or(0, |(_, file)| file.size))?;
+            versions.write_file(&id, path)
+        };
+        let compare_files = || -> Result<bool, MergeError> {
+            write_file(target, live, &new_path)?;
+            if !received.iter().any(|id| target.is_created(id))
+                && let Some(first) = received.last()
+                && let [parent] = target.history.0[first].parents[..]
+            {
+                write_file(target, parent, &old_path)?;
+                if changes.is_unrelated_edit(&old_path, &new_path)? {
+                    return Ok(true);
+                }
+            }
+            if versions.history.has_different_contents(members) {
+                return changes.has_equal_rows(&store.load_view(versions, members)?.1, &new_path);
+            }
+            write_file(versions, members[0], &held_path)?;
+            changes.has_equal_rows(&held_path, &new_path)
+        };
+        compare_files().map_err(|error| convert_error(target.path, error))
+    }
+
     /// Returns whether the last deletion of `path` superseded exactly `members`. It reads each operation once.
     fn is_deleted_unchanged(
         &self,
@@ -213,13 +284,12 @@ impl FileManager<'_> {
         let mut other_paths = tree.list_paths_changed_after(position)?;
         // A deleted database may continue in any file of its type that was written after the held one.
         let mut rename_targets = Vec::new();
-        for other in
-            (other_paths.iter()).filter(|other| live.is_empty() && has_same_extension(other, path))
-        {
+        for other in other_paths.iter().filter(|_| live.is_empty()) {
             let entries = tree.list_live_entries(other)?;
-            if (entries.iter())
-                .any(|entry| is_unseen((entry.version, entry.base.versions[0].depth)))
-            {
+            if entries.iter().any(|entry| {
+                is_unseen((entry.version, entry.base.versions[0].depth))
+                    && (has_same_extension(other, path) || is_database_size(entry.size))
+            }) {
                 rename_targets.push(other.clone());
             }
         }
@@ -242,13 +312,32 @@ impl FileManager<'_> {
                 (versions.history).collect_ancestors(ids.iter().copied(), Some(members[0]));
             members.iter().all(|id| ancestors.contains(id))
         };
-        let rename = (versions.deletions.iter()).rfind(|deletion| {
-            !rename_targets.is_empty() && descends_from_members(&deletion.versions)
-        });
+        let deletion =
+            (versions.deletions.iter()).rfind(|deletion| descends_from_members(&deletion.versions));
+        let rename = deletion.filter(|_| !rename_targets.is_empty());
+        let is_continued = descends_from_members(&live);
+        // No lineage leads from the deleted file to the rows of these versions.
+        let mut recreations = Vec::new();
+        if let Some(deletion) = deletion {
+            let has_deleted_view = versions.history.has_different_contents(&deletion.versions);
+            for head in &live {
+                let is_linked = descends_from_members(&[*head]);
+                let mut ancestors = versions.history.collect_ancestors([*head], None);
+                ancestors.retain(|id| {
+                    id.depth > deletion.get_operation().1
+                        && (!is_linked && versions.is_created(id)
+                            || has_deleted_view
+                                && versions.history.0[id].is_restored
+                                && versions.find_equal_predecessor(id).is_some())
+                });
+                recreations.extend(ancestors);
+            }
+        }
+        let recreated = deletion.filter(|_| !recreations.is_empty());
         // A commit must not bring back content that a purge or a removal has taken out of the history.
         let purged = repository.list_purged_versions()?;
         if (base.versions.iter()).any(|version| purged.contains(&(path.clone(), *version)))
-            || rename.is_none() && !descends_from_members(&live)
+            || rename.or(recreated).is_none() && !is_continued
         {
             return Ok(false);
         }
@@ -264,9 +353,12 @@ impl FileManager<'_> {
             (&members[..], Some(&view.lineage))
         });
         // `None` says that any key may change.
-        let changes = match rename {
-            Some(rename) => self.trace_renamed_keys(&versions, old, &rename.versions)?,
-            None => match KeyChanges::trace(&versions.history, [old, new]) {
+        let changes = match (rename, recreated) {
+            (Some(rename), _) => self.trace_renamed_keys(&versions, old, &rename.versions)?,
+            (None, Some(deletion)) => {
+                self.trace_recreated_keys(&versions, [old, new], deletion, &recreations)?
+            }
+            (None, None) => match KeyChanges::trace(&versions.history, [old, new]) {
                 None => return Ok(false),
                 changes => changes,
             },
@@ -276,18 +368,48 @@ impl FileManager<'_> {
         }
         let own_key = repository.create_author_index()?.get_own_key().0;
         // A file that only this device has written since the held one is not the target of another device's rename.
-        let has_received_target = || -> Result<bool> {
+        let load_received_target = |target| -> Result<_> {
+            let target = PathVersions::load(repository, target)?;
+            let received = (target.history.0.iter().rev()).filter(|(id, version)| {
+                version.device != own_key && is_unseen((target.files[id].0, id.depth))
+            });
+            let ids = Vec::from_iter(received.map(|(id, _)| *id));
+            // With another extension, only a new file that may be a database counts.
+            let is_target = !ids.is_empty()
+                && (has_same_extension(target.path, path)
+                    || ids.iter().any(|id| target.is_created(id))
+                        && (target.detect_format(&ids) == Format::Sqlite
+                            || target.list_missing(&ids) == ids));
+            Ok(is_target.then_some((target, ids)))
+        };
+        // The result once another file is known to hold a key that changes.
+        let may_have_changed_keys = || -> Result<bool> {
+            if rename.is_none() {
+                return Ok(true);
+            }
             for target in &rename_targets {
-                let target = PathVersions::load(repository, target)?;
-                if (target.history.0.iter()).any(|(id, version)| {
-                    version.device != own_key && is_unseen((target.files[id].0, id.depth))
-                }) {
+                let Some((target, received)) = load_received_target(target)? else {
+                    continue;
+                };
+                let Some(changes) = &changes else {
+                    return Ok(true);
+                };
+                // A file that cannot be read now may have other rows under those keys.
+                let held = (&versions, &members[..]);
+                if !(self.is_harmless_target(tree, held, (&target, &received), changes))
+                    .unwrap_or(false)
+                {
                     return Ok(true);
                 }
             }
             Ok(false)
         };
-        if rename.is_some() && !has_received_target()? {
+        if rename.is_some()
+            && (rename_targets.iter())
+                .find_map(|target| load_received_target(target).transpose())
+                .transpose()?
+                .is_none()
+        {
             return Ok(false);
         }
         let find_own_version = |versions: &PathVersions| {
@@ -304,7 +426,7 @@ impl FileManager<'_> {
                     .contains(&members[0])
         });
         let checked_operations = (resolutions.map(|id| (versions.files[id].0, id.depth)))
-            .chain(rename.map(Deletion::get_operation));
+            .chain((deletion.filter(|_| !is_continued)).map(Deletion::get_operation));
         let checked_operations = Vec::from_iter(checked_operations.filter(|_| old_view.is_none()));
         'paths: for other_path in &other_paths {
             let has_key_in_name =
@@ -328,7 +450,7 @@ impl FileManager<'_> {
                 }
             }
             let Some(changes) = changes.as_ref().filter(|_| !has_key_in_name) else {
-                return Ok(true);
+                return may_have_changed_keys();
             };
             let missing = other.list_missing(&[id]);
             if !missing.is_empty() {
@@ -339,8 +461,9 @@ impl FileManager<'_> {
             // A file that cannot be read now may hold such keys, and the merge reads it later.
             let result = (other.write_file(&id, &content_path).map_err(Into::into))
                 .and_then(|()| changes.affects_file(other_path, &content_path));
+            drop(store);
             if result.unwrap_or(true) {
-                return Ok(true);
+                return may_have_changed_keys();
             }
         }
         Ok(false)

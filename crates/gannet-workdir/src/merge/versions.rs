@@ -192,8 +192,22 @@ impl<'a> PathVersions<'a> {
         Ok(versions)
     }
 
+    /// Returns whether the version `id` superseded no other.
+    pub fn is_created(&self, id: &VersionId) -> bool {
+        self.history.0[id].parents.is_empty()
+            || (self.recreations.binary_search_by_key(id, |(id, _)| *id)).is_ok()
+    }
+
+    /// Returns the latest version before `id` that has its content.
+    pub fn find_equal_predecessor(&self, id: &VersionId) -> Option<VersionId> {
+        let digest = self.history.0[id].digest;
+        let mut earlier = self.history.0.range(..id);
+        Some(*earlier.rfind(|(_, version)| version.digest == digest)?.0)
+    }
+
     /// Returns each of `roots`, which have no parents, with the versions that the last deletion before it deleted.
     /// If it has their content, as after a rename back or a restore by release 0.3.0, it continues them.
+    /// Otherwise it is also listed with those of each less deep deletion of a later or a concurrent version of that file.
     ///
     /// Only a deletion that it descends from counts, so that no later operation changes a link that a merge has used.
     fn list_recreations(
@@ -221,8 +235,18 @@ impl<'a> PathVersions<'a> {
                 continue;
             }
             let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
-            let mut ancestry = None;
+            let (mut ancestry, mut covered) = (None, BTreeSet::new());
             for deletion in self.deletions[..deletion_count].iter().rev() {
+                let mut deleted = list_deleted(deletion);
+                deleted.retain(|parent| parent < id);
+                if !covered.is_empty() && deleted.iter().all(|id| covered.contains(id)) {
+                    continue;
+                }
+                let ancestors = (self.history).collect_ancestors(deleted.iter().copied(), None);
+                // It deleted an earlier file with this path.
+                if !covered.is_empty() && covered.is_disjoint(&ancestors) {
+                    break;
+                }
                 if deletion.device != version.device {
                     let ancestry = match &mut ancestry {
                         Some(ancestry) => ancestry,
@@ -235,10 +259,13 @@ impl<'a> PathVersions<'a> {
                         continue;
                     }
                 }
-                let mut deleted = list_deleted(deletion);
-                deleted.retain(|parent| parent < id);
+                let is_final = deleted.is_empty()
+                    || (deleted.iter()).any(|id| self.history.0[id].digest == version.digest);
                 recreations.push((*id, deleted));
-                break;
+                if is_final {
+                    break;
+                }
+                covered.extend(ancestors);
             }
         }
         Ok(recreations)

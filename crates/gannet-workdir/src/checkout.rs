@@ -21,7 +21,7 @@ use super::{
     file_sets::{fail_whole_sets, sort_keeping_sets},
     filesystem::{DirectoryCache, FileStat, set_mtime},
     install::{MAX_SEPARATE_SYNCS, should_sync_separately},
-    merge::ViewScope,
+    merge::{UncommittedKeyChecker, ViewScope},
     plan::{Plan, Task},
     record::Record,
     staged_output::StagedOutput,
@@ -283,6 +283,7 @@ impl Locked<'_> {
         let mut inspector = Inspector::new(workdir, stager.clock_ns)?;
         let mut set_errors = workdir.inspect_other_parts(&mut inspector, tasks)?;
         let mut directories = DirectoryCache::new(&workdir.root);
+        let mut key_checker = UncommittedKeyChecker::default();
         let mut jobs = Vec::new();
         let mut failures = Vec::new();
         for task in tasks {
@@ -295,6 +296,12 @@ impl Locked<'_> {
                 Ok(Some(old)) => {
                     (workdir.find_use(&mut directories, task, old, stager.clock_ns)?)
                         .map_or(inspected, Err)
+                }
+                _ => inspected,
+            };
+            let inspected = match &inspected {
+                Ok(Some((_, Some(_)))) => {
+                    (key_checker.check_task(workdir, task)?).map_or(inspected, Err)
                 }
                 _ => inspected,
             };

@@ -166,6 +166,10 @@ pub(super) enum CheckoutError {
     DatabaseBusy,
     #[error("a process has the database open")]
     DatabaseOpen,
+    #[error(
+        "the update changes ids that the uncommitted file {0:?} may hold; run `gannet sync` to commit that file, or move it away"
+    )]
+    UncommittedKeys(TreePath),
     #[error(transparent)]
     SideFile(super::SideFileProblem),
     #[error("it changes together with {0:?}, which is edited, open or cannot be updated")]

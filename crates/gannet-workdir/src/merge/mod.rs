@@ -8,6 +8,7 @@ mod other_files;
 mod past;
 mod resolution;
 mod store;
+mod uncommitted_keys;
 mod versions;
 mod views;
 
@@ -25,6 +26,7 @@ pub(super) use self::{
     automatic::{Outcomes, ViewScope},
     resolution::EditedCopy,
     store::VIEWS_EXTENSION,
+    uncommitted_keys::UncommittedKeyChecker,
 };
 use gannet_model::TreePath;
 

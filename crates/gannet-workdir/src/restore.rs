@@ -536,6 +536,9 @@ impl FileManager<'_> {
                 return Err(create_changed_error());
             }
         } else if let Some(locked) = &locked {
+            if let Some(kept_copy) = kept_copy {
+                locked.require_deleted_copy(kept_copy, &copies)?;
+            }
             // One operation with edits of several copies would not tell what each was edited from.
             let group_length = match resolution {
                 Resolution::Keep(_) => paths.len(),
@@ -828,6 +831,27 @@ impl Locked<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Fails if the conflict copy `kept_path`, one of `copies`, is missing, and this device lacks its content.
+    /// It then undoes that deletion, whose commit would end the conflict in favor of another version.
+    fn require_deleted_copy(&self, kept_path: &TreePath, copies: &[FileEntry]) -> Result<()> {
+        let mut parts =
+            Vec::from_iter((copies.iter()).filter(|copy| {
+                copy.path == *kept_path || FileSet::is_shared(kept_path, &copy.path)
+            }));
+        let scope = Scope::from_paths(parts.iter().map(|part| part.path.as_str()));
+        let missing = self.workdir.scan(&scope, &Default::default())?.missing;
+        let missing_paths = Vec::from_iter(missing.into_iter().map(|(path, _)| path));
+        if !missing_paths.contains(kept_path) {
+            return Ok(());
+        }
+        parts.retain(|part| missing_paths.contains(&part.path));
+        let result = (self.workdir.repository.manage_files()).require_custody(parts);
+        if matches!(result, Err(WorkdirError::ContentPending { .. })) {
+            self.undo_deletions(missing_paths)?;
+        }
+        result
     }
 
     /// Runs a checkout that also writes the missing files at `paths`, whether or not they are pinned.

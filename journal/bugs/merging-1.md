@@ -11,3 +11,4 @@
 **Tests.** `crates/gannet-cli/tests/regressions/merge/restore_at_makes_offline_edits_unmergeable.py`.
 
 **Partly undone** for store4-4: the merge is refused again if a key of that table also has other values, as when a new row reuses a key after the restore. Expected to fail: the variant `--merged-file`.
+That first fix was the attempt at this variant. It gave one feature's edit to another, because a key with other values may hold the same row after an edit, a new row, or a renumbered row after an edit, and no bytes tell which. Both files stay, so no row is lost.

@@ -29,6 +29,8 @@ use crate::{FileManager, ManageFiles, Result, WorkdirError};
 
 /// The files of its own that a copy may have, however few it shares with the repository.
 const MIN_ALLOWED_FOREIGN_FILES: usize = 100;
+/// The records that one transaction of an upgrade rewrites. Their pages fit into the space of the spare file.
+const UPGRADE_PAGE_LENGTH: usize = 512;
 
 /// Compares the files of a directory with a tree by path and size.
 struct OverlapCounter<'a> {
@@ -253,9 +255,17 @@ impl Locked<'_> {
         if state.has_tracked_files()? {
             workdir.upgrade_unread_files()?;
             // That release trusted the metadata of files that had a writer, or were not on disk.
-            let mut update = workdir.invalidate_all_stats()?;
-            (update.variables).push((Variable::IsInitialized, Some(Vec::new())));
-            state.apply(&update)?;
+            let mut records = workdir.invalidate_all_stats()?.records;
+            // On a full disk, the write-ahead log must stay small, or `evict` could not start.
+            while !records.is_empty() {
+                let start = records.len().saturating_sub(UPGRADE_PAGE_LENGTH);
+                state.truncate_wal()?;
+                state.apply(&StateUpdate {
+                    records: records.split_off(start),
+                    ..StateUpdate::default()
+                })?;
+            }
+            state.set_variable(Variable::IsInitialized, Some(Vec::new()))?;
         } else if workdir.repository.get_state()?.get_position() > 0 {
             self.adopt_files()?;
         }

@@ -27,6 +27,8 @@ pub struct JournalEntry {
     old: Option<Fingerprint>,
     new: Option<Record>,
     is_in_place: bool,
+    /// Whether its writer, release 0.3.0 or earlier, marked a committed database update by deleting the slot.
+    deletes_slot: bool,
 }
 
 impl Installer<'_> {
@@ -104,9 +106,22 @@ impl Installer<'_> {
     ) -> Result<bool> {
         let slot = entry.slot.to_string();
         if let Some(new) = entry.new.as_ref().filter(|_| entry.is_in_place) {
-            let marker = (self.staging.get_node(&format_committed_name(&slot)))
-                .map_err(|error| self.describe_check_failure(&entry.path, error))?;
-            return Ok(marker.is_some() || self.is_database_updated(&entry.path, &slot, new)?);
+            let has_slot = |name: &str| match self.staging.get_node(name) {
+                Ok(node) => Ok(node.is_some()),
+                Err(error) => Err(self.describe_check_failure(&entry.path, error)),
+            };
+            if has_slot(&format_committed_name(&slot))?
+                || self.is_database_updated(&entry.path, &slot, new)?
+            {
+                return Ok(true);
+            }
+            // After power loss, those releases can also lack the slot of an update that did not happen.
+            return match self.workdir.state.get_record(&entry.path)? {
+                Some(old) if entry.deletes_slot && !has_slot(&slot)? => {
+                    Ok(!self.is_database_updated(&entry.path, &slot, &old)?)
+                }
+                _ => Ok(false),
+            };
         }
         let new = entry.new.as_ref().map(Record::get_fingerprint);
         self.recover_exchange(&entry.path, &slot, &[entry.old, new], destinations)?;
@@ -214,7 +229,7 @@ pub(super) fn encode_steps(steps: &[Step]) -> Vec<u8> {
 fn encode_step(output: &mut Vec<u8>, step: &Step) {
     output.write_bytes(step.path.as_bytes());
     output.write_varint(step.slot as u64);
-    output.write_u8(u8::from(step.old.is_some()) + u8::from(step.is_in_place));
+    output.write_u8(u8::from(step.old.is_some()) + 2 * u8::from(step.is_in_place));
     if let Some(old) = &step.old {
         old.fingerprint.encode(output);
     }
@@ -223,12 +238,13 @@ fn encode_step(output: &mut Vec<u8>, step: &Step) {
 
 pub fn decode_entry(reader: &mut Reader) -> Result<JournalEntry, DecodeError> {
     let (path, slot) = (TreePath::decode(reader)?, reader.read_varint()? as usize);
-    // 0: no old file; 1: it is renamed; 2: it is updated in place.
+    // 0: no old file; 1: it is renamed; 2 (until release 0.3.0) and 3: it is updated in place.
     let old_kind = reader.read_u8()?;
     Ok(JournalEntry {
         path,
         slot,
-        is_in_place: old_kind == 2,
+        is_in_place: old_kind >= 2,
+        deletes_slot: old_kind == 2,
         old: (old_kind > 0)
             .then(|| Fingerprint::decode(reader))
             .transpose()?,

@@ -186,6 +186,11 @@ impl Debouncer {
         }
     }
 
+    /// Returns whether `path`, a directory above it or a full scan waits for a commit.
+    pub(super) fn is_pending(&self, path: &std::path::Path) -> bool {
+        self.full_scan.is_some() || path.ancestors().any(|path| self.paths.contains_key(path))
+    }
+
     /// Returns whether a path of [`Self::record_deferral`] has not been taken yet.
     pub(super) fn has_deferred_changes(&self) -> bool {
         (self.paths.values().chain(&self.full_scan)).any(|timer| timer.is_deferred)

@@ -8,14 +8,14 @@ use notify::{
     event::{CreateKind, ModifyKind, RenameMode},
 };
 
-use super::debounce::ChangeKind;
+use super::{debounce::ChangeKind, watcher::WatchEvent};
 
 const TEMPORARY_EXTENSIONS: [&str; 10] = [
     "bak", "download", "new", "old", "orig", "part", "partial", "save", "saving", "temp",
 ];
 
 /// Returns the paths that a commit must examine because of `event`.
-pub(super) fn list_changes(event: Event) -> Vec<(PathBuf, ChangeKind)> {
+pub(super) fn list_changes(event: Event) -> Vec<WatchEvent> {
     let kind = match (event.kind, event.paths.as_slice()) {
         (EventKind::Remove(_), _) => ChangeKind::Removal,
         (_, [.., target]) if is_temporary_path(target) => ChangeKind::Temporary,
@@ -40,20 +40,27 @@ pub(super) fn list_changes(event: Event) -> Vec<(PathBuf, ChangeKind)> {
         event.kind,
         EventKind::Remove(_) | EventKind::Modify(ModifyKind::Name(_))
     );
-    let changes = (event.paths.into_iter()).filter_map(|path| match find_database(&path) {
-        None => Some((path, kind)),
-        Some((database, SideFile::Wal)) if is_write => Some((database, kind)),
-        // A database that cannot be read with its side file is committed once that is gone.
-        Some((database, SideFile::Wal | SideFile::Journal)) if is_removal => {
-            Some((database, ChangeKind::Complete))
+    let mut changes = Vec::new();
+    for path in event.paths {
+        let Some((database, side_file)) = find_database(&path) else {
+            changes.push(WatchEvent::Changed(path, kind));
+            continue;
+        };
+        match side_file {
+            SideFile::Wal if is_write => changes.push(WatchEvent::Changed(database, kind)),
+            // A database that cannot be read with its side file is committed once that is gone.
+            SideFile::Wal | SideFile::Journal if is_removal => {
+                changes.push(WatchEvent::Changed(database, ChangeKind::Complete))
+            }
+            // Readers cause these too, and so does each snapshot.
+            _ => {}
         }
-        // Readers cause these too, and so does each snapshot.
-        Some(_) => None,
-    });
-    changes.collect()
+        changes.push(WatchEvent::SideFileChanged(path, kind));
+    }
+    changes
 }
 
-/// Returns the database of which `path` is a side file. It is not opened, which would release this process's locks.
+/// Returns the database of which `path` may be a side file. It is not opened, which would release this process's locks.
 fn find_database(path: &Path) -> Option<(PathBuf, SideFile)> {
     let (database, kind) = split_side_file_path(path.to_str()?)?;
     let metadata = gannet_platform::read_path_metadata(database.as_ref()).ok()?;

@@ -9,6 +9,7 @@ mod debounce;
 mod discovery;
 mod events;
 mod grants;
+mod mount_probe;
 mod page;
 mod schedule;
 mod supervisor;

@@ -9,7 +9,7 @@ use std::{
 use gannet::{
     RepositoryId, STATE_DIRECTORY_NAME, format_causes,
     network::{CommitRequest, LiveEvent, PassReport, SyncObserver},
-    workdir::{self, CheckoutReport, CommitReport, IGNORE_FILE_NAME},
+    workdir::{self, CheckoutReport, CommitReport, IGNORE_FILE_NAME, split_side_file_path},
 };
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -67,6 +67,8 @@ struct Entry {
     uncommitted: Option<Scope>,
     /// The databases that the last commit left out. Each commit examines them, so that it reports them while they last.
     skipped_databases: Vec<PathBuf>,
+    /// The changes of possible side files, which count only if the file beside them turns out to be no database.
+    side_file_changes: HashMap<String, ChangeKind>,
     /// Whether the checkout was blocked by something that may end without an event.
     is_blocked: bool,
     retry_time: Option<Instant>,
@@ -115,8 +117,9 @@ impl Schedule {
     pub fn record_event(&self, event: WatchEvent, home: &Path) {
         let now = Instant::now();
         let state = &mut *self.state.lock();
+        let is_side_file = matches!(event, WatchEvent::SideFileChanged(..));
         match event {
-            WatchEvent::Changed(path, kind) => {
+            WatchEvent::Changed(path, kind) | WatchEvent::SideFileChanged(path, kind) => {
                 let Some((entries, root, path)) = state.find_entries(&path) else {
                     return;
                 };
@@ -125,6 +128,12 @@ impl Schedule {
                     .is_ok_and(|home| path.starts_with(home));
                 if is_in_home || path.starts_with(STATE_DIRECTORY_NAME) {
                     return;
+                }
+                if is_side_file {
+                    let change =
+                        gannet_platform::format_relative_path(path).map(|path| (path, kind));
+                    return entries
+                        .for_each(|entry| entry.side_file_changes.extend(change.clone()));
                 }
                 for entry in entries {
                     if entry.debouncer.get_deadline().is_none() {
@@ -156,6 +165,31 @@ impl Schedule {
             }),
         }
         self.has_changed.notify_all();
+    }
+
+    /// Takes the changes of the possible side files beside which no change waits for a commit.
+    pub fn take_side_file_changes(&self, id: &RepositoryId) -> Vec<(String, ChangeKind)> {
+        let mut state = self.state.lock();
+        let Some(entry) = state
+            .entries
+            .get_mut(id)
+            .filter(|entry| !entry.is_committing)
+        else {
+            return Vec::new();
+        };
+        let changes = entry.side_file_changes.extract_if(|path, _| {
+            split_side_file_path(path)
+                .is_none_or(|(database, _)| !entry.debouncer.is_pending(database.as_ref()))
+        });
+        changes.collect()
+    }
+
+    /// Records a change of `path`, which is relative to the working directory of `id`.
+    pub fn record_change(&self, id: &RepositoryId, path: PathBuf, kind: ChangeKind) {
+        self.update_entry(id, |entry| {
+            entry.debouncer.record_change(path, kind, Instant::now())
+        });
+        self.announce_change();
     }
 
     pub fn record_home_change(&self) {

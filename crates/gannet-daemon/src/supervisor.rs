@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -10,8 +10,11 @@ use std::{
 
 use gannet_platform::release_free_memory;
 
-use super::{Services, schedule::Roots, watcher::Watcher};
-use gannet::{ChangeOrigin, Configs, Error, Result, format_causes};
+use super::{Services, mount_probe::MountProbe, schedule::Roots, watcher::Watcher};
+use gannet::{
+    ChangeOrigin, Configs, Error, RepositoryId, Result, format_causes,
+    workdir::{Workdir, split_side_file_path},
+};
 
 /// How often each working directory is checked for having been moved, mounted or unmounted.
 const WATCH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -29,6 +32,7 @@ const PASS_BURST_COUNT: u32 = 16;
 pub(super) struct Supervisor {
     services: Arc<Services>,
     watcher: Watcher,
+    mount_probe: MountProbe,
     configs: Arc<Configs>,
     roots: Roots,
     /// The directories that cannot be watched, with when they were last tried while present.
@@ -48,6 +52,7 @@ impl Supervisor {
         let mut supervisor = Self {
             services,
             watcher,
+            mount_probe: MountProbe::default(),
             configs: Arc::default(),
             roots: HashMap::new(),
             unwatched: HashMap::new(),
@@ -83,6 +88,12 @@ impl Supervisor {
             }
             if restart_if_elapsed(&mut watch_check_time, WATCH_CHECK_INTERVAL) {
                 self.check_watches();
+                let roots =
+                    (self.roots.iter()).filter(|(root, _)| !self.mount_probe.is_blocked(root));
+                for id in roots.flat_map(|(_, ids)| ids) {
+                    // A directory that cannot be opened fails its next commit, and is then scanned whole.
+                    drop(self.check_side_files(id));
+                }
                 self.log_connection_changes();
                 self.services.network.check_store();
             }
@@ -113,6 +124,24 @@ impl Supervisor {
         if self.services.control.take_sync_request() {
             self.services.request_sync();
         }
+    }
+
+    /// Schedules the changed files of repository `id` that only have the name of a side file.
+    fn check_side_files(&self, id: &RepositoryId) -> Result<()> {
+        let changes = self.services.schedule.take_side_file_changes(id);
+        if !changes.is_empty()
+            && let Some(repository) = self.services.device.get_repository(id)?
+            && let Some(workdir) = Workdir::open_configured(&repository)?
+        {
+            for (path, kind) in changes {
+                if let Some((database, _)) = split_side_file_path(&path)
+                    && workdir.is_tracked_non_database(database)?
+                {
+                    self.services.schedule.record_change(id, path.into(), kind);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Logs each state once, however often a remote is retried.
@@ -164,10 +193,22 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Returns whether a watch of `root` has been tried.
+    fn is_known(&self, root: &Path) -> bool {
+        self.watcher.is_watched(root) || self.unwatched.contains_key(root)
+    }
+
     fn check_watches(&mut self) {
         let schedule = &self.services.schedule;
         self.watcher.read_mounts();
+        // A new directory is never skipped, since no sync is complete before its first scan is scheduled.
+        let known_roots = self.roots.keys().filter(|root| self.is_known(root));
+        let known_roots = Vec::from_iter(known_roots.cloned());
+        self.mount_probe.probe_roots(known_roots);
         for (root, ids) in &self.roots {
+            if self.is_known(root) && self.mount_probe.is_blocked(root) {
+                continue;
+            }
             let last_attempt = self.unwatched.get(root).copied();
             if last_attempt
                 .flatten()

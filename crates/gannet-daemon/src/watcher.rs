@@ -25,6 +25,8 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 pub(super) enum WatchEvent {
     /// Something happened to this absolute path.
     Changed(PathBuf, ChangeKind),
+    /// The same for a side file's name beside a file that has the size of a database.
+    SideFileChanged(PathBuf, ChangeKind),
     /// Events were dropped, or an unknown directory could not be watched.
     Overflow,
     /// The watch of the directory at this path ended with its file system.
@@ -114,6 +116,10 @@ impl Watcher {
         Ok(true)
     }
 
+    pub(super) fn is_watched(&self, root: &Path) -> bool {
+        self.roots.contains_key(root)
+    }
+
     pub(super) fn unwatch(&mut self, root: &Path) {
         if let Some((_, watcher)) = self.roots.remove(root).zip(self.watcher.as_mut()) {
             // This fails if the watch ended with its directory.
@@ -138,8 +144,7 @@ fn start_watcher(
         Ok(event) if event.info() == Some("unmount") => {
             (event.paths.into_iter()).for_each(|path| handle_event(WatchEvent::Unmounted(path)))
         }
-        Ok(event) => (list_changes(event).into_iter())
-            .for_each(|(path, kind)| handle_event(WatchEvent::Changed(path, kind))),
+        Ok(event) => list_changes(event).into_iter().for_each(&*handle_event),
         Err(error) if error.paths.is_empty() => handle_event(WatchEvent::Overflow),
         Err(error) => failed_paths.lock().extend(error.paths),
     };

@@ -1,10 +1,17 @@
 //! The part of a working directory that a scan examines.
 
-use std::{collections::BTreeSet, ops::Bound};
+use std::{
+    collections::{BTreeSet, HashSet},
+    ops::Bound,
+};
 
 use gannet_model::FileSet;
 
-use super::{filesystem::list_ancestors, split_side_file_path};
+use super::{
+    Result, Workdir,
+    filesystem::{DirectoryCache, Node, list_ancestors},
+    split_side_file_path,
+};
 
 /// The part of the working directory that a scan examines.
 #[derive(Clone, Debug, Default)]
@@ -80,5 +87,36 @@ impl Scope {
                 paths.range::<str, _>((Bound::Included(prefix), Bound::Unbounded))
             })
             .map_while(move |path| path.strip_prefix(prefix))
+    }
+}
+
+impl Workdir {
+    /// Returns `scope` with the other tracked names of its hard-linked files, for which a write sends no event.
+    pub fn add_hard_links(&self, scope: &Scope) -> Result<Scope> {
+        let mut directories = DirectoryCache::new(&self.root);
+        let mut read_inode = |path: &str| match directories.get_node(path) {
+            Ok(Some(Node::File(stat))) => Some(stat.inode),
+            _ => None,
+        };
+        let mut inodes = HashSet::new();
+        for path in scope.0.iter().flatten() {
+            if let Ok(metadata) = self.root_path.join(path).symlink_metadata()
+                && let link_count @ 2.. = gannet_platform::get_link_count(&metadata)
+                && let Some(inode) = read_inode(path)
+                && (link_count > 2 || self.state.unread_links.read_metadata(path, inode).is_none())
+            {
+                inodes.insert(inode);
+            }
+        }
+        if inodes.is_empty() {
+            return Ok(scope.clone());
+        }
+        let mut paths = Vec::from_iter(scope.0.iter().flatten().cloned());
+        self.state.for_each_stat("", |path, stat| {
+            if inodes.contains(&stat.inode) && read_inode(path) == Some(stat.inode) {
+                paths.push(path.to_owned());
+            }
+        })?;
+        Ok(Scope::from_paths(paths.iter().map(String::as_str)))
     }
 }

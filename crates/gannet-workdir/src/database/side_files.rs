@@ -99,6 +99,12 @@ fn is_blank(head: &[u8]) -> bool {
 }
 
 impl Workdir {
+    /// Returns whether `path` is tracked, and its last version is not known to be a database. It opens no working file.
+    pub fn is_tracked_non_database(&self, path: &str) -> Result<bool> {
+        let record = self.state.get_record(path)?;
+        Ok(record.is_some_and(|record| self.find_volatile_fields(&record).is_none()))
+    }
+
     /// Classifies `files`, which a walk of `scope` listed.
     pub(crate) fn find_database_files<'a>(
         &self,

@@ -419,9 +419,10 @@ impl Pass<'_> {
                 if !engine.is_live() && !workdir.find_lost_bases()?.is_empty() {
                     (self.worker.has_lost_bases, lost_base_policy) = (true, LostBasePolicy::Defer);
                 }
+                let scope = (request.scope.as_ref()).map(|scope| workdir.add_hard_links(scope));
                 Ok(workdir.commit(&CommitOptions {
                     lost_base_policy,
-                    scope: request.scope.as_ref(),
+                    scope: scope.transpose()?.as_ref(),
                     allow_mass_deletion: request.allow_mass_deletion,
                     is_before_sync: true,
                     deletion_rescan_delay: request.deletion_rescan_delay,

@@ -723,7 +723,7 @@ impl FileManager<'_> {
             }
             let is_selected = match workdir {
                 Some(workdir) => workdir.is_selected(&selection, entry)?,
-                None => selection.contains(entry),
+                None => self.is_selected_by_rules(&selection, entry)?,
             };
             if !is_selected {
                 continue;
@@ -864,7 +864,9 @@ impl Locked<'_> {
         let (mut update, mut unpinned) = (StateUpdate::default(), Vec::new());
         for path in paths {
             if let Some(entry) = tree.get_file(&path)?
-                && !self.workdir.is_selected_by_rules(&selection, &entry)?
+                && !repository
+                    .manage_files()
+                    .is_selected_by_rules(&selection, &entry)?
             {
                 unpinned.push(entry);
             }

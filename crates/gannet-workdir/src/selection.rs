@@ -11,7 +11,7 @@ use ignore::{
 use serde::{Deserialize, Serialize};
 
 use super::{Workdir, WorkdirError, ignore::is_ignore_file};
-use crate::{FileManager, Result};
+use crate::{FileManager, ManageFiles, Result};
 
 pub(super) const SELECTION_EXTENSION: &str = "selection";
 /// The most rules in a selection.
@@ -162,6 +162,23 @@ impl FileManager<'_> {
         Selection::compile(self.repository.read_json(SELECTION_EXTENSION)?)
     }
 
+    /// Like [`Selection::contains`], with the parts that the set of `entry` really has. The last rule
+    /// that matches one of them decides for all.
+    pub fn is_selected_by_rules(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
+        let (path, rules) = (&entry.base.source_path, selection.get_rules());
+        let Some(set) = FileSet::find(path).filter(|_| !rules.is_empty()) else {
+            return Ok(selection.contains(entry));
+        };
+        let parts = self.repository.get_tree()?.list_set_parts(&set)?;
+        let mut parts = parts.iter().chain([entry]);
+        let rule_indexes = (parts.clone())
+            .filter_map(|part| find_last_rule(&selection.matcher, &part.base.source_path));
+        Ok(match rule_indexes.max() {
+            Some(index) => rules[index].is_pinned,
+            None => !selection.is_pinned_only() || parts.all(is_inline),
+        })
+    }
+
     /// Selects the files that match `pattern`, for the next sync to fetch. If this is the first
     /// rule, then from now on only pinned content is fetched.
     pub fn pin(&self, pattern: &str) -> Result<Selection> {
@@ -246,31 +263,12 @@ impl FileManager<'_> {
 impl Workdir {
     /// Returns whether `entry` belongs in the directory: the rules select it, or a version of it is there.
     pub fn is_selected(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
-        Ok(self.is_selected_by_rules(selection, entry)?
-            || self.state.get_record(&entry.path)?.is_some()
-            || entry.is_conflict() && self.state.get_record(&entry.base.source_path)?.is_some()
-            || self.has_recorded_part(&entry.base.source_path)?)
-    }
-
-    /// Like [`Selection::contains`], with the parts that the set of `entry` really has. The last rule
-    /// that matches one of them decides for all.
-    pub(super) fn is_selected_by_rules(
-        &self,
-        selection: &Selection,
-        entry: &FileEntry,
-    ) -> Result<bool> {
-        let (path, rules) = (&entry.base.source_path, selection.get_rules());
-        let Some(set) = FileSet::find(path).filter(|_| !rules.is_empty()) else {
-            return Ok(selection.contains(entry));
-        };
-        let parts = self.repository.get_tree()?.list_set_parts(&set)?;
-        let mut parts = parts.iter().chain([entry]);
-        let rule_indexes = (parts.clone())
-            .filter_map(|part| find_last_rule(&selection.matcher, &part.base.source_path));
-        Ok(match rule_indexes.max() {
-            Some(index) => rules[index].is_pinned,
-            None => !selection.is_pinned_only() || parts.all(is_inline),
-        })
+        Ok(
+            (self.repository.manage_files()).is_selected_by_rules(selection, entry)?
+                || self.state.get_record(&entry.path)?.is_some()
+                || entry.is_conflict() && self.state.get_record(&entry.base.source_path)?.is_some()
+                || self.has_recorded_part(&entry.base.source_path)?,
+        )
     }
 
     /// Returns whether `path` belongs to a file set that is checked out, which needs each of its parts.

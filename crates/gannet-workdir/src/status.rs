@@ -204,7 +204,7 @@ impl FileManager<'_> {
             .map(|(entry, is_complete)| {
                 let is_selected = match workdir {
                     Some(workdir) => workdir.is_selected(&selection, entry)?,
-                    None => is_complete || selection.contains(entry),
+                    None => is_complete || self.is_selected_by_rules(&selection, entry)?,
                 };
                 let is_complete =
                     is_complete || workdir.map_or(Ok(false), |workdir| workdir.has_file(entry))?;

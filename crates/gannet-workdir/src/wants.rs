@@ -74,7 +74,7 @@ impl FileManager<'_> {
             true => Ok(None),
             false => Workdir::open_configured(self.repository),
         };
-        let (is_cacheable, workdir) = (workdir.is_ok(), workdir.ok().flatten());
+        let (mut is_cacheable, workdir) = (workdir.is_ok(), workdir.ok().flatten());
         let (mut wants, mut released, mut bases) =
             (self.list_open_requests()?, Vec::new(), Vec::new());
         let (tree, mut selected) = (self.repository.get_tree()?, Vec::new());
@@ -89,15 +89,18 @@ impl FileManager<'_> {
             .transpose()?;
         for_each_changed_block_file(&tree, workdir.as_ref(), since.as_ref(), |entry| {
             let root = entry.content.get_root();
+            let is_matched = self.is_selected_by_rules(&selection, &entry)?;
+            // Another part of its set may arrive later, which selects this unchanged file.
+            is_cacheable &= is_matched || !selection.contains(&entry);
             // The status reports a removed author's file that no relay holds, even if it is not selected.
             if let Some(authors) = &mut authors
-                && !selection.contains(&entry)
+                && !is_matched
                 && authors.has_removed_author(&entry)?
             {
                 released.extend(root);
             }
             let Some(workdir) = &workdir else {
-                selected.extend(SelectedFile::new(&entry).filter(|_| selection.contains(&entry)));
+                selected.extend(SelectedFile::new(&entry).filter(|_| is_matched));
                 return Ok(());
             };
             let record = (selection
@@ -240,7 +243,7 @@ impl FileManager<'_> {
         let is_current = tree
             .get_file(&path)?
             .is_some_and(|current| current.content == first.content);
-        if is_current && !self.get_selection()?.contains(first) {
+        if is_current && !self.is_selected_by_rules(&self.get_selection()?, first)? {
             return Err(WorkdirError::ContentNotSelected { path });
         }
         let store = self.repository.get_device().get_block_store()?;

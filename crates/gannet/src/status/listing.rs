@@ -117,7 +117,7 @@ impl Repository {
                         .or_default();
                     let is_selected = selection.is_everything()
                         || workdir.map_or_else(
-                            || Ok(selection.contains(&entry)),
+                            || self.manage_files().is_selected_by_rules(&selection, &entry),
                             |workdir| workdir.is_selected(&selection, &entry),
                         )?;
                     total.file_count += 1;

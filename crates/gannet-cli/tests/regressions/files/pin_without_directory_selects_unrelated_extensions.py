@@ -4,6 +4,8 @@
 --control pins '*.tsv' instead.
 """
 
+import random
+
 from harness import *
 
 root = create_root()
@@ -14,7 +16,7 @@ sync_devices(alice)
 bob.run_command("clone", alice.repository_url, "--bare")
 bob.run_command(*selector, "pin", f"*.{extension}")
 for path in (f"counts.{extension}", "sonar/line-1.dat", "sonar/line-1.raw"):
-    alice.write_file(path, os.urandom(5 << 20))
+    alice.write_file(path, random.Random(path).randbytes(5 << 20))
 sync_devices(alice)
 bob.run_command(*selector, "sync")
 fetched_paths = [file["path"] for file in bob.get_json(*selector, "whereis")["files"] if file["is_here"]]

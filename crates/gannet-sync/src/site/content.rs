@@ -12,6 +12,7 @@ use gannet_core::{BlockId, RepositoryId, block::MAX_BLOCK_BYTES};
 use super::{
     Scheduler,
     message::{MOVES_CONTENT, MOVES_OPERATIONS},
+    neighbors::compute_download_rank,
     timing::{MESSAGE_DELAY, SEGMENT_ALLOWANCE_BYTES},
 };
 use crate::blocks::UplinkEvent;
@@ -118,13 +119,13 @@ impl Scheduler {
         let Some(relay) = relays.find(|relay| relay.entries.contains_key(repository)) else {
             return (self.now, false);
         };
-        let (path, rank) = (relay.path, self.get_rank());
+        let (path, rank) = (relay.path, compute_download_rank(self.get_rank()));
         let (mut higher_count, mut is_outranked) = (0, false);
         let (mut idle_time, mut busy_deadline) =
             (downloads.start_time.max(self.change_time), Duration::ZERO);
         for other in self.iter_candidates(repository, Some(relay)) {
             let (is_higher, deadline) = (
-                other.rank > rank,
+                compute_download_rank(other.rank) > rank,
                 other.active_time + path.get_silence_timeout(),
             );
             if is_higher {

@@ -1,6 +1,7 @@
 //! What a device tells its neighbors and hears from them, and the order in which they lead a repository.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, HashMap},
     mem::take,
     time::Duration,
@@ -23,6 +24,8 @@ const EXCLUSION_DURATION: Duration = Duration::from_secs(60);
 
 /// The low bits of a join number, which order the devices with equal rate limits.
 const JOIN_SEQUENCE_MASK: u64 = u32::MAX as u64;
+/// The width of each of the two encoded limits above them.
+const LIMIT_BITS: u32 = 15;
 
 /// What one device has stated on the latest connection that it dialled.
 #[derive(Default)]
@@ -219,12 +222,13 @@ impl Scheduler {
     }
 
     /// Returns the high bits of the join number: 0 without a rate limit, and more for a lower limit.
-    /// A leader's limit applies to the transfers of the whole site.
+    /// A leader's limit applies to the transfers of the whole site. The download limit follows the lowest one.
     fn compute_join_offset(&self) -> u64 {
         let relays = self.remotes.values().filter(|remote| remote.is_relay());
-        let rate_limit = relays.filter_map(|relay| relay.rate_limit).min();
+        let rate_limit = relays.clone().filter_map(|relay| relay.rate_limit).min();
+        let download_limit = relays.filter_map(|relay| relay.download_limit).min();
         // The highest bit stays 0, so that a neighbor of 0.3.0 can take a greater number.
-        rate_limit.map_or(0, |limit| (1u64 << 30).saturating_sub(limit) << u32::BITS)
+        (encode_limit(rate_limit) << LIMIT_BITS | encode_limit(download_limit)) << u32::BITS
     }
 
     /// Lowers an even join number by 1, so that a leader whose first flight has left wins a tie with one that still waits.
@@ -349,6 +353,20 @@ impl Scheduler {
             repositories: described.take(MAX_REPOSITORY_COUNT).collect(),
         }
     }
+}
+
+/// Returns 0 without a `limit` below 2^30, and otherwise a value of [`LIMIT_BITS`] that falls by 256 when `limit` doubles.
+fn encode_limit(limit: Option<u64>) -> u64 {
+    limit.map_or(0, |limit| {
+        (30 * 256u64).saturating_sub(((limit as f64).log2() * 256.0) as u64)
+    })
+}
+
+/// Returns the order of devices for downloads of content: the highest download limit, and then `rank`.
+pub(super) fn compute_download_rank(rank: Rank) -> (Option<Reverse<u64>>, Rank) {
+    let join_number = rank.0.wrapping_neg();
+    let encoded_limit = (join_number >> u32::BITS) % (1 << LIMIT_BITS);
+    ((join_number > 0).then_some(Reverse(encoded_limit)), rank)
 }
 
 fn compute_rank(join_number: u64, key: PeerKey) -> Rank {

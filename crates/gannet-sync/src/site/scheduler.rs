@@ -93,6 +93,7 @@ pub(super) struct Remote {
     pub path: Path,
     /// The lower of this device's upload and download limits for it, in bytes per second.
     pub rate_limit: Option<u64>,
+    pub download_limit: Option<u64>,
     /// The repositories whose changes it may send unasked.
     pub subscriptions: BTreeSet<RepositoryId>,
     pub start_time: Duration,
@@ -151,6 +152,7 @@ impl Scheduler {
             entries: BTreeMap::new(),
             active: BTreeSet::new(),
             rate_limit: None,
+            download_limit: None,
             subscriptions: BTreeSet::new(),
             start_time: self.now,
             has_answered: false,
@@ -178,6 +180,13 @@ impl Scheduler {
     pub fn set_rate_limit(&mut self, id: RemoteId, rate_limit: Option<u64>) {
         if let Some(remote) = self.remotes.get_mut(&id) {
             remote.rate_limit = rate_limit;
+        }
+    }
+
+    /// Records this device's download limit for the remote `id`, in bytes per second.
+    pub fn set_download_limit(&mut self, id: RemoteId, download_limit: Option<u64>) {
+        if let Some(remote) = self.remotes.get_mut(&id) {
+            remote.download_limit = download_limit;
         }
     }
 

@@ -25,7 +25,7 @@ if not IS_CONTROL:
 for device in (leader, follower):
     require(Daemon(device, "--listen", "0.0.0.0:0").wait_for_event("complete", 30), "a daemon did not connect")
 time.sleep(5)
-office.write_file("chart.tif", content := os.urandom(2_000_000))
+office.write_file("chart.tif", content := random.Random(1).randbytes(2_000_000))
 office.run("sync")
 start_time, initial_bytes = time.monotonic(), uplink.byte_count
 has_arrived = wait_until(lambda: follower.read_file("chart.tif") == content, 130, 0.5)

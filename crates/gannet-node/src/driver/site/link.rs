@@ -53,6 +53,7 @@ impl SiteLink {
             let id = site.add_remote(plan.url.pin, plan.repositories.iter().copied(), kind, path);
             let limits = [plan.options.upload_limit, plan.options.download_limit];
             site.set_rate_limit(id, limits.into_iter().flatten().min().map(u64::from));
+            site.set_download_limit(id, plan.options.download_limit.map(u64::from));
             id
         });
         service.wakeups.lock().insert(id, wakeup.clone());

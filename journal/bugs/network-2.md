@@ -14,3 +14,6 @@
 
 So `policer_receives_at_most_one_jump_before_throttling_is_measured` runs the same link and transfers in virtual time. Both together may send 1.1 MB, with the dropped packets. The upload sends 526 kB and the download 508 kB. The old test did not see the upload's dropped packets. The test in real time shows that the change to TCP follows.
 A second review found this still weaker than the removed bound: it counts nothing after the first measurement, such as a late change or a return to UDP.
+
+**After the second review.** The test in virtual time now counts until the change to TCP, a tick and a handshake after the measurement, within the same 1.1 MB.
+The test in real time now also requires that TCP carried over 750 kB of one transfer. The old bound left about 490 kB of both transfers to UDP besides the jump. A late change or a return to UDP shows in both transfers, since one dialer serves both, whereas load would have to restart at least three periods of each.

@@ -101,6 +101,12 @@ fn sync_and_clone_change_to_tcp_where_udp_is_throttled() {
         upload_bytes + download_bytes > 1_000_000 && upload_bytes.min(download_bytes) > 100_000,
         "{tcp_bytes:?} bytes of TCP"
     );
+    // The policer passes 250 kB in 17 s, and the change is due after 5 s. One dialer serves both
+    // directions, so a late change or a return to UDP shows in both, unlike the pauses of a loaded machine.
+    assert!(
+        upload_bytes.max(download_bytes) > 750_000,
+        "{tcp_bytes:?} bytes of TCP"
+    );
 }
 
 #[test]

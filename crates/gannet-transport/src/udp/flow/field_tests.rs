@@ -70,7 +70,9 @@ fn policer_receives_at_most_one_jump_before_throttling_is_measured() {
             impairment: Some(policer),
             ..Scenario::new(link, 1, &[upload_bytes], download_bytes)
         };
-        scenario.run().unwrap().bytes_before_throttling.unwrap()
+        let outcome = scenario.run().unwrap();
+        assert!(outcome.bytes_before_throttling.is_some(), "{outcome:?}");
+        outcome.bytes_before_protocol_change
     });
     // Each transfer sends one jump, and then what the policer passes in a period.
     assert!(

@@ -51,6 +51,9 @@ pub(super) struct Scenario {
     pub time_limit: Duration,
 }
 
+/// The time from a measurement of throttling to the change to TCP: a tick, and a handshake at a round trip of 100 ms.
+const PROTOCOL_CHANGE_DELAY: Duration = Duration::from_millis(800);
+
 #[derive(Debug)]
 pub(super) struct Outcome {
     /// How long after its start each device had received everything.
@@ -59,6 +62,8 @@ pub(super) struct Outcome {
     pub throttlings: Vec<Option<Throttling>>,
     /// The bytes sent in both directions, dropped ones included, until the first device measured throttling.
     pub bytes_before_throttling: Option<usize>,
+    /// The same until [`PROTOCOL_CHANGE_DELAY`] later.
+    pub bytes_before_protocol_change: usize,
     pub link: Link,
     /// The arrivals before which the driver or the address validation would have timed out.
     pub timeout_count: usize,
@@ -178,6 +183,7 @@ impl Scenario {
             sent_bytes: 0,
         };
         let mut bytes_before_throttling = None;
+        let (mut throttling_time, mut bytes_before_protocol_change) = (None, 0);
         if let Some(impairment) = self.impairment {
             network.link.set_impairment(impairment);
         }
@@ -294,6 +300,10 @@ impl Scenario {
             let clients = parties.iter().step_by(2);
             if clients.clone().any(|party| party.throttling.is_some()) {
                 bytes_before_throttling.get_or_insert(network.sent_bytes);
+                throttling_time.get_or_insert(now);
+            }
+            if throttling_time.is_none_or(|time| now <= time + PROTOCOL_CHANGE_DELAY) {
+                bytes_before_protocol_change = network.sent_bytes;
             }
             if let Some(completion_times) =
                 clients.clone().map(|party| party.completion_time).collect()
@@ -307,6 +317,7 @@ impl Scenario {
                     completion_times,
                     throttlings: clients.map(|party| party.throttling).collect(),
                     bytes_before_throttling,
+                    bytes_before_protocol_change,
                     max_late_queue_delay: late_delays
                         .map(|(_, delay)| *delay)
                         .max()

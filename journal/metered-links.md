@@ -35,7 +35,7 @@ the proxy, 1.2 to 2.6 s on TCP and 5.9 s on Iridium. Retransmission timers had b
 A daemon now probes when an answer is overdue, and gives up the connection if the probes are unanswered too. In one further run, the worst were 1.3 s on TCP and 4.0 s on Iridium. One proxy sample
 still took 4.1 s, without a detected outage. Its round trip had probably been taken from a CONNECT that waited for a repeated SYN, so the estimate is now bounded by the handshake's.
 
-**Left.** TCP and HTTPS still exchange keepalives every 5 s, which is about 4 MB a day by packet sizes.
+TCP and HTTPS exchanged keepalives every 5 s, which is about 4 MB a day by packet sizes. See [network-7](bugs/network-7.md).
 
 ## Keepalives to a slow relay
 

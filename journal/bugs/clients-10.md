@@ -1,13 +1,15 @@
-# clients-10: Each concurrent connection spent the whole daily budget (partly fixed)
+# clients-10: Each concurrent connection spent the whole daily budget
 
 **Found by** the independent tester of the clients.
 
 **Symptom.** 9.7 MB at a budget of 5 MB, with two addresses of one relay, or `sync` beside a daemon.
 
-**Cause.** Each connection tells the relay all that remains, and learned of the others' traffic only every 5 s.
+**Cause.** Each connection told the relay all that remained, and learned of the others' traffic only every 5 s.
 
-**Fix.** The shared record is now written and read after each 64th of the budget (see also network4-4). At 1 MB/s, a sync beside a daemon used 5.1 MB instead of 7.6 MB.
+**First fix.** The shared record is written and read after each 64th of the budget (see also network4-4). That left the bytes in flight unbounded, and on loopback they were the whole budget.
 
-**Still open.** The bytes in flight are not bounded, and on loopback they are the whole budget. Left to try: granting the budget in parts, which needs a control message that raises a connection's limit.
+**Fix.** A connection is granted a 32nd of the budget at a time, in both directions. When half is used, it updates the shared record, and only then raises its limit with a further `Limits` message. So the bound does not depend on timing.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/sync_beside_daemon_doubles_budget_on_slow_link.py` passes. `crates/gannet-cli/tests/regressions/clients/daily_budget_is_spent_once_per_connection.py` is expected to fail.
+**Cost.** With a budget, content moves at most a 32nd of it, or 16 KiB, per round trip: about 1 MB/s for 20 MB at 600 ms. A relay of 0.3.0 keeps the first `Limits`, which still states all that remains, so concurrent downloads from it can exceed the budget as before.
+
+**Tests.** In `crates/gannet-cli/tests/regressions/clients/`: `daily_budget_is_spent_once_per_connection.py` and `sync_beside_daemon_doubles_budget_on_slow_link.py`. `budget_permits_transfer_of_many_grants.py` checks that the parts stall nothing.

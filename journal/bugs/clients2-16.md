@@ -6,8 +6,8 @@
 
 **Cause.** Only the token was taken from a URL with a known address.
 
-**Fix.** An announcement sets the port if the remote has none, and that of `sync URL` takes precedence. An announcement never replaces a port, since a stolen admin device could then cut members off from its removal; a changed port needs `remote set --url`.
+**Fix.** An announcement sets the port, and that of `sync URL` takes precedence. The remote keeps its former ports and tries them too, and another service on one of them fails nothing. So a stolen admin device cannot cut members off from its removal. With 7 former ports, only `remote set --url` changes the port, and it clears them.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/announced_https_port_is_ignored.py`
+**Cost.** The registry has a further optional field, `former_https_ports`.
 
-**Still open.** An announcement does not change a remote's existing `https=` port; each member needs `remote set --url`. Expected to fail: `crates/gannet-cli/tests/regressions/clients/announced_change_of_https_port_is_ignored.py`.
+**Tests.** In `crates/gannet-cli/tests/regressions/clients/`: `announced_https_port_is_ignored.py`, `announced_change_of_https_port_is_ignored.py` and `announced_https_port_keeps_former_ports.py`.

@@ -1,11 +1,14 @@
-# network5-2: A captive portal that never answers delays the daemon after the sign-in (open)
+# network5-2: A captive portal that never answers delayed the daemon after the sign-in
 
 **Found by** the independent tester of the second fixes to connections.
 
 **Symptom.** On an HTTPS-only network the daemon pushed 149 s after the sign-in, unless an interface changed. 0.3.0 stalls too.
 
-**Cause, by reading.** The deadline in `Race::wait_for_winner` records no failed address and keeps the resolved name, so the portal is dialled again with a doubled timeout.
+**Cause.** Only a failed handshake made the dialer resolve the name again. One that timed out kept the portal's address, which was dialled again with a doubled timeout.
 
-**Not tried.** A timeout should resolve the name again, without ending the doubling that narrow links need.
+**Fix.** While a stream's handshake receives nothing for 5 s and 32 of its round trips, the name is resolved every 5 s. A handshake with an address that the name no longer has then fails, once per connection attempt. The timeouts still double, so narrow links are unaffected.
+A portal that holds connections to the relay's real address looks like a slow relay, and is still left only at the timeout.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/silent_captive_portal_blocks_daemon_after_sign_in.py`, expected to fail.
+**Cost.** One DNS query per 5 s while a handshake is silent.
+
+**Test.** `crates/gannet-cli/tests/regressions/clients/silent_captive_portal_blocks_daemon_after_sign_in.py`

@@ -8,6 +8,6 @@
 
 **Not fixed.** The fix of [operator2-12](operator2-12.md) widened it: operations that a mirror pushes are now exempt too, which was this script's control. That fix stays, since a move that loses content is worse.
 Since [operator2-11](operator2-11.md), blocks follow a refused exchange. The exemption still stays: without it, the old relay's members would miss the announcement, and the move's pending count would never reach 0.
-Left to try: a budget for an initiator's pull that lets revocations pass.
+A budget for an initiator's pull was designed and not built. A pusher states its revocations in `Open`, but a puller learns of one only after the operations before it. A mirror that stopped pulling at its quota would therefore go on serving a removed member, which is worse than the excess.
 
 **Test.** `operator/mirror_exceeds_repository_quota.py` and its variant `--pushed`, expected failures.

@@ -52,6 +52,9 @@ pub struct RepositoryConfig {
     pub unchecked_relays: BTreeSet<String>,
 }
 
+/// With this many former HTTPS ports, a remote ignores announcements of further ones.
+const MAX_FORMER_PORT_COUNT: usize = 7;
+
 /// A relay or a peer that a repository syncs with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemoteConfig {
@@ -60,6 +63,9 @@ pub struct RemoteConfig {
     /// Its address and pin, with the token if there is one.
     #[serde(with = "url_text")]
     pub url: RemoteUrl,
+    /// The HTTPS ports that `url` had before announcements changed it. They are still tried.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_https_ports: Vec<u16>,
     /// Whether no blocks are exchanged with it.
     #[serde(default)]
     pub operations_only: bool,
@@ -122,6 +128,7 @@ impl RepositoryConfig {
         }
         remote.url.token = remote.url.token.or(existing.url.token.take());
         existing.url = remote.url;
+        existing.former_https_ports.clear();
         Ok(existing)
     }
 
@@ -159,8 +166,7 @@ impl RepositoryConfig {
     ) -> bool {
         if let Some(known) = self.remotes.iter_mut().find(|other| other.has_address(url)) {
             known.url.token = url.token.clone().or(known.url.token.take());
-            // A port is never replaced, since it may be the only one that this device can reach.
-            known.url.https_port = known.url.https_port.or(url.https_port);
+            known.adopt_https_port(url);
             return false;
         }
         let mut remote = RemoteConfig::new(url);
@@ -194,11 +200,26 @@ impl RemoteConfig {
                 repository: None,
                 ..url.clone()
             },
+            former_https_ports: Vec::new(),
             operations_only: false,
             upload_limit: None,
             download_limit: None,
             daily_budget: None,
             has_reported_removal: false,
+        }
+    }
+
+    /// Takes the HTTPS port of the announced `url`, if it has one and this remote's address. No port
+    /// is dropped, since it may be the only one that this device can reach.
+    pub fn adopt_https_port(&mut self, url: &RemoteUrl) {
+        let Some(port) = url.https_port.filter(|_| self.has_address(url)) else {
+            return;
+        };
+        let mut former_ports = self.former_https_ports.clone();
+        former_ports.extend(self.url.https_port);
+        former_ports.retain(|other| *other != port);
+        if former_ports.len() <= MAX_FORMER_PORT_COUNT {
+            (self.url.https_port, self.former_https_ports) = (Some(port), former_ports);
         }
     }
 

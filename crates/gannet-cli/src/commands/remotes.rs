@@ -117,6 +117,7 @@ fn set_remote(remote: &mut RemoteConfig, url: Option<&RemoteUrl>, metering: &Met
             token: url.token.clone().or(previous_token),
             ..url.to_remote_url()
         };
+        remote.former_https_ports.clear();
     }
     apply_metering(remote, metering);
 }

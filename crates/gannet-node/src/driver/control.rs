@@ -95,7 +95,8 @@ pub enum ControlMessage {
     ForeignHello(VersionRange),
     /// Shows that the sender is alive.
     Keepalive,
-    /// Limits what the receiver sends on this connection.
+    /// Limits what the receiver sends on this connection. A further one replaces only `budget_bytes`,
+    /// and release 0.3.0 ignores it.
     Limits(SendLimits),
     /// The sender's last message.
     Close(CloseReason),

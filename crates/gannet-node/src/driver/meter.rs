@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Day, LinkRecords, run_blocking};
+use super::{Day, LinkRecords, WireStatus, run_blocking};
 
 /// How often new traffic is recorded, and the least traffic for which that is worth a write.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -22,6 +22,12 @@ const ASSUMED_RATE: f64 = 50e6;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// The interval while nothing moves is at least this.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A connection is granted at most the daily budget divided by this at a time, or [`MIN_GRANT_BYTES`].
+/// That bounds its bytes in flight, which concurrent connections cannot count.
+const GRANT_COUNT: u64 = 32;
+const MIN_GRANT_BYTES: u64 = 16 * 1024;
+/// How often a connection's use of its grant is checked without a read or write. Pings use it too.
+const GRANT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Meter {
     url: RemoteUrl,
@@ -29,6 +35,8 @@ pub(super) struct Meter {
     pub dialer: DialerHandle,
     daily_budget: Option<u64>,
     saved: Mutex<Saved>,
+    /// Held during an update of the record, so that no traffic is added twice.
+    save_lock: Mutex<()>,
     /// Each update of the record may add the traffic of other connections.
     has_saved: Notify,
 }
@@ -62,6 +70,7 @@ impl Meter {
             dialer,
             daily_budget,
             saved: Mutex::new(saved),
+            save_lock: Mutex::default(),
             has_saved: Notify::new(),
         })
     }
@@ -86,6 +95,37 @@ impl Meter {
                 false => interval.clamp(min_interval, SAVE_INTERVAL),
             };
             drop(timeout(interval, self.has_saved.notified()).await);
+        }
+    }
+
+    /// Grants the first part of the budget to the connection with `status`, if it has a budget. The returned
+    /// future never completes. Whenever half of a part is used, it updates the record and grants the next.
+    pub fn start_grants(self: Arc<Self>, status: Arc<WireStatus>) -> impl Future<Output = ()> {
+        let budget = (self.daily_budget).filter(|_| status.options.daily_budget.is_some());
+        let part_bytes = budget.map(|budget| MIN_GRANT_BYTES.max(budget / GRANT_COUNT));
+        if let Some(part_bytes) = part_bytes {
+            status.grant_budget([part_bytes; 2]);
+        }
+        async move {
+            let Some(part_bytes) = part_bytes else {
+                return pending().await;
+            };
+            let mut thresholds = [part_bytes / 2; 2];
+            loop {
+                let used_bytes = status.count_used_budget();
+                if used_bytes[0] <= thresholds[0] && used_bytes[1] <= thresholds[1] {
+                    drop(timeout(GRANT_CHECK_INTERVAL, status.has_moved_bytes.notified()).await);
+                    continue;
+                }
+                let meter = self.clone();
+                run_blocking(move || meter.save_record()).await;
+                self.has_saved.notify_one();
+                let granted_bytes = (self.count_remaining_bytes().unwrap_or_default())
+                    .saturating_sub(status.count_buffered_bytes())
+                    .min(part_bytes);
+                status.grant_budget(used_bytes.map(|bytes| bytes + granted_bytes));
+                thresholds = used_bytes.map(|bytes| bytes + granted_bytes / 2);
+            }
         }
     }
 
@@ -161,6 +201,7 @@ impl Meter {
     }
 
     fn save_record(&self) {
+        let _guard = self.save_lock.lock();
         let (day, dialer_bytes) = (Day::get_current(), self.dialer.get_link_bytes());
         let (saved_bytes, known_bytes) = {
             let saved = self.saved.lock();

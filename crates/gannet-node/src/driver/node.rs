@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     ChangeFeed, ConnectionError, PartyKind, Replica, SiteService, scheduler::Scheduler,
-    turns::Turns,
+    throttle::ThrottleClocks, turns::Turns,
 };
 use crate::blocks::BlockService;
 use gannet_transport::Identity;
@@ -38,6 +38,8 @@ pub struct Node {
     pub(super) turns: Turns,
     pub(super) site: Option<Arc<SiteService>>,
     pub(super) bulk_write_budget: Arc<Semaphore>,
+    /// For uploads and for downloads.
+    pub(super) throttle_clocks: [Arc<ThrottleClocks>; 2],
 }
 
 /// Something that a [`Node`] reports for metrics and logs.
@@ -75,6 +77,7 @@ impl Node {
             turns: Turns::default(),
             site: None,
             bulk_write_budget: Arc::new(Semaphore::new(MAX_BULK_WRITE_BYTES)),
+            throttle_clocks: Default::default(),
         }
     }
 

@@ -183,6 +183,7 @@ impl<A: Authorizer> Server<A> {
         let mut options = self.options.clone();
         self.authorizer.limit_connection(&key, &mut options);
         let (wire, endpoints, close) = Wire::new(options);
+        let wire = wire.with_shared_limits(&self.node);
         let input = UnauthorizedInput::new(self.unauthorized_bytes.clone());
         *endpoints.status.unauthorized_input.lock() = Some(input);
         let (reason_sender, reason_receiver) = oneshot::channel();
@@ -236,7 +237,12 @@ impl<A: Authorizer> Server<A> {
             capabilities:
                 (node.blocks.as_ref()).map_or_else(Capabilities::default, |_| Capabilities::BLOCKS),
             kind: node.kind,
-            keepalive_interval: endpoints.status.get_keepalive_request(),
+            keepalive_interval: match node.kind {
+                super::PartyKind::Relay => {
+                    self.options.idle_timeout / super::wire::METERED_KEEPALIVES_PER_TIMEOUT
+                }
+                super::PartyKind::Device => endpoints.status.get_keepalive_request(),
+            },
             token: None,
             is_token_accepted: has_token,
         }));

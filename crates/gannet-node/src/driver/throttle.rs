@@ -1,7 +1,14 @@
 //! Bandwidth limits, and the size of one write.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::{
+    collections::HashMap,
+    num::NonZeroU64,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
+use gannet_core::PeerKey;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::SendLimits;
@@ -21,17 +28,51 @@ const TARGET_WRITE_TIME: Duration = Duration::from_millis(20);
 /// Delays a transfer so that its mean rate stays at a limit.
 #[derive(Debug)]
 pub(super) struct Throttle {
-    pub(super) bytes_per_second: Option<NonZeroU64>,
-    next_transfer_time: Instant,
+    clocks: Arc<ThrottleClocks>,
+    peer: PeerKey,
+    bytes_per_second: Option<NonZeroU64>,
+    next_transfer_time: Arc<Clock>,
     total_bytes: u64,
 }
 
+/// The times of the next transfers in one direction. Connections with the same peer and limit share one.
+#[derive(Debug, Default)]
+pub(super) struct ThrottleClocks(Mutex<HashMap<(PeerKey, NonZeroU64), Weak<Clock>>>);
+
+type Clock = Mutex<Instant>;
+
+impl ThrottleClocks {
+    fn get_clock(&self, peer: PeerKey, rate: NonZeroU64) -> Arc<Clock> {
+        let mut clocks = self.0.lock();
+        if let Some(clock) = clocks.get(&(peer, rate)).and_then(Weak::upgrade) {
+            return clock;
+        }
+        if clocks.len() == clocks.capacity() {
+            clocks.retain(|_, clock| clock.strong_count() > 0);
+        }
+        let clock = Arc::new(Mutex::new(Instant::now()));
+        clocks.insert((peer, rate), Arc::downgrade(&clock));
+        clock
+    }
+}
+
 impl Throttle {
-    pub(super) fn new(bytes_per_second: Option<NonZeroU64>) -> Self {
+    /// Creates a throttle without a limit for a connection to `peer`.
+    pub(super) fn new(clocks: Arc<ThrottleClocks>, peer: PeerKey) -> Self {
         Self {
-            bytes_per_second,
-            next_transfer_time: Instant::now(),
+            clocks,
+            peer,
+            bytes_per_second: None,
+            next_transfer_time: Arc::new(Mutex::new(Instant::now())),
             total_bytes: 0,
+        }
+    }
+
+    pub(super) fn set_limit(&mut self, bytes_per_second: Option<NonZeroU64>) {
+        if std::mem::replace(&mut self.bytes_per_second, bytes_per_second) != bytes_per_second
+            && let Some(rate) = bytes_per_second
+        {
+            self.next_transfer_time = self.clocks.get_clock(self.peer, rate);
         }
     }
 
@@ -50,10 +91,14 @@ impl Throttle {
         };
         let now = Instant::now();
         let earliest = now.checked_sub(MAX_BURST).unwrap_or(now);
-        self.next_transfer_time = self.next_transfer_time.max(earliest)
-            + Duration::from_secs_f64(byte_count as f64 / rate.get() as f64);
-        if self.next_transfer_time > now {
-            sleep_until(self.next_transfer_time).await;
+        let duration = Duration::from_secs_f64(byte_count as f64 / rate.get() as f64);
+        let deadline = {
+            let mut time = self.next_transfer_time.lock();
+            *time = earliest.max(*time) + duration;
+            *time
+        };
+        if deadline > now {
+            sleep_until(deadline).await;
         }
     }
 }
@@ -71,10 +116,15 @@ impl SendLimits {
     /// Returns how many block bytes may follow `written_bytes` and `received_bytes`. Headers are
     /// underestimated, so the meter always sees the budget used up once the lane has stopped.
     pub(super) fn count_permitted_bytes(self, written_bytes: u64, received_bytes: u64) -> usize {
-        let used_bytes = written_bytes + written_bytes / 32 + received_bytes;
+        let used_bytes = count_used_bytes(written_bytes, received_bytes);
         let budget_bytes = self.budget_bytes.map_or(u64::MAX, u64::from);
         usize::try_from(budget_bytes.saturating_sub(used_bytes)).unwrap_or(usize::MAX)
     }
+}
+
+/// Returns what a party counts against [`SendLimits::budget_bytes`].
+pub(super) fn count_used_bytes(written_bytes: u64, received_bytes: u64) -> u64 {
+    written_bytes + written_bytes / 32 + received_bytes
 }
 
 /// Returns the bytes up to which a write is filled with content, after `total_bytes` were sent.

@@ -3,6 +3,7 @@
 use std::{
     future::{pending, poll_fn},
     mem::MaybeUninit,
+    num::NonZeroU64,
     pin::{Pin, pin},
     sync::{
         Arc, OnceLock,
@@ -23,9 +24,13 @@ use tokio::{
 
 use super::{
     CloseReason, ConnectionError, ConnectionOptions, ControlMessage, Counter, FrameDecoder,
-    FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, PartyKind, SendLimits, create_lane_queue,
+    FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, Node, PartyKind, SendLimits,
+    create_lane_queue,
     options::RelayPath,
-    throttle::{INITIAL_WRITE_BYTES, Throttle, adapt_write_size, limit_content_bytes},
+    throttle::{
+        INITIAL_WRITE_BYTES, Throttle, ThrottleClocks, adapt_write_size, count_used_bytes,
+        limit_content_bytes,
+    },
     unauthorized::UnauthorizedInput,
 };
 use gannet_transport::{
@@ -51,6 +56,8 @@ const READ_BUFFER_BYTES: usize = 64 * 1024;
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(50);
 /// The number of keepalives, and of idle checks, in one idle timeout.
 pub(super) const KEEPALIVES_PER_TIMEOUT: u32 = 4;
+/// The number of keepalives on a daemon's uplink, which then take under 3 MB a day over TCP or HTTPS.
+pub(super) const METERED_KEEPALIVES_PER_TIMEOUT: u32 = 2;
 /// The time for which a closing party tries to deliver its last messages.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -86,6 +93,8 @@ pub struct Wire {
     outbound: Outbound,
     close: oneshot::Receiver<CloseReason>,
     status: Arc<WireStatus>,
+    /// For uploads and for downloads.
+    throttle_clocks: [Arc<ThrottleClocks>; 2],
 }
 
 /// Live figures of one connection.
@@ -107,7 +116,13 @@ pub struct WireStatus {
     keepalive_interval: OnceLock<Duration>,
     keepalive_interval_known: Notify,
     /// What the remote has asked of this party.
-    requested_limits: OnceLock<SendLimits>,
+    requested_limits: Mutex<Option<SendLimits>>,
+    /// The parts of `options.daily_budget` that this party and the remote may use so far.
+    granted_budgets: Mutex<[Option<NonZeroU64>; 2]>,
+    has_changed_limits: Notify,
+    /// The bytes that were written and read, without the transport's overhead.
+    stream_bytes: [Counter; 2],
+    pub(super) has_moved_bytes: Notify,
     socket_counters: OnceLock<ByteCounters>,
     timing: OnceLock<gannet_transport::PathTiming>,
     published_bytes: [AtomicU64; 2],
@@ -147,6 +162,7 @@ impl Wire {
         let (inbound_site, site_receiver) = create_lane_queue(SITE_QUEUE_BYTES);
         let (close_sender, close) = oneshot::channel();
         let status = Arc::new(WireStatus {
+            granted_budgets: Mutex::new([options.daily_budget; 2]),
             options,
             write_bytes: INITIAL_WRITE_BYTES.into(),
             has_session_backlog: watch::Sender::new(false),
@@ -156,7 +172,10 @@ impl Wire {
             is_reading: AtomicBool::new(true),
             keepalive_interval: OnceLock::new(),
             keepalive_interval_known: Notify::new(),
-            requested_limits: OnceLock::new(),
+            requested_limits: Mutex::default(),
+            has_changed_limits: Notify::new(),
+            stream_bytes: Default::default(),
+            has_moved_bytes: Notify::new(),
             socket_counters: OnceLock::new(),
             timing: OnceLock::new(),
             published_bytes: Default::default(),
@@ -178,6 +197,7 @@ impl Wire {
             },
             close,
             status: status.clone(),
+            throttle_clocks: Default::default(),
         };
         let endpoints = WireEndpoints {
             local_hello,
@@ -194,6 +214,12 @@ impl Wire {
         (wire, endpoints, close_sender)
     }
 
+    /// Makes each rate limit hold for all connections of `node` with the same peer and limit together.
+    pub(super) fn with_shared_limits(mut self, node: &Node) -> Self {
+        self.throttle_clocks = node.throttle_clocks.clone();
+        self
+    }
+
     /// Runs until the connection fails, or until this party ends it, which returns `Ok`.
     pub async fn run(
         mut self,
@@ -208,14 +234,20 @@ impl Wire {
         let counters = connection.get_counters();
         status.socket_counters.get_or_init(|| counters.clone());
         status.timing.get_or_init(|| connection.get_timing());
+        let [upload_throttle, download_throttle] =
+            (self.throttle_clocks).map(|clocks| Throttle::new(clocks, connection.get_peer_key()));
         let (mut reader, mut writer) = connection.into_split();
         let (result, reason) = {
-            let mut reading = pin!(self.inbound.read_messages(&mut reader, status));
+            let mut reading = pin!(self.inbound.read_messages(
+                &mut reader,
+                download_throttle,
+                status
+            ));
             let error = tokio::select! {
                 biased;
                 error = &mut reading => Err(error),
                 // Polled before `close`, so that queued messages leave if the socket takes them.
-                error = self.outbound.write_messages(&mut writer, &counters, status) => {
+                error = self.outbound.write_messages(&mut writer, upload_throttle, &counters, status) => {
                     // The remote's reason for closing may still be unread.
                     match timeout(CLOSE_TIMEOUT, reading).await {
                         Ok(error @ ConnectionError::Refused(_)) => Err(error),
@@ -259,6 +291,42 @@ impl WireStatus {
         self.socket_counters
             .get()
             .map_or(0, ByteCounters::get_bytes_received)
+    }
+
+    /// Returns what this party counts against its budget, and at least what the remote counted
+    /// against its own when it wrote the last byte that was read.
+    pub(super) fn count_used_budget(&self) -> [u64; 2] {
+        let [written_bytes, read_bytes] = self.stream_bytes.each_ref().map(Counter::get);
+        [
+            count_used_bytes(written_bytes, self.get_socket_bytes_received()),
+            count_used_bytes(read_bytes, self.get_socket_bytes_sent()),
+        ]
+    }
+
+    /// Returns a lower bound of the written bytes that the transport has not sent.
+    pub(super) fn count_buffered_bytes(&self) -> u64 {
+        (self.stream_bytes[0].get()).saturating_sub(self.get_socket_bytes_sent())
+    }
+
+    fn get_socket_bytes_sent(&self) -> u64 {
+        (self.socket_counters.get()).map_or(0, ByteCounters::get_bytes_sent)
+    }
+
+    /// Sets the values of [`Self::count_used_budget`] at which the blocks lanes stop, up to `options.daily_budget`.
+    pub(super) fn grant_budget(&self, byte_counts: [u64; 2]) {
+        *self.granted_budgets.lock() = byte_counts.map(|byte_count| {
+            let granted = NonZeroU64::new(byte_count).unwrap_or(NonZeroU64::MIN);
+            self.options.daily_budget.map(|budget| budget.min(granted))
+        });
+        self.has_changed_limits.notify_one();
+    }
+
+    /// Adds `byte_count` to the written bytes if `index` is 0, and to the read bytes if it is 1.
+    fn add_stream_bytes(&self, index: usize, byte_count: usize) {
+        if self.options.daily_budget.is_some() {
+            self.stream_bytes[index].add(byte_count as u64);
+            self.has_moved_bytes.notify_one();
+        }
     }
 
     /// Returns the idle timeout as extended for this path, or `None` during the transport's handshake.
@@ -335,10 +403,11 @@ impl Inbound {
     async fn read_messages(
         &mut self,
         reader: &mut ConnectionReader,
+        mut throttle: Throttle,
         status: &WireStatus,
     ) -> ConnectionError {
         let mut decoder = FrameDecoder::default();
-        let mut throttle = Throttle::new(status.options.download_limit);
+        throttle.set_limit(status.options.download_limit);
         let limit = throttle.get_max_transfer_bytes().min(READ_BUFFER_BYTES);
         let mut total_bytes = 0;
         let mut read_once = async || {
@@ -355,6 +424,7 @@ impl Inbound {
             })
             .await?;
             status.is_reading.store(false, Relaxed);
+            status.add_stream_bytes(1, byte_count);
             status.publish_byte_counts();
             let session_bytes = decoder.get_session_bytes() - session_bytes_before;
             status.session_bytes_received.add(session_bytes);
@@ -418,7 +488,9 @@ impl Inbound {
             }
             (ControlMessage::Keepalive, None) => Ok(()),
             (ControlMessage::Limits(limits), None) => {
-                status.requested_limits.get_or_init(|| limits);
+                let mut requested_limits = status.requested_limits.lock();
+                requested_limits.get_or_insert(limits).budget_bytes = limits.budget_bytes;
+                status.has_changed_limits.notify_one();
                 Ok(())
             }
             (ControlMessage::Unknown(kind), None) => {
@@ -449,6 +521,7 @@ impl Outbound {
     async fn write_messages(
         &mut self,
         writer: &mut ConnectionWriter,
+        mut throttle: Throttle,
         counters: &ByteCounters,
         status: &WireStatus,
     ) -> ConnectionError {
@@ -459,8 +532,8 @@ impl Outbound {
         };
         control.push_message(ControlMessage::Hello(hello).encode());
         let options = &status.options;
-        let [own_limits, remote_limits] =
-            [options.upload_limit, options.download_limit].map(|rate| SendLimits {
+        let [mut own_limits, mut remote_limits] = [options.upload_limit, options.download_limit]
+            .map(|rate| SendLimits {
                 rate,
                 budget_bytes: options.daily_budget,
             });
@@ -468,14 +541,20 @@ impl Outbound {
             control.push_message(ControlMessage::Limits(remote_limits).encode());
         }
         session.extend(batch);
-        let (mut throttle, initial_cost) = (Throttle::new(None), counters.count_stream_cost());
+        let initial_cost = counters.count_stream_cost();
         let (mut buffer, mut total_bytes) = (Vec::new(), 0);
         loop {
-            let requested_limits = status.requested_limits.get().copied();
+            let [own_budget, remote_budget] = *status.granted_budgets.lock();
+            own_limits.budget_bytes = own_budget;
+            // Release 0.3.0 keeps the first limits, so those state the whole budget.
+            if std::mem::replace(&mut remote_limits.budget_bytes, remote_budget) != remote_budget {
+                control.push_message(ControlMessage::Limits(remote_limits).encode());
+            }
+            let requested_limits = *status.requested_limits.lock();
             let limits = own_limits.intersect(requested_limits.unwrap_or_default());
             let permitted_bytes =
                 limits.count_permitted_bytes(total_bytes, counters.get_bytes_received());
-            throttle.bytes_per_second = limits.rate;
+            throttle.set_limit(limits.rate);
             let write_bytes = status.write_bytes.load(Relaxed);
             if session.get_pending_bytes() == 0 {
                 session.extend(self.session.try_recv().into_iter().flatten());
@@ -524,6 +603,7 @@ impl Outbound {
                     Some(message) = self.content.recv(), if permitted_bytes > 0 => {
                         self.push_block_message(message, &mut session, &mut blocks);
                     }
+                    () = status.has_changed_limits.notified() => {}
                     () = status.wait_for_keepalive_time() => {
                         control.push_message(ControlMessage::Keepalive.encode());
                     }
@@ -537,6 +617,7 @@ impl Outbound {
             }
             self.is_inside_write = false;
             total_bytes += buffer.len() as u64;
+            status.add_stream_bytes(0, buffer.len());
             status.publish_byte_counts();
             status.session_bytes_sent.add(session_bytes as u64);
             let cost = counters.count_stream_cost() - initial_cost;

@@ -132,12 +132,12 @@ impl Dialer {
         let server = Server {
             url: url.clone(),
             identity: identity.clone(),
-            options,
             #[cfg(feature = "https")]
             proxy: match options.permits(Route::Https(url.port)) {
                 true => Proxy::from_environment(&url.format_authority())?,
                 false => None,
             },
+            options,
             memory: Mutex::new(memory),
             last_socket: Mutex::default(),
             resolution_time: Mutex::default(),
@@ -391,6 +391,12 @@ impl Server {
         return self.proxy.is_some();
         #[cfg(not(feature = "https"))]
         false
+    }
+
+    /// Returns whether the latest resolution of the host name lacks `address`.
+    fn is_former_address(&self, address: IpAddr) -> bool {
+        let resolved = self.resolved_addresses.lock();
+        !resolved.is_empty() && resolved.iter().all(|other| other.ip() != address)
     }
 
     fn get_round_trip(&self) -> Duration {

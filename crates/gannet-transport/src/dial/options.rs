@@ -1,6 +1,6 @@
 //! A dialer's settings, and what it remembers about its server.
 
-use std::{net::SocketAddr, str::FromStr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +38,7 @@ pub enum Persistence {
 }
 
 /// The settings of a [`Dialer`](crate::Dialer).
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct DialOptions {
     /// The protocols to use.
     pub protocol: Protocol,
@@ -52,6 +52,8 @@ pub struct DialOptions {
     pub is_local: bool,
     /// Whether the first answer is probably under 2 kB, so that a first flight over UDP needs no padding.
     pub expects_short_answer: bool,
+    /// HTTPS ports to try besides that of the URL. With any, another service on one port does not fail the dial.
+    pub other_https_ports: BTreeSet<u16>,
 }
 
 /// A way to reach a server.

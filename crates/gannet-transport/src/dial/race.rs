@@ -10,7 +10,7 @@ use std::{
 
 use futures_util::{
     StreamExt,
-    future::{BoxFuture, OptionFuture},
+    future::{AbortHandle, BoxFuture, OptionFuture, abortable},
     stream::FuturesUnordered,
 };
 use socket2::Socket;
@@ -52,6 +52,8 @@ const PREFERRED_TCP_TIMEOUT: Duration = Duration::from_secs(5);
 const TCP_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The round trips for which TCP may be silent after losses. Four retransmission timeouts take about this long.
 const TCP_ALLOWED_ROUND_TRIP_COUNT: u32 = 32;
+/// While streams receive nothing, the host name is resolved at this interval.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct RacePlan {
     pub server: Arc<Server>,
@@ -78,6 +80,9 @@ pub(super) struct Race {
     streams: Vec<Stream>,
     /// A TCP connection that gives UDP time to answer, and until when.
     waiting_tcp: Option<(Instant, Answer)>,
+    /// When [`Self::check_silent_streams`] is due, and the received bytes one interval before.
+    silence_check: Option<(Instant, u64)>,
+    has_aborted_streams: bool,
 }
 
 /// A running UDP handshake.
@@ -96,6 +101,7 @@ struct Stream {
     probe_round_trip: Duration,
     next_hop: Option<SocketAddr>,
     socket: Weak<Socket>,
+    handshake: AbortHandle,
 }
 
 impl Stream {
@@ -132,6 +138,8 @@ impl Race {
             flights: Vec::new(),
             streams: Vec::new(),
             waiting_tcp: None,
+            silence_check: None,
+            has_aborted_streams: false,
         };
         match answer {
             Some(answer) => race.handle_answer(answer)?,
@@ -145,6 +153,7 @@ impl Race {
             let has_deadline = self.flights.is_empty()
                 || self.plan.server.options.persistence == Persistence::Once;
             let tcp_time = self.waiting_tcp.as_ref().map(|(time, _)| *time);
+            let check_time = self.silence_check.map(|(time, _)| time);
             tokio::select! {
                 biased;
                 Some((route, outcome)) = self.handshakes.next() => match outcome {
@@ -160,6 +169,7 @@ impl Race {
                     Event::Unreachable(error) => return Err(error),
                 },
                 Some(()) = OptionFuture::from(tcp_time.map(sleep_until)) => self.start_waiting_tcp(),
+                Some(()) = OptionFuture::from(check_time.map(sleep_until)) => self.check_silent_streams(),
                 () = sleep_until(self.deadline), if has_deadline => {
                     let timeout = self.deadline - self.start_time;
                     return Err(match self.streams.is_empty() {
@@ -169,6 +179,36 @@ impl Race {
                 }
             }
         }
+    }
+
+    /// Aborts each silent handshake with an address that the host name no longer has, or else resolves the name
+    /// again. A captive portal may have given that address. Only one call aborts any, since addresses may rotate.
+    fn check_silent_streams(&mut self) {
+        let (server, received_bytes) = (&self.plan.server, self.plan.counters.get_bytes_received());
+        let previous_bytes = self.silence_check.take().map(|(_, bytes)| bytes);
+        let is_silent = |stream: &&Stream| {
+            previous_bytes == Some(received_bytes)
+                && (stream.route == Route::Tcp || !server.has_proxy())
+                && stream.start_time.elapsed()
+                    >= TCP_ALLOWED_ROUND_TRIP_COUNT * stream.probe_round_trip
+        };
+        for stream in self.streams.iter().filter(is_silent) {
+            if (stream.next_hop).is_some_and(|address| server.is_former_address(address.ip())) {
+                stream.handshake.abort();
+                self.has_aborted_streams = true;
+            } else {
+                self.prober.request_resolution();
+            }
+        }
+        if !self.streams.is_empty() {
+            self.schedule_silence_check();
+        }
+    }
+
+    fn schedule_silence_check(&mut self) {
+        let time = Instant::now() + SILENCE_CHECK_INTERVAL;
+        self.silence_check =
+            (!self.has_aborted_streams).then(|| (time, self.plan.counters.get_bytes_received()));
     }
 
     /// Sends the first flight over UDP without a probe, unless the last connection needed another protocol.
@@ -240,8 +280,10 @@ impl Race {
     ) -> Result<(), TransportError> {
         let url = &self.plan.server.url;
         // Another relay or service may own a port that the URL does not name.
+        let other_ports = &self.plan.server.options.other_https_ports;
+        let named_port = url.https_port.filter(|_| other_ports.is_empty());
         let is_guess =
-            matches!(route, Route::Https(port) if port != url.port && Some(port) != url.https_port);
+            matches!(route, Route::Https(port) if port != url.port && Some(port) != named_port);
         if !error.is_retryable() && !is_guess {
             // A remembered address may belong to another server by now.
             if url.host.parse::<std::net::IpAddr>().is_err() {
@@ -329,21 +371,25 @@ impl Race {
             };
         let limit = plan.timeout + TCP_ALLOWED_ROUND_TRIP_COUNT * answer.round_trip;
         let handshake = run_stream_handshake(plan.server.clone(), route, stream, early_data);
+        let ((handshake, abort_handle), start_time) = (abortable(handshake), Instant::now());
         self.handshakes.push(Box::pin(async move {
-            let outcome = timeout(limit, handshake).await;
-            (
-                route,
-                outcome.unwrap_or(Err(TransportError::HandshakeTimeout { timeout: limit })),
-            )
+            let timeout = match timeout(limit, handshake).await {
+                Ok(Ok(outcome)) => return (route, outcome),
+                Ok(Err(_)) => start_time.elapsed(),
+                Err(_) => limit,
+            };
+            (route, Err(TransportError::HandshakeTimeout { timeout }))
         }));
         self.deadline = self.deadline.max(self.start_time + limit);
         self.streams.push(Stream {
             route,
-            start_time: Instant::now(),
+            start_time,
             probe_round_trip: answer.round_trip,
             next_hop,
             socket,
+            handshake: abort_handle,
         });
+        self.schedule_silence_check();
     }
 
     fn record_winner(self, route: Route) {

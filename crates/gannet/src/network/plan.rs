@@ -23,6 +23,8 @@ pub(super) fn group_remotes(
             .entry(key)
             .or_insert_with(|| RemotePlan::new(remote.url.to_remote_url(), []));
         plan.url.https_port = plan.url.https_port.or(remote.url.https_port);
+        let ports = (remote.former_https_ports.iter().copied()).chain(remote.url.https_port);
+        (plan.other_https_ports).extend(ports.filter(|port| Some(*port) != plan.url.https_port));
         if let Some(token) = remote.url.token
             && *plan.url.token.get_or_insert_with(|| token.clone()) != token
             && !plan.other_tokens.contains(&token)
@@ -106,6 +108,7 @@ pub(super) fn list_peer_settings(configs: &Configs) -> PeerSettings {
 /// Returns whether a connection that runs one plan also runs the other.
 pub(super) fn is_same_plan(left: &RemotePlan, right: &RemotePlan) -> bool {
     left.url == right.url
+        && left.other_https_ports == right.other_https_ports
         && left.other_tokens == right.other_tokens
         && left.repositories == right.repositories
         && left.operations_only == right.operations_only

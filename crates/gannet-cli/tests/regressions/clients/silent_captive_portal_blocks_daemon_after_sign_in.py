@@ -3,13 +3,14 @@
 
 The portal answers DNS and accepts port 443 without a response. No interface changes at the sign-in.
 HTTPS is the last route, which is probed every 2.1 s. With --control the name always resolves correctly.
+The push takes at most about 15 s, and the bug delays it by 149 s or more.
 """
 
 import socket
 
 from harness import *
 
-TIMEOUT_S = 25
+TIMEOUT_S = 90
 root = set_up()
 relay_host = Host("relay")
 uplink = Uplink(relay_host, 0.02)
@@ -33,7 +34,7 @@ if not IS_CONTROL:
     hosts_file.write_text("10.8.0.1 relay.test\n")
 laptop.write_file("note.txt", b"observation\n")
 daemon = Daemon(laptop)
-require(wait_until(lambda: any("cannot reach" in line for _, line in daemon.lines), 45), "the daemon reported no outage")
+require(wait_until(lambda: any("cannot reach" in line for _, line in daemon.lines), 90), "the daemon reported no outage")
 
 hosts_file.write_text("10.9.0.2 relay.test\n")
 uplink.is_up = True

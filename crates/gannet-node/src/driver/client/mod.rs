@@ -94,6 +94,10 @@ pub(super) async fn run_client(
 ) -> Result<(), ConnectionError> {
     let plan = &context.plan;
     let (wire, endpoints, close) = Wire::new(context.build_connection_options());
+    let wire = wire.with_shared_limits(&context.node);
+    let budget_grants = context
+        .get_meter()
+        .map(|meter| meter.start_grants(endpoints.status.clone()));
     let (result_sender, result_receiver) = tokio::sync::oneshot::channel();
     let (flight_sender, flight_receiver) = tokio::sync::oneshot::channel();
     let (round_trip, memory) = (
@@ -123,6 +127,7 @@ pub(super) async fn run_client(
         tokio::select! {
             () = dialer.wait_for_protocol_change(udp_retry_delay, probe_request) => {}
             () = context.wait_for_budget_change() => {}
+            Some(()) = async { budget_grants?.await; Some(()) } => {}
             _ = token_index.changed() => {}
         }
         is_protocol_change_due = true;
@@ -159,7 +164,7 @@ async fn run_initiator(
     drop(endpoints.local_hello.send(Hello {
         capabilities: super::Capabilities::default(),
         kind: node.kind,
-        keepalive_interval: endpoints.status.get_keepalive_request(),
+        keepalive_interval: context.get_keepalive_request(),
         token: plan.get_token(token_index).cloned(),
         is_token_accepted: false,
     }));

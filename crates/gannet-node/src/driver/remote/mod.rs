@@ -26,7 +26,9 @@ use self::failure::{classify_end, is_cut, is_misbehavior};
 pub use self::status::{ConnectionState, ConnectionStatus};
 use super::{
     CloseReason, ConnectionError, ConnectionOptions, Node, PartyKind, TrafficCounters,
-    client::run_client, meter::Meter,
+    client::run_client,
+    meter::Meter,
+    wire::{KEEPALIVES_PER_TIMEOUT, METERED_KEEPALIVES_PER_TIMEOUT},
 };
 use crate::blocks::TransferError;
 
@@ -52,6 +54,8 @@ const MAX_ATTEMPT_COUNT: u32 = 1000;
 pub struct RemotePlan {
     /// The remote.
     pub url: RemoteUrl,
+    /// The HTTPS ports to try besides that of `url`.
+    pub other_https_ports: BTreeSet<u16>,
     /// The tokens to try in turn if that of `url` cannot create a repository.
     pub other_tokens: Vec<Token>,
     /// The repositories.
@@ -117,6 +121,7 @@ impl RemotePlan {
     pub fn new(url: RemoteUrl, repositories: impl IntoIterator<Item = RepositoryId>) -> Self {
         Self {
             url,
+            other_https_ports: BTreeSet::new(),
             other_tokens: Vec::new(),
             repositories: repositories.into_iter().collect(),
             operations_only: BTreeSet::new(),
@@ -320,7 +325,18 @@ impl RemoteContext {
         }
     }
 
-    fn get_meter(&self) -> Option<Arc<Meter>> {
+    /// Returns the longest time for which the remote may send nothing on a stream.
+    pub(super) fn get_keepalive_request(&self) -> Duration {
+        let is_metered = self.policy == RetryPolicy::Live
+            && self.node.kind == PartyKind::Device
+            && !self.plan.is_member_only;
+        match is_metered {
+            true => self.plan.options.idle_timeout / METERED_KEEPALIVES_PER_TIMEOUT,
+            false => self.plan.options.idle_timeout / KEEPALIVES_PER_TIMEOUT,
+        }
+    }
+
+    pub(super) fn get_meter(&self) -> Option<Arc<Meter>> {
         self.meter.get()?.upgrade()
     }
 
@@ -346,8 +362,9 @@ impl RemoteContext {
                 },
                 is_metered: self.policy == RetryPolicy::Live && node.kind == PartyKind::Device,
                 keepalive_interval: (self.policy == RetryPolicy::Live)
-                    .then_some(plan.options.idle_timeout / super::wire::KEEPALIVES_PER_TIMEOUT),
+                    .then(|| self.get_keepalive_request()),
                 is_local: plan.is_member_only,
+                other_https_ports: plan.other_https_ports.clone(),
                 // A summary's downloads start only in the second round trip.
                 expects_short_answer: plan.repositories.len()
                     >= gannet_sync::session::MIN_SUMMARIZED_COUNT,

@@ -206,13 +206,18 @@ impl Prober {
         }
     }
 
+    /// Resolves the host name again, unless it is an address or a resolution is running.
+    pub fn request_resolution(&mut self) {
+        if let Some(time) = &mut self.next_resolution_time {
+            *time = Instant::now();
+        }
+    }
+
     /// Probes each route again without the failed addresses that the host name no longer has. A captive
     /// portal is nearer than the server, so it would accept every stream first.
     fn exclude_former_addresses(&mut self) {
-        let resolved = self.server.resolved_addresses.lock().clone();
-        let is_former = |(_, address): &mut (Route, IpAddr)| {
-            !resolved.is_empty() && resolved.iter().all(|other| other.ip() != *address)
-        };
+        let server = self.server.clone();
+        let is_former = |(_, address): &mut (Route, IpAddr)| server.is_former_address(*address);
         for (route, address) in Vec::from_iter(self.failed_addresses.extract_if(.., is_former)) {
             self.excluded_addresses.push(address);
             if !self.get_candidate(route).has_answered {
@@ -303,7 +308,8 @@ impl Prober {
             } else {
                 HTTPS_DELAY
             };
-            for port in ports.into_iter().flatten() {
+            let other_ports = server.options.other_https_ports.iter().copied();
+            for port in ports.into_iter().flatten().chain(other_ports) {
                 self.add_candidate(Route::Https(port), now + delay);
             }
         }

@@ -167,6 +167,10 @@ impl Repository {
                 let is_added = config.add_relay(url, |other| is_device(&state, other));
                 *kept.entry(url.to_string()).or_default() |= is_added;
             }
+            // The latest announcement's port is adopted last.
+            for url in new_urls.iter().rev() {
+                (config.remotes.iter_mut()).for_each(|remote| remote.adopt_https_port(url));
+            }
             for remote in config
                 .remotes
                 .iter()

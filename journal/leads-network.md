@@ -12,11 +12,13 @@ What became of the unscripted leads that could lose data or answer wrongly. "Rea
 | A daemon prints `synced` before its operations are held | Not reproduced: in three reconnects at 22 kbit/s and 1.5 s, with the link cut at the event, every operation was held. |
 | A purged version is reported as lost to disk damage | Not tried again. |
 | A follower prints `complete` while a later change is on its way | Read: that change was announced after its `synced`, gets its own events, and the manual says so. |
-| Others' changes keep delaying `complete` | Not tried. |
+| Others' changes keep delaying `complete` | Not reproduced: with 3.7 pushes a second by others and a round trip of 300 ms, a sync took 2 s, and a new daemon printed `complete` after 3 s. |
 | `relay drop` on a full disk, and commands after a start on one | Fixed: [operator2-10](bugs/operator2-10.md). |
 | A move removes the remote that `remote set --url` changed | The manual now says to skip that step. |
 | On a full disk an invalidation is not stored, so `evict --trust-relay` uses expired acknowledgements | Open, read. The device then knows as little as one that has not synced since the loss. |
 | A relay that was once synced by URL counts as a holder for good | Open, read. No later sync checks it. |
 | A damaged `ID.announced` fails every sync | Open, read. Treating it as empty would add every retired relay again. |
 | A read error stops the scrub; two volumes with one marker; one unreadable repository ends the planning; `complete` for a paused repository; `pushed` with no relay | Read: already fixed. |
-| The sync that readmits orphans does not push them; `complete` after `clone --no-content`; a hung mount; a truncated bundle part; the quota's charge for a refill; the leads about 0.2.0 devices and the package | Not tried. |
+| A hung mount | Fixed for a running daemon: [network-8](bugs/network-8.md). |
+| `complete` after `clone --no-content` | Reproduced: the daemon prints it while the status is `waiting_for_content`. It fetches nothing until a `pin` or a `sync`, as the manual says. |
+| The sync that readmits orphans does not push them; a truncated bundle part; the quota's charge for a refill; the leads about 0.2.0 devices and the package | Not tried. |

@@ -12,6 +12,7 @@
 //! | Which base did a save come from? | [`find_origin`], among the [`EarlierBases`] |
 //! | Which unchanged files does a commit write again? | [`list_rewritten_paths`] |
 
+mod archive;
 mod earlier_bases;
 mod graph;
 mod keys;
@@ -21,6 +22,7 @@ mod rewrites;
 mod sqlite;
 
 pub use self::{
+    archive::visit_archive_members,
     earlier_bases::{EarlierBases, MAX_BASE_COUNT},
     graph::VersionGraph,
     keys::may_reuse_keys,

@@ -314,7 +314,7 @@ impl Examiner<'_> {
                 (ExaminationResult::Changed { .. }, digest)
                     if secrets::has_live_secret(
                         &self.workdir.repository,
-                        &secrets::read_searched_text(source.file, source.stat.size)?,
+                        &secrets::list_file_secrets(source.file, source.stat.size)?,
                     )? =>
                 {
                     Ok((
@@ -342,7 +342,10 @@ impl Examiner<'_> {
         if let Some(result) = self.match_existing(digest, stat, candidate, alternatives) {
             return Ok((result, digest));
         }
-        if secrets::has_live_secret(&self.workdir.repository, &bytes)? {
+        if secrets::has_live_secret(
+            &self.workdir.repository,
+            &secrets::list_content_secrets(&bytes)?,
+        )? {
             return Ok((
                 ExaminationResult::Skipped(SkipReason::EmbeddedSecret),
                 digest,

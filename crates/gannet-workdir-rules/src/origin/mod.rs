@@ -31,7 +31,8 @@ use self::{
 pub const MAX_COMPARED_BYTES: u64 = 128 << 20;
 /// The most records that [`MissingRecords`] names.
 const MAX_NAMED_RECORDS: usize = 3;
-const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b, 8];
+pub(crate) const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b, 8];
+pub(crate) const ZIP_MAGIC: &[u8] = b"PK\x03\x04";
 
 /// A saved file and its possible bases. Base 0 is the checked-out one, and older ones follow.
 pub trait SaveEvidence {
@@ -281,7 +282,7 @@ fn extract_map_document(content: &[u8]) -> Option<Vec<u8>> {
 }
 
 fn open_archive(content: &[u8]) -> Option<ZipSliceArchive<&[u8]>> {
-    (content.starts_with(b"PK\x03\x04")).then(|| ZipArchive::from_slice(content).ok())?
+    (content.starts_with(ZIP_MAGIC)).then(|| ZipArchive::from_slice(content).ok())?
 }
 
 /// Returns `None` if `entry` is damaged or has more than `max_bytes`.

@@ -1,14 +1,29 @@
-//! Decides whether a sync may admit a device whose use of an invitation arrived after that was revoked.
+//! Decides whether a sync may admit a device whose use of an invitation arrived after that was revoked,
+//! and ends the invitation that replaced the used one.
 
 use gannet_core::{GrantRecord, MemberState, PeerKey, Role};
 
-use super::{directory::Presence, planner::Planner};
+use super::{Organization, directory::Presence, planner::Planner};
 use crate::{
     Repository, Result,
     member::{iter_grants, list_revocations},
 };
 
 impl Repository {
+    /// Ends the unused invitations of the directory's devices that have joined with an earlier one, in every repository
+    /// of this one's organization. It grants nothing. Returns a description of each change.
+    pub(crate) fn end_obsolete_invitations(&self) -> Result<Vec<String>> {
+        let mut descriptions = Vec::new();
+        for organization in self.get_device().list_organizations()? {
+            if organization.require_admin().is_ok()
+                && (organization.read_directory()?.repositories).contains_key(&self.get_id())
+            {
+                descriptions.extend(organization.revoke_obsolete_invitations()?);
+            }
+        }
+        Ok(descriptions)
+    }
+
     /// Returns whether nothing on this device says that the device `key`, which used `invitation`, has lost `role` since.
     /// Its removal wrote nothing to this repository, in which it had no grant. An unreadable source counts as a removal.
     pub(crate) fn may_admit_redeemer(
@@ -71,5 +86,33 @@ impl Repository {
             }
         }
         Ok(false)
+    }
+}
+
+impl Organization {
+    fn revoke_obsolete_invitations(&self) -> Result<Vec<String>> {
+        let _lock = self.lock_directory()?;
+        let (directory, mut planner) = (self.read_directory()?, Planner::default());
+        self.load_repositories(&directory, &mut planner)?;
+        let own_key = self.0.get_device().get_key()?;
+        planner.plan_changes(&directory, self.0.get_id(), &own_key, &[]);
+        let (mut descriptions, mut withdrawals) = (Vec::new(), Vec::new());
+        for (id, mut plan) in planner.plans {
+            (plan.removals).retain(|key| planner.obsolete_invitations.contains(&key.signing));
+            let Some(name) =
+                (directory.repositories.get(&id)).filter(|_| !plan.removals.is_empty())
+            else {
+                continue;
+            };
+            (plan.bodies, plan.grants, plan.role_changes) = Default::default();
+            descriptions.push(match plan.apply(None, &mut withdrawals) {
+                Ok(_) => format!("ended an unused invitation in {name}, since its device has joined with an earlier link; `gannet organization reconcile` gives that device the repositories that it lacks"),
+                Err(error) => format!("a device has joined with an earlier link, and this device cannot end its unused invitation in {name}: {error}; run `gannet organization reconcile --key-home DIR`"),
+            });
+        }
+        if !withdrawals.is_empty() {
+            self.write_entries(&withdrawals)?;
+        }
+        Ok(descriptions)
     }
 }

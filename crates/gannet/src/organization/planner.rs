@@ -95,6 +95,8 @@ pub(super) struct Planner {
     shared_keys: HashMap<PeerKey, Option<u64>>,
     /// Those of them that a listed device has taken over, with the names that they had.
     superseded: Vec<(DeviceKey, Names)>,
+    /// The unused invitations whose device has joined with an invitation that they replaced. They end in every repository.
+    pub obsolete_invitations: HashSet<PeerKey>,
     /// The public key of each invitation's seed, which takes a scalar multiplication to derive.
     invitation_keys: parking_lot::Mutex<HashMap<gannet_model::SecretKey, DeviceKey>>,
 }
@@ -280,6 +282,9 @@ impl Planner {
                     .filter(|_| device.presence == Presence::Listed);
                 let has_joined =
                     !device.concurrent.is_empty() && !self.list_device_keys(device).is_empty();
+                if let Some(roles) = roles {
+                    self.record_obsolete_invitations(directory, device, roles);
+                }
                 let mut is_open = false;
                 for credential in device.iter_credentials() {
                     let (names, is_primary) = (
@@ -358,6 +363,34 @@ impl Planner {
         report
     }
 
+    /// Adds the unused invitations of `device` to [`Self::obsolete_invitations`], if a member that may get `roles` has
+    /// used one that they replaced.
+    fn record_obsolete_invitations(
+        &mut self,
+        directory: &Directory,
+        device: &DeviceRecord,
+        roles: &Roles,
+    ) {
+        let is_admitted = |key: &DeviceKey| {
+            (self.plans.values()).any(|plan| plan.get_role(&key.signing).is_some())
+                && !self.is_blocked(directory, &key.signing, roles)
+        };
+        let has_joined = (device.replaced.iter())
+            .filter(|credential| !device.concurrent.contains(credential))
+            .any(|credential| matches!(self.get_redeemers(&self.get_key(credential)), [key] if is_admitted(key)));
+        if !has_joined {
+            return;
+        }
+        for credential in device.concurrent.iter().chain([&device.credential]) {
+            let key = self.get_key(credential);
+            if matches!(credential, Credential::Invitation { .. })
+                && self.get_redeemers(&key).is_empty()
+            {
+                self.obsolete_invitations.insert(key.signing);
+            }
+        }
+    }
+
     /// Names the invitation of `device` as the successor of its replaced `credential`, in each repository of `roles` in
     /// which that is still open. A join that has not arrived may have used it.
     fn record_successor(
@@ -434,6 +467,7 @@ impl Planner {
                 is_link: false,
             }),
         );
+        let is_current = is_current && !self.obsolete_invitations.contains(&key.signing);
         if redeemers.is_empty() && is_current && self.is_open(directory, credential, roles) {
             // A repository that this device lacks is reported with the others.
             let first = self

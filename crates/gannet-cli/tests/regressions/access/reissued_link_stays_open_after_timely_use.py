@@ -1,10 +1,12 @@
 # Bug: access5-5
+# Variants: --only-sync --same-device
 # Requires: cc
 """MB-3, OR-4: after a timely use of an expired link is admitted, the link that replaced it admits no second device.
 
 Bob joins through Carol, a peer that stays offline. The invitation expires, and Alice's import replaces it. Carol syncs, Alice admits
 Bob and reconciles, and another device uses the new link. A preloaded library advances all clocks by 31 days.
 --control: Carol syncs before the import.
+--only-sync omits the `reconcile`. --same-device: Bob also uses the new link, before his first use arrives, and keeps his work.
 """
 
 from common import *
@@ -29,10 +31,18 @@ os.environ.update(LD_PRELOAD=str(clock_library), CLOCK_OFFSET_DAYS="31")
 relay.start()
 sync_devices(alice, alice, *([carol, alice] * 3 if IS_CONTROL else []))
 link = alice.import_rows(rows).get("bob", links["bob"])
+if "--same-device" in sys.argv:
+    sync_devices(alice)
+    bob.try_run("join", link, "--into", bob.root)
+    bob.write("survey.txt", b"work of Bob")
 sync_devices(*[alice, carol] * 3)
-alice.run("organization", "reconcile")
+if "--only-sync" not in sys.argv:
+    alice.run("organization", "reconcile")
 sync_devices(alice, alice)
 other.try_run("join", link, "--bare")
 sync_devices(alice)
 actual = (alice.get_role(bob, "birds"), alice.get_role(other, "birds"))
-report_result("at most one of the two devices is a member", actual, None in actual)
+if "--same-device" in sys.argv:
+    sync_devices(bob, bob, alice, carol)
+    require(carol.read("survey.txt") == b"work of Bob", "the work of Bob did not arrive")
+report_result("the roles of Bob and of the other device: ('writer', None)", actual, actual == ("writer", None))

@@ -1,8 +1,10 @@
 # Bug: access5-3
+# Variants: --only-sync
 """MB-3, OR-4: after a late use of a replaced link is admitted, its successor admits no second device.
 
 Bob joins. Alice, who has not synced, ends the first repository of his link and adds another, which is the first of the new link.
 She syncs, reconciles and syncs. Another device then uses the new link. --control: Alice syncs before the import.
+--only-sync: the other device uses the link before the `reconcile`.
 """
 
 from common import *
@@ -18,6 +20,9 @@ bob.join_invitation(link, kept)
 sync_devices(bob, *([alice] if IS_CONTROL else []))
 link = alice.import_rows([f"Bob,,,,{ended},none", f"Bob,,,,{added},writer"]).get("Bob", link)
 sync_devices(alice, alice)
+if "--only-sync" in sys.argv:
+    other.try_run("join", link, "--bare")
+    sync_devices(alice)
 alice.run("organization", "reconcile")
 sync_devices(alice, alice)
 other.try_run("join", link, "--bare")

@@ -36,6 +36,9 @@ impl Repository {
         let mut admitted_keys = self.admit_late_redeemers()?;
         admitted_keys.extend(self.end_used_invitations()?);
         let timely_keys = self.admit_timely_redeemers()?;
+        if !admitted_keys.is_empty() || !timely_keys.is_empty() {
+            descriptions.extend(self.end_obsolete_invitations()?);
+        }
         if [&removed_keys, &admitted_keys, &timely_keys]
             .iter()
             .all(|keys| keys.is_empty())

@@ -1,9 +1,13 @@
 //! Turns the directory into grants and revocations.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gannet_content::get_thread_pool;
-use gannet_core::Role;
+use gannet_core::{RepositoryId, Role};
 use gannet_model::list_removal_targets;
 use rayon::prelude::*;
 
@@ -137,7 +141,7 @@ impl Organization {
         let leaving = planner.plans[&own_id].removals.clone();
         admins.retain(|admin| !leaving.contains(&admin.key));
         let admin_keys = BTreeSet::from_iter(admins.iter().map(|admin| admin.key.signing));
-        let results = planner.plans.into_par_iter().map(|(id, mut plan)| {
+        let apply_plan = |(id, mut plan): (RepositoryId, Plan)| {
             plan.bodies.extend(
                 build_admin_list(&plan.state, &own_key.signing, &admin_keys)
                     .filter(|_| id != own_id),
@@ -149,32 +153,45 @@ impl Organization {
                 plan.apply(options.organization_secret.as_ref(), &mut withdrawals),
                 withdrawals,
             )
-        });
-        let mut entries = Vec::new();
-        for (id, result, withdrawals) in get_thread_pool().install(|| results.collect::<Vec<_>>()) {
-            let name = (directory.repositories.get(&id).cloned()).unwrap_or_else(|| id.to_string());
-            entries.extend(withdrawals);
-            match result {
-                Ok(members) => (report.remaining_members)
-                    .extend(members.into_iter().map(|member| (name.clone(), member))),
-                Err(error) => report.failures.push((name, error)),
+        };
+        let apply_plans = |plans: BTreeMap<_, _>, report: &mut ReconcileReport| {
+            let (results, mut entries) = (plans.into_par_iter().map(apply_plan), Vec::new());
+            for (id, result, withdrawals) in
+                get_thread_pool().install(|| results.collect::<Vec<_>>())
+            {
+                let name =
+                    (directory.repositories.get(&id).cloned()).unwrap_or_else(|| id.to_string());
+                entries.extend(withdrawals);
+                match result {
+                    Ok(members) => (report.remaining_members)
+                        .extend(members.into_iter().map(|member| (name.clone(), member))),
+                    Err(error) => report.failures.push((name, error)),
+                }
             }
+            // Without these entries a removal is final, so an interruption grants nothing.
+            match entries.is_empty() || leaving.contains(&own_key) {
+                true => Ok(()),
+                false => self.write_entries(&entries),
+            }
+        };
+        // An admin leaves the directory last, since only its removal makes a repeated command end the invitations.
+        let (last_plans, plans) =
+            (planner.plans.into_iter()).partition(|(id, _)| *id == own_id && !leaving.is_empty());
+        let mut result = apply_plans(plans, &mut report);
+        if !leaving.is_empty() {
+            let revoker = (options.organization_secret.clone())
+                .map_or(self.0.clone(), |secret| self.0.with_recovery_key(secret));
+            let ending = revoker.end_directory_invitations(false);
+            result = result.and(ending.map(|ended| report.ended_invitations = ended));
+            result = result.and(apply_plans(last_plans, &mut report));
+            report.invitations.clear();
         }
+        result?;
         for id in self.0.list_unrotated_repositories()? {
             let name = directory.repositories.get(&id).cloned().unwrap_or_default();
             report
                 .failures
                 .push((name, OrganizationError::FormerKey.into()));
-        }
-        // Without these entries a removal is final, so an interruption grants nothing.
-        if !entries.is_empty() && !leaving.contains(&own_key) {
-            self.write_entries(&entries)?;
-        }
-        if !leaving.is_empty() {
-            let revoker = (options.organization_secret.clone())
-                .map_or(self.0.clone(), |secret| self.0.with_recovery_key(secret));
-            report.ended_invitations = revoker.end_directory_invitations(false)?;
-            report.invitations.clear();
         }
         Ok(report)
     }

@@ -6,8 +6,10 @@
 
 **Cause.** Nothing told other members of an eviction.
 
-**Fix.** At its next sync, and otherwise weekly, a device signs a report of its current versions that it has evicted. Not counting any author was rejected, since `report` would then list nearly every file. Cost: the optional body kind 20, with 8 bytes per file, which 0.3.0 forwards and ignores. An author that fetches the file again is still not counted. One that has run `leave` cannot report.
+**Fix.** At its next sync, and otherwise weekly, a device signs a report of its current versions that it has evicted. Not counting any author was rejected, since `report` would then list nearly every file. Cost: the optional body kind 20, with 8 bytes per file, which 0.3.0 forwards and ignores. An author that fetches the file again is still not counted.
 
 **Test.** `crates/gannet-cli/tests/regressions/known/whereis_names_author_after_eviction.py`.
 
-**Still open.** `whereis` still counts an author that has run `leave`, so `--max-copies 1` omits files that only the relay has. Expected to fail: `crates/gannet-cli/tests/regressions/known/whereis_names_author_after_leave.py`.
+**Second fix.** `whereis` still counted an author that had run `leave`, after which no sync follows. `leave` now writes the report, and exchanges operations with the former remotes. Cost: up to 10 s without a network. A `leave` that reaches no remote can tell nobody, so its author still counts. A forced one deletes no block, and sends nothing, because that would publish the abandoned work.
+
+**Its test.** `crates/gannet-cli/tests/regressions/known/whereis_names_author_after_leave.py`.

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use gannet_core::{Body, Extension, PeerKey, RepositoryState};
 use gannet_model::kinds::EVICTION_REPORT;
 
-use crate::{ContentRef, Repository, Result, workdir::Workdir};
+use crate::{ContentRef, FileEntry, Repository, Result, workdir::Workdir};
 
 /// The most tags that fit in one [`EVICTION_REPORT`] body.
 const MAX_REPORTED_TAGS: usize = 7000;
@@ -49,35 +49,51 @@ fn compute_content_tag(content: &ContentRef) -> Option<ContentTag> {
 impl Repository {
     /// Writes a report of the current versions that this device wrote, no longer holds and has not reported.
     pub(crate) fn report_evictions(&self) -> Result<()> {
+        let (workdir, selection) = (
+            Workdir::open_configured(self)?,
+            self.manage_files().get_selection()?,
+        );
+        self.report_absent_versions(move |entry| {
+            Ok(selection.contains(entry)
+                || (workdir.as_ref()).map_or(Ok(false), |workdir| workdir.has_file(entry))?)
+        })
+        .map(drop)
+    }
+
+    /// Writes a report of the unreported current versions that this device wrote, whose blocks it lacks, and that
+    /// do not satisfy `is_kept`. Returns whether there were any.
+    pub(crate) fn report_absent_versions(
+        &self,
+        is_kept: impl Fn(&FileEntry) -> Result<bool>,
+    ) -> Result<bool> {
         let (state, mut authors) = (self.get_state()?, self.local.create_author_index()?);
         let (own_key, membership) = (authors.get_own_key(), state.get_membership());
         if !membership.is_member(&own_key) || membership.is_contested(&own_key) {
-            return Ok(());
+            return Ok(false);
         }
-        let (reported, workdir) = (Evictions::read(&state), Workdir::open_configured(self)?);
+        let reported = Evictions::read(&state);
         let (tree, mut tags) = (self.get_tree()?, BTreeSet::new());
-        let selection = self.manage_files().get_selection()?;
         for entry in tree.iter_block_files()? {
             let entry = entry?;
-            if !selection.contains(&entry)
-                && !reported.contains(&own_key, &entry.content)
+            if !reported.contains(&own_key, &entry.content)
                 && authors.get_author(&entry)? == own_key
+                && !is_kept(&entry)?
                 && !self.local.is_content_complete(&entry.content)?
-                && !(workdir.as_ref()).map_or(Ok(false), |workdir| workdir.has_file(&entry))?
             {
                 tags.extend(compute_content_tag(&entry.content));
             }
         }
-        drop((tree, workdir));
+        drop((tree, is_kept));
         if tags.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let tags = Vec::from_iter(tags);
-        Ok(self.lock()?.run_transaction(|transaction| {
+        self.lock()?.run_transaction(|transaction| {
             tags.chunks(MAX_REPORTED_TAGS).try_for_each(|tags| {
                 let (kind, data) = (EVICTION_REPORT, tags.concat().into());
                 Ok(_ = transaction.push_body(Body::Extension(Extension { kind, data }))?)
             })
-        })?)
+        })?;
+        Ok(true)
     }
 }

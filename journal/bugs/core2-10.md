@@ -6,8 +6,10 @@
 
 **Cause.** Neither `verify` nor the repair read a repository's JSON files.
 
-**Fix.** A file that cannot be parsed is damage. `verify` reads the requests, selection, refill state, eviction count, announced relays, accepted losses and the three files of releases. The repair deletes a damaged one, and names the commands to repeat. It does not reset the records of invitations, removals and member notices, because their default could give access or hide a notice; an error names such a file.
+**Fix.** A file that cannot be parsed is damage. `verify` reads the requests, selection, refill state, eviction count, announced relays, accepted losses and the three files of releases. The repair deletes a damaged one, and names the commands to repeat.
 
 **Test.** `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_request_file.py`, also with `--selection`.
 
-**Still open.** A damaged record of member notices makes `status` fail and advise `verify --repair`, which finds nothing. Expected to fail: `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_member_notices.py`.
+**Second fix.** A damaged record of member notices still made `status` fail. `verify` now reads, and the repair resets, seven more records. No reset gives access or hides a notice: reviewed members are listed again, an excluded revocation is reported instead of repeated, a device confirms no earlier use and resumes no discovery, and all open invitations are exempt from the revocation at their expiry.
+
+**Its tests.** `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_member_notices.py`, `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_membership_records.py`.

@@ -12,7 +12,9 @@ use gannet_model::history::Ancestry;
 use gannet_store::{BlockStore, BlockStoreOptions, Store, history::LostOperations};
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, Error, LocalError, Repository, Result, Tree, TreePath};
+use crate::{
+    Device, Error, LocalError, Repository, Result, Tree, TreePath, invitation::UNCERTAIN_EXTENSION,
+};
 
 const ACCEPTED_LOSS_EXTENSION: &str = "accepted-loss";
 
@@ -62,11 +64,18 @@ impl Repository {
         Ok((self.get_device().get_store()?).find_lost_operations(&self.get_id(), &accepted_ids)?)
     }
 
-    /// Fails if a JSON file of this repository is damaged, and no access decision depends on it.
+    /// Fails if a JSON file of this repository is damaged. The reset of each gives no access and hides no notice.
     fn verify_state_files(&self) -> Result<()> {
         (self.local).read_json::<AcceptedLoss>(ACCEPTED_LOSS_EXTENSION)?;
         self.manage_files().verify_state_files()?;
         self.manage_releases().verify_state_files()?;
+        self.verify_notice_cursors()?;
+        self.verify_lowered_grants()?;
+        self.verify_asked_position()?;
+        self.verify_redemption_receipts()?;
+        self.verify_checked_origins()?;
+        self.verify_joining_flag()?;
+        self.verify_uncertain_invitations()?;
         self.verify_relay_files()
     }
 
@@ -82,6 +91,14 @@ impl Repository {
                             "; all files are selected until you repeat `gannet pin`, `unpin` or `compact`"
                         }
                         Some("releases") => "; repeat `gannet retention set` and `release approve`",
+                        Some("member-notices") => "; `gannet status` lists reviewed members again",
+                        Some("lowered-grants") => {
+                            "; `gannet status` lists the revocations that this device no longer repeats"
+                        }
+                        Some(UNCERTAIN_EXTENSION) => {
+                            self.record_uncertain_invitations()?;
+                            "; this device no longer revokes the open invitations when they expire, which `gannet invite revoke` does"
+                        }
                         _ => "",
                     };
                     descriptions.push(format!(

@@ -26,6 +26,12 @@ const RECORD_FILE_NAME: &str = "joins.json";
 const IS_JOINING_EXTENSION: &str = "joining";
 
 impl Repository {
+    /// Fails if the file [`IS_JOINING_EXTENSION`] is damaged.
+    pub(crate) fn verify_joining_flag(&self) -> Result<()> {
+        self.local.read_json::<bool>(IS_JOINING_EXTENSION)?;
+        Ok(())
+    }
+
     /// Records whether a discovery is joining the repository.
     pub(crate) fn set_joining(&self, is_joining: bool) -> Result<()> {
         if self.local.read_json::<bool>(IS_JOINING_EXTENSION)? != is_joining {

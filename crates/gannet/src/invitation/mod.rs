@@ -42,7 +42,7 @@ pub const MAX_LIFETIME: Duration = Duration::from_hours(10 * 366 * 24);
 const REVOCATION_DELAY_S: u64 = 3600;
 
 /// The file with the invitations that were unused here when a relay lost data, and may thus have a use that it lacks.
-const UNCERTAIN_EXTENSION: &str = "uncertain-invitations";
+pub(crate) const UNCERTAIN_EXTENSION: &str = "uncertain-invitations";
 
 /// What an invitation offers.
 #[derive(Clone, Debug)]
@@ -276,17 +276,7 @@ impl Repository {
     ) -> Result<()> {
         let state = self.get_state()?;
         if was_reset {
-            let keys = iter_grants(&state).map(|grant| grant.key.signing);
-            let keys = Vec::from_iter(keys.filter(|key| state.get_membership().is_invitation(key)));
-            if !keys.is_empty() {
-                self.local.update_json(
-                    UNCERTAIN_EXTENSION,
-                    |uncertain: &mut BTreeSet<String>| {
-                        uncertain.extend(keys.iter().map(PeerKey::to_string));
-                        Ok(())
-                    },
-                )?;
-            }
+            self.record_uncertain_invitations()?;
         }
         let (signer, mut time_s) = (self.local.get_signer()?, get_unix_time_s());
         if list_expired_keys(&state, signer, time_s.max(0) as u64).is_empty() {
@@ -313,6 +303,27 @@ impl Repository {
                 Ok::<_, crate::Error>(transaction.revoke_expired_invitations(&keys)?)
             })?;
         }
+        Ok(())
+    }
+
+    /// Exempts the open invitations from [`Self::revoke_expired_invitations`], since a relay may have lost their use.
+    pub(crate) fn record_uncertain_invitations(&self) -> Result<()> {
+        let state = self.get_state()?;
+        let keys = iter_grants(&state).map(|grant| grant.key.signing);
+        let keys = Vec::from_iter(keys.filter(|key| state.get_membership().is_invitation(key)));
+        if !keys.is_empty() {
+            self.local
+                .update_json(UNCERTAIN_EXTENSION, |uncertain: &mut BTreeSet<String>| {
+                    uncertain.extend(keys.iter().map(PeerKey::to_string));
+                    Ok(())
+                })?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the file [`UNCERTAIN_EXTENSION`] is damaged.
+    pub(crate) fn verify_uncertain_invitations(&self) -> Result<()> {
+        (self.local).read_json::<BTreeSet<String>>(UNCERTAIN_EXTENSION)?;
         Ok(())
     }
 }

@@ -92,6 +92,12 @@ impl Repository {
         Ok(descriptions)
     }
 
+    /// Fails if the file [`CHECKED_EXTENSION`] is damaged.
+    pub(crate) fn verify_checked_origins(&self) -> Result<()> {
+        self.local.read_json::<usize>(CHECKED_EXTENSION)?;
+        Ok(())
+    }
+
     /// Returns whether grants have arrived that [`Self::apply_directory_removals`] has not checked, as after `discover`,
     /// or an import has granted a used invitation again.
     pub(crate) fn has_unchecked_grants(&self) -> bool {

@@ -31,6 +31,12 @@ struct ExcludedRevocation<'a> {
 }
 
 impl Repository {
+    /// Fails if the file [`LOWERED_EXTENSION`] is damaged.
+    pub(crate) fn verify_lowered_grants(&self) -> Result<()> {
+        self.local.read_json::<LoweredGrants>(LOWERED_EXTENSION)?;
+        Ok(())
+    }
+
     /// Records that this device lowers the roles of `grants`.
     pub(super) fn record_lowered_grants(&self, grants: &[&GrantRecord]) -> Result<()> {
         if grants.is_empty() {

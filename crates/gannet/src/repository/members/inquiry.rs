@@ -76,6 +76,12 @@ impl Device {
 }
 
 impl Repository {
+    /// Fails if the file [`ASKED_EXTENSION`] is damaged.
+    pub(crate) fn verify_asked_position(&self) -> Result<()> {
+        self.local.read_json::<u64>(ASKED_EXTENSION)?;
+        Ok(())
+    }
+
     /// Returns a function that tells whether the relays were asked about a file that this device lacks.
     pub(crate) fn create_inquiry_check(&self) -> Result<impl Fn(&FileEntry) -> bool + use<>> {
         let (config, selection) = (self.get_config()?, self.manage_files().get_selection()?);

@@ -36,6 +36,12 @@ struct NoticeCursors {
 }
 
 impl Repository {
+    /// Fails if the file [`CURSORS_EXTENSION`] is damaged.
+    pub(crate) fn verify_notice_cursors(&self) -> Result<()> {
+        self.local.read_json::<NoticeCursors>(CURSORS_EXTENSION)?;
+        Ok(())
+    }
+
     /// Returns the number of membership operations that the user has reviewed.
     pub(super) fn get_reviewed_count(&self) -> Result<usize> {
         let cursors: NoticeCursors = self.local.read_json(CURSORS_EXTENSION)?;

@@ -24,6 +24,12 @@ const RECEIPTS_EXTENSION: &str = "redemption-receipts";
 type Receipts = BTreeMap<usize, (String, u64)>;
 
 impl Repository {
+    /// Fails if the file [`RECEIPTS_EXTENSION`] is damaged.
+    pub(crate) fn verify_redemption_receipts(&self) -> Result<()> {
+        self.local.read_json::<Receipts>(RECEIPTS_EXTENSION)?;
+        Ok(())
+    }
+
     /// Records when redemptions arrive, confirms the timely ones that an expiry excludes, and widens the cutoff for the
     /// confirmed ones. Returns the devices that this device has confirmed or admitted.
     pub(super) fn admit_timely_redeemers(&self) -> Result<Vec<PeerKey>> {

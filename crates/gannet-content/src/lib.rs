@@ -13,6 +13,7 @@ mod delta;
 pub mod fuzzing;
 mod local_copy;
 mod manifest;
+mod matcher;
 #[cfg(any(test, fuzzing))]
 mod memory_blocks;
 mod pool;
@@ -32,6 +33,7 @@ use rayon::prelude::*;
 pub use changes::ChangedPages;
 use gannet_model::BlockContent;
 pub use local_copy::{ReadAt, read_from_local_copy};
+pub use matcher::ChunkMatcher;
 #[cfg(any(test, fuzzing))]
 pub(crate) use memory_blocks::MemoryBlocks;
 pub use pool::get_thread_pool;

@@ -361,7 +361,7 @@ fn open_approver(
     };
     let secret = read_recovery_secret(home)?;
     let is_recovery_key = |member: &gannet::Member| {
-        member.is_recovery_key && member.key.signing == secret.get_peer_key()
+        member.is_recovery_key && !member.is_revoked && member.key.signing == secret.get_peer_key()
     };
     if !repository.list_members()?.iter().any(is_recovery_key) {
         let message = format!(

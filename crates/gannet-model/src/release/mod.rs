@@ -92,19 +92,24 @@ impl FileVersion {
 }
 
 /// Returns those of `versions`, which are newest first, that retention releases. It keeps the `kept_count`
-/// latest earlier versions of each path, those whose superseding operation satisfies `is_recent`, and paths in conflict.
+/// latest earlier versions of each path, those that were superseded together with one of them, those whose
+/// superseding operation satisfies `is_recent`, and paths in conflict.
 pub fn select_expired(
     versions: &[FileVersion],
     kept_count: u32,
     is_recent: impl Fn(&Locator) -> bool,
 ) -> Vec<&FileVersion> {
     let (mut earlier_counts, mut kept_roots) = (HashMap::<_, u64>::new(), HashSet::new());
+    // The edit of a long-offline device is early in `versions`, although it was current until a conflict ended.
+    let mut latest_successors = HashSet::new();
     for version in versions {
         let superseded = version.superseded.filter(|_| !version.is_excluded);
         let is_expired = superseded.is_some_and(|(operation, _)| {
             let count = earlier_counts.entry(&version.path).or_default();
             *count += 1;
-            *count > kept_count.into() && !is_recent(&operation)
+            let successor = (&version.path, operation.id);
+            latest_successors.extend((*count <= kept_count.into()).then_some(successor));
+            !latest_successors.contains(&successor) && !is_recent(&operation)
         });
         if !is_expired || version.is_in_conflict {
             kept_roots.extend(version.get_root());

@@ -265,6 +265,10 @@ impl ReleaseManager<'_> {
         let freed_bytes = store.apply_releases(&plan, &|| true)?;
         drop(writer);
         review.finish()?;
+        // A checkout keeps the cached content of the merged file that it replaces, which a purge must not leave.
+        if let Err(error) = self.repository.manage_files().update_views() {
+            tracing::warn!(%error, "cannot remove the cached content of merged files");
+        }
         Ok(freed_bytes)
     }
 

@@ -39,7 +39,7 @@ pub struct PurgeReport {
     /// The paths from which purged content was renamed or copied, or that had it. Their earlier versions stay, and may be similar.
     pub former_paths: BTreeSet<TreePath>,
     /// The other paths that may have deltas of purged content, which this device lacks. The next
-    /// sync fetches them, so that another purge can tell.
+    /// sync fetches them, so that another purge can tell. It has the purged path while a content key is missing.
     pub unexamined_paths: BTreeSet<TreePath>,
 }
 
@@ -89,6 +89,10 @@ impl ReleaseManager<'_> {
         report
             .unexamined_paths
             .extend(unexamined.iter().map(|version| version.path.clone()));
+        // An operation that this device cannot decrypt may have written a version of any path.
+        if self.repository.get_tree()?.count_pending_operations() > 0 {
+            report.unexamined_paths.insert(path.clone());
+        }
         let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         let mut approved = state.list_releases(history)?;
         approved.retain(|release| release.is_approved);

@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use gannet_content::ChunkMatcher;
 use gannet_core::BlockId;
-use gannet_model::release::FileVersion;
+use gannet_model::{BlockContent, release::FileVersion};
 
 use super::{ReleaseManager, ReleaseSettings, SETTINGS_EXTENSION};
-use crate::{Result, TreePath};
+use crate::{ContentRef, Result, TreePath};
+
+/// The most content that one purge cuts again. A byte counts once for each epoch of the other files.
+const MAX_RECUT_BYTES: u64 = 2 << 30;
 
 impl ReleaseManager<'_> {
-    /// Returns versions outside `path` that satisfy `is_staying`, and have the digest or a block of a purged
+    /// Returns versions outside `path` that satisfy `is_staying`, and have the digest, a block or a chunk of a purged
     /// version: of each path the current ones, and one that is not. The purged versions are those within
-    /// `path` that do not satisfy `is_kept`. Blocks are compared as far as this device has the manifests.
+    /// `path` that do not satisfy `is_kept`. Blocks are compared as far as this device has the manifests,
+    /// and chunks as far as it also has the purged content, the newest versions first.
     pub(super) fn find_sharing_versions<'a>(
         &self,
         path: &TreePath,
@@ -60,10 +65,34 @@ impl ReleaseManager<'_> {
                 .or_default()
                 .push(version);
         }
+        // Another epoch has other chunk boundaries and block ids.
+        let blocks = self.repository.local.get_blocks()?;
+        let mut matcher = ChunkMatcher::new(&blocks, MAX_RECUT_BYTES);
+        let [mut kept_chunks, mut purged_chunks] = [HashSet::new(), HashSet::new()];
+        if !purged_blocks.is_empty() {
+            for (content, size) in groups.values().flat_map(|group| iter_contents(group)) {
+                matcher.add_candidate(content, size)?;
+            }
+            for (versions, chunks) in [(&kept, &mut kept_chunks), (&purged, &mut purged_chunks)] {
+                for (content, size) in iter_contents(versions) {
+                    matcher.collect_chunks(content, size, chunks)?;
+                }
+            }
+            purged_chunks.retain(|digest| !kept_chunks.contains(digest));
+        }
+        let has_purged_chunk = |versions: &[&FileVersion]| -> Result<bool> {
+            for (content, size) in iter_contents(versions) {
+                if matcher.has_any_chunk(content, size, &purged_chunks)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
         let mut sharing = Vec::new();
         for group in groups.into_values() {
             if !collect_digests(&group).is_disjoint(&purged_digests)
                 || !purged_blocks.is_empty() && !collect_blocks(&group)?.is_disjoint(&purged_blocks)
+                || !purged_chunks.is_empty() && has_purged_chunk(&group)?
             {
                 sharing.push(group[0]);
             }
@@ -89,4 +118,19 @@ impl ReleaseManager<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns the distinct contents of `versions` that are stored in blocks, each with its size.
+fn iter_contents<'a>(
+    versions: &[&'a FileVersion],
+) -> impl Iterator<Item = (&'a BlockContent, u64)> {
+    let mut roots = HashSet::new();
+    versions
+        .iter()
+        .filter_map(move |version| match &version.content {
+            ContentRef::Blocks(content) if roots.insert(content.root) => {
+                Some((content, version.size))
+            }
+            _ => None,
+        })
 }

@@ -5,15 +5,15 @@
 | Two admins change one open invitation's role, and it has two uses | Shown and fixed: [access-35](bugs/access-35.md) |
 | A failed discovery lets `discover` rejoin after `leave` | Shown and fixed: [access-36](bugs/access-36.md) |
 | A removed device can create invitations | Shown and fixed: [access-34](bugs/access-34.md) |
-| A killed removal of an organization admin leaves the invitations open, and cannot be repeated | `member remove` now ends them first. From reading only, with no test of the kill. An import that removes an admin still ends them last. |
+| A killed removal of an organization admin leaves the invitations open, and cannot be repeated | `member remove` now ends them first, from reading only. For an import, shown and fixed: [access6-1](bugs/access6-1.md) |
 | Removing an organization admin from a stale state excludes its `organization remove` | Run. Since [access-5](bugs/access-5.md) the revocations are repeated, and the device stays out through `reconcile`. The directory lists the person again, and the sync names the excluded entries. |
 | A stolen junior admin's removal in the directory is signed again | Run. No sync signs it. The next import or `reconcile` does, and names the person, also after the junior's removal with the default cutoff: that is how a removal above one's rank is completed, and the entry has the same bytes. |
 | A join that is concurrent with an import's role change has its work excluded | Run. A higher role keeps the work. After a change to reader it is excluded, as after a `member role` without a sync. Keeping it would let the link's holder write with the former role at any later time. |
 | A join that is concurrent with `none` for the invitation's first repository loses the others | Shown and fixed: [access-37](bugs/access-37.md) |
 | An import of `none` that fails after its revocation blocks the device | Not run. The withdrawal follows the revocation on purpose, so that a crash grants nothing. `organization restore --device` undoes it. |
 | A link whose slashes have JSON escapes is committed | Shown and fixed, as a variant of [known-B8](bugs/known-B8.md) |
-| A contest returns if the admin that decided it is lowered concurrently | Not run. `status` shows the contest, and another removal decides it. |
-| After `member remove --all` and a deliberate `member add`, a sync advises `member remove` | Not run. The directory still blocks the key, and the message also names `organization restore`. |
-| `organization_load.py` fails for the seeds 112, 113 and 125 | Run. Seeds 112 and 125 showed [access4-9](bugs/access4-9.md). They still fail, since a repository that was granted to a used invitation needs another import, as documented. In 113 the load never uses a new link, which works. |
-| Two imports that create one name give two repositories | Not run. Later imports refuse the name and ask for an id. |
-| The leads about purges and retention: cancelled purges, `--versions`, undecryptable versions, a rotated key's approval, and cleartext in views | Not tried with the membership fixes. |
+| A contest returns if the admin that decided it is lowered concurrently | Run. It returns, with both files. `status` and each sync show it, and another removal decides it. |
+| After `member remove --all` and a deliberate `member add`, a sync advises `member remove` | Run with one admin. The device stays a member, and no sync advises a removal. Imports warn that it gets no grants, and name `organization restore`. |
+| `organization_load.py` fails for the seeds 112, 113 and 125 | Seeds 112 and 125 showed [access4-9](bugs/access4-9.md). What remained was the checker's fault. In 112 and 125 it omitted the documented `reconcile` after a late use is admitted, and in 113 it never used the new link of a person whose only use a removal had excluded. It now does both, only in those cases, and the three pass. |
+| Two imports that create one name give two repositories | Run. Later imports refuse the name, change nothing, and ask for an id. |
+| The leads about purges and retention: cancelled purges, `--versions`, undecryptable versions, a rotated key's approval, and cleartext in views | Run. Shown and fixed: a rotated key ([access6-2](bugs/access6-2.md)), cleartext in views ([access6-3](bugs/access6-3.md)), `--versions` ([access6-4](bugs/access6-4.md)) and undecryptable versions ([access6-5](bugs/access6-5.md)). Lowering an admin cancels its unapproved purge, as the defense against theft requires. The manual now says so, but the command does not. `--versions 0` releases a version whose successor has not been uploaded; a device keeps its working file until that arrives. |

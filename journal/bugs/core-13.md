@@ -6,3 +6,4 @@
 - **Fix.** The second half of a ticket is now bound to its holder's key, and a relay issues one when it accepts a chain. With it, an expired invitation that is not revoked still leads to that key. Re-creating a repository checks the first 16 bytes, so earlier tickets work. Still open: a device that joined through a relay of 0.3.0, and one whose invitation an admin revoked as expired before the device synced again. Both need `member add`.
 - **Test.** `crates/gannet-cli/tests/regressions/core/restored_relay_locks_out_invited_member.py`
 - **Test of what is open.** `crates/gannet-cli/tests/regressions/core/restored_relay_locks_out_member_of_0_3_0.py`.
+- **Two histories.** (1) Bob joined in time through a relay of 0.3.0. (2) Somebody with the expired link, and a ticket of that relay, joins after the restore and states an earlier time. A ticket of 0.3.0 names no key, and the restore has lost the relay's record of the join, so the relay receives the same bytes.

@@ -9,3 +9,5 @@
 **Not fixed.** Such a block has the same bytes on the relay as one whose manifest is lost, or whose operation the restored history lacks, and which may be the last copy. Deleting every unreachable block would destroy those. A list of erased ids would tell them apart, but 0.3.0 wrote none.
 
 **Test.** Expected to fail: `crates/gannet-cli/tests/regressions/operator/backup_of_0_3_0_relay_keeps_purged_blocks.py`.
+
+**Two histories.** (1) The block belongs to purged content whose manifest was erased. (2) It belongs to a current file whose manifest was in a lost pack, and a device will send that manifest again but has since lost the block. A relay cannot decrypt, and sees an intact block that no manifest reaches in both. Devices cannot list the ids either, since they have erased the same manifests. A backup that is refreshed with `rsync --delete` has no such packs.

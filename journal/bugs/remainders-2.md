@@ -9,3 +9,5 @@
 **Not fixed.** Keeping the work would let the link's holder write with the former role at any later time.
 
 **Test.** Expected to fail: `crates/gannet-cli/tests/regressions/access/lowering_excludes_concurrent_join.py`.
+
+**Two histories.** (1) Bob joins and writes before the import. (2) The holder of the link learns of the lowering, and then writes the same join and file from the earlier state. Only the times that he chooses differ. The order of arrival would separate some cases, but using it takes an automatic wider cutoff, which makes him a writer again, and a second lowering. Such automatic grants caused [access5-2](access5-2.md), so that was not built. On real processes, the advised `--widen-cutoff` and then `organization reconcile` keep the file and leave him a reader.

@@ -24,6 +24,7 @@ links = alice.import_rows([f"{name},,{'' if name in unjoined_names else person.k
 sync_devices(alice, ann)
 identifiers = {item["name"]: item["repository_id"] for item in alice.get_json("repositories")["repositories"]}
 lowered_names, blocked_names, written_files, snapshots = set(), set(), [], set()
+used_links = {}
 
 
 def sync_person(name):
@@ -31,6 +32,7 @@ def sync_person(name):
     if name in unjoined_names:
         if person.try_run("join", links[name], "--bare").returncode != 1:
             unjoined_names.discard(name)
+            used_links[name] = links[name]
     for repository in repositories:
         if person.try_run("--repository", repository, "sync").returncode == 1 and name not in unjoined_names:
             person.try_run("clone", relay.url.replace("?", f"/{identifiers[repository]}?"), "--bare")
@@ -104,6 +106,10 @@ for _ in range(2):
 result = ann.get_json("organization", "reconcile", "--dry-run", expected=None)
 check_rule("reconcile is idempotent", not result.get("access_changes") and "error" not in result, result)
 roles, directory = list_roles(alice), list_people(alice)
+# The admins rightly know of no join if a removal excluded its only use. The person then has a new link to use.
+for name, link in used_links.items():
+    if links[name] != link and not any(roles[name, repository] for repository in repositories):
+        unjoined_names.add(name)
 for name, person in directory.items():
     listed_roles = {item["name"]: item["role"] for item in person["repositories"]}
     if name not in unjoined_names:
@@ -124,7 +130,11 @@ for name in people:
         *[argument for device in directory[name]["devices"] * (name in blocked_names) for argument in ("--device", device)],
     )
     links.update(alice.import_rows([f"{name},,,,birds;seals,writer"], expected=None))
-sync_devices(*admins * 2)
+results = [admin.sync_all() for admin in admins * 2]
+# No sync grants the further repositories of an invitation whose use it admits: docs/organizations.md#the-csv-file.
+if any(b"used its invitation concurrently" in result.stderr for result in results):
+    alice.try_run("organization", "reconcile")
+    sync_devices(*admins * 2)
 for name in people:
     sync_person(name)
 sync_devices(*admins * 2)

@@ -162,6 +162,10 @@ pub fn erase_released_content(
 ) -> Result<(u64, CheckoutReport)> {
     let freed_bytes = repository.manage_releases().apply_releases()?;
     let checkout = workdir.map(|workdir| workdir.checkout(None)).transpose()?;
+    // The checkout has kept the cached content of each merged file that it removed.
+    if let Err(error) = repository.manage_files().update_views() {
+        tracing::warn!(%error, "cannot remove the cached content of merged files");
+    }
     Ok((
         freed_bytes + repository.manage_releases().apply_releases()?,
         checkout.unwrap_or_default(),

@@ -7,6 +7,7 @@ use super::{Organization, directory::Presence, planner::Planner};
 use crate::{
     Repository, Result,
     member::{iter_grants, list_revocations},
+    repository::members::find_open_successor,
 };
 
 impl Repository {
@@ -98,7 +99,18 @@ impl Organization {
         planner.plan_changes(&directory, self.0.get_id(), &own_key, &[]);
         let (mut descriptions, mut withdrawals) = (Vec::new(), Vec::new());
         for (id, mut plan) in planner.plans {
-            (plan.removals).retain(|key| planner.obsolete_invitations.contains(&key.signing));
+            // A use of the replaced link may still arrive here, and is admitted only while its successor is open.
+            let successors = std::cell::LazyCell::new(|| {
+                let invitations =
+                    iter_grants(&plan.state).filter(|grant| grant.invitation.is_some());
+                Vec::from_iter(
+                    invitations
+                        .filter_map(|grant| Some(find_open_successor(&plan.state, grant)?.key)),
+                )
+            });
+            (plan.removals).retain(|key| {
+                planner.obsolete_invitations.contains(&key.signing) && !successors.contains(key)
+            });
             let Some(name) =
                 (directory.repositories.get(&id)).filter(|_| !plan.removals.is_empty())
             else {

@@ -56,6 +56,8 @@ pub(super) struct Plan {
     pub assignments: HashMap<PeerKey, (Option<Role>, usize)>,
     /// The devices that used an invitation whose grant was then replaced, which excludes that use.
     late_redeemers: HashSet<PeerKey>,
+    /// The open successors of those invitations. Their issuer's sync needs each to admit that use, and then ends it.
+    pending_successors: HashSet<PeerKey>,
     /// The keys whose only grants are concurrent with their removal.
     pub overridden_keys: HashSet<PeerKey>,
     /// The number of keys whose removal or lower role another admin has written, and this device has not received.
@@ -106,13 +108,16 @@ impl Planner {
         let overridden_keys =
             OverriddenGrants::find(repository.get_history()?, &*repository.get_state()?)?.keys;
         let (state, mut late_redeemers) = (repository.get_state()?, HashSet::new());
+        let mut pending_successors = HashSet::new();
         for (invitation, redemptions) in list_undefeated_redemptions(&state) {
             for grant in redemptions {
                 if !state.is_effective(state.get_membership_records()[grant.record_index].point) {
+                    let successor = find_open_successor(&state, invitation);
+                    pending_successors.extend(successor.map(|grant| grant.key.signing));
                     if !state
                         .get_membership()
                         .is_invitation(&invitation.key.signing)
-                        && find_open_successor(&state, invitation).is_none()
+                        && successor.is_none()
                         && (repository.find_direct_grant(&state, invitation, &grant.key.signing)?)
                             .is_none()
                     {
@@ -139,6 +144,7 @@ impl Planner {
             withdrawals,
             assignments,
             late_redeemers,
+            pending_successors,
             overridden_keys,
             deferred_count: 0,
             overridden_records,
@@ -467,7 +473,8 @@ impl Planner {
                 is_link: false,
             }),
         );
-        let is_current = is_current && !self.obsolete_invitations.contains(&key.signing);
+        let is_obsolete = self.obsolete_invitations.contains(&key.signing);
+        let is_current = is_current && !is_obsolete;
         if redeemers.is_empty() && is_current && self.is_open(directory, credential, roles) {
             // A repository that this device lacks is reported with the others.
             let first = self
@@ -502,11 +509,13 @@ impl Planner {
         // A known device gets its grants directly. Otherwise a join that has not arrived may still use the invitation.
         let is_ended =
             !redeemers.is_empty() || (!is_current && expiry_s as i64 > get_unix_time_s());
+        let is_pending =
+            |plan: &Plan| is_obsolete && plan.pending_successors.contains(&key.signing);
         let mut ended = Roles::new();
         for (id, role) in roles {
-            if let Some(old_role) =
-                (self.plans.get(id)).and_then(|plan| plan.get_role(&key.signing))
-                && (is_ended || Some(old_role) != *role)
+            if let Some(plan) = self.plans.get(id)
+                && let Some(old_role) = plan.get_role(&key.signing)
+                && (is_ended && !is_pending(plan) || Some(old_role) != *role)
             {
                 // An invitation that only lacks its first repository follows a role change, as an open one does.
                 let is_kept = !is_ended && self.is_redeemable(directory, credential);

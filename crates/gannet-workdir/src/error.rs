@@ -179,7 +179,7 @@ pub(super) enum CheckoutError {
     )]
     IgnoreRulesRemoved(String),
     #[error(
-        "another device moved or deleted it and wrote other rules, with which {0:?} would be committed; move or delete the files that it ignores"
+        "another device may have moved it, and with its new rules {0:?} would be committed; move the files that it ignores out of the working directory, sync, and move back those to commit"
     )]
     IgnoreRulesReplaced(String),
     #[error("a block of it is missing")]

@@ -6,8 +6,8 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-use gannet_local::Tree;
-use gannet_model::{STATE_DIRECTORY_NAME, TreePath};
+use gannet_local::{LogOptions, Tree};
+use gannet_model::{Change, LogEvent, STATE_DIRECTORY_NAME, TreePath};
 use gix_ignore::glob::{Pattern, pattern::Case, wildmatch};
 
 use super::{
@@ -118,7 +118,7 @@ impl RuleFile {
 }
 
 impl Workdir {
-    /// Fails if `task` removes an ignore file, or replaces one that was moved away, and the next commit
+    /// Fails if `task` removes an ignore file, or replaces one that may have moved, and the next commit
     /// would then record an untracked file that stays here. Only an edit of the rules asks for that.
     pub(super) fn check_rule_removal(
         &self,
@@ -127,10 +127,10 @@ impl Workdir {
         let Some(record) = task.record.as_ref().filter(|_| is_ignore_file(&task.path)) else {
             return Ok(Ok(()));
         };
-        let (tree, parent) = (self.get_tree()?, split_path(&task.path).0);
-        if task.entry.is_some() && !self.has_left_directory(&tree, record)? {
+        if task.entry.is_some() && !self.may_have_moved(record)? {
             return Ok(Ok(()));
         }
+        let (tree, parent) = (self.get_tree()?, split_path(&task.path).0);
         let mut tracked_paths = HashSet::new();
         (self.state).for_each_stat(parent, |path, _| _ = tracked_paths.insert(path.to_owned()))?;
         let exposed_path = self.find_exposed_file(&tree, parent, &tracked_paths);
@@ -142,25 +142,33 @@ impl Workdir {
         })
     }
 
-    /// Returns whether the ignore file of `record` was deleted since, or was overwritten by an
-    /// operation that wrote its content to another directory.
-    fn has_left_directory(&self, tree: &Tree, record: &Record) -> crate::Result<bool> {
-        let (path, version) = (&record.base.source_path, record.base.versions.first());
-        if tree.find_deletion(path)?.as_ref() > version {
-            return Ok(true);
-        }
-        for entry in tree.iter_files(None)? {
-            let entry = entry?;
-            if is_ignore_file(&entry.path)
-                && entry.path != *path
-                && entry.content.get_digest() == record.content.get_digest()
-                && let Some(later) = (entry.base.versions.iter()).find(|id| Some(*id) > version)
-                && self.repository.find_version(tree, path, later)?.is_some()
-            {
-                return Ok(true);
+    /// Returns whether the ignore file of `record` was deleted since, or was overwritten by an operation
+    /// that may have moved it: one that added another ignore file, or wrote this content to one.
+    fn may_have_moved(&self, record: &Record) -> crate::Result<bool> {
+        let (path, digest) = (&record.base.source_path, record.content.get_digest());
+        let shows_move = |change: &Change| match &change.file {
+            None => change.path == *path,
+            Some(file) => {
+                is_ignore_file(&change.path)
+                    && change.path != *path
+                    && (change.supersedes.is_empty()
+                        || file.content.to_ref().get_digest() == digest)
             }
-        }
-        Ok(false)
+        };
+        let options = LogOptions {
+            path: Some(path.clone()),
+            ..LogOptions::default()
+        };
+        let (depth, mut has_moved) = (record.base.versions.first().map(|id| id.depth), false);
+        self.repository.for_each_log_entry(&options, |operation| {
+            if let LogEvent::Changed(payload) = &operation.event
+                && Some(operation.depth) > depth
+            {
+                has_moved |= payload.changes.iter().any(shows_move);
+            }
+            Ok(())
+        })?;
+        Ok(has_moved)
     }
 
     /// Returns the ignore file `path` as it is in `tree`.

@@ -1,11 +1,12 @@
 # Bug: files5-1
-# Variants: --root --recreated --replaced --nested --move-out
+# Variants: --root --recreated --replaced --replaced-and-edited --nested --move-out
 """WD-6: a colleague removes or moves a .gannetignore. The files that it ignores here stay private until their owner decides.
 
 By default she deletes only that file, and the owner then deletes it too, which syncs the ignored file. With --move-out he
 moves that file away instead. --root moves the root's files to a directory. --recreated renames the directory and writes
-other rules under its old name in a later commit, and --replaced in the same one. With --nested, the rules of a subdirectory
-stay and ignore the file too, so nothing waits. --control edits the rules, which syncs the file at once.
+other rules under its old name in a later commit, and --replaced in the same one, in which --replaced-and-edited also edits the moved rules.
+With --nested, the rules of a subdirectory stay and ignore the file too, so nothing waits.
+--control edits the rules, which syncs the file at once.
 """
 
 from harness import *
@@ -13,7 +14,7 @@ from harness import *
 prefix = "" if "--root" in sys.argv else "site/"
 rules_path, private_path = prefix + ".gannetignore", prefix + "data/private.log"
 is_nested = "--nested" in sys.argv and not IS_CONTROL
-is_replaced = "--recreated" in sys.argv or "--replaced" in sys.argv
+is_replaced = any(option in sys.argv for option in ("--recreated", "--replaced", "--replaced-and-edited"))
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])
 alice.write_file(rules_path, "*.log\n")
@@ -36,6 +37,8 @@ elif is_replaced:
     (alice.directory / "site").rename(alice.directory / "site-4")
     if "--recreated" in sys.argv:
         sync_devices(alice, bob)
+    if "--replaced-and-edited" in sys.argv:
+        alice.write_file("site-4/.gannetignore", "*.log\n*.bak\n")
     alice.write_file(rules_path, "*.tmp\n")
 else:
     (alice.directory / rules_path).unlink()
@@ -45,7 +48,6 @@ is_moved_out = is_held and (is_replaced or "--move-out" in sys.argv)
 actual = [private_path in alice.list_files(), private_path in bob.run_command("status", expected=None).text]
 if is_moved_out:
     (bob.directory / private_path).rename(root / "private.log")
-    (bob.directory / private_path).parent.rmdir()
 elif is_held:
     (bob.directory / rules_path).unlink(missing_ok=True)
 sync_devices(bob, bob, alice)

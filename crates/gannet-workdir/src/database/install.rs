@@ -41,7 +41,6 @@ pub struct ReplacedDatabase {
     pub(super) writable_page_bytes: Option<u64>,
     /// Its content and size, if single pages can be written.
     pub(super) patchable_version: Option<(ContentRef, u64)>,
-    pub(super) has_full_auto_vacuum: bool,
 }
 
 impl ReplacedDatabase {
@@ -94,7 +93,6 @@ impl Database<'_> {
             writable_page_bytes: header.map(|header| header.get_page_bytes()),
             patchable_version: (is_writable && self.can_patch()?)
                 .then_some((record.content.clone(), stat.size)),
-            has_full_auto_vacuum: header.is_some_and(|header| header.has_full_auto_vacuum()),
         };
         let fingerprint = record.get_fingerprint();
         Ok((CleanFile { fingerprint, stat }, replaced))

@@ -297,11 +297,13 @@ impl Database<'_> {
         mut pages: impl Iterator<Item = io::Result<(u64, Vec<u8>)>>,
     ) -> io::Result<()> {
         let (_, mut first_page) = pages.next().expect("an update has the first page")?;
-        // The log may have another auto-vacuum mode than the main file, from which the update was planned.
+        // With full auto-vacuum, the commit would move pages into the free ones. The pragma stops that, and
+        // `first_page` replaces what it writes.
         if Header(*header).has_full_auto_vacuum()
             && Header::parse(&first_page).is_some_and(|header| header.has_free_pages())
         {
-            return Err(io::ErrorKind::WouldBlock.into());
+            (connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL"))
+                .map_err(convert_error)?;
         }
         let page_bytes = first_page.len() as u64;
         let page_count = (new.stat.size / page_bytes) as u32;
@@ -344,10 +346,7 @@ impl ReplacedDatabase {
 
     /// Returns whether a patch can give the database the content that has `header` and `size` bytes.
     pub(super) fn accepts_patch(&self, header: &Header, size: u64) -> bool {
-        // With full auto-vacuum, the commit could move pages into the free ones.
-        header.is_valid_for(size)
-            && self.writable_page_bytes == Some(header.get_page_bytes())
-            && !(self.has_full_auto_vacuum && header.has_free_pages())
+        header.is_valid_for(size) && self.writable_page_bytes == Some(header.get_page_bytes())
     }
 }
 

@@ -217,6 +217,38 @@ fn database_with_free_pages_and_incremental_vacuum_is_updated_while_it_is_open()
     }
 }
 
+#[test]
+fn update_that_ends_full_auto_vacuum_keeps_the_free_pages() {
+    for journal_mode in ["wal", "delete"] {
+        for statement in ["auto_vacuum = INCREMENTAL", "auto_vacuum = NONE; VACUUM"] {
+            let [alice, bob] = create_shared_database(journal_mode);
+            let [writer, reader] =
+                [&alice, &bob].map(|replica| open_database(replica, journal_mode));
+            (writer.execute_batch("PRAGMA auto_vacuum = FULL; VACUUM")).unwrap();
+            exchange(&alice, &bob);
+            assert_eq!(summarize_rows(&reader), "base=500");
+            let sql = format!("PRAGMA {statement}; DELETE FROM points WHERE rowid > 100");
+            writer.execute_batch(&sql).unwrap();
+            exchange(&alice, &bob);
+            assert_eq!(summarize_rows(&reader), "base=100");
+            let [expected, actual] = [&writer, &reader].map(|connection| {
+                ["auto_vacuum", "freelist_count", "page_count"].map(|name| {
+                    (connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0))).unwrap()
+                })
+            });
+            assert!(
+                expected[1] > 0 && actual == expected,
+                "{actual:?}, {expected:?}"
+            );
+            assert_eq!(bob.commit().operation_ids, []);
+            insert_rows(&reader, "bob", 10);
+            let result: String =
+                (reader.pragma_query_value(None, "integrity_check", |row| row.get(0))).unwrap();
+            assert_eq!(result, "ok");
+        }
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn dotfile_lock_blocks_the_update_and_is_not_committed() {

@@ -97,7 +97,7 @@ impl Format {
         let merge = |history: &History,
                      store: &dyn VersionStore,
                      heads: &[VersionId],
-                     output: &Path| with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current }.merge(heads, options, output));
+                     output: &Path| with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current, keeps_primary_format: false }.merge(heads, options, output));
         let Some(renumbering) = &Renumbering::create(history) else {
             return merge(history, store, heads, output);
         };
@@ -143,6 +143,19 @@ impl Format {
         Ok(lineage)
     }
 
+    /// Creates the file `output` with the view of `heads` that release 0.3.0 has most likely shown.
+    /// The caller must compare its digest.
+    pub fn merge_as_released(
+        self,
+        history: &History,
+        store: &dyn VersionStore,
+        heads: &[VersionId],
+        output: &Path,
+    ) -> Result<()> {
+        let driver_name = &format!("{self:?}");
+        with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current, keeps_primary_format: false }.merge_as_released(heads, output))
+    }
+
     /// Returns the lineage of the file `new` with the file `old` as its only parent.
     pub fn compare(self, old: &Path, new: &Path) -> Result<Lineage> {
         with_driver!(self, driver => driver.compare(Some(&driver.open(old)?), &driver.open(new)?))
@@ -156,7 +169,7 @@ impl Format {
         [old, new]: [VersionId; 2],
     ) -> Result<Lineage> {
         let driver_name = &format!("{self:?}");
-        with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current }.compare_versions(old, new))
+        with_driver!(self, driver => Engine { driver, history, store, driver_name, rules: Rules::Current, keeps_primary_format: false }.compare_versions(old, new))
     }
 
     /// Calls `visit` with each key that a value of the file `path` names, and with what `select_column` returned

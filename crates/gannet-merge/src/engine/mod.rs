@@ -81,6 +81,8 @@ pub(crate) struct Engine<'a, D: ?Sized> {
     /// Tells the comparisons of this driver from those of others, in the store's cache.
     pub driver_name: &'a str,
     pub rules: Rules,
+    /// Whether the result has the line endings and the byte order mark of the primary, as in release 0.3.0.
+    pub keeps_primary_format: bool,
 }
 
 /// The examined versions, with what each did.
@@ -95,6 +97,8 @@ struct Graph<'a> {
     /// The size of the largest head, in bytes.
     head_size: u64,
     rules: Rules,
+    /// Whether the result has the line endings and the byte order mark of the primary, as in release 0.3.0.
+    keeps_primary_format: bool,
     /// What a choice decided between the contradicting records of the heads.
     chosen_roles: Vec<ColumnRole>,
 }
@@ -115,9 +119,9 @@ impl Graph<'_> {
     }
 
     /// Returns the first head that descends from the last node whose evidence satisfies `is_selected`, or 0.
-    fn find_head(&self, is_selected: fn(&Evidence) -> bool) -> usize {
+    fn find_head(&self, is_selected: impl Fn(&Evidence) -> bool) -> usize {
         let mut nodes = self.nodes.iter().zip(&self.lineages);
-        let node = nodes.rfind(|(_, lineage)| lineage.evidence.values().any(is_selected));
+        let node = nodes.rfind(|(_, lineage)| lineage.evidence.values().any(&is_selected));
         node.map_or(0, |(node, _)| node.head_mask.trailing_zeros() as usize)
     }
 
@@ -192,6 +196,16 @@ impl<D: MergeDriver> Engine<'_, D> {
         Ok(released_lineage)
     }
 
+    /// Creates the file `output` with the view of `heads` under the released rules, whatever the current ones refuse.
+    pub fn merge_as_released(&self, heads: &[VersionId], output: &Path) -> Result<()> {
+        let derived = &self.derive_lineages(heads, true)?;
+        let engine = Self {
+            keeps_primary_format: true,
+            ..self.with_rules(Rules::Released)
+        };
+        (engine.merge_heads(heads, MergeOptions::AUTOMATIC, output, derived, None)).map(drop)
+    }
+
     /// `self` must have the current rules.
     fn with_rules(&self, rules: Rules) -> Self {
         let released = (self.driver.get_released_driver()).filter(|_| rules == Rules::Released);
@@ -230,6 +244,7 @@ impl<D: MergeDriver> Engine<'_, D> {
             has_base: true,
             head_size: 0,
             rules: self.rules,
+            keeps_primary_format: self.keeps_primary_format,
             chosen_roles: Vec::new(),
             nodes,
         };

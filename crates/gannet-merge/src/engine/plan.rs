@@ -144,8 +144,11 @@ impl<'a, D: MergeDriver + ?Sized> Plan<'a, D> {
             heads,
             authors: authors.collect(),
             tables: Vec::new(),
-            ending_head: graph.find_head(|evidence| evidence.has_new_endings),
-            byte_order_mark_head: graph.find_head(|evidence| evidence.has_new_byte_order_mark),
+            ending_head: graph
+                .find_head(|evidence| evidence.has_new_endings && !graph.keeps_primary_format),
+            byte_order_mark_head: graph.find_head(|evidence| {
+                evidence.has_new_byte_order_mark && !graph.keeps_primary_format
+            }),
             column_roles: Vec::new(),
         };
         let (mut planner, log) = (

@@ -489,10 +489,18 @@ impl<'a> PathVersions<'a> {
                 output,
             )
         };
-        // Received versions are merged in every sync, so a panic would stop this device for good.
-        catch_unwind(AssertUnwindSafe(merge)).unwrap_or_else(|_| {
-            Err(Refusal::Unreadable("the merge failed with an internal error".to_owned()).into())
-        })
+        catch_merge_panic(merge)
+    }
+
+    /// Creates the file `output` with [`Format::merge_as_released`] of `heads`.
+    pub fn merge_as_released(
+        &self,
+        store: &ViewStore,
+        heads: &[VersionId],
+        output: &Path,
+    ) -> Result<(), MergeError> {
+        let (format, contents) = (self.detect_format(heads), Contents(self, store, false));
+        catch_merge_panic(|| format.merge_as_released(&self.history, &contents, heads, output))
     }
 
     /// Returns the lineage of the database `new` with `old` as its only parent, if both can be read.
@@ -624,6 +632,13 @@ impl<'a> PathVersions<'a> {
             }
         }
     }
+}
+
+/// Received versions are merged in every sync, so a panic would stop this device for good.
+fn catch_merge_panic<T>(merge: impl FnOnce() -> Result<T, MergeError>) -> Result<T, MergeError> {
+    catch_unwind(AssertUnwindSafe(merge)).unwrap_or_else(|_| {
+        Err(Refusal::Unreadable("the merge failed with an internal error".to_owned()).into())
+    })
 }
 
 /// Gives each of `files` whose blocks are absent those of a version with its digest: one that is on this

@@ -36,6 +36,9 @@ pub(super) struct View {
     pub lineage: Lineage,
     /// The root, key and digest of the primary member, and its size, unless it is inline.
     delta_base: Option<([[u8; 32]; 3], u64)>,
+    /// It is false if release 0.3.0 computed the view, so that a merge may give other bytes or be refused.
+    #[serde(default)]
+    has_current_rules: bool,
 }
 
 impl View {
@@ -101,12 +104,24 @@ impl ViewStore {
         let base = to_base(versions.path, members);
         let token = compute_view_token(&base);
         let path = self.directory.get_content_path(&token);
-        if let Some(view) = self.directory.read_view(&base)
-            && hash_file(&path).is_ok_and(|digest| digest == view.digest)
-        {
-            return Ok((view, path));
-        }
         let output = self.temporary_directory.join(token.to_string());
+        if let Some(view) = self.directory.read_view(&base) {
+            if hash_file(&path).is_ok_and(|digest| digest == view.digest) {
+                return Ok((view, path));
+            }
+            // An editor's buffer or an earlier tree may still have the file that was shown.
+            if !view.has_current_rules {
+                match versions.merge_as_released(self, members, &output) {
+                    Ok(()) if hash_file(&output)? == view.digest => {
+                        fs::rename(output, &path)?;
+                        return Ok((view, path));
+                    }
+                    // A refusal can leave a partial result.
+                    Ok(()) | Err(MergeError::Refused(_)) => drop(fs::remove_file(&output)),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
         let lineage = versions.merge_heads(self, members, MergeOptions::AUTOMATIC, &output)?;
         let primary = versions.find_primary(members, &lineage);
         let view = View {
@@ -121,6 +136,7 @@ impl ViewStore {
                 Content::Inline(_) => None,
             }),
             lineage,
+            has_current_rules: true,
         };
         fs::rename(output, &path)?;
         self.write_cached(&token.to_string(), &view)
@@ -196,14 +212,24 @@ impl FileManager<'_> {
     /// Returns the view of `base`, or `None` if it is not cached and an input is absent.
     /// It fails with [`WorkdirError::VersionReleased`] if only ancestors are released, since the members then conflict.
     pub(super) fn find_or_merge_view(&self, base: &Base) -> Result<Option<HeldFile>> {
-        if let Some(view) = self.find_view(base) {
-            return Ok(Some(view));
+        let directory = ViewDirectory::new(self.repository);
+        let cached = directory.read_view(base);
+        if let Some(view) = (cached.as_ref()).filter(|view| {
+            view.has_current_rules
+                || directory
+                    .get_content_path(&compute_view_token(base))
+                    .exists()
+        }) {
+            return Ok(Some(view.to_held_file(base)));
         }
         let versions = PathVersions::load(self.repository, &base.source_path)?;
-        let store = ViewDirectory::new(self.repository).lock()?;
+        let store = directory.lock()?;
         let members = to_version_ids(&base.versions);
         let missing = match store.load_view(&versions, &members) {
             Ok((view, _)) => return Ok(Some(view.to_held_file(base))),
+            Err(MergeError::MissingContent(_)) if cached.is_some() => {
+                return Ok(cached.map(|view| view.to_held_file(base)));
+            }
             Err(MergeError::MissingContent(missing)) => missing,
             Err(error) => return Err(convert_error(&base.source_path, error)),
         };

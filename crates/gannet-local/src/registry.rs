@@ -25,8 +25,8 @@ use crate::{
 /// The most remotes of one repository.
 pub const MAX_REMOTE_COUNT: usize = 1024;
 
-/// Version 2 only adds fields. It also stops a daemon of release 0.1.0 that still runs on the home.
-const FORMAT_VERSION: u32 = 2;
+/// Versions 2 and 3 only add fields. Each also stops earlier releases, before they change anything in the home.
+const FORMAT_VERSION: u32 = 3;
 /// Two writes within this time may have equal timestamps: with fractions of a second, and without, as on FAT.
 const TIMESTAMP_GRANULARITIES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(3)];
 

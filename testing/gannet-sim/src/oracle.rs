@@ -88,6 +88,9 @@ pub enum Violation {
     /// A version is a state that its application could open.
     #[error("node {node} has parts of different saves beside {path:?}")]
     MixedFileSet { node: NodeIndex, path: TreePath },
+    /// A resolution can give a row's key to another row, so it must wait until the database is closed.
+    #[error("node {node} allows a resolution to update the open database {path}")]
+    ResolutionInOpenDatabase { node: NodeIndex, path: TreePath },
     /// A directory catches up once nothing is in the way.
     #[error("the working directory of node {node} differs from its tree")]
     DirectoryDiffers { node: NodeIndex },

@@ -85,6 +85,7 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
     let counters = gannet_sim::run_seeds(0..500, gannet_sim::run_directory_seed)
         .unwrap_or_else(|(seed, violation)| panic!("seed {seed}: {violation}"));
     for expected in [
+        "check: an update is linear",
         "checkout: disk full",
         "checkout: file in use",
         "checkout: intermediate version",
@@ -112,6 +113,12 @@ fn directory_seeds_that_once_failed_pass() {
         let result = gannet_sim::run_directory_seed(seed, false);
         assert!(result.is_ok(), "seed {seed}: {:?}", result.err());
     }
+}
+
+/// The seed fails if a summary omits the responder's cursor.
+#[test]
+fn sync_of_equal_histories_moves_no_operation_after_a_relay_restore() {
+    gannet_sim::run_seed(15_340, false).unwrap();
 }
 
 #[test]

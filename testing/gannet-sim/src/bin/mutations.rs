@@ -126,25 +126,15 @@ const MUTATIONS: &[Mutation] = &[
     simulate_directories(
         "directories: keep only the last earlier base",
         "gannet-workdir-rules/src/earlier_bases.rs",
-        [
-            "self.0.push(base.to_vec());",
-            "self.0 = vec![base.to_vec()];",
-        ],
+        ["self.0.push(base);", "self.0 = vec![base];"],
         RECORD_LOST,
     ),
-    // Simulated rows have no equal cells, so the comparison of rows hides this fault from the simulation.
-    Mutation {
-        checker: (
-            "test -q -p gannet-workdir-rules --lib graph::",
-            "test result: FAILED",
-        ),
-        ..simulate(
-            "directories: update an open database through a resolution",
-            "gannet-workdir-rules/src/graph.rs",
-            "let mut versions = update;",
-            "let mut versions = base;",
-        )
-    },
+    simulate_directories(
+        "directories: update an open database through a resolution",
+        "gannet-workdir-rules/src/graph.rs",
+        ["let mut versions = update;", "let mut versions = base;"],
+        "allows a resolution",
+    ),
     simulate_directories(
         "directories: write a replaced database into an open one",
         "gannet-workdir-rules/src/keys.rs",
@@ -259,6 +249,15 @@ const MUTATIONS: &[Mutation] = &[
         ["version.is_revived(self.coverage)", "false"],
         LIVE_VERSION_LOST,
     ),
+    simulate_theft(
+        "theft: keep no root for the references of a removed author",
+        COVERAGE,
+        [
+            "None => kept_roots.push(*root),",
+            "None => kept_roots.extend(matches!(state.get_membership().get_member_state(author), crate::MemberState::Member { .. }).then_some(*root)),",
+        ],
+        LIVE_VERSION_LOST,
+    ),
     simulate_custody(
         "custody: release the author on a relay's acknowledgement",
         CUSTODY,
@@ -306,6 +305,16 @@ const MUTATIONS: &[Mutation] = &[
         path: "gannet-core/src/block.rs",
         original: "if block.id != *expected {",
         replacement: "let block = Self { id: *expected, ..block }; if false {",
+        checker: (
+            "test -q -p gannet-sync --test blocks",
+            "test result: FAILED",
+        ),
+    },
+    Mutation {
+        name: "blame the last source of a mixed block",
+        path: "gannet-sync/src/blocks/scheduler/requests.rs",
+        original: "partial.source.take_if(|source| *source != peer);",
+        replacement: "",
         checker: (
             "test -q -p gannet-sync --test blocks",
             "test result: FAILED",
@@ -376,6 +385,23 @@ const MUTATIONS: &[Mutation] = &[
         INITIATOR,
         "if checksum.compute_digest() != digest {",
         "if false {",
+    ),
+    // None of the first 20,000 seeds reaches this fault.
+    Mutation {
+        name: "decode an acknowledgement after a rejected segment",
+        path: INITIATOR,
+        original: "Message::Ack { .. } if self.receiver.has_failed() =>",
+        replacement: "Message::Ack { .. } if false =>",
+        checker: (
+            "test -q -p gannet-sim --test session ack_that_follows",
+            "test result: FAILED",
+        ),
+    },
+    simulate(
+        "omit the cursor from a summary",
+        "gannet-sync/src/session/summary.rs",
+        "cursor.write(&mut input);",
+        "",
     ),
     simulate(
         "count a concurrent commit as held",

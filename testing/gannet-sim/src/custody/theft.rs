@@ -44,6 +44,8 @@ struct World {
     approved_references: BTreeSet<RootReference>,
     /// The roots of which an honest device has at some time known only approved references.
     erasable_roots: BTreeSet<BlockId>,
+    /// The references that an honest device has known while it had all their blocks.
+    delivered_references: BTreeSet<RootReference>,
     /// The references of each purge and release by the stolen device.
     stolen_releases: BTreeMap<OperationId, Vec<RootReference>>,
     trust_probability: f64,
@@ -107,6 +109,7 @@ impl World {
             approved_roots: BTreeSet::new(),
             approved_references: BTreeSet::new(),
             erasable_roots: BTreeSet::new(),
+            delivered_references: BTreeSet::new(),
             stolen_releases: BTreeMap::new(),
             trust_probability: if rng.random_bool(0.4) { 0.5 } else { 0.0 },
             counters: Counters::default(),

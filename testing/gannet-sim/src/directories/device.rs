@@ -7,8 +7,9 @@ use std::{
     rc::Rc,
 };
 
-use gannet::{Base, Edit, FileEntry, FileSet, TreePath};
+use gannet::{Base, Edit, FileEntry, FileSet, TreePath, VersionRef};
 use gannet_core::BlockId;
+use gannet_model::derive_changes;
 use gannet_workdir_rules::{
     EarlierBases, SaveEvidence, find_origin, list_rewritten_paths, may_reuse_keys, read_slice_range,
 };
@@ -29,7 +30,17 @@ pub(super) struct Device {
     pub has_access_times: bool,
     /// The cases that the current step exercised.
     pub cases: Vec<&'static str>,
+    /// The versions that it has committed.
+    pub versions: BTreeMap<(TreePath, VersionRef), Version>,
+    /// The base and the update of each open database for which the version graph allowed an update in the current step.
+    pub linear_updates: Vec<[Base; 2]>,
     removed_records: BTreeMap<TreePath, Record>,
+}
+
+pub(super) struct Version {
+    /// `None` for a deletion.
+    pub root: Option<BlockId>,
+    pub parents: Vec<VersionRef>,
 }
 
 #[derive(Clone)]
@@ -70,6 +81,8 @@ impl Device {
             uses: BTreeMap::new(),
             has_access_times,
             cases: Vec::new(),
+            versions: BTreeMap::new(),
+            linear_updates: Vec::new(),
             removed_records: BTreeMap::new(),
         }
     }
@@ -137,7 +150,14 @@ impl Device {
         if edits.is_empty() {
             return Ok(stale_paths);
         }
+        let changes = derive_changes(edits.clone())?;
         let versions = Vec::from_iter(self.replica.commit_edits(edits)?);
+        for change in changes {
+            let written_blob = (written.iter()).find(|(path, ..)| *path == change.path);
+            let root = written_blob.map(|(_, blob, _)| blob.root);
+            let parents = change.supersedes;
+            (self.versions).insert((change.path, versions[0]), Version { root, parents });
+        }
         for (path, blob, earlier_bases) in written {
             let (source_path, versions) = (path.clone(), versions.clone());
             let base = Base {
@@ -215,7 +235,7 @@ impl Device {
     fn find_stale_versions(
         &mut self,
         path: &TreePath,
-    ) -> Result<Option<Vec<gannet::VersionRef>>, Violation> {
+    ) -> Result<Option<Vec<VersionRef>>, Violation> {
         let (file, Some(record)) = (&self.files[path], self.records.get(path)) else {
             return Ok(None);
         };
@@ -285,9 +305,12 @@ impl Device {
             (Some(FileUse::Locked), _) => Some("checkout: file in use"),
             (Some(FileUse::DatabaseConnection), Some((base, update)))
                 if (self.replica.load_version_graph(base)?)
-                    .is_linear_update(&base.versions, &update.base.versions)
-                    && !self.may_reuse_keys(path, update) =>
+                    .is_linear_update(&base.versions, &update.base.versions) =>
             {
+                (self.linear_updates).push([base.clone(), update.base.clone()]);
+                if self.may_reuse_keys(path, update) {
+                    return Ok(Some("checkout: open database kept"));
+                }
                 self.cases.push("checkout: open database updated");
                 None
             }

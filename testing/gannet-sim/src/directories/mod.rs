@@ -8,7 +8,7 @@ mod user;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gannet::TreePath;
+use gannet::{Base, TreePath, VersionRef};
 use rand::{RngExt, SeedableRng};
 
 use self::{
@@ -120,10 +120,27 @@ impl World {
     }
 
     fn commit(&mut self, index: usize) -> Result<(), Violation> {
-        self.start_session(index).prepare_commit();
+        let mut undecidable_records = self.start_session(index).prepare_commit();
         for path in self.devices[index].commit()? {
             *self.stale_save_counts.entry(path).or_default() += 1;
         }
+        if undecidable_records.is_empty() {
+            return Ok(());
+        }
+        // A record that this commit has left in a live version has no excuse for a later loss.
+        for entry in self.devices[index].list_entries()? {
+            let root = (entry.content.get_root()).filter(|_| !entry.path.ends_with(".shp"));
+            let mut devices = self.devices.iter();
+            if let Some(blob) = devices.find_map(|device| device.blobs.get(&root?)) {
+                undecidable_records = &undecidable_records - &blob.dataset.list_records();
+            }
+        }
+        self.counters
+            .increment(match undecidable_records.is_empty() {
+                true => "commit: undecidable save keeps every record",
+                false => "commit: undecidable save drops records",
+            });
+        self.ledger.undecidable_records.extend(undecidable_records);
         Ok(())
     }
 
@@ -159,6 +176,13 @@ impl World {
 
     /// Counts the cases of the device at `index`, and checks what must hold after every step.
     fn finish_step(&mut self, index: usize) -> Result<(), Violation> {
+        for [base, update] in std::mem::take(&mut self.devices[index].linear_updates) {
+            if self.has_resolution(&base, &update) {
+                let path = update.source_path;
+                return Err(Violation::ResolutionInOpenDatabase { node: index, path });
+            }
+            self.counters.increment("check: an update is linear");
+        }
         let (device_count, device) = (self.devices.len(), &mut self.devices[index]);
         let cases = std::mem::take(&mut device.cases);
         cases.iter().for_each(|case| self.counters.increment(case));
@@ -207,6 +231,34 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a version from `update` back to `base` supersedes versions with different content.
+    /// The comparison of rows cannot replace this rule, since two real rows may differ in only one cell.
+    fn has_resolution(&self, base: &Base, update: &Base) -> bool {
+        let find_version = |version: &VersionRef| {
+            let key = (update.source_path.clone(), *version);
+            (self.devices.iter()).find_map(|device| device.versions.get(&key))
+        };
+        let mut versions = &update.versions;
+        while !versions
+            .iter()
+            .all(|version| base.versions.contains(version))
+        {
+            let found = Vec::from_iter(versions.iter().filter_map(find_version));
+            if found.iter().any(|version| version.root != found[0].root) {
+                return true;
+            }
+            if versions
+                .iter()
+                .any(|version| base.versions.contains(version))
+            {
+                break;
+            }
+            let Some(first) = found.first() else { break };
+            versions = &first.parents;
+        }
+        false
     }
 
     fn check_final_directories(&mut self) -> Result<(), Violation> {

@@ -24,7 +24,7 @@ pub(super) struct Ledger {
     pub record_count: u32,
     /// The records that a user deleted or corrected, having seen them.
     pub deleted_records: BTreeSet<u32>,
-    /// The records that a stale save overwrote, where an ordinary edit could give the same bytes.
+    /// The records that the commit of a stale save removed from the tree, where an ordinary edit could give the same bytes.
     pub undecidable_records: BTreeSet<u32>,
     /// The plain names that a user wrote, each with whether one was ever deleted or renamed.
     pub names: BTreeMap<TreePath, bool>,
@@ -111,9 +111,10 @@ impl Session<'_> {
         self.device.uses.clear();
     }
 
-    /// Notes which records the next commit may lose, because their stale save is undecidable: nothing
+    /// Returns the records that the next commit may lose, because their stale save is undecidable: nothing
     /// proves the missed update unread, and an ordinary edit of it gives the same records.
-    pub fn prepare_commit(&mut self) {
+    pub fn prepare_commit(&mut self) -> BTreeSet<u32> {
+        let mut undecidable_records = BTreeSet::new();
         for (path, origin) in &mut self.user.origins {
             let Some(file) = (self.device.files.get(path)).filter(|_| self.device.is_edited(path))
             else {
@@ -140,9 +141,10 @@ impl Session<'_> {
             };
             (self.device.cases).push(excuse.unwrap_or("user: stale save over unseen records"));
             if excuse.is_some() {
-                self.ledger.undecidable_records.extend(unseen);
+                undecidable_records.extend(unseen);
             }
         }
+        undecidable_records
     }
 
     fn open_application(&mut self, path: &TreePath) {

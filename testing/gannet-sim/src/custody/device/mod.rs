@@ -35,6 +35,8 @@ pub(super) struct Device {
     pub own_roots: BTreeSet<BlockId>,
     /// The roots that its own replacements name.
     pub replaced_roots: BTreeSet<BlockId>,
+    /// For each copy that it has written, the root that the copy replaces.
+    pub copy_sources: BTreeMap<BlockId, BlockId>,
     /// The roots of the versions that it reports as keeping a purge incomplete.
     pub blocking_roots: Vec<BlockId>,
     /// The relay's loss count at the last complete sync with it.
@@ -67,6 +69,7 @@ impl Device {
             entries: Vec::new(),
             own_roots: BTreeSet::new(),
             replaced_roots: BTreeSet::new(),
+            copy_sources: BTreeMap::new(),
             blocking_roots: Vec::new(),
             relay_loss_count: None,
             abandoned_roots: BTreeSet::new(),

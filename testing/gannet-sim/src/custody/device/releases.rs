@@ -91,6 +91,7 @@ impl Device {
         for &(version, root) in copies {
             catalog.store_content(&self.storage, root);
             self.own_roots.insert(root);
+            (self.copy_sources).extend(version.get_root().map(|source| (root, source)));
             files.push((
                 version,
                 describe_file(root, *version.content.get_digest(), FILE_SIZE),

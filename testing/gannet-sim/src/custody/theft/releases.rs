@@ -216,6 +216,10 @@ impl World {
                 .all(|version| version.get_root() != Some(*root))
         }));
         let held_roots = self.list_complete_roots(&self.devices[index].storage);
+        let is_held = |root| held_roots.contains(&root);
+        let held_versions =
+            (versions.iter()).filter(|version| version.get_root().is_some_and(is_held));
+        (self.delivered_references).extend(held_versions.filter_map(FileVersion::get_reference));
         self.devices[index].apply_releases(&mut self.catalog)?;
         self.check_device_erasure(index, held_roots)
     }

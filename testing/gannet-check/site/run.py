@@ -27,8 +27,16 @@ class Site:
         self.record = Record(f"{self.directory}.jsonl")
         self.workload = Workload(self.record)
         self.relays, self.devices, self.backup, self.purged = [], [], None, []
-        # Release 0.2.0 does not merge, and no device merges without the common ancestor.
-        self.allows_copies = bool(options.old_devices or options.purge_shared)
+        # Releases before 0.3.0 do not merge.
+        can_all_merge = not options.old_devices or (
+            subprocess.check_output([options.old_gannet, "--version"]).split()[1]
+            >= b"0.3"
+        )
+        if not can_all_merge:
+            self.workload.conflict_paths.update([TABLE, LAYER])
+        self.allows_corrections = can_all_merge and not (
+            options.purge_shared and options.accept_purge_conflicts
+        )
         # Release 0.2.0 cannot read the delta of a workbook.
         self.private_names = [
             name
@@ -113,7 +121,7 @@ class Site:
                         self.workload.edit_private_file(device, name, rng)
                     else:
                         self.workload.edit_shared_file(
-                            device, name, rng, not self.allows_copies
+                            device, name, rng, self.allows_corrections
                         )
                     self.workload.observe_directory(device, is_forward_only)
             except (OSError, sqlite3.Error) as error:
@@ -193,7 +201,8 @@ class Site:
                     self.recovery.home,
                 )
                 self.record.add_entry("purge", path=path)
-                self.workload.purged_paths.add(path)
+                if self.options.accept_purge_conflicts:
+                    self.workload.conflict_paths.add(path)
         else:
             relay.replace_data(
                 self.backup if kind == "rollback" and relay is self.relays[0] else None
@@ -206,10 +215,7 @@ class Site:
             statuses = [device.get_status() for device in devices]
             try:
                 problems = [
-                    (
-                        device.name,
-                        self.workload.list_missing(device, self.allows_copies)[:4],
-                    )
+                    (device.name, self.workload.list_missing(device)[:4])
                     for device in devices
                 ]
             except (FileNotFoundError, sqlite3.OperationalError) as error:
@@ -221,9 +227,7 @@ class Site:
                 problems.append("the histories differ")
             for device, status in zip(devices, statuses):
                 kinds = {problem["kind"] for problem in status["problems"]}
-                if self.allows_copies or self.workload.purged_paths.issuperset(
-                    status["conflicts"]
-                ):
+                if self.workload.conflict_paths.issuperset(status["conflicts"]):
                     kinds.discard("conflict")
                 if requires_held and kinds:
                     problems.append((device.name, sorted(kinds)))
@@ -347,6 +351,15 @@ class Site:
                 f"{self.devices[1].files}/{next(iter(self.workload.versions))}", 100
             )
             self.workload.observe_directory(self.devices[1], True)
+        if self.options.plant == "DaemonConvergence":
+            for device in self.devices[:2]:
+                device.kill_process()
+            for device in self.devices[:2]:
+                self.workload.save_by_rename(device, "a.bin", self.rng.randbytes(900))
+                device.run_json("commit")
+            for device in self.devices[:2]:
+                device.start_process()
+            self.wait_for_convergence("DaemonConvergence", self.devices, True)
         if self.options.plant == "NoLostEdit":
             self.workload.rows[LAYER]["unwritten-0"] = 0
         for device in self.devices:
@@ -356,7 +369,7 @@ class Site:
                     "NoManualStep", f"verify on {device.name} reports {errors}"
                 )
         clone = self.clone_from_relay()
-        if missing := self.workload.list_missing(clone, self.allows_copies):
+        if missing := self.workload.list_missing(clone):
             self.record.report_violation("NoLostEdit", f"a clone lacks {missing[:5]}")
         for device in [clone, *self.devices[: 4 - self.options.old_devices]]:
             for path, operation in self.purged:
@@ -413,6 +426,11 @@ def main():
         action="store_true",
         help="with --purge: purge the shared files' earlier versions",
     )
+    parser.add_argument(
+        "--accept-purge-conflicts",
+        action="store_true",
+        help="with --purge: accept the known conflicts of purged paths with concurrent edits",
+    )
     parser.add_argument("--compact", action="store_true")
     parser.add_argument(
         "--old-gannet",
@@ -425,7 +443,14 @@ def main():
     parser.add_argument("--old-relay", action="store_true")
     parser.add_argument(
         "--plant",
-        choices=["Held", "ForwardOnly", "ValidContent", "NoLostEdit", "Purge"],
+        choices=[
+            "Held",
+            "ForwardOnly",
+            "ValidContent",
+            "NoLostEdit",
+            "Purge",
+            "DaemonConvergence",
+        ],
         help="a fault that this check must report",
     )
     site = Site(parser.parse_args())

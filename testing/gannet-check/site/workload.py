@@ -76,8 +76,8 @@ class Workload:
         self.versions, self.contents = {}, {}
         # By (device name, path): the version number or the rows that it showed last.
         self.shown = {}
-        # `purge --keep-current` writes the file again, which conflicts with a concurrent edit.
-        self.purged_paths = set()
+        # The only paths that may have a conflict.
+        self.conflict_paths = set()
         self.lock = threading.Lock()
 
     def create_shared_files(self, directory):
@@ -222,17 +222,17 @@ class Workload:
             self.shown[device.name, name] = rows
 
     def read_latest_versions(self, device):
-        """Like `read_private_versions`, but counts the conflict copies of purged files too."""
+        """Like `read_private_versions`, but counts the conflict copies of `conflict_paths` too."""
         shown = self.read_private_versions(device)
-        for path in self.purged_paths & shown.keys():
+        for path in self.conflict_paths & shown.keys():
             for copy_path in list_copies(device.files, path):
                 with open(copy_path, "rb") as file:
                     digest = hashlib.sha256(file.read()).digest()
                 shown[path] = max(shown[path], self.versions[path].get(digest, -1))
         return shown
 
-    def list_missing(self, device, allows_copies):
-        """Returns the writes that the directory of `device` lacks, and its conflict copies unless `allows_copies`."""
+    def list_missing(self, device):
+        """Returns the writes that the directory of `device` lacks, and its conflict copies outside `conflict_paths`."""
         shown = self.read_latest_versions(device)
         missing = [
             path
@@ -241,6 +241,7 @@ class Workload:
         ]
         for name, expected in self.rows.items():
             copies = list_copies(device.files, name)
+            allows_copies = name in self.conflict_paths
             paths = [f"{device.files}/{name}", *(copies if allows_copies else [])]
             actual = {pair for path in paths for pair in read_rows(path)}
             missing += [

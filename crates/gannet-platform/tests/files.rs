@@ -76,8 +76,13 @@ fn open_writer_is_detected() {
         assert_eq!(get_file_use(&file) == expected, is_known);
     };
     assert_use(FileUse::Closed);
-    let _writer = open_like_sqlite(&root.path().join("old"));
+    let path = root.path().join("old");
+    let writer = open_like_sqlite(&path);
     assert_use(FileUse::Open);
+    drop(writer);
+    // On Windows this writer permits deletion, so only an oplock detects it.
+    let _writer = File::options().write(true).open(path).unwrap();
+    assert!(!is_known || has_writer(&file) && get_file_use(&file) == FileUse::Open);
 }
 
 #[cfg(any(target_os = "linux", windows))]

@@ -245,7 +245,12 @@ impl Fleet {
         let status = devices[0].get_status();
         assert_eq!(status["operations_not_held"], 0, "{status}");
         assert_eq!(status["blocks_not_held"], 0, "{status}");
-        for path in status["pending_paths"].as_array().unwrap() {
+        let pending_paths = status["pending_paths"].as_array().unwrap();
+        assert!(
+            !is_pending || !pending_paths.is_empty(),
+            "{result} {status}"
+        );
+        for path in pending_paths {
             let (path, author) = (path.as_str().unwrap(), &self.writers[1]);
             assert!(
                 author.attempted.contains_key(path) && !author.held.contains(path),

@@ -132,7 +132,11 @@ fn released_homes_open_whole() {
 #[test]
 fn released_homes_sync_through_the_released_relay() {
     test_each_release(|environment, relay, [alice, bob, carol, dave]| {
+        // `assert_converged` ignores which version of a conflict has the plain name.
+        let read_notes = || [&alice, &bob].map(|device| device.read_text("notes.txt").unwrap());
+        let released_notes = read_notes();
         sync_all(&[&alice, &bob]);
+        assert_eq!(read_notes(), released_notes);
         clone_fixture(environment, relay, &dave);
         assert_converged(&[&alice, &bob, &dave]);
         assert!(dave.read_files() == read_files(&environment.get_path("expected/files")));

@@ -71,6 +71,14 @@ fn undeclared_references_to_a_renumbered_row_are_refused() {
             "UPDATE nests SET chicks = 3 WHERE fid = 3",
         ),
         (
+            "ALTER TABLE nests ADD plot_id INTEGER",
+            "UPDATE nests SET plot_id = 3 WHERE fid = 3",
+        ),
+        (
+            "ALTER TABLE nests ADD nest_id INTEGER",
+            "UPDATE nests SET nest_id = 3 WHERE fid = 3",
+        ),
+        (
             "ALTER TABLE visits ADD moved_to INTEGER",
             "INSERT INTO visits (nest, moved_to) VALUES (1, 3)",
         ),

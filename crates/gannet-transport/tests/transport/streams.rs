@@ -143,7 +143,7 @@ async fn valid_address_token_lets_the_server_send_30_kb_before_any_acknowledgeme
             .await;
         let mut client = dialer.connect(TIMEOUT).await.unwrap();
         let mut server = listener.accept().await;
-        let _writing = tokio::spawn(async move {
+        let writing = tokio::spawn(async move {
             server.write_all(&[7; 30_000]).await?;
             server.flush().await.map(|()| server)
         });
@@ -154,6 +154,11 @@ async fn valid_address_token_lets_the_server_send_30_kb_before_any_acknowledgeme
         };
         let outcome = tokio::time::timeout(limit, client.read_exact(&mut [0; 30_000])).await;
         assert_eq!(matches!(outcome, Ok(Ok(_))), !is_token_damaged);
+        if !is_token_damaged {
+            // Neither the write nor the flush waits for an acknowledgement.
+            let result = tokio::time::timeout(TIMEOUT, writing).await;
+            assert!(matches!(result, Ok(Ok(Ok(_)))));
+        }
     }
 }
 

@@ -12,6 +12,8 @@ use crate::noise::{REQUEST_BYTES, RESPONSE_BYTES};
 
 const HANDSHAKE_BYTES: usize = REQUEST_BYTES + RESPONSE_BYTES + 2 * MESSAGE_BYTES;
 const DEFAULT_SEED_COUNT: u64 = 400;
+/// The only default seeds that may miss the goal. They take 1.58 and 1.54 times the bytes.
+const SEEDS_ABOVE_BYTE_GOAL: [u64; 2] = [256, 330];
 /// The link model takes whole numbers, so 2 stands for 2.4 kbit/s.
 const RATES_KBIT_S: [u64; 10] = [2, 5, 10, 22, 64, 128, 512, 2000, 10_000, 100_000];
 const DEVICE_COUNTS: [usize; 6] = [1, 2, 4, 8, 16, 32];
@@ -109,6 +111,8 @@ fn every_sync_on_a_shared_link_finishes_and_99_in_100_links_meet_the_goal() {
             measurement.time_ratio < 3.0 && measurement.byte_ratio < 1.75,
             "{description}"
         );
+        let may_miss_goal = *seed >= DEFAULT_SEED_COUNT || SEEDS_ABOVE_BYTE_GOAL.contains(seed);
+        assert!(may_miss_goal || measurement.meets_goal(), "{description}");
         !measurement.meets_goal()
     };
     let miss_count = (0..seed_count).into_par_iter().filter(misses_goal).count() as u64;

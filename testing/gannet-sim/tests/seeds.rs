@@ -143,6 +143,16 @@ fn purge_completes_after_retention_has_erased_the_copy_of_a_delta() {
     gannet_sim::run_theft_seed(131_006_289, false).unwrap();
 }
 
+#[test]
+fn revived_version_reaches_a_new_member_through_its_copy() {
+    gannet_sim::run_theft_seed(2_272_008_058, false).unwrap();
+}
+
+#[test]
+fn device_may_erase_a_delta_after_compacting_its_own_copy() {
+    gannet_sim::run_theft_seed(770_005_045, false).unwrap();
+}
+
 /// In the first three, a current delta of an unapproved purge's content has a removed author.
 #[test]
 fn theft_seeds_with_excluded_edits_keep_live_versions_and_erase_purged_roots() {

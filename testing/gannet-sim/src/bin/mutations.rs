@@ -243,12 +243,17 @@ const MUTATIONS: &[Mutation] = &[
         ],
         PURGED_CONTENT_KEPT,
     ),
-    simulate_theft(
-        "theft: leave a revived version without its copy",
-        REPLACEMENT,
-        ["version.is_revived(self.coverage)", "false"],
-        LIVE_VERSION_LOST,
-    ),
+    // About one seed in 10,000 reaches this fault.
+    Mutation {
+        name: "theft: leave a revived version without its copy",
+        path: REPLACEMENT,
+        original: "version.is_revived(self.coverage)",
+        replacement: "false",
+        checker: (
+            "run -q -p gannet-sim --bin gannet-sim -- --theft --seed 2272008058 --count 20000",
+            LIVE_VERSION_LOST,
+        ),
+    },
     simulate_theft(
         "theft: keep no root for the references of a removed author",
         COVERAGE,

@@ -73,9 +73,14 @@ impl Fixture {
                 count_operations(remote),
                 "call {call_index}"
             );
+            let (actual, expected) = (local.read_files(), remote.read_files());
+            let paths = actual.keys().chain(expected.keys());
+            let differing =
+                Vec::from_iter(paths.filter(|path| actual.get(*path) != expected.get(*path)));
             assert!(
-                local.read_files() == remote.read_files(),
-                "call {call_index}"
+                differing.is_empty(),
+                "call {call_index}: {differing:?} differ, with status {}",
+                String::from_utf8_lossy(&local.run_ok(&["status", "--json"]).stdout)
             );
         }
     }

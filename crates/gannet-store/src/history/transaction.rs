@@ -7,9 +7,9 @@ use std::{
 };
 
 use gannet_core::{
-    Admission, AdmissionError, BlockId, Body, BranchIndex, GrantId, OperationId, PeerKey,
-    RepositoryId, RepositoryState, Segment, SegmentEntry, SegmentSink, SegmentSource, StorageError,
-    VerifiedSegment, Write, WriteOutcome,
+    Admission, AdmissionError, BlockId, Body, BranchIndex, Checkpoint, GrantId, OperationId,
+    PeerKey, RepositoryId, RepositoryState, Segment, SegmentEntry, SegmentSink, SegmentSource,
+    StorageError, VerifiedSegment, Write, WriteOutcome,
 };
 use parking_lot::RwLockReadGuard;
 use rusqlite::Connection;
@@ -33,6 +33,8 @@ pub(super) struct Transaction<'a> {
     pub log: LogWriter<'a>,
     /// Whether every row stays in the backlog, however many there are.
     pub is_read_only: bool,
+    /// Whether a checkpoint no longer covers an operation, which power loss must not undo.
+    has_withdrawn_acknowledgement: bool,
     cache: &'a StateCache,
     backlog: &'a Backlog,
     /// The segments of `backlog` and of this transaction.
@@ -74,7 +76,7 @@ impl Shared {
         mode: ReplayMode,
         update: impl FnOnce(&mut Transaction) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let mut new_rows = Vec::new();
+        let (mut new_rows, mut should_sync_index) = (Vec::new(), false);
         let backlog_range = self.backlog.read().log_range.clone();
         let file_length = self.get_log_length()?;
         // Another handle truncates the zeros before it changes the log or the index.
@@ -101,6 +103,7 @@ impl Shared {
             transaction.log.preallocated_length = self.rows.as_ref().map(|_| preallocated_length);
             let value = update(&mut transaction)?;
             let backlog_update = transaction.commit()?;
+            should_sync_index = transaction.has_withdrawn_acknowledgement;
             Ok::<_, StoreError>((value, backlog_update, transaction.log.preallocated_length))
         };
         let (value, backlog_update, preallocated_length) = match has_own_zeros {
@@ -117,6 +120,9 @@ impl Shared {
             cache.insert_rows(new_rows);
         }
         self.publish(states);
+        if should_sync_index {
+            self.index.sync_wal()?;
+        }
         Ok(value)
     }
 
@@ -163,6 +169,7 @@ impl<'a> Transaction<'a> {
             ready_orphans: BTreeMap::new(),
             new_rows: None,
             is_read_only: false,
+            has_withdrawn_acknowledgement: false,
         }
     }
 
@@ -186,10 +193,29 @@ impl<'a> Transaction<'a> {
                 repository,
                 checkpoint,
             } => {
+                // A stored checkpoint that cannot be read may cover anything.
+                self.has_withdrawn_acknowledgement |=
+                    !matches!(self.is_advance(&remote, &repository, &checkpoint), Ok(true));
                 index::put_checkpoint(self.connection, &remote, &repository, &checkpoint)?;
                 Ok(WriteOutcome::default())
             }
         }
+    }
+
+    /// Returns whether `checkpoint` certainly covers every operation that the stored one of `remote` does.
+    fn is_advance(
+        &mut self,
+        remote: &PeerKey,
+        repository: &RepositoryId,
+        checkpoint: &Checkpoint,
+    ) -> Result<bool, StoreError> {
+        let stored = index::get_checkpoint(self.connection, remote, repository)?;
+        let has_cursor = checkpoint.local_cursor == stored.local_cursor
+            || checkpoint.local_cursor.position > stored.local_cursor.position;
+        let has_tips =
+            (stored.acknowledged.iter()).all(|tip| checkpoint.acknowledged.contains(tip));
+        Ok(has_cursor && has_tips
+            || checkpoint.local_cursor == self.get_state(repository)?.get_totals().cursor)
     }
 
     /// Admits the segment that the log has at `range`, or keeps it as an orphan if damage took one of its ancestors.

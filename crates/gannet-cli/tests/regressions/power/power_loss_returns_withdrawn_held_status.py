@@ -1,0 +1,40 @@
+# Bug: power6-15
+# Requires: mkfs.ext4
+"""A sync finds that the relay has lost saved work and cannot take it again. After power loss, `status` says `safe` (ST-1, ST-4).
+
+The relay is restored from a backup, with a full quota. With --control, the kernel has written the index before the power loss.
+"""
+
+import shutil
+
+from power_disk import IS_CONTROL, Disk, create_team, harness, require_set_up, run_main, set_up
+
+
+def main():
+    root = set_up()
+    disk, relay = Disk(root, "disk"), harness.Relay(root)
+    author = harness.Device(disk.path, "author")
+    create_team(relay.url, [author])
+    relay.stop()
+    shutil.copytree(relay.data, root / "backup")
+    relay.start()
+    author.write("notes.txt", b"field notes\n")
+    author.run("sync")
+    disk.sync_file_system()
+
+    relay.stop()
+    harness.restore_directory(root / "backup", relay.data)
+    relay.extra_arguments = ("--repository-quota", "1")
+    relay.start()
+    result = author.run("sync", "--timeout", 10, expected=None)
+    verdict = author.get_json("status")["verdict"]
+    require_set_up(result.returncode != 0 and verdict != "safe", f"sync exited {result.returncode} with the verdict {verdict}")
+    if IS_CONTROL:
+        disk.sync_file_system()
+    disk.lose_power()
+    actual = author.get_json("status")["verdict"]
+    print(f"verdict after the power loss: expected {verdict}, got {actual}")
+    return actual != "safe"
+
+
+run_main(main)

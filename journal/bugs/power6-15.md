@@ -1,0 +1,13 @@
+# power6-15: Power loss brought back `safe` after a relay had lost the work
+
+**Found by** the independent tester of power loss and disk faults.
+
+**Symptom.** A sync found that a restored relay lacked operations, and could not send them. After power loss, `status` said `safe`.
+
+**Cause.** Checkpoints are only in `history.sqlite`, which is committed without an fsync. That is harmless only for one that advances.
+
+**Fix.** The index is fsynced unless the new checkpoint certainly covers the stored one. Cost: one fsync after a reset, and after some checkpoints that replace acknowledged tips without covering the whole history.
+
+**Limit.** A kill between that commit and its fsync, followed by power loss, restores the verdict from before the unfinished sync.
+
+**Tests.** `crates/gannet-cli/tests/regressions/power/power_loss_returns_withdrawn_held_status.py`

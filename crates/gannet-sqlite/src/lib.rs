@@ -261,9 +261,12 @@ impl Database {
         let connection = slot
             .take()
             .map_or_else(|| self.connect(self.writer_cache_kib), Ok)?;
+        let mut is_read_only = false;
         let result = (|| {
-            execute_cached(&connection, begin_statement)
-                .map_err(|error| self.convert_error(error))?;
+            execute_cached(&connection, begin_statement).map_err(|error| {
+                is_read_only = error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly);
+                self.convert_error(error)
+            })?;
             let value = update(&connection)?;
             execute_cached(&connection, "COMMIT").map_err(|error| {
                 self.record_failed_commit();
@@ -271,10 +274,11 @@ impl Database {
             })?;
             Ok(value)
         })();
-        // SQLite silently opens a file read-only if opening it for writing fails, even transiently.
-        if (connection.is_autocommit() || execute_cached(&connection, "ROLLBACK").is_ok())
-            && !matches!(connection.is_readonly("main"), Ok(true))
-        {
+        // SQLite silently opens the database, its log or the log's index read-only if opening it for writing
+        // fails, even transiently. All connections of a process share the descriptor of that index.
+        if is_read_only || matches!(connection.is_readonly("main"), Ok(true)) {
+            self.readers.lock().clear();
+        } else if connection.is_autocommit() || execute_cached(&connection, "ROLLBACK").is_ok() {
             self.start_checkpoint_if_due(&connection);
             *slot = Some(connection);
         }

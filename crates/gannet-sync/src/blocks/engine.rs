@@ -56,6 +56,7 @@ pub struct Engine {
 enum Timer {
     Link(LinkId),
     Retry(RepositoryId),
+    RepeatOffers,
 }
 
 impl Engine {
@@ -96,6 +97,7 @@ impl Engine {
                     self.failed_repositories.remove(&repository);
                     self.shared.scheduler.restart_wants(repository);
                 }
+                Timer::RepeatOffers => self.repeat_offers(),
             }
         }
     }
@@ -669,6 +671,14 @@ impl Engine {
                 .values_mut()
                 .for_each(|link| link.storage_error = Some(error.clone()));
         }
+        // The first retry is immediate, and the timer covers each failure until it fires.
+        if result.has_lost_acknowledgements
+            && (self.timers.iter()).all(|(_, timer)| *timer != Timer::RepeatOffers)
+        {
+            let time = self.shared.scheduler.now + RETRY_INTERVAL;
+            self.timers.insert((time, Timer::RepeatOffers));
+            self.repeat_offers();
+        }
         for (repository, offer_result) in failures {
             self.fail_repository(repository, offer_result);
         }
@@ -689,6 +699,14 @@ impl Engine {
                 let receipts = shared.scheduler.answer_versions(id, &held, result.revision);
                 link.outbox.extend(receipts);
             });
+        }
+    }
+
+    /// Writes the invalidations of failed writes, and then offers each root that has no stored acknowledgement.
+    fn repeat_offers(&mut self) {
+        self.check_damage();
+        for id in Vec::from_iter(self.links.keys().copied()) {
+            self.update_link(id, Link::restart_offers_after_write);
         }
     }
 

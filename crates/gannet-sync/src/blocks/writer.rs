@@ -54,6 +54,8 @@ pub(super) struct WriteResult {
     /// A repository whose damage was reconciled.
     pub reconciled: Option<RepositoryId>,
     pub error: Option<BlockStorageError>,
+    /// Whether `error` kept an acknowledgement or an invalidation from being stored.
+    pub has_lost_acknowledgements: bool,
 }
 
 /// Collects writes and runs one write job at a time.
@@ -210,6 +212,12 @@ fn run_write(
             .iter_mut()
             .for_each(|(_, offer_result)| *offer_result = OfferResult::StorageFailed);
         result.error = Some(error);
+        result.has_lost_acknowledgements = batch.updates.iter().any(|update| {
+            matches!(
+                update,
+                TransferUpdate::Acknowledge { .. } | TransferUpdate::Invalidate { .. }
+            )
+        });
     }
     result
 }

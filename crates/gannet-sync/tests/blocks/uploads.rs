@@ -116,6 +116,29 @@ fn invalidation_whose_write_failed_is_not_concealed_by_a_later_revision() {
 }
 
 #[test]
+fn root_is_uploaded_on_the_same_connection_after_the_write_of_an_invalidation_failed() {
+    let mut world = World::new(14);
+    let (device, relay, file) = lose_file_by_snapshot(&mut world, 0);
+    world.nodes[device].storage.fail_next_write();
+    world.connect(device, relay, SHAPE);
+    world.wait_for_file(relay, &file);
+}
+
+#[test]
+fn acknowledgement_is_stored_on_the_same_connection_after_repeated_write_failures() {
+    let mut world = World::new(15);
+    let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));
+    let file = world.add_file(1, 5000, &[device]);
+    world.connect(device, relay, SHAPE);
+    for _ in 0..10_000 {
+        world.nodes[device].storage.fail_next_write();
+        world.run_for(SECOND / 100);
+    }
+    assert!(world.is_complete(relay, &file) && !world.is_acknowledged(device, relay, &file));
+    world.wait_until(|world| world.is_acknowledged(device, relay, &file));
+}
+
+#[test]
 fn receipt_from_before_a_rollback_that_arrives_after_it_does_not_stick() {
     let mut world = World::new(12);
     let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));

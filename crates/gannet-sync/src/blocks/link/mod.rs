@@ -262,6 +262,14 @@ impl Link {
         }
     }
 
+    /// Lists the unacknowledged roots again, once everything that the writer has now is written.
+    pub fn restart_offers_after_write(&mut self, shared: &mut Shared) {
+        if self.makes_offers() {
+            self.awaited_write_count = shared.scheduler.writer.get_target_count();
+            self.offerer.restart_all();
+        }
+    }
+
     pub fn awaits_write(&self, shared: &Shared) -> bool {
         shared.scheduler.writer.get_finished_count() < self.awaited_write_count
     }

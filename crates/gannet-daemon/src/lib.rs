@@ -19,8 +19,9 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock, Weak, mpsc},
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 pub use self::control::{is_running, read_page_url, request_sync};
@@ -35,6 +36,9 @@ use gannet::{
     Device, RemoteUrl, Result,
     network::{LiveEvent, LiveNetwork, LiveOptions},
 };
+
+/// How long the start waits for the list of interfaces. Linux blocks it while any process changes one.
+const INTERFACE_LIST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a [`Daemon`] does beside committing and syncing.
 #[derive(Clone, Debug, Default)]
@@ -79,7 +83,7 @@ impl From<gannet::LocalError> for DaemonError {
 pub struct Daemon {
     _discovery: Option<Discovery>,
     _grant_poller: grants::GrantPoller,
-    _interface_monitor: Option<netwatcher::WatchHandle>,
+    _interface_monitor: mpsc::Sender<()>,
     _page: Option<PageServer>,
     supervisor: Option<JoinHandle<()>>,
     services: Arc<Services>,
@@ -196,22 +200,30 @@ fn start_discovery(services: &Arc<Services>, mut address: SocketAddr) -> Option<
         .ok()
 }
 
-/// Without the monitor a new link is found at the next retry, so a failure is only logged.
-fn start_interface_monitor(
-    services: Arc<OnceLock<Weak<Services>>>,
-) -> Option<netwatcher::WatchHandle> {
-    let monitor = netwatcher::watch_interfaces_with_callback(move |update| {
-        let has_new_address = !update.is_initial && update.addrs_added().next().is_some();
-        if let Some(services) = services
-            .get()
-            .and_then(Weak::upgrade)
-            .filter(|_| has_new_address)
-        {
-            tracing::info!("network changed; reconnecting");
-            services.network.sync_now();
+/// Monitors until the result is dropped. Without the monitor a new link is found at the next retry,
+/// so a failure is only logged.
+fn start_interface_monitor(services: Arc<OnceLock<Weak<Services>>>) -> mpsc::Sender<()> {
+    let (start_sender, start_receiver) = mpsc::channel::<()>();
+    let (stop_sender, stop_receiver) = mpsc::channel();
+    thread::spawn(move || {
+        let monitor = netwatcher::watch_interfaces_with_callback(move |update| {
+            // The initial update follows the first connection only if it has missed the timeout.
+            let has_new_address = update.is_initial || update.addrs_added().next().is_some();
+            if let Some(services) = services
+                .get()
+                .and_then(Weak::upgrade)
+                .filter(|_| has_new_address)
+            {
+                tracing::info!("network changed; reconnecting");
+                services.network.sync_now();
+            }
+        });
+        drop(start_sender);
+        match monitor {
+            Ok(_monitor) => _ = stop_receiver.recv(),
+            Err(error) => tracing::warn!(%error, "cannot monitor the network interfaces"),
         }
     });
-    monitor
-        .inspect_err(|error| tracing::warn!(%error, "cannot monitor the network interfaces"))
-        .ok()
+    let _ = start_receiver.recv_timeout(INTERFACE_LIST_TIMEOUT);
+    stop_sender
 }

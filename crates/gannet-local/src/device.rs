@@ -76,6 +76,18 @@ pub struct InitOptions {
     pub remotes: Vec<RemoteConfig>,
 }
 
+impl InitOptions {
+    /// Returns the settings with which the repository is registered.
+    pub fn to_config(&self) -> RepositoryConfig {
+        RepositoryConfig {
+            name: self.name.clone(),
+            working_directory: self.working_directory.clone(),
+            remotes: self.remotes.clone(),
+            ..RepositoryConfig::default()
+        }
+    }
+}
+
 impl LocalDevice {
     /// Returns a handle to the device in the directory `home`, which need not exist yet.
     pub fn open(home: &Path, hooks: &'static dyn WorkdirHooks) -> Result<Self> {
@@ -190,12 +202,7 @@ impl LocalDevice {
         let (author, segments) =
             Author::create_repository(secret, &genesis, &mut gannet_core::create_rng())?;
         let repository = LocalRepository::new(self.clone(), author.get_repository());
-        let config = RepositoryConfig {
-            name: options.name.clone(),
-            working_directory: options.working_directory.clone(),
-            remotes: options.remotes.clone(),
-            ..RepositoryConfig::default()
-        };
+        let config = options.to_config();
         self.0.registry.update(|configs| {
             config.validate()?;
             repository.append_segments(segments)?;

@@ -235,6 +235,12 @@ impl Workdir {
         ))
     }
 
+    /// Makes `root` an ordinary directory again. Its files stay.
+    pub fn remove_marker(root: &Path) -> Result<()> {
+        let path = root.join(STATE_DIRECTORY_NAME).join(MARKER_FILE_NAME);
+        fs::remove_file(&path).map_err(WorkdirError::from_io("remove", &path))
+    }
+
     /// Returns the absolute path of the directory.
     pub fn get_root(&self) -> &Path {
         &self.root_path

@@ -2,14 +2,19 @@
 
 use std::{fmt, path::Path};
 
-use gannet_core::{DeviceKey, PeerKey, RepositoryId, transfer::Ban};
+use gannet_core::{DeviceKey, History, PeerKey, RepositoryId, transfer::Ban};
 use gannet_local::{LocalDevice, LocalRepository, registry::Registry};
-use gannet_store::{BlockStore, Store};
+use gannet_store::{BlockStore, Store, StoreError, filesystem::LockedFile};
 use gannet_workdir::{FileHooks, Workdir, WorkdirError};
 
 use crate::{
-    ChangeOrigin, DeviceSecret, HomeListener, InitOptions, Repository, RepositoryConfig, Result,
+    ChangeOrigin, DeviceSecret, Error, HomeListener, InitOptions, Repository, RepositoryConfig,
+    Result,
 };
+
+/// A new repository has its genesis and its first epoch key.
+const CREATION_OPERATION_COUNT: u64 = 2;
+const CREATION_LOCK_FILE_NAME: &str = "creation.lock";
 
 /// A handle to a device's home. Clones, threads and other processes may use one home at once.
 ///
@@ -71,6 +76,11 @@ impl Device {
         let Some(root) = &options.working_directory else {
             return self.init_repository(options);
         };
+        // The marker of a concurrent call is unused until that call ends.
+        self.create_home()?;
+        let lock_path = self.get_home().join(CREATION_LOCK_FILE_NAME);
+        let _lock = LockedFile::acquire(&lock_path).map_err(Error::from_io("lock", &lock_path))?;
+        self.remove_unused_marker(root)?;
         if let Some(repository) = Workdir::read_marker(root)? {
             return Err(WorkdirError::AlreadyUsed {
                 root: root.clone(),
@@ -78,12 +88,28 @@ impl Device {
             }
             .into());
         }
-        let repository = self.init_repository(options)?;
-        if let Err(error) = Workdir::create(&repository, root) {
-            self.forget_repository(&repository.get_id())?;
-            return Err(error.into());
+        // The registration comes last, so an interruption leaves at most an unused marker.
+        let repository = self.create_unregistered_repository(options)?;
+        let registered = (Workdir::create(&repository, root).map_err(Into::into))
+            .and_then(|_| self.join_repository(repository.get_id(), options.to_config()));
+        if registered.is_err() {
+            // If this fails too, the next attempt removes it.
+            let _ = self.remove_unused_marker(root);
         }
-        Ok(repository)
+        registered
+    }
+
+    /// Removes the marker that an interrupted creation has left in `root`: that of a repository
+    /// which is not registered, and whose history in this home has only its creation.
+    pub fn remove_unused_marker(&self, root: &Path) -> Result<()> {
+        if let Some(id) = Workdir::read_marker(root)?
+            && self.get_repository(&id)?.is_none()
+            && let Some(state) = self.get_store()?.get_state(&id).map_err(StoreError::from)?
+            && state.get_totals().operation_count <= CREATION_OPERATION_COUNT
+        {
+            Workdir::remove_marker(root)?;
+        }
+        Ok(())
     }
 
     /// Registers the existing repository `id`, whose history a sync or a bundle then brings.

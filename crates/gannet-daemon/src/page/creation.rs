@@ -27,6 +27,7 @@ pub(super) fn check_directory(call: &Call, directory: &Path) -> ApiResult<()> {
             "{name} contains all your files. Choose a directory inside it."
         )));
     }
+    call.device.remove_unused_marker(directory)?;
     check_location(directory)?;
     let configs = call.device.get_registry().load()?;
     let mut roots = configs

@@ -1,7 +1,8 @@
 /* Usage: inject_fault DIRECTORY LOG KIND INDEX COMMAND...  (x86-64 Linux)
    Counts the modifying system calls of all threads of COMMAND below DIRECTORY, and appends each to LOG. At call INDEX,
    KIND `kill` sends SIGKILL before the call, `eio` fails that call, and `enospc` fails every later allocating call.
-   With FAULT_READS it counts reads instead, and with FAULT_PATH only paths that contain that text. */
+   KIND `outage` fails every later call, `burst` the next 3, and `full_burst` the allocating ones of the next 12.
+   With FAULT_READS it counts reads, opens, stats and listings instead, and with FAULT_PATH only paths that contain that text. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -24,7 +25,8 @@ static struct { int number; const char *name; char operand; int allocates; } cal
     CALL(write, 'f', 1), CALL(pwrite64, 'f', 1), CALL(writev, 'f', 1), CALL(pwritev, 'f', 1), CALL(fsync, 'f', 0), CALL(fdatasync, 'f', 0),
     CALL(syncfs, 'f', 0), CALL(ftruncate, 'f', 0), CALL(fallocate, 'f', 1), CALL(copy_file_range, 'f', 1), CALL(fchmod, 'f', 0), CALL(utimensat, 'f', 0),
     CALL(rename, 'p', 0), CALL(renameat, 'a', 0), CALL(renameat2, 'a', 0), CALL(unlink, 'p', 0), CALL(unlinkat, 'a', 0), CALL(linkat, 'a', 1),
-    CALL(mkdir, 'p', 1), CALL(mkdirat, 'a', 1), CALL(openat, 'a', 1), CALL(read, 'f', 0), CALL(pread64, 'f', 0)};
+    CALL(mkdir, 'p', 1), CALL(mkdirat, 'a', 1), CALL(openat, 'a', 1), CALL(read, 'f', 0), CALL(pread64, 'f', 0),
+    CALL(statx, 'a', 0), CALL(newfstatat, 'a', 0), CALL(getdents64, 'f', 0), CALL(rmdir, 'p', 0)};
 enum { CALL_COUNT = sizeof calls / sizeof *calls };
 int main(int count, char **arguments) {
     const char *directory = arguments[1], *kind = arguments[3];
@@ -65,12 +67,14 @@ int main(int count, char **arguments) {
             if (*name != '/') readlink(link, base, 1023);
             sprintf(path, "%s%s%s", base, *base && *name ? "/" : "", name);
             int is_counted = !strncmp(path, directory, strlen(directory)) && !strstr(path, "-shm");
-            if (calls[i].number == SYS_openat || calls[i].name[0] == 'm') is_counted &= (calls[i].name[0] == 'm' || registers.rdx & O_CREAT) && access(path, F_OK);
-            if (getenv("FAULT_READS") ? !strstr(calls[i].name, "read") : !!strstr(calls[i].name, "read")) is_counted = 0;
+            int is_read = strstr(calls[i].name, "read") || strstr(calls[i].name, "stat") || calls[i].number == SYS_getdents64;
+            if (calls[i].number == SYS_openat) is_read = !(registers.rdx & O_CREAT) || !access(path, F_OK);
+            if (calls[i].name[0] == 'm') is_counted &= !!access(path, F_OK);
+            if (is_read != !!getenv("FAULT_READS")) is_counted = 0;
             if (getenv("FAULT_PATH") && !strstr(path, getenv("FAULT_PATH"))) is_counted = 0;
             if (is_counted) {
                 fprintf(log, "%d %s %s\n", index, calls[i].name, path + strlen(directory));
-                int error = !strcmp(kind, "eio") && index == fault_index ? EIO : !strcmp(kind, "enospc") && index >= fault_index && calls[i].allocates ? ENOSPC : 0;
+                int error = (!strcmp(kind, "eio") && index == fault_index) || (!strcmp(kind, "outage") && index >= fault_index) || (!strcmp(kind, "burst") && index >= fault_index && index < fault_index + 3) ? EIO : (!strcmp(kind, "enospc") || (!strcmp(kind, "full_burst") && index < fault_index + 12)) && index >= fault_index && calls[i].allocates ? ENOSPC : 0;
                 if (!strcmp(kind, "kill") && index >= fault_index) error = EIO, kill(child, SIGKILL);
                 if (error) registers.orig_rax = -1, registers.rax = -error, ptrace(PTRACE_SETREGS, thread, 0, &registers);
                 index++;

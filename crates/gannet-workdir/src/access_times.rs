@@ -38,11 +38,12 @@ pub(super) fn has_unread_mark(metadata: &Metadata, checked_out: &FileStat) -> bo
     has_mark(metadata, checked_out, UNREAD_OFFSET)
 }
 
-/// Replaces the mark that release 0.2.0 gave to `file` for the mtime of `checked_out`, and returns whether it had that.
+/// Replaces the mark that release 0.2.0 gave to `file` for the mtime of `checked_out`, and returns whether it is marked.
+/// An interrupted upgrade may have replaced the mark already.
 pub(super) fn upgrade_unread_mark(file: &File, checked_out: &FileStat) -> io::Result<bool> {
     let metadata = file.metadata()?;
     if !has_mark(&metadata, checked_out, RELEASE_0_2_0_UNREAD_OFFSET) {
-        return Ok(false);
+        return Ok(has_unread_mark(&metadata, checked_out));
     }
     let access_time = metadata.accessed()? + RELEASE_0_2_0_UNREAD_OFFSET - UNREAD_OFFSET;
     set_file_times(file, FileTimes::new().set_accessed(access_time)).map(|()| true)
@@ -57,24 +58,48 @@ fn has_mark(metadata: &Metadata, checked_out: &FileStat, offset: Duration) -> bo
 impl Workdir {
     /// Returns whether it is certain that nothing has read the file that was checked out at `path` with
     /// the metadata `checked_out`. `file` is now at `path`: that file, perhaps written, or its replacement.
-    pub(super) fn was_never_read(&self, path: &str, file: &File, checked_out: &FileStat) -> bool {
-        let metadata = match FileStat::read(file) {
-            Ok(stat) if stat.inode == checked_out.inode => file.metadata().ok(),
-            _ => (self.state.unread_links).read_metadata(path, checked_out.inode),
+    pub(super) fn was_never_read(
+        &self,
+        path: &str,
+        file: &File,
+        checked_out: &FileStat,
+    ) -> io::Result<bool> {
+        let metadata = match FileStat::read(file)?.inode == checked_out.inode {
+            true => Some(file.metadata()?),
+            false => (self.state.unread_links).read_metadata(path, checked_out.inode)?,
         };
-        metadata.is_some_and(|metadata| has_unread_mark(&metadata, checked_out))
-            && self.has_access_times()
+        Ok(
+            metadata.is_some_and(|metadata| has_unread_mark(&metadata, checked_out))
+                && self.has_access_times()?,
+        )
     }
 
-    pub(super) fn has_access_times(&self) -> bool {
-        *(self.has_access_times).get_or_init(|| self.probe_access_times().unwrap_or(false))
+    /// A failed probe, as on a full disk, is repeated by the next call.
+    pub(super) fn has_access_times(&self) -> io::Result<bool> {
+        if let Some(result) = self.has_access_times.get() {
+            return Ok(*result);
+        }
+        let result = self.probe_access_times()?;
+        Ok(*self.has_access_times.get_or_init(|| result))
     }
 
     /// Returns whether reading updates access times, which a mount option such as `noatime` prevents.
     fn probe_access_times(&self) -> io::Result<bool> {
         let mut probe = tempfile::NamedTempFile::new_in(self.get_staging_path())?;
         probe.write_all(&[0])?;
-        mark_unread(probe.as_file())?;
+        match mark_unread(probe.as_file()) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::Unsupported
+                        | io::ErrorKind::PermissionDenied
+                        | io::ErrorKind::InvalidInput
+                ) =>
+            {
+                return Ok(false);
+            }
+            result => result?,
+        }
         // A file system with coarse times, such as exFAT, cannot hold the mark.
         let is_marked = is_unread(&probe.as_file().metadata()?);
         probe.rewind()?;

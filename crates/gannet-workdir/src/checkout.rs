@@ -21,7 +21,7 @@ use super::{
     file_sets::{fail_whole_sets, sort_keeping_sets},
     filesystem::{DirectoryCache, FileStat, set_mtime},
     install::{MAX_SEPARATE_SYNCS, should_sync_separately},
-    merge::{UncommittedKeyChecker, ViewScope},
+    merge::{KeyCheckFailures, UncommittedKeyChecker, ViewScope},
     plan::{Plan, Task},
     record::Record,
     staged_output::StagedOutput,
@@ -95,7 +95,10 @@ impl CheckoutReport {
     }
 
     fn add_error(&mut self, path: TreePath, error: &CheckoutError) {
-        if matches!(error, CheckoutError::Io(_)) {
+        if matches!(
+            error,
+            CheckoutError::Io(_) | CheckoutError::UncheckedKeys(_)
+        ) {
             let (path, reason) = (path.clone(), error.to_string());
             self.io_failures.push(BlockedFile { path, reason });
         }
@@ -149,7 +152,7 @@ impl Locked<'_> {
         scope: ViewScope,
     ) -> Result<CheckoutReport> {
         let workdir = self.workdir;
-        let (tree, plan, has_committed) = workdir.plan_with_views(scope)?;
+        let (tree, plan, key_check) = workdir.plan_with_views(scope)?;
         let Plan {
             mut tasks,
             waiting,
@@ -180,10 +183,10 @@ impl Locked<'_> {
             let task = workdir.load_task(&tree, task)?;
             deletions.add_task(workdir, &tree, &task).map(|()| task)
         });
-        let mut report =
-            self.run_batches(tasks, (!has_lost_bases).then_some(&cursor), &progress)?;
+        let cursor = (!has_lost_bases).then_some(&cursor);
+        let mut report = self.run_batches(tasks, cursor, &key_check.failures, &progress)?;
         report.waiting.extend(waiting);
-        report.has_committed = has_committed;
+        report.has_committed = key_check.has_committed;
         let blocked = report.blocked.iter().map(|file| &file.path);
         workdir.store_pending_permissions(&tree, report.waiting.iter().chain(blocked))?;
         drop(guard);
@@ -200,6 +203,10 @@ impl Locked<'_> {
         if has_withheld_records {
             workdir.state.apply(&workdir.plan_checkout(&tree)?.update)?;
         }
+        // After power loss, the next edit would supersede only the former base of a record.
+        if has_withheld_records || !update.records.is_empty() {
+            workdir.state.sync()?;
+        }
         if self.adopt_ignored_files(&report.blocked)?
             || report.preserved_count > 0 && !report.waiting.is_empty()
         {
@@ -212,7 +219,9 @@ impl Locked<'_> {
             report.removed_count += earlier.removed_count;
             report.has_committed |= earlier.has_committed;
         } else if uses_intermediate_versions && !report.waiting.is_empty() && !has_lost_bases {
-            report.written_count += self.check_out_intermediate_versions(&tree, &report.waiting)?;
+            let mut paths = report.waiting.clone();
+            paths.retain(|path| !key_check.failures.contains_key(path));
+            report.written_count += self.check_out_intermediate_versions(&tree, &paths)?;
         }
         Ok(report)
     }
@@ -222,7 +231,12 @@ impl Locked<'_> {
         &self,
         tasks: impl IntoIterator<Item = Task>,
     ) -> Result<CheckoutReport> {
-        self.run_batches(tasks.into_iter().map(Ok), None, &ProgressCounter::default())
+        self.run_batches(
+            tasks.into_iter().map(Ok),
+            None,
+            &KeyCheckFailures::new(),
+            &ProgressCounter::default(),
+        )
     }
 
     /// `cursor` covers every record that will exist afterwards, if any cursor does.
@@ -230,6 +244,7 @@ impl Locked<'_> {
         &self,
         tasks: impl Iterator<Item = Result<Task>>,
         cursor: Option<&TreeCursor>,
+        key_failures: &KeyCheckFailures,
         progress: &ProgressCounter,
     ) -> Result<CheckoutReport> {
         let mut report = CheckoutReport {
@@ -247,7 +262,7 @@ impl Locked<'_> {
                     [Variable::RecordCursor, Variable::CheckoutCursor].map(|name| (name, None)),
                 ),
             }
-            self.run_batch(&batch, update, progress, &mut report)?;
+            self.run_batch(&batch, update, key_failures, progress, &mut report)?;
         }
         Ok(report)
     }
@@ -256,6 +271,7 @@ impl Locked<'_> {
         &self,
         tasks: &[Task],
         mut update: StateUpdate,
+        key_failures: &KeyCheckFailures,
         progress: &ProgressCounter,
         report: &mut CheckoutReport,
     ) -> Result<()> {
@@ -292,6 +308,10 @@ impl Locked<'_> {
                 false => inspector.inspect_destination(&task.path, task.record.as_deref()),
             };
             let inspected = set_errors.remove(&task.path).map_or(inspected, Err);
+            let inspected = match (inspected, key_failures.get(&task.path)) {
+                (Ok(_), Some(cause)) => Err(CheckoutError::UncheckedKeys(cause.clone())),
+                (inspected, _) => inspected,
+            };
             let inspected = match &inspected {
                 Ok(Some(old)) => {
                     (workdir.find_use(&mut directories, task, old, stager.clock_ns)?)
@@ -546,9 +566,16 @@ impl Stager<'_> {
         }
         output.finish().map_err(ContentError::Output)?;
         // A time that the file system cannot represent is no reason to withhold the file.
-        if set_mtime(&file, entry.mtime_ns).is_ok() && !is_loaded {
-            let _ = mark_unread(&file);
-        }
+        let set_times = || {
+            set_mtime(&file, entry.mtime_ns)?;
+            if is_loaded {
+                Ok(())
+            } else {
+                mark_unread(&file)
+            }
+        };
+        // Only a second attempt tells that from a transient error, which would lose the mark.
+        let _ = set_times().or_else(|_| set_times());
         let stat = FileStat::read(&file).map_err(ContentError::Output)?;
         let is_in_place = self.locked.installer.is_copied_in_place(name, old.clone());
         if self.is_syncing && !is_in_place.map_err(ContentError::Output)? {

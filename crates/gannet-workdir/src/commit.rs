@@ -13,7 +13,9 @@ use std::{
 use gannet_content::{Digest, MAX_PARALLEL_FILE_BYTES, get_thread_pool};
 use gannet_core::OperationId;
 use gannet_local::TreeCursor;
-use gannet_model::{Content, ContentRef, Edit, FileSet, MAX_INLINE_BYTES, TreePath};
+use gannet_model::{
+    Content, ContentRef, Edit, FileSet, MAX_INLINE_BYTES, TreePath, keys::SecretBytes,
+};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -609,11 +611,31 @@ impl Committer<'_> {
             let journal_files = files
                 .iter()
                 .filter(|file| !failures.contains_key(&file.path));
-            workdir.state.apply(&journal_update)?;
-            workdir.state.set_variable(
-                Variable::CommitJournal,
-                Some(encode_journal(&edits, journal_files)),
-            )?;
+            for WrittenFile {
+                path, stale_base, ..
+            } in &files
+            {
+                if let Some(stale_base) = stale_base
+                    && FileSet::find(path).is_none_or(|set| set.is_main(path))
+                {
+                    notices.push(stale_base.clone().into_notice(path));
+                }
+            }
+            journal_update.variables.extend([
+                (
+                    Variable::CommitJournal,
+                    Some(encode_journal(&edits, journal_files)),
+                ),
+                (
+                    Variable::CommitNotices,
+                    workdir.encode_commit_notices(notices)?,
+                ),
+            ]);
+            let result = workdir.state.apply(&journal_update);
+            for (_, value) in journal_update.variables {
+                drop(value.map(SecretBytes));
+            }
+            result?;
             workdir.state.sync()?;
             reach_fault_point()?;
             let commit = self.examiner.use_writer(|writer| {
@@ -632,17 +654,12 @@ impl Committer<'_> {
                 stat,
                 database,
                 earlier_bases,
-                stale_base,
+                ..
             } in files
             {
                 let base = bases
                     .remove(&path)
                     .expect("a commit returns the base of each file that it wrote");
-                if let Some(stale_base) =
-                    stale_base.filter(|_| FileSet::find(&path).is_none_or(|set| set.is_main(&path)))
-                {
-                    notices.push(stale_base.into_notice(&path, &base.versions[0]));
-                }
                 update.records.push((
                     path,
                     Some(Record {
@@ -655,8 +672,7 @@ impl Committer<'_> {
                     }),
                 ));
             }
-            // The versions are saved, so a notice that does not fit the disk fails nothing.
-            let _ = workdir.add_notices(notices);
+            workdir.publish_commit_notices(&mut update)?;
             workdir.suspend_records(&mut update, suspended.iter())?;
             update.variables.push((Variable::CommitJournal, None));
         }

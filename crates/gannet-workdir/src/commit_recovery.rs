@@ -43,9 +43,13 @@ impl Locked<'_> {
         let versions = LiveVersions::new(self.workdir.get_tree()?)?;
         let records = state.get_records(changes.iter().map(|(path, _)| path.as_str()))?;
         let mut update = StateUpdate::default();
+        // The written files precede the deletions in the journal, and one transaction has them all.
+        let mut has_written_file = false;
         for ((path, file), record) in changes.into_iter().zip(records) {
             let old_base = record.as_ref().map(|record| &record.base);
             let record = match file {
+                // The deletion of a renamed stale save leaves the old base live, and must not be repeated on that.
+                None if has_written_file && versions.tree.find_deletion(&path)?.is_some() => None,
                 None if old_base.map_or(Ok(false), |base| versions.is_live(base))? => continue,
                 None => None,
                 // The old base stays live after a stale save, so only the new version shows the commit.
@@ -69,9 +73,11 @@ impl Locked<'_> {
                     }
                 }
             };
+            has_written_file |= record.is_some();
             update.records.push((path.clone(), record));
             update.pending.push((path, None));
         }
+        self.workdir.publish_commit_notices(&mut update)?;
         update.variables.extend([
             (Variable::CommitJournal, None),
             (Variable::RecordCursor, None),

@@ -132,7 +132,8 @@ impl DeletionCounter {
             first_path: path.to_string(),
             operation_id: first.1,
             depth: first.0,
-        })
+        })?;
+        Ok(workdir.state.sync()?)
     }
 }
 
@@ -192,8 +193,14 @@ impl FileManager<'_> {
     ) -> Result<RestoreReport> {
         let locked = workdir.map(Workdir::lock).transpose()?;
         let message = format!("Restore {:.200}", path.as_str());
-        let mut report =
-            self.undo_committed_deletions(locked.as_ref(), Some(path), 0, &|_| true, &message)?;
+        let mut report = self.undo_committed_deletions(
+            locked.as_ref(),
+            Some(path),
+            0,
+            &|_| true,
+            HashMap::new(),
+            &message,
+        )?;
         if let Some(locked) = &locked {
             report.checkout = locked.checkout(None)?;
             report.checkout.check_io(|failed| failed.is_within(path))?;
@@ -217,8 +224,14 @@ impl FileManager<'_> {
             .locate(self.repository.get_history()?, operation)?
         {
             let message = format!("Restore the files deleted since {:.12}", operation.id);
-            report =
-                self.undo_committed_deletions(locked.as_ref(), path, depth, &|_| true, &message)?;
+            report = self.undo_committed_deletions(
+                locked.as_ref(),
+                path,
+                depth,
+                &|_| true,
+                HashMap::new(),
+                &message,
+            )?;
         }
         if let Some(locked) = &locked {
             report.checkout = locked.checkout(None)?;

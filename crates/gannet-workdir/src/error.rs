@@ -5,11 +5,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use gannet_content::ContentError;
 use gannet_core::RepositoryId;
 use gannet_local::LocalError;
 use gannet_model::TreePath;
+use gannet_store::StoreError;
 
-use super::{SkippedPath, deletions::UnrestoredFile};
+use super::{SkippedPath, deletions::UnrestoredFile, filesystem::is_absent};
 
 /// The result of a working directory call.
 pub type Result<T, E = WorkdirError> = std::result::Result<T, E>;
@@ -121,6 +123,32 @@ impl WorkdirError {
         matches!(self, Self::Local(error) if error.is_damage())
     }
 
+    /// Returns whether a system call or an index query failed, or a disk is full. Unlike absent or damaged
+    /// content, that says nothing about the data.
+    pub(crate) fn is_system_failure(&self) -> bool {
+        let is_failed_call = |error: &io::Error| {
+            error.kind() == io::ErrorKind::StorageFull
+                || error.raw_os_error().is_some() && !is_absent(error)
+        };
+        let Self::Local(error) = self else {
+            return false;
+        };
+        match error {
+            LocalError::Io { source, .. }
+            | LocalError::Content(ContentError::Input(source) | ContentError::Output(source)) => {
+                is_failed_call(source)
+            }
+            LocalError::Store(error) | LocalError::Content(ContentError::Storage(error)) => {
+                match error {
+                    StoreError::Io { cause, .. } => is_failed_call(cause),
+                    StoreError::Sqlite(_) => true,
+                    error => error.is_out_of_space(),
+                }
+            }
+            _ => false,
+        }
+    }
+
     /// Returns a function that wraps an I/O error from an attempt to `action` the file at `path`.
     pub(crate) fn from_io(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |source| LocalError::from_io(action, path)(source).into()
@@ -170,6 +198,8 @@ pub(super) enum CheckoutError {
         "the update changes ids that the uncommitted file {0:?} may hold; run `gannet sync` to commit that file, or move it away"
     )]
     UncommittedKeys(TreePath),
+    #[error("the update may change ids that another file holds, and their check failed: {0}")]
+    UncheckedKeys(String),
     #[error(transparent)]
     SideFile(super::SideFileProblem),
     #[error("it changes together with {0:?}, which is edited, open or cannot be updated")]

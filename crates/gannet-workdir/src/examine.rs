@@ -35,6 +35,7 @@ pub(super) const SETTLING_TIME_NS: i64 = 2_000_000_000;
 const LATE_TIMESTAMP_WINDOW_NS: u64 = 10_000_000_000;
 /// A modification time further from the change time than this was set explicitly.
 const MIN_EXPLICIT_TIME_OFFSET_NS: u64 = 100_000_000;
+const COMPARISON_ACTION: &str = "compare it with its earlier versions";
 
 /// What a commit does with one [`Candidate`].
 pub(super) enum ExaminationResult {
@@ -141,13 +142,15 @@ impl Examiner<'_> {
     ) -> Result<ExaminationResult, Failure> {
         let (directory, name) = directories.open_parent(&candidate.path)?;
         // Asked first, since reading the file may change its access time.
-        let is_unread = candidate.record.as_ref().is_some_and(|record| {
-            !record.earlier_bases.is_empty()
-                && (self.workdir.open_guarded(directory, &candidate.path)).is_ok_and(|file| {
-                    self.workdir
-                        .was_never_read(&candidate.path, &file, &record.stat)
-                })
-        });
+        let is_unread = match &candidate.record {
+            Some(record) if !record.earlier_bases.is_empty() => {
+                let file = self.workdir.open_guarded(directory, &candidate.path)?;
+                (self.workdir)
+                    .was_never_read(&candidate.path, &file, &record.stat)
+                    .map_err(|error| describe_check_failure("check its access time", &error))?
+            }
+            _ => false,
+        };
         if is_database_size(candidate.stat.size) {
             // An application keeps its database open for hours, in which each scan would copy an untrusted one.
             clean_mapped_pages(&*self.workdir.open_guarded(directory, &candidate.path)?)?;
@@ -220,10 +223,12 @@ impl Examiner<'_> {
                     .contains(&(*digest, candidate.stat.mtime_ns)),
             };
             *stale_base = match self.workdir.find_stale_base(&saved) {
-                // Only this file is deferred. `NotFound` would count as its deletion.
                 Err(WorkdirError::Local(LocalError::Io { source, .. })) if !is_absent(&source) => {
-                    let message = format!("cannot compare it with its earlier versions: {source}");
-                    return Err(Failure::Read(io::Error::new(source.kind(), message)));
+                    return Err(describe_check_failure(COMPARISON_ACTION, &source));
+                }
+                Err(error) if error.is_system_failure() => {
+                    let error = io::Error::other(error);
+                    return Err(describe_check_failure(COMPARISON_ACTION, &error));
                 }
                 result => result?.map(Box::new),
             };
@@ -558,6 +563,16 @@ impl ExaminationResult {
         }
         self
     }
+}
+
+/// Returns the failure that defers only the examined file, because `error` prevents `action`.
+fn describe_check_failure(action: &str, error: &io::Error) -> Failure {
+    // The absence of another file must not count as that of the examined one.
+    let kind = match is_absent(error) {
+        true => io::ErrorKind::Other,
+        false => error.kind(),
+    };
+    Failure::Read(io::Error::new(kind, format!("cannot {action}: {error}")))
 }
 
 /// Returns the metadata to record for the file of `candidate` if it still has the content of its record.

@@ -262,9 +262,13 @@ impl<'a> Installer<'a> {
             Ok(old) => old,
             Err(error) => return Ok(Err(error)),
         };
-        let staged_link = (step.new.as_ref())
+        let needs_link = (step.new.as_ref())
             .filter(|new| step.old.is_some() || self.workdir.has_renamed_bases(&step.path, new))
-            .and_then(|new| self.workdir.stage_unread_link(&slot, new));
+            .map_or(Ok(false), |new| self.workdir.stage_unread_link(&slot, new));
+        let needs_link = match needs_link {
+            Ok(needs_link) => needs_link,
+            Err(error) => return Ok(Err(error.into())),
+        };
         reach_fault_point()?;
         if let Err(error) = self.swap_files(step, old.as_ref(), &slot, directory, name) {
             let old = old.map(|old| old.fingerprint);
@@ -296,14 +300,14 @@ impl<'a> Installer<'a> {
         if let Some((base, old)) = step.unread_base.as_ref().zip(old)
             && !(self.staging.open_file(&slot)).is_ok_and(|(file, _)| {
                 get_file_use(&file) != FileUse::Open
-                    && self.workdir.was_never_read(&step.path, &file, &old.stat)
+                    && (self.workdir.was_never_read(&step.path, &file, &old.stat)).unwrap_or(false)
             })
         {
             record.earlier_bases = record.earlier_bases.with_replaced(base, false);
         }
-        if let Some(staged_link) = staged_link {
-            // This changes the ctime, so it precedes the stat. A failure only loses the proof.
-            let _ = (self.workdir.state.unread_links).insert(&step.path, &staged_link);
+        if needs_link {
+            // This changes the ctime, so it precedes the stat.
+            (self.workdir).install_unread_link(&step.path, &slot, &record);
         }
         record.stat = match directory.get_node(name) {
             Ok(Some(Node::File(stat))) if stat.matches_after_rename(&record.stat) => {

@@ -8,7 +8,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Workdir, state::Variable};
+use super::{
+    Workdir,
+    state::{StateUpdate, Variable},
+};
 use crate::Result;
 
 /// How long a notice is listed.
@@ -205,25 +208,62 @@ impl Workdir {
 
     /// Stores `notice`. The caller holds the lock.
     pub(super) fn add_notice(&self, notice: Notice) -> Result<()> {
-        self.add_notices(vec![notice])
+        let notices = self.append_notices(self.create_stored_notices(vec![notice])?)?;
+        self.write_notices(&notices)
     }
 
-    /// Stores `new_notices`. The caller holds the lock.
-    pub(super) fn add_notices(&self, new_notices: Vec<Notice>) -> Result<()> {
-        if new_notices.is_empty() {
+    /// Returns the value of [`Variable::CommitNotices`] for the `notices` of the saves in a commit.
+    pub(super) fn encode_commit_notices(&self, notices: Vec<Notice>) -> Result<Option<Vec<u8>>> {
+        let notices = self.create_stored_notices(notices)?;
+        Ok((!notices.is_empty()).then(|| encode_notices(&notices)))
+    }
+
+    /// Makes `update`, which has the records that a commit wrote or removed, also list the notices of
+    /// those paths and clear [`Variable::CommitNotices`]. The caller holds the lock.
+    pub(super) fn publish_commit_notices(&self, update: &mut StateUpdate) -> Result<()> {
+        let Some(bytes) = self.state.get_variable(Variable::CommitNotices)? else {
             return Ok(());
-        }
-        let mut notices = self.read_notices()?;
-        let has_records = new_notices
+        };
+        let records: HashMap<_, _> = (update.records.iter())
+            .map(|(path, record)| (path.as_str(), record.as_ref()))
+            .collect();
+        let mut notices = decode_notices(&bytes);
+        notices.retain_mut(|StoredNotice { notice, time, .. }| {
+            let record = notice.get_saved_path().and_then(|path| records.get(path));
+            if let (Notice::StaleSave { operation_id, .. }, Some(Some(record))) = (notice, record) {
+                let id_prefix = u128::from_be_bytes(record.base.versions[0].id_prefix);
+                *operation_id = format!("{id_prefix:032x}");
+            }
+            // The recovery of the commit may run after the lifetime of a notice.
+            *time = SystemTime::now().max(SystemTime::UNIX_EPOCH);
+            record.is_some()
+        });
+        let bytes = encode_notices(&self.append_notices(notices)?);
+        (update.variables).extend([
+            (Variable::Notices, Some(bytes)),
+            (Variable::CommitNotices, None),
+        ]);
+        Ok(())
+    }
+
+    fn create_stored_notices(&self, notices: Vec<Notice>) -> Result<Vec<StoredNotice>> {
+        let has_records = notices
             .iter()
             .any(|notice| notice.get_saved_path().is_some());
         let purge_count = if has_records { self.count_purges()? } else { 0 };
-        notices.extend(new_notices.into_iter().map(|notice| StoredNotice {
+        let notices = notices.into_iter().map(|notice| StoredNotice {
             purge_count,
             is_reported: !notice.is_significant(),
             notice,
             time: SystemTime::now().max(SystemTime::UNIX_EPOCH),
-        }));
+        });
+        Ok(notices.collect())
+    }
+
+    /// Returns the current notices followed by `new_notices`, without the oldest ones above the limit.
+    fn append_notices(&self, new_notices: Vec<StoredNotice>) -> Result<Vec<StoredNotice>> {
+        let mut notices = self.read_notices()?;
+        notices.extend(new_notices);
         let mut counts = HashMap::<_, usize>::new();
         notices.reverse();
         notices.retain(|StoredNotice { notice, .. }| {
@@ -235,7 +275,7 @@ impl Workdir {
             *count <= MAX_NOTICES_PER_KIND
         });
         notices.reverse();
-        self.write_notices(&notices)
+        Ok(notices)
     }
 
     /// Removes the notices that `matches` accepts, given their age. The caller holds the lock.
@@ -288,17 +328,25 @@ impl Workdir {
         Ok(notices)
     }
 
-    /// Notices are advisory, so a value that cannot be decoded counts as none.
     fn read_stored_notices(&self) -> Result<Vec<StoredNotice>> {
         let bytes = self.state.get_variable(Variable::Notices)?;
-        let values = bytes.and_then(|bytes| serde_json::from_slice::<Vec<_>>(&bytes).ok());
-        Ok((values.into_iter().flatten())
-            .filter_map(|value| serde_json::from_value(value).ok())
-            .collect())
+        Ok(bytes.as_deref().map_or_else(Vec::new, decode_notices))
     }
 
     fn write_notices(&self, notices: &[StoredNotice]) -> Result<()> {
-        let bytes = serde_json::to_vec(notices).expect("no time precedes the Unix epoch");
-        Ok(self.state.set_variable(Variable::Notices, Some(bytes))?)
+        Ok((self.state).set_variable(Variable::Notices, Some(encode_notices(notices)))?)
     }
+}
+
+fn encode_notices(notices: &[StoredNotice]) -> Vec<u8> {
+    serde_json::to_vec(notices).expect("no time precedes the Unix epoch")
+}
+
+/// Notices are advisory, so a value that cannot be decoded counts as none.
+fn decode_notices(bytes: &[u8]) -> Vec<StoredNotice> {
+    (serde_json::from_slice::<Vec<_>>(bytes)
+        .into_iter()
+        .flatten())
+    .filter_map(|value| serde_json::from_value(value).ok())
+    .collect()
 }

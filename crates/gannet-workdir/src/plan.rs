@@ -71,7 +71,11 @@ impl Locked<'_> {
         if plan.tasks.is_empty() {
             self.update_timestamps(&plan.mtimes_ns, &mut plan.update);
             // This only saves later work, so a full disk must not fail the caller.
-            let _ = self.workdir.state.apply(&plan.update);
+            let state = &self.workdir.state;
+            // The next checkout finds these records current, and so would not make them durable.
+            if state.apply(&plan.update).is_ok() && !plan.update.records.is_empty() {
+                let _ = state.sync();
+            }
         }
         Ok(plan)
     }

@@ -81,6 +81,11 @@ impl FileManager<'_> {
     /// Completes those of `roots` that a working file reproduces, so that they can be sent, and
     /// returns the complete ones. A compacted device drops them again once they are acknowledged.
     pub fn rebuild_roots(&self, roots: &[BlockId]) -> Result<Vec<Root>> {
+        self.rebuild_roots_with(roots, false)
+    }
+
+    /// Like [`Self::rebuild_roots`]. `is_requested` says that a remote lacks `roots`.
+    fn rebuild_roots_with(&self, roots: &[BlockId], is_requested: bool) -> Result<Vec<Root>> {
         // An absent or unmounted working directory has nothing to rebuild from.
         if let Ok(Some(workdir)) = Workdir::open_configured(self.repository) {
             let requested = roots.iter().copied().collect();
@@ -89,7 +94,7 @@ impl FileManager<'_> {
             let mismatches = (files.iter().zip(&outcomes))
                 .filter(|(_, outcome)| **outcome == RebuildOutcome::Mismatch);
             let mismatches = Vec::from_iter(mismatches.map(|(file, _)| file));
-            let damaged = workdir.select_damaged_compactions(&mismatches)?;
+            let damaged = workdir.select_damaged_compactions(&mismatches, is_requested)?;
             let store = self.repository.get_device().get_block_store()?;
             store.repair_released_roots(&self.repository.get_id(), &damaged)?;
             if outcomes.contains(&RebuildOutcome::Complete) {
@@ -134,7 +139,7 @@ impl FileManager<'_> {
     /// Applies [`Self::rebuild_roots`] to `roots`, which `remote` lacks. An unconfirmed one becomes damaged
     /// once every configured relay lacks it, or at once if a working file can be committed in its place.
     pub fn rebuild_needed_roots(&self, remote: &PeerKey, roots: &[BlockId]) -> Result<Vec<Root>> {
-        let complete = self.rebuild_roots(roots)?;
+        let complete = self.rebuild_roots_with(roots, true)?;
         let (id, store) = (
             self.repository.get_id(),
             self.repository.get_device().get_block_store()?,
@@ -184,7 +189,7 @@ impl FileManager<'_> {
             HashSet::<_>::from_iter(store.list_unconfirmed_roots(&self.repository.get_id())?);
         let files = workdir.list_working_files(|root| !unconfirmed.contains(root))?;
         let files = self.select_incomplete(files)?;
-        let damaged = workdir.select_damaged_compactions(&Vec::from_iter(&files))?;
+        let damaged = workdir.select_damaged_compactions(&Vec::from_iter(&files), false)?;
         if !damaged.is_empty() {
             self.rebuild_roots(&Vec::from_iter(damaged.into_iter().map(|(root, _)| root)))?;
         }
@@ -280,9 +285,13 @@ impl Workdir {
         Ok(files)
     }
 
-    /// Returns the root and size of each of `files` whose custodian this compacted device is, and that
-    /// lacks a block that a compaction keeps.
-    fn select_damaged_compactions(&self, files: &[&WorkingFile]) -> Result<Vec<(BlockId, u64)>> {
+    /// Returns the root and size of each of `files` that lacks a block that a compaction keeps, on a compacted
+    /// device. Unless `is_requested` says that a remote lacks them, the device must also be their custodian.
+    fn select_damaged_compactions(
+        &self,
+        files: &[&WorkingFile],
+        is_requested: bool,
+    ) -> Result<Vec<(BlockId, u64)>> {
         let (manager, mut damaged) = (self.repository.manage_files(), Vec::new());
         if files.is_empty() || !manager.get_selection()?.is_compact() {
             return Ok(damaged);
@@ -291,7 +300,7 @@ impl Workdir {
         let roots = Vec::from_iter(files.iter().map(|file| file.content.root));
         let mut directories = DirectoryCache::new(&self.root);
         for (file, custody) in files.iter().zip(manager.get_custodies(&roots)?) {
-            if !custody.is_custodian || file.open(&mut directories).is_none() {
+            if !(is_requested || custody.is_custodian) || file.open(&mut directories).is_none() {
                 continue;
             }
             let blocks = self.repository.get_blocks()?;

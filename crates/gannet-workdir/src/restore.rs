@@ -108,6 +108,11 @@ impl FileManager<'_> {
                 .map(Workdir::list_burst_deletions)
                 .transpose()?
                 .unwrap_or_default();
+            let hidden = match workdir.filter(|_| path.is_some() && directories.is_empty()) {
+                Some(workdir) => self.find_hidden_deletions(workdir, &entries)?,
+                None => HashMap::new(),
+            };
+            let is_absent = is_absent || !hidden.is_empty();
             let is_included =
                 |deleted: &TreePath| is_absent && path.is_some() || burst.contains(deleted);
             if is_absent || !burst.is_empty() {
@@ -116,6 +121,7 @@ impl FileManager<'_> {
                     path,
                     0,
                     &is_included,
+                    hidden,
                     &message,
                 )?;
             }

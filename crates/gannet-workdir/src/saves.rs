@@ -9,7 +9,7 @@ use std::{
 
 use gannet_content::{Digest, read_blocks};
 use gannet_core::{BlockId, OperationId};
-use gannet_local::{FileEntry, LocalError, Tree};
+use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_workdir_rules::{
     EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, StaleSave, find_origin,
@@ -60,8 +60,8 @@ struct Evidence<'a> {
     bases: Vec<Option<BaseContent>>,
     /// The saved content and the bases, if one of them is too large to compare whole.
     reduced_texts: OnceCell<Vec<Option<Vec<u8>>>>,
-    /// Why a view among the bases could not be computed, if a later attempt may succeed.
-    view_error: Cell<Option<WorkdirError>>,
+    /// Why the saved file or a base could not be read, if a later attempt may succeed.
+    system_failure: Cell<Option<WorkdirError>>,
 }
 
 struct BaseContent {
@@ -72,8 +72,8 @@ struct BaseContent {
 }
 
 impl Workdir {
-    /// Returns the base of `saved` unless it is certainly the record's. It fails with [`LocalError::Io`] if a full
-    /// disk or a failed system call prevents the comparison with a view.
+    /// Returns the base of `saved` unless it is certainly the record's. It fails if a full
+    /// disk or a failed system call prevents the comparison.
     pub(super) fn find_stale_base(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
         let record = saved.record;
         if record.content.get_digest() == saved.digest || record.earlier_bases.is_empty() {
@@ -108,10 +108,10 @@ impl Workdir {
             saved,
             bases,
             reduced_texts: OnceCell::new(),
-            view_error: Cell::new(None),
+            system_failure: Cell::new(None),
         };
         let origin = find_origin(&evidence);
-        evidence.view_error.take().map_or(Ok(()), Err)?;
+        evidence.system_failure.take().map_or(Ok(()), Err)?;
         Ok(match (origin, saved.is_recreated) {
             (Origin::Stale(save), false) => Some(StaleBase::Earlier {
                 versions: earlier_bases.get_superseded(save.base_index - 1).to_vec(),
@@ -235,10 +235,12 @@ impl Workdir {
         })
     }
 
+    /// An error counts as a read, after which a checkout keeps the version among the earlier bases.
     pub(super) fn is_unread(&self, path: &str, record: &Record) -> bool {
         (DirectoryCache::new(&self.root).open_parent(path))
             .and_then(|(directory, _)| self.open_guarded(directory, path))
-            .is_ok_and(|file| self.was_never_read(path, &file, &record.stat))
+            .and_then(|file| self.was_never_read(path, &file, &record.stat))
+            .unwrap_or(false)
     }
 }
 
@@ -254,12 +256,12 @@ impl StaleBase {
         }
     }
 
-    /// Returns the notice of this save of `path`, which the operation of `version` records.
-    pub fn into_notice(self, path: &TreePath, version: &VersionRef) -> Notice {
+    /// Returns the notice of this save of `path`, whose operation [`Workdir::publish_commit_notices`] adds.
+    pub fn into_notice(self, path: &TreePath) -> Notice {
         match self {
             Self::Earlier { missing, .. } => Notice::StaleSave {
                 path: path.to_string(),
-                operation_id: format!("{:032x}", u128::from_be_bytes(version.id_prefix)),
+                operation_id: String::new(),
                 record_count: missing.count,
                 records: missing.labels,
             },
@@ -284,12 +286,6 @@ fn has_live_content(tree: &Tree, path: &TreePath, digest: &Digest) -> Result<boo
         .any(|entry| entry.content.get_digest() == digest))
 }
 
-/// Returns whether `error` is a full disk or a failed system call, as opposed to absent or damaged content.
-fn is_system_failure(error: &WorkdirError) -> bool {
-    matches!(error, WorkdirError::Local(LocalError::Io { source, .. })
-        if source.kind() == io::ErrorKind::StorageFull || source.raw_os_error().is_some())
-}
-
 impl Evidence<'_> {
     /// Returns the saved content for `index` 0, and else that of the base at `index - 1`.
     fn read_version(&self, index: usize) -> Option<Vec<u8>> {
@@ -312,27 +308,34 @@ impl Evidence<'_> {
     fn write_version(&self, index: usize, mut output: &mut dyn Write) -> Option<()> {
         let Some(base_index) = index.checked_sub(1) else {
             let SavedFile { mut file, size, .. } = *self.saved;
-            file.rewind().ok()?;
-            return (io::copy(&mut file.take(size), output).ok()? == size).then_some(());
+            let length = (file.rewind()).and_then(|()| io::copy(&mut file.take(size), output));
+            return (self.check_read(length)? == size).then_some(());
         };
         let (repository, base) = (&self.workdir.repository, self.bases[base_index].as_ref()?);
         match &base.content {
-            ContentRef::Inline { .. } => (repository.manage_files())
-                .write_content(base.entry.as_ref()?, &mut output)
-                .map_err(|error| {
-                    if is_system_failure(&error) {
-                        self.view_error.set(Some(error));
-                    }
-                })
-                .ok(),
-            ContentRef::Blocks(blocks) => read_blocks(
-                &repository.get_blocks().ok()?,
-                blocks,
-                base.size,
-                &mut output,
-            )
-            .ok(),
+            ContentRef::Inline { .. } => self.check_result(
+                (repository.manage_files()).write_content(base.entry.as_ref()?, &mut output),
+            ),
+            ContentRef::Blocks(content) => {
+                let blocks = self.check_result(repository.get_blocks())?;
+                self.check_result(read_blocks(&blocks, content, base.size, &mut output))
+            }
         }
+    }
+
+    /// Returns the value of `result`, and stores its error in `system_failure` if it is one.
+    fn check_result<T>(&self, result: Result<T, impl Into<WorkdirError>>) -> Option<T> {
+        let store_error = |error: WorkdirError| {
+            if error.is_system_failure() {
+                self.system_failure.set(Some(error));
+            }
+        };
+        result.map_err(|error| store_error(error.into())).ok()
+    }
+
+    /// Like [`Self::check_result`], for a read of the saved file.
+    fn check_read<T>(&self, result: io::Result<T>) -> Option<T> {
+        self.check_result(result.map_err(self.workdir.describe_io("read a saved file in")))
     }
 }
 
@@ -347,8 +350,8 @@ impl SaveEvidence for Evidence<'_> {
     fn starts_with_base(&self, index: usize) -> bool {
         self.bases[index].as_ref().is_some_and(|base| {
             base.size <= self.saved.size
-                && compute_prefix_digest(self.saved.file, base.size)
-                    .is_ok_and(|digest| digest == *base.content.get_digest())
+                && (self.check_read(compute_prefix_digest(self.saved.file, base.size)))
+                    .is_some_and(|digest| digest == *base.content.get_digest())
         })
     }
 

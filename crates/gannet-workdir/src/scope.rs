@@ -103,7 +103,11 @@ impl Workdir {
             if let Ok(metadata) = self.root_path.join(path).symlink_metadata()
                 && let link_count @ 2.. = gannet_platform::get_link_count(&metadata)
                 && let Some(inode) = read_inode(path)
-                && (link_count > 2 || self.state.unread_links.read_metadata(path, inode).is_none())
+                && (link_count > 2
+                    || !matches!(
+                        self.state.unread_links.read_metadata(path, inode),
+                        Ok(Some(_))
+                    ))
             {
                 inodes.insert(inode);
             }

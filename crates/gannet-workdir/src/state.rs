@@ -79,6 +79,8 @@ pub(super) enum Variable {
     Notices = 21,
     /// The ids of the directories with a tracked file that an ignore rule matches.
     DirectoryIds = 22,
+    /// The notices of the commit in [`Self::CommitJournal`].
+    CommitNotices = 23,
 }
 
 /// How a directory with a marker in the tree relates to the working directory.

@@ -2,7 +2,7 @@
 //!
 //! A save by rename frees the replaced inode, and with it the access time that
 //! [`Workdir::was_never_read`] needs. A link keeps that inode until the save is committed.
-//! A missing link is only a lack of proof, so no I/O error here fails a commit or a checkout.
+//! A missing link is only a lack of proof. A link that cannot be read stays, and defers the commit of its file.
 
 use std::{
     collections::HashSet,
@@ -18,7 +18,7 @@ use gannet_platform::run_exclusively;
 use super::{
     Locked, Workdir,
     access_times::{has_unread_mark, upgrade_unread_mark},
-    database::{has_database_header, is_database_size},
+    database::{convert_absence, has_database_header, is_database_size},
     filesystem::{Directory, DirectoryCache, FileStat, Node},
     record::Record,
 };
@@ -44,10 +44,20 @@ impl UnreadLinks {
 
     /// Returns the metadata of the link of `path`, if it refers to `inode`. It opens no descriptor of
     /// the file, since closing one would release this process's POSIX locks on it.
-    pub fn read_metadata(&self, path: &str, inode: u64) -> Option<Metadata> {
-        let metadata = self.get_link_path(path).symlink_metadata().ok()?;
-        let node = (Directory::open(&self.directory).ok()?).get_node(&format_link_name(path));
-        matches!(node, Ok(Some(Node::File(stat))) if stat.inode == inode).then_some(metadata)
+    pub fn read_metadata(&self, path: &str, inode: u64) -> io::Result<Option<Metadata>> {
+        let Some(metadata) = convert_absence(self.get_link_path(path).symlink_metadata())? else {
+            return Ok(None);
+        };
+        let node = convert_absence(
+            Directory::open(&self.directory)
+                .and_then(|directory| directory.get_node(&format_link_name(path))),
+        )?;
+        Ok(matches!(node, Some(Some(Node::File(stat))) if stat.inode == inode).then_some(metadata))
+    }
+
+    /// Returns whether `path` is known to have no link to `inode`.
+    pub fn is_absent(&self, path: &str, inode: u64) -> bool {
+        matches!(self.read_metadata(path, inode), Ok(None))
     }
 
     pub fn remove(&self, path: &str) {
@@ -63,7 +73,7 @@ impl UnreadLinks {
         for (path, record) in records {
             let is_current = record.as_ref().is_some_and(|record| {
                 (needs_link(record) || record.is_database())
-                    && self.read_metadata(path, record.stat.inode).is_some()
+                    && !self.is_absent(path, record.stat.inode)
             });
             if !is_current {
                 self.remove(path);
@@ -78,21 +88,57 @@ impl UnreadLinks {
 
 impl Workdir {
     /// Links the staged file `slot` within the staging directory if its `record` needs a link, and
-    /// returns the link's path for [`UnreadLinks::insert`].
-    pub(super) fn stage_unread_link(&self, slot: &str, record: &Record) -> Option<PathBuf> {
+    /// returns whether it does. Only a full disk is an error, since some file systems have no hard links.
+    pub(super) fn stage_unread_link(&self, slot: &str, record: &Record) -> io::Result<bool> {
         if !self.should_link(record) {
-            return None;
+            return Ok(false);
         }
-        let staged_path = self.get_staging_path().join(slot);
-        let link_path = staged_path.with_extension(LINK_DIRECTORY_NAME);
-        fs::hard_link(staged_path, &link_path).ok()?;
-        Some(link_path)
+        let result = fs::hard_link(
+            self.get_staging_path().join(slot),
+            self.get_staged_link_path(slot),
+        )
+        .and_then(|()| {
+            gannet_platform::create_private_directory(&self.state.unread_links.directory)
+        });
+        match result {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                ) =>
+            {
+                Err(error)
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// Makes the staged link of `slot`, or else a new one, the link of `path`, whose file now has `record`.
+    pub(super) fn install_unread_link(&self, path: &str, slot: &str, record: &Record) {
+        let links = &self.state.unread_links;
+        if links
+            .insert(path, &self.get_staged_link_path(slot))
+            .is_err()
+        {
+            self.link_unread_file(path, record.stat.inode, record);
+        }
+    }
+
+    /// Like [`Self::install_unread_link`] after an interruption, if `slot` still has a staged link.
+    pub(super) fn recover_unread_link(&self, path: &str, slot: &str, record: &Record) {
+        if !matches!(self.get_staged_link_path(slot).try_exists(), Ok(false)) {
+            self.install_unread_link(path, slot, record);
+        }
+    }
+
+    fn get_staged_link_path(&self, slot: &str) -> PathBuf {
+        (self.get_staging_path().join(slot)).with_extension(LINK_DIRECTORY_NAME)
     }
 
     /// Links the working file `path`, which has `inode`, if its `record` needs a link.
     pub(super) fn link_unread_file(&self, path: &str, inode: u64, record: &Record) {
         let links = &self.state.unread_links;
-        if self.should_link(record) && links.read_metadata(path, inode).is_none() {
+        if self.should_link(record) && links.is_absent(path, inode) {
             links.remove(path);
             let _ = gannet_platform::create_private_directory(&links.directory)
                 .and_then(|_| fs::hard_link(self.root_path.join(path), links.get_link_path(path)));
@@ -114,22 +160,26 @@ impl Workdir {
                 FileStat::read(file).is_ok_and(|stat| stat.inode == inode)
                     && upgrade_unread_mark(file, &record.stat).unwrap_or(false)
             };
-            if (directories.open_parent(&path))
-                .and_then(|(directory, _)| self.open_guarded(directory, &path))
-                .is_ok_and(|file| upgrade_mark(&file))
-            {
-                self.link_unread_file(&path, inode, &record);
-            } else if (link_directory.as_ref())
+            // Either step suffices unless the file was replaced, so the second also covers a failure of the first.
+            if (link_directory.as_ref())
                 .and_then(|directory| directory.open_file(&link_name).ok())
                 .is_some_and(|(file, _)| upgrade_mark(&file))
             {
                 let _ = links.insert(&path, &links.directory.join(link_name));
             }
+            if (directories.open_parent(&path))
+                .and_then(|(directory, _)| self.open_guarded(directory, &path))
+                .is_ok_and(|file| upgrade_mark(&file))
+            {
+                self.link_unread_file(&path, inode, &record);
+            }
         })?)
     }
 
     fn should_link(&self, record: &Record) -> bool {
-        gannet_platform::READS_KEEP_ACCESS_TIMES && needs_link(record) && self.has_access_times()
+        gannet_platform::READS_KEEP_ACCESS_TIMES
+            && needs_link(record)
+            && self.has_access_times().unwrap_or(true)
     }
 
     /// Returns whether the link of `path` refers to the database that is there, and then removes the link unless
@@ -142,8 +192,7 @@ impl Workdir {
             return false;
         };
         let is_linked_database = has_database_header(&file)
-            && FileStat::read(&file)
-                .is_ok_and(|stat| links.read_metadata(path, stat.inode).is_some());
+            && FileStat::read(&file).is_ok_and(|stat| !links.is_absent(path, stat.inode));
         let mut remove_link = || {
             let is_absent =
                 |suffix| matches!(directories.get_node(&[path, suffix].concat()), Ok(None));
@@ -165,7 +214,7 @@ impl Workdir {
 }
 
 impl Locked<'_> {
-    /// Removes the links whose files were read or are missing, and those without a record.
+    /// Removes the links whose files were read or renamed, and those without a record.
     /// Returns the missing paths whose link proved that nothing had read them.
     pub(super) fn remove_unneeded_links(&self) -> Result<HashSet<String>> {
         let (state, links) = (&self.workdir.state, &self.workdir.state.unread_links);
@@ -178,11 +227,16 @@ impl Locked<'_> {
         let mut directories = DirectoryCache::new(&self.workdir.root);
         state.for_each_stat("", |path, stat| {
             let name = OsString::from(format_link_name(path));
-            let Some(metadata) = (unneeded_names.contains(&name))
-                .then(|| links.read_metadata(path, stat.inode))
-                .flatten()
-            else {
+            if !unneeded_names.contains(&name) {
                 return;
+            }
+            let metadata = match links.read_metadata(path, stat.inode) {
+                Ok(Some(metadata)) => metadata,
+                Ok(None) => return,
+                Err(_) => {
+                    unneeded_names.remove(&name);
+                    return;
+                }
             };
             let (node, is_unread) = (
                 directories.get_node(path),
@@ -195,7 +249,8 @@ impl Locked<'_> {
             // The link of a renamed database goes with its record, once the commit has paired its side files.
             let is_renamed = gannet_platform::get_link_count(&metadata) > 1
                 && !matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
-            if is_unread && !is_missing
+            // A deleted update keeps its link until its record goes, since this commit may fail.
+            if is_unread && !(is_missing && is_renamed)
                 || is_database_size(metadata.len())
                     && (is_renamed || self.workdir.remove_database_link(&mut directories, path))
             {

@@ -392,6 +392,10 @@ impl IndexFile {
         });
         // Every idle tree would otherwise keep a full page cache.
         self.database.shrink_caches();
+        if matches!(&result, Err(LocalError::Store(error)) if error.is_out_of_space()) {
+            // The log of the failed transaction holds the last free space, which an eviction needs.
+            let _ = self.database.truncate_wal();
+        }
         result
     }
 

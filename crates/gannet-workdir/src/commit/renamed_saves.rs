@@ -9,8 +9,9 @@ use gannet_workdir_rules::EarlierBases;
 
 use super::Committer;
 use crate::{
-    ManageFiles, Notice, Result, Workdir,
+    ManageFiles, Notice, Result, Workdir, WorkdirError,
     access_times::has_unread_mark,
+    database::convert_absence,
     filesystem::{DirectoryCache, FileStat, split_path},
     omitted::is_created_before,
     record::Record,
@@ -120,6 +121,15 @@ fn list_keys<'a>(path: &'a str, digest: &'a Digest, stat: &FileStat) -> [MatchKe
 }
 
 impl Committer<'_> {
+    /// Returns whether the missing file `path` has an update that nothing read, or its link cannot be read.
+    pub(super) fn may_be_unread(&self, path: &str, record: &Record) -> bool {
+        let links = &self.examiner.workdir.state.unread_links;
+        self.renamed_saves.unread_paths.contains(path)
+            || (links.read_metadata(path, record.stat.inode)).map_or(true, |link| {
+                link.is_some_and(|metadata| has_unread_mark(&metadata, &record.stat))
+            })
+    }
+
     /// Bases each of `deletions` whose file is a stale save under a new name on the version that it was edited
     /// from. As after a rename and an edit offline, the update then stays under the old name, in a conflict.
     /// That takes proof of the rename, or that nothing read the update: a new file from the same template gives
@@ -132,7 +142,7 @@ impl Committer<'_> {
         let deleted_digests: HashSet<_> = (deletions.iter())
             .map(|(_, record)| record.content.get_digest())
             .collect();
-        let (mut notices, links) = (BTreeMap::new(), &workdir.state.unread_links);
+        let mut notices = BTreeMap::new();
         let mut targets = HashMap::<_, Vec<_>>::new();
         for file in &self.renamed_saves.added_files {
             // A file with the content of a deleted one is that one, renamed.
@@ -168,18 +178,20 @@ impl Committer<'_> {
             .into_iter()
             .flatten()
             .flatten();
-            let is_unread = self.renamed_saves.unread_paths.contains(path.as_str())
-                || (links.read_metadata(path, record.stat.inode))
-                    .is_some_and(|metadata| has_unread_mark(&metadata, &record.stat));
+            let is_unread = self.may_be_unread(path, record);
             for target in files {
-                let Ok(file) = (directories.open_parent(&target.path))
+                let target_path = workdir.root_path.join(&*target.path);
+                let opened = (directories.open_parent(&target.path))
                     .and_then(|(directory, _)| workdir.open_guarded(directory, &target.path))
+                    .and_then(|file| Ok((FileStat::read(&file)?, file)));
+                // A later commit could not relate the two files. It skips this one if the error lasts.
+                let Some((stat, file)) =
+                    convert_absence(opened).map_err(WorkdirError::from_io("read", &target_path))?
                 else {
                     continue;
                 };
                 // A database with a log differs from its snapshot.
-                if !FileStat::read(&file).is_ok_and(|stat| stat.matches_after_rename(&target.stat))
-                {
+                if !stat.matches_after_rename(&target.stat) {
                     continue;
                 }
                 // The match is no proof of a rename, so only the content may show a stale save.
@@ -197,7 +209,6 @@ impl Committer<'_> {
                 else {
                     continue;
                 };
-                let target_path = workdir.root_path.join(&*target.path);
                 let is_same_file = target.stat.inode == record.stat.inode
                     && is_created_before(&target_path, &target.stat, &record.stat);
                 // A deletion cannot supersede a version under a former path.

@@ -175,6 +175,16 @@ impl Workdir {
         Ok(found)
     }
 
+    /// Returns whether a directory, symbolic link or special file has the name of a side file of the
+    /// database `path`, which SQLite then fails to open.
+    pub(crate) fn has_irregular_side_file(&self, path: &str) -> bool {
+        let mut directories = DirectoryCache::new(&self.root);
+        SideFile::ALL.into_iter().any(|kind| {
+            (directories.get_node(&kind.format_name(path)))
+                .is_ok_and(|node| !matches!(node, None | Some(Node::File(_))))
+        })
+    }
+
     /// Removes the side files of `path`, which is about to get another database. It fails if they have transactions.
     pub(crate) fn remove_side_files(&self, directory: &Directory, path: &str) -> io::Result<()> {
         SideFiles {

@@ -8,11 +8,11 @@ use std::{
 use gannet_content::Digest;
 use gannet_core::{PURGE, ReleaseCoverage, RootReference};
 use gannet_local::{FileEntry, Tree, get_unix_time_s};
-use gannet_model::{Base, Edit, FileSet, TreePath, derive_changes};
+use gannet_model::{Base, Edit, FileSet, TreePath, VersionRef, derive_changes};
 
 use super::last_versions::{DeletedFile, DeletedFiles};
 use crate::{
-    FileManager, Locked, RestoreReport, Result, Scope, WorkdirError,
+    FileManager, Locked, RestoreReport, Result, Scope, Workdir, WorkdirError,
     file_sets::{list_unit_paths, sort_keeping_sets},
     restore::{require_committed, split_batches},
 };
@@ -118,16 +118,17 @@ impl Unit<'_> {
 
 impl FileManager<'_> {
     /// Commits again the last content of each file at or below `prefix` that satisfies `is_included` and was
-    /// deleted at `min_depth` or above.
+    /// deleted at `min_depth` or above, and of each file in `last_deletions`, whose path has another version.
     pub(crate) fn undo_committed_deletions(
         &self,
         locked: Option<&Locked>,
         prefix: Option<&TreePath>,
         min_depth: u64,
         is_included: &dyn Fn(&TreePath) -> bool,
+        mut last_deletions: HashMap<TreePath, VersionRef>,
         message: &str,
     ) -> Result<RestoreReport> {
-        let (tree, mut last_deletions) = (self.repository.get_tree()?, HashMap::new());
+        let tree = self.repository.get_tree()?;
         for prefix in &list_unit_paths(prefix) {
             for deletion in tree.iter_deletions(prefix.as_ref())? {
                 let (path, deletion) = deletion?;
@@ -207,6 +208,41 @@ impl FileManager<'_> {
             self.commit_concurrent_versions(unit, message, &mut report)?;
         }
         Ok(report)
+    }
+
+    /// Returns the last deletion of the path of each of `entries`, if all of them have only taken the name of a
+    /// deleted file: `workdir` has not shown them yet, and no edit supersedes the file that it showed last.
+    pub(crate) fn find_hidden_deletions(
+        &self,
+        workdir: &Workdir,
+        entries: &[FileEntry],
+    ) -> Result<HashMap<TreePath, VersionRef>> {
+        let (tree, state) = (self.repository.get_tree()?, &workdir.state);
+        let (mut last_deletions, mut removed_bases) = (HashMap::new(), Vec::new());
+        for FileEntry { path, .. } in entries {
+            if FileSet::find(path).is_none()
+                && state.get_record(path)?.is_none()
+                && let Some(record) = state.get_removed_record(path)?
+                && let Some(deletion) = tree.find_deletion(path)?
+            {
+                last_deletions.insert(path.clone(), deletion);
+                removed_bases.push((path, record.base));
+            } else {
+                return Ok(HashMap::new());
+            }
+        }
+        drop(tree);
+        let deleted = self.load_deleted_files(last_deletions.clone())?.files;
+        let are_deleted = (removed_bases.iter()).all(|(path, base)| {
+            deleted
+                .get(*path)
+                .is_some_and(|file| file.get_base().overlaps(base))
+        });
+        Ok(if are_deleted {
+            last_deletions
+        } else {
+            HashMap::new()
+        })
     }
 
     /// Sets `live_parts` of each of `units`. It first commits their edits, which would else conflict with the restore.

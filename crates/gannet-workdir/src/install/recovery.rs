@@ -47,12 +47,15 @@ impl Installer<'_> {
         update.variables.push((Variable::RecordCursor, None));
         for group in entries.chunk_by(|left, right| FileSet::is_shared(&left.path, &right.path)) {
             let outcomes = self.recover_group(group, &mut destinations)?;
-            for (JournalEntry { path, .. }, outcome) in group.iter().zip(outcomes) {
+            for (JournalEntry { path, slot, .. }, outcome) in group.iter().zip(outcomes) {
                 // The interrupted process may not have synced its renames, or the directories it created.
                 let parents = list_ancestors(path).map(|path| split_path(path).0.to_owned());
                 destinations.changed_directories.extend(parents);
                 destinations.prune_parents(path);
                 if let Some(Ok(record)) = outcome {
+                    if let Some(record) = &record {
+                        (self.workdir).recover_unread_link(path, &slot.to_string(), record);
+                    }
                     update.records.push((path.clone(), record));
                 }
                 update.pending.push((path.clone(), None));
@@ -199,6 +202,7 @@ impl Installer<'_> {
             // makes the next commit a conflict.
             let is_lasting = is_caused_by_edit(&error)
                 || SideFileProblem::from_error(&error).is_some()
+                || self.workdir.has_irregular_side_file(path)
                 || matches!(
                     error.kind(),
                     io::ErrorKind::WouldBlock

@@ -19,10 +19,39 @@ use super::{
     store::ViewDirectory,
     versions::{Deletion, PathVersions, to_version_ids},
 };
-use crate::{FileManager, ManageFiles, Result, Workdir, database::is_database_size, plan::Plan};
+use crate::{
+    FileManager, ManageFiles, Result, Workdir, WorkdirError, database::is_database_size, plan::Plan,
+};
 
 /// For each operation that has been read, the versions that it deleted at each path.
 type DeletionCache = BTreeMap<VersionRef, BTreeMap<TreePath, Vec<VersionId>>>;
+
+/// For each path that a checkout must leave as it is, why its check or its commit failed.
+pub(crate) type KeyCheckFailures = BTreeMap<TreePath, String>;
+
+/// The result of checking the files that a checkout would update.
+#[derive(Default)]
+pub(crate) struct KeyCheck {
+    /// Whether a file was committed again.
+    pub has_committed: bool,
+    pub failures: KeyCheckFailures,
+}
+
+impl KeyCheck {
+    /// Keeps the held file `path`, which is the only evidence, if a later attempt may not end with `error`.
+    fn add_error(&mut self, path: &TreePath, error: &WorkdirError) {
+        tracing::warn!(%error, ?path, "cannot keep the keys that another file may hold");
+        let cause = match error {
+            WorkdirError::Local(LocalError::Io { source, .. }) => format!("{error}: {source}"),
+            // A failed read of the history is reported as damage.
+            _ if error.is_system_failure() || error.is_damage() => error.to_string(),
+            WorkdirError::Local(LocalError::LockTimeout { .. }) => error.to_string(),
+            // No attempt succeeds on a reader, or without the content of the held version.
+            _ => return,
+        };
+        self.failures.insert(path.clone(), cause);
+    }
+}
 
 fn has_same_extension(left: &str, right: &str) -> bool {
     let [left, right] = [left, right].map(|path| Path::new(path).extension().unwrap_or_default());
@@ -31,8 +60,7 @@ fn has_same_extension(left: &str, right: &str) -> bool {
 
 impl Workdir {
     /// Updates the views, commits each referenced file that the checkout would update, and plans the checkout.
-    /// Also returns whether it committed a file.
-    pub(crate) fn plan_with_views(&self, scope: ViewScope) -> Result<(Tree, Plan, bool)> {
+    pub(crate) fn plan_with_views(&self, scope: ViewScope) -> Result<(Tree, Plan, KeyCheck)> {
         let files = self.repository.manage_files();
         let create_plan = || -> Result<_> {
             files.update_views_for(&self.create_base_source(), scope)?;
@@ -46,21 +74,21 @@ impl Workdir {
             .iter()
             .map(|task| &task.path)
             .chain(&plan.waiting);
-        let bases = files.list_referenced_bases(&tree, &self.create_base_source(), paths)?;
+        let mut check = KeyCheck::default();
+        let bases =
+            files.list_referenced_bases(&tree, &self.create_base_source(), paths, &mut check)?;
         if bases.is_empty() {
-            return Ok((tree, plan, false));
+            return Ok((tree, plan, check));
         }
         drop(tree);
-        let mut has_committed = false;
         for base in &bases {
-            let result = files.commit_base(base);
-            has_committed |= result.is_ok();
-            if let Err(error) = result {
-                tracing::warn!(%error, path = ?base.source_path, "cannot commit the file whose keys another file has");
+            match files.commit_base(base) {
+                Ok(()) => check.has_committed = true,
+                Err(error) => check.add_error(&base.source_path, &error),
             }
         }
         let (tree, plan) = create_plan()?;
-        Ok((tree, plan, has_committed))
+        Ok((tree, plan, check))
     }
 }
 
@@ -71,6 +99,7 @@ impl FileManager<'_> {
         tree: &Tree,
         bases: &dyn BaseSource,
         paths: impl Iterator<Item = &'a TreePath>,
+        check: &mut KeyCheck,
     ) -> Result<Vec<Base>> {
         let mut paths = paths
             .filter(|path| Format::detect(path, &[]) != Format::Csv)
@@ -88,9 +117,7 @@ impl FileManager<'_> {
             {
                 match self.is_referenced(tree, &held.base, &mut ancestries, &mut deletions) {
                     Ok(is_referenced) => referenced.extend(is_referenced.then_some(held.base)),
-                    Err(error) => {
-                        tracing::warn!(%error, ?path, "cannot check other files for keys")
-                    }
+                    Err(error) => check.add_error(path, &error),
                 }
             }
         }
@@ -304,8 +331,11 @@ impl FileManager<'_> {
             ViewDirectory::new(repository),
         );
         // Only the rows of a database have keys that another file can hold.
-        if versions.detect_format(&[&members[..], &live].concat()) != Format::Sqlite {
-            return Ok(false);
+        let mut errors = Vec::new();
+        let heads = [&members[..], &live].concat();
+        if versions.detect_format_with(&heads, |error| errors.push(error)) != Format::Sqlite {
+            return (errors.into_iter().find(WorkdirError::is_system_failure))
+                .map_or(Ok(false), Err);
         }
         let descends_from_members = |ids: &[VersionId]| {
             let ancestors =
@@ -341,13 +371,12 @@ impl FileManager<'_> {
         {
             return Ok(false);
         }
-        let old_view = directory.read_view(base);
-        let new_view = (tree.get_file(path)?).and_then(|entry| {
-            Some((
-                directory.read_view(&entry.base)?,
-                to_version_ids(&entry.base.versions),
-            ))
-        });
+        let old_view = directory.try_read_view(base)?;
+        let new_view = match tree.get_file(path)? {
+            Some(entry) => (directory.try_read_view(&entry.base)?)
+                .map(|view| (view, to_version_ids(&entry.base.versions))),
+            None => None,
+        };
         let old = (&members[..], old_view.as_ref().map(|view| &view.lineage));
         let new = (new_view.as_ref()).map_or((&live[..], None), |(view, members)| {
             (&members[..], Some(&view.lineage))

@@ -24,6 +24,7 @@ pub use self::{
 };
 pub(super) use self::{
     automatic::{Outcomes, ViewScope},
+    held_keys::KeyCheckFailures,
     resolution::EditedCopy,
     store::VIEWS_EXTENSION,
     uncommitted_keys::UncommittedKeyChecker,

@@ -77,7 +77,17 @@ impl ViewDirectory {
 
     /// Returns `None` if the value `name` is absent or damaged.
     pub fn read_cached<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        read_json_file(&self.0.join(CACHE_DIRECTORY).join(name)).ok()?
+        self.try_read_cached(name).ok()?
+    }
+
+    /// Like [`Self::read_cached`], but it fails if a system call does.
+    pub fn try_read_cached<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        match read_json_file(&self.0.join(CACHE_DIRECTORY).join(name))
+            .map_err(crate::WorkdirError::from)
+        {
+            Err(error) if !error.is_system_failure() => Ok(None),
+            result => result,
+        }
     }
 
     fn iter_entries(&self, name: &str) -> impl Iterator<Item = fs::DirEntry> {

@@ -66,8 +66,11 @@ impl Workdir {
             PathVersions::load(repository, &old.source_path)?,
             ViewDirectory::new(repository),
         );
-        let files =
-            [old, new].map(|base| (to_version_ids(&base.versions), directory.read_view(base)));
+        let views = [
+            (old, directory.try_read_view(old)?),
+            (new, directory.try_read_view(new)?),
+        ];
+        let files = views.map(|(base, view)| (to_version_ids(&base.versions), view));
         if !(files.iter().flat_map(|(ids, _)| ids)).all(|id| versions.history.0.contains_key(id)) {
             return Ok(None);
         }

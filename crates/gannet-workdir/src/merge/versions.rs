@@ -451,10 +451,28 @@ impl<'a> PathVersions<'a> {
 
     /// Returns the format of the first of `heads` that is on this device.
     pub fn detect_format(&self, heads: &[VersionId]) -> Format {
+        self.detect_format_with(heads, drop)
+    }
+
+    /// Like [`Self::detect_format`], and passes the error of each head that cannot be read to `add_error`.
+    pub fn detect_format_with(
+        &self,
+        heads: &[VersionId],
+        mut add_error: impl FnMut(crate::WorkdirError),
+    ) -> Format {
         let mut head = [0; SQLITE_MAGIC.len()];
         for id in heads {
             // The call fails once `head` is full, which ends the reading.
-            let _ = self.write_version(id, &mut &mut head[..]);
+            if let Err(error) = self.write_version(id, &mut &mut head[..]) {
+                match error.downcast::<gannet_content::ContentError>() {
+                    Ok(error) => add_error(error.into()),
+                    Err(error) => {
+                        _ = error
+                            .downcast::<LocalError>()
+                            .map(|error| add_error(error.into()))
+                    }
+                }
+            }
             if head[0] != 0 {
                 break;
             }

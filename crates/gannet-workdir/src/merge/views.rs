@@ -70,8 +70,15 @@ fn hash_file(path: &Path) -> io::Result<[u8; 32]> {
 
 impl ViewDirectory {
     pub(super) fn read_view(&self, base: &Base) -> Option<View> {
-        (base.versions.len() > 1)
-            .then(|| self.read_cached(&compute_view_token(base).to_string()))?
+        self.try_read_view(base).ok()?
+    }
+
+    /// Like [`Self::read_view`], but it fails if a system call does.
+    pub(super) fn try_read_view(&self, base: &Base) -> Result<Option<View>> {
+        match base.versions.len() > 1 {
+            true => self.try_read_cached(&compute_view_token(base).to_string()),
+            false => Ok(None),
+        }
     }
 }
 

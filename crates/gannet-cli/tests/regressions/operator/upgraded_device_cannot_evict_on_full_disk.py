@@ -1,9 +1,11 @@
 # Bug: upgrade6-1
+# Variants: --history
 # Requires: GANNET_0_3_0
 """CU-7, UP-1: after an upgrade on a full disk, `evict` fails in a working directory of 8,000 files.
 
 Release 0.3.0 and the new build each evict on that disk if they wrote the working directory themselves.
 
+--history: the repository has 15,000 files that are not selected, so only its tree index is large.
 --control writes the working directory with the new build.
 """
 
@@ -12,7 +14,7 @@ import random
 
 from harness import *
 
-FILE_COUNT = 8_000
+FILE_COUNT, UNSELECTED_FILE_COUNT = 8_000, 15_000
 
 root = set_up()
 mount_tmpfs(root / "author", "200m")
@@ -20,8 +22,14 @@ mount_tmpfs(root / "user", "200m")
 relay = Relay(root)
 binary = BINARY if IS_CONTROL else pathlib.Path(os.environ["GANNET_0_3_0"])
 url, (author, user) = create_team(root, relay.url, ["author", "user"], binary=binary)
-for index in range(FILE_COUNT):
-    author.write_file(f"notes/site-{index // 100}/observation-{index}.txt", f"observation {index}\n".encode())
+if "--history" in sys.argv:
+    for device in (author, user):
+        device.run("unpin", "notes/")
+    lines = (json.dumps({"path": f"notes/{index // 100}/{index}.txt", "text": "x"}) + "\n" for index in range(UNSELECTED_FILE_COUNT))
+    author.run("apply", stdin="".join(lines).encode())
+else:
+    for index in range(FILE_COUNT):
+        author.write_file(f"notes/site-{index // 100}/observation-{index}.txt", f"observation {index}\n".encode())
 author.write_file("video.bin", random.Random(1).randbytes(20_000_000))
 author.run("sync")
 user.run("sync")

@@ -1,0 +1,7 @@
+# power6-16: A kill or a failed link during an update lost the proof that it was unread
+
+- **Found by** the independent tester of power loss and disk faults.
+- **How it showed.** A later stale save by rename dropped the update with no notice.
+- **Cause.** Recovery deleted the staged link, and errors of `link` and `utimensat` were ignored.
+- **Fix.** Recovery installs the staged link. A full disk during the link leaves the file as it is until the next checkout. After any other error, the link and the times are tried once more, since some file systems refuse them at every attempt. Not covered: a database whose update in place is interrupted gets no mark.
+- **Test.** `crates/gannet-cli/tests/regressions/power/interrupted_update_loses_unread_link.py`

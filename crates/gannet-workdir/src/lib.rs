@@ -36,6 +36,7 @@ mod keep_both;
 mod leave;
 mod manager;
 mod merge;
+mod merge_recovery;
 mod mounts;
 mod notices;
 mod omitted;
@@ -283,6 +284,10 @@ impl Workdir {
         locked.refresh_capabilities()?;
         locked.initialize_records()?;
         locked.resume_records()?;
+        // A full disk or a lost role must not fail every command. The next lock tries again.
+        if let Err(error) = locked.recover_merge() {
+            tracing::warn!(%error, "cannot reopen the conflict of an interrupted merge");
+        }
         Ok(Some(locked))
     }
 

@@ -432,26 +432,6 @@ impl FileManager<'_> {
         )
     }
 
-    /// Commits each of `copies` as the successor of its original, which is then in conflict again.
-    fn reopen_conflict(&self, path: &TreePath, copies: &[EditedCopy]) -> Result<()> {
-        for EditedCopy { original, edited } in copies {
-            let mut edits = self.copy_entries([(*edited, path, Some(original.base.clone()))])?;
-            // The commit that created the edited file also deleted the original.
-            let deletion = Base {
-                source_path: path.clone(),
-                versions: edited.base.versions.clone(),
-            };
-            edits.extend([deletion, edited.base.clone()].map(|base| Edit {
-                path: base.source_path.clone(),
-                file: None,
-                base: Some(base),
-            }));
-            let message = format!("Edit a conflict copy of {path:.200}");
-            self.repository.lock()?.commit(edits, &message)?;
-        }
-        Ok(())
-    }
-
     /// Like [`Self::resolve_conflict`], after each of `copied` was committed under another name.
     pub(super) fn resolve_copied_conflict(
         &self,
@@ -548,7 +528,10 @@ impl FileManager<'_> {
             // One operation with edits of several copies would not tell what each was edited from.
             let group_length = match resolution {
                 Resolution::Keep(_) => paths.len(),
-                _ => 1,
+                _ => {
+                    locked.write_merge_journal(&copies)?;
+                    1
+                }
             };
             for paths in paths.chunks(group_length) {
                 let options = CommitOptions {
@@ -642,7 +625,9 @@ impl FileManager<'_> {
             _ => None,
         };
         if matches!(merged, Some(Err(_))) && !edited_copies.is_empty() {
-            self.reopen_conflict(path, &edited_copies)?;
+            for EditedCopy { original, edited } in &edited_copies {
+                self.reopen_conflict(&original.base, edited)?;
+            }
             locked
                 .as_ref()
                 .map(|locked| locked.checkout(None))

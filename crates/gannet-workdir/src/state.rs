@@ -73,6 +73,8 @@ pub(super) enum Variable {
     SuspendedPaths = 10,
     /// For each received rename whose new name is not written yet, the permission bits to deny to it.
     PendingPermissions = 11,
+    /// The path and the base of each conflict copy in a merge that may not have ended.
+    MergeJournal = 12,
     /// The directories that were mount points when their files were committed.
     MountPoints = 20,
     /// The recent notices.

@@ -1,0 +1,13 @@
+# power6-13: An interrupted merge of an edited conflict copy ended the conflict
+
+**Found by** the independent tester of power loss and disk faults.
+
+**Symptom.** The repeated `resolve --merge` said "has no conflict", and the colleague's edit was only in a stray file.
+
+**Cause.** The edited copy is first committed as an ordinary file. Only the same process reopened the conflict, and only after a refused merge.
+
+**Fix.** The merge stores its conflict copies in `state.sqlite` before that commit. The next command that locks the directory commits each one that is still an ordinary file as the next version of the copied one. Cost: two small writes for each merge, and no further fsync.
+
+**Limit.** `conflicts` lists it again only after that command. A conflict that 0.3.0 ended in this way cannot be told from a deliberate edit of the copy.
+
+**Tests.** `crates/gannet-cli/tests/regressions/power/interrupted_merge_of_edited_copy_ends_conflict.py`

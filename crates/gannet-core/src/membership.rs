@@ -12,8 +12,9 @@ use std::{
 };
 
 use crate::{
-    Body, DeviceKey, GrantId, InvitationTerms, Locator, OperationId, OrganizationKey, PeerKey,
-    Point, RepositoryId, RepositoryState, Revoke, Role, succession::Authorities,
+    Body, CourierConsent, DeviceKey, GrantId, InvitationTerms, Locator, OperationId,
+    OrganizationKey, PeerKey, Point, RepositoryId, RepositoryState, Revoke, Role,
+    succession::Authorities,
 };
 
 /// A non-admin may revoke the grants that descend from its own through at most this many.
@@ -65,7 +66,7 @@ pub enum MemberState {
     /// It has grants, but each is revoked, was issued behind a cutoff, is a used invitation, or descends
     /// from a redemption that this replica admitted after another one.
     Revoked,
-    /// No admitted grant names it.
+    /// No admitted grant names it, or it is a courier that [`Membership::has_only_void_grants`].
     Unknown,
 }
 
@@ -96,6 +97,8 @@ pub struct Membership {
     /// The expiry time of each open invitation.
     expiry_times_s: HashMap<PeerKey, u64>,
     contested_keys: HashSet<PeerKey>,
+    void_grants: HashSet<GrantId>,
+    void_keys: HashSet<PeerKey>,
 }
 
 /// How a grant relates to invitations that several devices redeemed, from the most trusted.
@@ -141,6 +144,20 @@ impl Membership {
     /// Returns whether each active grant of `key` descends from an invitation that several devices redeemed.
     pub fn is_contested(&self, key: &PeerKey) -> bool {
         self.contested_keys.contains(key)
+    }
+
+    /// Returns whether this replica admitted `grant` after a revocation that excludes it, so that it never had effect here.
+    ///
+    /// It is false if a revocation acts on `grant`, if a membership operation is under it, or if it redeems an
+    /// invitation that once had effect.
+    pub fn is_void(&self, grant: &GrantId) -> bool {
+        self.void_grants.contains(grant)
+    }
+
+    /// Returns whether `key` has grants, and each [is void](Self::is_void). Nobody removed such a key: a removed device
+    /// can name any key in a grant.
+    pub fn has_only_void_grants(&self, key: &PeerKey) -> bool {
+        self.void_keys.contains(key)
     }
 
     /// Returns whether `key` has an active grant.
@@ -244,8 +261,67 @@ impl Membership {
             membership.ranking.push(grant.id);
             membership.statuses.insert(grant.id, status);
         }
+        membership.find_void_grants(state, log, &grants);
         membership.decide_member_states(log, grants);
+        for record in &log.records {
+            if let Some(consent) = CourierConsent::from_body(&record.body)
+                && membership.has_only_void_grants(&consent.key)
+                && membership.is_effective(state, record.point)
+            {
+                membership.member_states.remove(&consent.key);
+            }
+        }
         membership
+    }
+
+    /// Sets `void_grants` and `void_keys` from the statuses of `grants`, which are in rank order.
+    fn find_void_grants(
+        &mut self,
+        state: &RepositoryState,
+        log: &MembershipLog,
+        grants: &[&GrantRecord],
+    ) {
+        // For each excluded grant, the index of the first revocation that excludes it or one of its issuers.
+        let mut exclusion_indexes = HashMap::<GrantId, usize>::new();
+        let mut void_grants = HashSet::new();
+        for grant in grants {
+            let status = &self.statuses[&grant.id];
+            if !status.is_issued
+                && let Some(issuer) = grant.issuer.and_then(|id| log.grants.get(&id))
+                && let Some(issuer_status) = self.statuses.get(&issuer.id)
+            {
+                let point = log.records[grant.record_index].point;
+                let is_excluding = |index: &usize| {
+                    !(log.records[*index].cutoff.iter())
+                        .any(|tip| state.is_log_ancestor(point, *tip))
+                };
+                let indexes = (issuer_status.revocations.iter().copied()).filter(is_excluding);
+                let Some(index) = (indexes.chain(exclusion_indexes.get(&issuer.id).copied())).min()
+                else {
+                    continue;
+                };
+                exclusion_indexes.insert(grant.id, index);
+                if index < grant.record_index
+                    && status.revocations.is_empty()
+                    && (issuer.invitation.is_none() || void_grants.contains(&issuer.id))
+                {
+                    void_grants.insert(grant.id);
+                }
+            }
+        }
+        if void_grants.is_empty() {
+            return;
+        }
+        for record in &log.records {
+            void_grants.remove(&record.grant);
+        }
+        let (void, others): (Vec<&GrantRecord>, Vec<_>) =
+            (grants.iter()).partition(|grant| void_grants.contains(&grant.id));
+        self.void_keys = void.iter().map(|grant| grant.key.signing).collect();
+        for grant in others {
+            self.void_keys.remove(&grant.key.signing);
+        }
+        self.void_grants = void_grants;
     }
 
     /// Derives each key's `MemberState` from the statuses of `grants`, which are in rank order.
@@ -343,6 +419,17 @@ impl Membership {
 }
 
 impl RepositoryState {
+    /// Returns whether `key` has signed a log or the binding of a granted key, which a relay never does.
+    /// A grant alone proves nothing, since any member can name any key in an unbound one.
+    pub fn is_proven_device(&self, key: &PeerKey) -> bool {
+        let grants = self.get_membership().ranking.iter();
+        self.get_membership().get_member_state(key) != MemberState::Unknown
+            && ((self.iter_branches())
+                .any(|(index, _)| self.get_branch_author(index) == Some(*key))
+                || (grants.filter_map(|id| self.get_grant(id)))
+                    .any(|grant| grant.key.signing == *key && grant.key.is_bound()))
+    }
+
     /// Iterates over the grant under which `grant` was issued, then over that grant's issuer, and so on.
     pub fn iter_issuers(
         &self,

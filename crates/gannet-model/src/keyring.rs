@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 
 use bytes::Bytes;
 use gannet_core::{
-    Body, Changes, EpochId, History, MembershipRecord, OperationId, Origin, RecipientId,
+    Body, Changes, EpochId, History, MembershipRecord, OperationId, Origin, PeerKey, RecipientId,
     RepositoryState, Segment, SegmentEntry, StorageError,
     codec::{Reader, Writer},
     list_entry_page,
@@ -99,6 +99,41 @@ impl Keyring {
                     .push(seal.bytes.to_vec());
             }
         }
+    }
+
+    /// Returns a current member whose effective operation seals an epoch to this device, if no seal of that epoch opens.
+    /// Other members take that key for delivered.
+    pub fn find_invalid_seal_author(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+    ) -> Result<Option<PeerKey>> {
+        let own_key = self.secret.get_public_key();
+        let (own_id, mut reader) = (
+            own_key.compute_recipient_id(),
+            SealReader::new(history, state),
+        );
+        for record in state.get_membership_records() {
+            let may_have_invalid_seal = match &record.body {
+                Body::Grant(grant) => grant.key == own_key,
+                Body::Keys(keys) => self.get_key(history, state, &keys.epoch)?.is_none(),
+                _ => false,
+            };
+            if may_have_invalid_seal
+                && state.is_effective(record.point)
+                && let Some(author) = state.get_grant(&record.grant)
+                && state.get_membership().is_member(&author.key.signing)
+            {
+                for seal in reader.read_seals(record)? {
+                    if seal.recipient == own_id
+                        && self.get_key(history, state, &seal.epoch)?.is_none()
+                    {
+                        return Ok(Some(author.key.signing));
+                    }
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the plaintext of [`EpochKey::encrypt_field`], unless `field` is malformed or under a missing epoch.

@@ -362,8 +362,12 @@ fn collect_listings(repositories: Vec<Repository>) -> Result<Vec<Listing>> {
             });
             listing.is_revocation_unshared |= summary.state == InvitationState::Revoked
                 && unshared.contains(&summary.key.signing);
-            listing.summary.state = listing.summary.state.min(summary.state);
-            listing.repositories.push(repository.clone());
+            if summary.state < listing.summary.state {
+                (listing.summary.state, listing.summary.role) = (summary.state, summary.role);
+            }
+            if listing.repositories.last().map(Repository::get_id) != Some(repository.get_id()) {
+                listing.repositories.push(repository.clone());
+            }
             for (key, is_excluded) in summary.redemptions {
                 listing
                     .devices

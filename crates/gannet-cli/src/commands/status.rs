@@ -219,6 +219,9 @@ fn get_hint(kind: ProblemKind) -> &'static str {
             "a writer's sync replaces a delta; if one remains, an admin erases it with `gannet purge PATH`"
         }
         ExcludedByRemoval => "`gannet restore PATH --at OPERATION` brings one back",
+        InvalidKey => {
+            "once an admin runs `gannet member remove` on it, a member that has the key sends it again"
+        }
         ReadOnly => "ask an admin for the role writer, or move the changed files elsewhere",
         CannotSupply => "a device that has them must sync with the relay",
         Conflict => "`gannet conflicts` shows the versions",

@@ -1,10 +1,13 @@
 //! Which epoch a writer may use, and which members lack a key.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+};
 
 use gannet_core::{
-    Body, DeviceKey, EpochId, Extension, History, Keys, MAX_SEGMENT_BODY_BYTES, OperationId,
-    RepositoryState,
+    Body, DeviceKey, EpochId, Extension, GrantId, History, Keys, MAX_SEGMENT_BODY_BYTES,
+    OperationId, PeerKey, RepositoryState, Role,
 };
 use rand::CryptoRng;
 
@@ -13,7 +16,7 @@ use crate::{
     EpochKey, Keyring, Result,
     keyring::SealReader,
     kinds::KEY_BINDING,
-    member::{OverriddenGrants, list_former_keys},
+    member::{OverriddenGrants, find_active_grant, iter_grants, list_former_keys},
 };
 
 /// The most seals that one commit shares with members that lack them. Later commits share the rest.
@@ -30,7 +33,7 @@ pub(super) struct EpochPlan {
     pub usable_epochs: Vec<EpochId>,
     /// Whether a removal overrides every grant of this device.
     pub is_own_key_overridden: bool,
-    /// For each epoch, the indexes in `members` of those to which no effective operation seals it.
+    /// For each epoch, the indexes in `members` of those to which no reliable operation seals it.
     missing_seals: Vec<(EpochId, Vec<usize>)>,
     needs_own_binding: bool,
 }
@@ -83,7 +86,7 @@ impl EpochPlan {
             OverriddenGrants::find_until(history, state, stored_position)?.keys;
         overridden_keys.extend(list_former_keys(state));
         let recipients = Recipients::new(state, own_key, now_s, &overridden_keys);
-        let mut facts = Vec::from_iter(collect_facts(history, state, &recipients)?);
+        let mut facts = Vec::from_iter(collect_facts(history, state, &recipients, own_key)?);
         facts.sort_by_key(|(_, facts)| Reverse(facts.start));
         // Clocks differ, so an invitation never gets an epoch that another writer withheld as expired.
         let device_indexes = Vec::from_iter((0..recipients.keys.len()).filter(|&index| {
@@ -156,11 +159,25 @@ impl EpochPlan {
     }
 }
 
+/// Returns, for each granted key, the issuer that all its grants have, if there is one.
+fn map_sole_issuers(state: &RepositoryState) -> HashMap<PeerKey, Option<GrantId>> {
+    let mut issuers = HashMap::new();
+    for grant in iter_grants(state) {
+        let issuer = issuers.entry(grant.key.signing).or_insert(grant.issuer);
+        *issuer = issuer.filter(|id| grant.issuer == Some(*id));
+    }
+    issuers
+}
+
 fn collect_facts(
     history: &dyn History,
     state: &RepositoryState,
     recipients: &Recipients,
+    own_key: &DeviceKey,
 ) -> Result<BTreeMap<EpochId, EpochFacts>> {
+    let is_writer =
+        find_active_grant(state, &own_key.signing).is_some_and(|grant| grant.role > Role::Reader);
+    let sole_issuers = map_sole_issuers(state);
     let (mut facts, mut reader) = (BTreeMap::new(), SealReader::new(history, state));
     for record in state.get_membership_records() {
         let Some(author) = state.get_grant(&record.grant) else {
@@ -179,7 +196,14 @@ fn collect_facts(
             let recipient = recipients.find_recipient(&seal.recipient);
             facts.has_excluded_holder |= !is_author_trusted || recipient == Some(None);
             if let Some(Some(index)) = recipient {
-                facts.has_seal[index] |= is_reliable;
+                // Only its recipient can check a seal. So a writer repeats those of a reader, except to the reader
+                // itself and to a device that only the reader added.
+                let key = recipients.keys[index].signing;
+                facts.has_seal[index] |= is_reliable
+                    && (!is_writer
+                        || author.role > Role::Reader
+                        || key == author.key.signing
+                        || sole_issuers.get(&key) == Some(&Some(author.id)));
             }
             if is_effective && matches!(&record.body, Body::Keys(keys) if keys.starts_epoch) {
                 facts.start = facts.start.max(Some((record.depth, record.locator.id)));

@@ -1,10 +1,13 @@
 //! The causal past of one operation.
 
+use std::collections::HashMap;
+
 use gannet_core::{
     Coverage, History, Locator, MembershipRecord, Origin, Point, RepositoryState, Segment,
+    SegmentEntry, list_entry_page,
 };
 
-use super::scan_entries_backward;
+use super::{REVERSE_PAGE_COUNT, scan_entries_backward};
 use crate::{Error, Result};
 
 /// An operation and its ancestors.
@@ -67,30 +70,7 @@ impl Ancestry {
         ancestor: &MembershipRecord,
         descendant: &MembershipRecord,
     ) -> Result<bool> {
-        if ancestor.depth >= descendant.depth || ancestor.position > descendant.position {
-            return Ok(false);
-        }
-        let mut ancestry = Self {
-            point: descendant.point,
-            coverage: Coverage::default(),
-            complete_position: 0,
-        };
-        ancestry.coverage.insert(state, descendant.point);
-        let is_covered = |ancestry: &Self| {
-            ancestor.point.sequence < ancestry.coverage.get_limit(ancestor.point.branch)
-        };
-        for entry in scan_entries_backward(history, state, descendant.position) {
-            let entry = entry?;
-            if is_covered(&ancestry) || entry.position <= ancestor.position {
-                break;
-            }
-            if ancestry.coverage.count_covered(&entry) > 0 {
-                for segment in history.read_segments(&state.get_repository(), &[entry])? {
-                    ancestry.add_predecessors(history, state, &segment)?;
-                }
-            }
-        }
-        Ok(is_covered(&ancestry))
+        AncestryCache::default().is_ancestor(history, state, ancestor, descendant)
     }
 
     fn add_predecessors(
@@ -99,26 +79,104 @@ impl Ancestry {
         state: &RepositoryState,
         segment: &Segment,
     ) -> Result<()> {
-        for dependency in &segment.dependencies {
-            let mut branches = state.iter_log_branches(&dependency.log);
-            let point = match (branches.next(), branches.next()) {
-                // Only a fork needs the id, which costs a read.
-                (Some((branch, _)), None) => Point {
-                    branch,
-                    sequence: dependency.sequence,
-                },
-                _ => locate_operation(history, state, dependency)?,
-            };
+        for point in list_predecessors(history, state, segment)? {
             self.coverage.insert(state, point);
-        }
-        if let Origin::NewLog(grant) = &segment.origin
-            && let Some(grant) = state.get_grant(grant)
-        {
-            let record = &state.get_membership_records()[grant.record_index];
-            self.coverage.insert(state, record.point);
         }
         Ok(())
     }
+}
+
+/// Answers [`Ancestry::is_ancestor`] for many pairs of one state. It reads each segment at most once, and passes it at most
+/// once per descendant.
+#[derive(Default)]
+pub(crate) struct AncestryCache {
+    /// By position, a segment's entry, and its predecessors once they were needed.
+    segments: HashMap<u64, (SegmentEntry, Option<Vec<Point>>)>,
+    /// By descendant, its known ancestors and the highest position that its scan has not passed.
+    scans: HashMap<Point, (Coverage, u64)>,
+}
+
+impl AncestryCache {
+    /// Returns whether `descendant` causally follows `ancestor`.
+    pub fn is_ancestor(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        ancestor: &MembershipRecord,
+        descendant: &MembershipRecord,
+    ) -> Result<bool> {
+        if ancestor.depth >= descendant.depth || ancestor.position > descendant.position {
+            return Ok(false);
+        }
+        let (coverage, position) = self.scans.entry(descendant.point).or_insert_with(|| {
+            let mut coverage = Coverage::default();
+            coverage.insert(state, descendant.point);
+            (coverage, descendant.position)
+        });
+        while ancestor.point.sequence >= coverage.get_limit(ancestor.point.branch) {
+            if *position <= ancestor.position {
+                return Ok(false);
+            }
+            let Some((entry, predecessors)) = self.segments.get_mut(position) else {
+                let after = position.saturating_sub(REVERSE_PAGE_COUNT);
+                let repository = state.get_repository();
+                for entry in
+                    list_entry_page(history, &repository, after, *position, REVERSE_PAGE_COUNT)?
+                {
+                    self.segments.entry(entry.position).or_insert((entry, None));
+                }
+                if !self.segments.contains_key(position) {
+                    let operation = descendant.locator.id.to_string();
+                    return Err(Error::UnknownOperation { operation });
+                }
+                continue;
+            };
+            if coverage.count_covered(entry) > 0 {
+                if predecessors.is_none() {
+                    let mut points = Vec::new();
+                    for segment in history
+                        .read_segments(&state.get_repository(), std::slice::from_ref(entry))?
+                    {
+                        points.extend(list_predecessors(history, state, &segment)?);
+                    }
+                    *predecessors = Some(points);
+                }
+                for point in predecessors.iter().flatten() {
+                    coverage.insert(state, *point);
+                }
+            }
+            *position -= 1;
+        }
+        Ok(true)
+    }
+}
+
+/// Returns the dependencies of `segment`, and the grant of the log that it starts.
+fn list_predecessors(
+    history: &dyn History,
+    state: &RepositoryState,
+    segment: &Segment,
+) -> Result<Vec<Point>> {
+    let mut points = Vec::new();
+    for dependency in &segment.dependencies {
+        let mut branches = state.iter_log_branches(&dependency.log);
+        let point = match (branches.next(), branches.next()) {
+            // Only a fork needs the id, which costs a read.
+            (Some((branch, _)), None) => Point {
+                branch,
+                sequence: dependency.sequence,
+            },
+            _ => locate_operation(history, state, dependency)?,
+        };
+        points.push(point);
+    }
+    if let Origin::NewLog(grant) = &segment.origin
+        && let Some(grant) = state.get_grant(grant)
+    {
+        let record = &state.get_membership_records()[grant.record_index];
+        points.push(record.point);
+    }
+    Ok(points)
 }
 
 fn locate_operation(

@@ -12,6 +12,7 @@ use gannet_core::{
     RepositoryState, SegmentEntry, list_entry_page, scan_entries,
 };
 
+pub(crate) use self::ancestry::AncestryCache;
 pub use self::{
     ancestry::Ancestry,
     canonical::{Direction, visit_canonical, visit_descending},

@@ -4,7 +4,10 @@
 //! Only a revocation with the [`REMOVAL_MARKER`] has this effect. Any other is automatic, or is from release 0.3.0 or earlier,
 //! under which the members have treated the device as one of them. Those are only reported.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    cell::RefCell,
+    collections::{HashMap, HashSet},
+};
 
 use gannet_core::{
     Body, GrantId, GrantRecord, History, OperationId, PeerKey, RepositoryState, Role,
@@ -14,7 +17,7 @@ use super::{
     RoleChanges, find_sponsor, is_grant_active, is_grant_issued, iter_grants, list_revocations,
     role_changes::is_continuation,
 };
-use crate::{Result, history::Ancestry};
+use crate::{Result, history::AncestryCache};
 
 /// The entry of [`Revoke::replaces`](gannet_core::Revoke::replaces) that marks a user's removal of the device.
 /// No operation has this id, so it changes nothing in the membership.
@@ -151,6 +154,7 @@ struct Removals<'a> {
     state: &'a RepositoryState,
     role_changes: RoleChanges<'a>,
     by_key: HashMap<PeerKey, Vec<Removal<'a>>>,
+    ancestry: RefCell<AncestryCache>,
 }
 
 impl<'a> Removals<'a> {
@@ -187,6 +191,7 @@ impl<'a> Removals<'a> {
             state,
             role_changes,
             by_key,
+            ancestry: RefCell::default(),
         })
     }
 
@@ -202,6 +207,18 @@ impl<'a> Removals<'a> {
         })
     }
 
+    /// Returns whether the membership operation at `descendant_index` causally follows that at `ancestor_index`.
+    fn is_ancestor(
+        &self,
+        history: &dyn History,
+        ancestor_index: usize,
+        descendant_index: usize,
+    ) -> Result<bool> {
+        let records = self.state.get_membership_records();
+        let (ancestor, descendant) = (&records[ancestor_index], &records[descendant_index]);
+        (self.ancestry.borrow_mut()).is_ancestor(history, self.state, ancestor, descendant)
+    }
+
     /// Returns whether `removal` is concurrent with `grant`, and its author has authority over that.
     fn is_conflicting(
         &self,
@@ -210,8 +227,7 @@ impl<'a> Removals<'a> {
         grant: &'a GrantRecord,
     ) -> Result<bool> {
         let (state, revoker) = (self.state, removal.revoker);
-        let [first, second] = [removal.record_index, grant.record_index]
-            .map(|index| &state.get_membership_records()[index]);
+        let (first, second) = (removal.record_index, grant.record_index);
         // Any member can grant a key and revoke that on a fork, so a non-admin overrides only its own links.
         // A promotion that an admin wrote long ago, offline, can outrank the revoker.
         let has_authority = (revoker.role == Role::Admin && grant.issuer.is_some())
@@ -219,8 +235,8 @@ impl<'a> Removals<'a> {
             || (self.role_changes.find_link(grant))
                 .is_some_and(|link| link.id == removal.target.id);
         Ok(has_authority
-            && !Ancestry::is_ancestor(history, state, first, second)?
-            && !Ancestry::is_ancestor(history, state, second, first)?
+            && !self.is_ancestor(history, first, second)?
+            && !self.is_ancestor(history, second, first)?
             && !self.is_readdition(history, removal, grant)?)
     }
 
@@ -235,14 +251,7 @@ impl<'a> Removals<'a> {
     ) -> Result<bool> {
         let (state, target) = (self.state, removal.target);
         let records = state.get_membership_records();
-        let is_known = |index: usize| {
-            Ancestry::is_ancestor(
-                history,
-                state,
-                &records[index],
-                &records[grant.record_index],
-            )
-        };
+        let is_known = |index: usize| self.is_ancestor(history, index, grant.record_index);
         let is_rival =
             |other: &GrantRecord| other.issuer == target.issuer && other.key != target.key;
         let get_issuer = |grant| state.iter_issuers(grant).next();

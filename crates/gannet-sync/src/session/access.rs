@@ -125,7 +125,7 @@ pub(super) fn authorize(
     }
     match state.get_membership().get_member_state_at(peer, now_s) {
         MemberState::Member { .. } => Ok(()),
-        MemberState::Unknown if access == Access::Replicate => Ok(()),
+        _ if access == Access::Replicate && !state.is_proven_device(peer) => Ok(()),
         MemberState::Unknown if state.is_courier(peer) => Ok(()),
         // A restored relay has lost a redemption that it accepted before the invitation expired.
         MemberState::Unknown
@@ -140,6 +140,12 @@ pub(super) fn authorize(
         MemberState::Revoked => Err(Refusal::Revoked),
         MemberState::Unknown => Err(Refusal::NotMember),
     }
+}
+
+/// Returns whether `peer` is revoked in `state`. A peer that `is_mirror` has access by its token, whatever grants name its key.
+pub(super) fn is_peer_revoked(state: &RepositoryState, peer: &PeerKey, is_mirror: bool) -> bool {
+    state.get_membership().get_member_state(peer) == MemberState::Revoked
+        && (!is_mirror || state.is_proven_device(peer))
 }
 
 /// Returns the segments that issued the active grant of `key`, or its consent as a courier, and those of its issuers, oldest first.

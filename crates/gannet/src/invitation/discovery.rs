@@ -128,9 +128,10 @@ impl Device {
         let named_admins = Vec::from_iter(named_admins);
         trusted.inviters.extend(named_admins);
         trusted.inviters.retain(|key| {
-            states
-                .iter()
-                .all(|state| state.get_membership().get_member_state(key) != MemberState::Revoked)
+            (states.iter().map(|state| state.get_membership())).all(|membership| {
+                membership.get_member_state(key) != MemberState::Revoked
+                    || membership.has_only_void_grants(key)
+            })
         });
         Ok(trusted)
     }

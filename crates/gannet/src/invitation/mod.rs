@@ -29,7 +29,7 @@ use crate::{
     Device, ModelError, RemovalOptions, Repository, Result,
     keys::Zeroizing,
     member::{
-        decrypt_grant_name, find_active_grant, is_grant_active, iter_grants,
+        decrypt_grant_name, find_active_grant, is_grant_active, is_grant_issued, iter_grants,
         list_undefeated_redemptions,
     },
 };
@@ -216,6 +216,13 @@ impl Repository {
         let devices = iter_grants(&state)
             .filter(|grant| grant.invitation.is_none() && is_grant_active(&state, &grant.id));
         let device_keys = HashSet::<PeerKey>::from_iter(devices.map(|grant| grant.key.signing));
+        // A change of role revokes the invitation's grant, and writes another.
+        let mut issued = Vec::from_iter(iter_grants(&state));
+        issued.retain(|grant| grant.invitation.is_some() && is_grant_issued(&state, &grant.id));
+        issued.sort_by_key(|grant| grant.depth);
+        let latest_roles = std::collections::HashMap::<_, _>::from_iter(
+            issued.iter().map(|grant| (grant.key, grant.role)),
+        );
         let mut summaries = Vec::new();
         for (grant, redemptions) in list_undefeated_redemptions(&state) {
             let Some(terms) = grant
@@ -241,7 +248,9 @@ impl Repository {
                 name: self.local.use_keyring(|keyring| {
                     Ok(decrypt_grant_name(history, &state, keyring, grant)?)
                 })?,
-                role: grant.role,
+                role: (latest_roles.get(&grant.key).copied())
+                    .filter(|_| redemptions.is_empty() && !is_grant_active(&state, &grant.id))
+                    .unwrap_or(grant.role),
                 terms,
                 state: match keys.next() {
                     Some(first) if keys.any(|key| key != first) => InvitationState::Contested,

@@ -157,7 +157,8 @@ impl Device {
             for repository in repositories {
                 let (id, state) = (repository.get_id(), repository.get_state()?);
                 let membership = state.get_membership();
-                if membership.get_member_state(&key.signing) == MemberState::Unknown
+                if (membership.get_member_state(&key.signing) == MemberState::Unknown
+                    || membership.has_only_void_grants(&key.signing))
                     && membership.is_member(&own_key)
                     && earlier_ids.is_none_or(|ids| !ids.contains(&id.to_string()))
                     && (configs.get(&id)).is_some_and(|config| !config.remotes.is_empty())
@@ -239,7 +240,9 @@ impl Repository {
         let mut keys = OverriddenGrants::find(self.get_history()?, state)?.keys;
         keys.extend(
             (iter_grants(state).map(|grant| grant.key.signing)).filter(|key| {
-                is_stale || !membership.is_member(key) || membership.is_contested(key)
+                is_stale
+                    || !(membership.is_member(key) || membership.has_only_void_grants(key))
+                    || membership.is_contested(key)
             }),
         );
         Ok(keys)

@@ -115,6 +115,9 @@ impl Organization {
         update.entries = merged_entries;
         self.add_unlisted_repositories(&mut update)?;
         self.load_repositories(&update.directory, &mut planner)?;
+        for entry in planner.list_missing_withdrawals(&update.directory)? {
+            update.add_entry(entry);
+        }
         for entry in planner.list_new_blocks(&update.directory) {
             update.add_entry(entry);
         }
@@ -122,6 +125,7 @@ impl Organization {
         update.add_invitations(expiry_s, &planner);
         if !options.is_dry_run {
             self.replace_entries(&tree, &std::mem::take(&mut update.entries))?;
+            planner.clear_pending_withdrawals()?;
         }
         Ok(ReconcileReport {
             created_repositories,

@@ -17,6 +17,7 @@ mod rows;
 mod spreadsheet;
 mod storage;
 mod update;
+mod withdrawals;
 
 use std::path::Path;
 

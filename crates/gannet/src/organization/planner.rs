@@ -9,8 +9,8 @@ use std::{
 };
 
 use gannet_core::{
-    Body, DeviceKey, GrantId, InvitationTerms, MemberState, PeerKey, RepositoryId, RepositoryState,
-    Role,
+    Body, DeviceKey, GrantId, GrantRecord, InvitationTerms, MemberState, PeerKey, RepositoryId,
+    RepositoryState, Role,
 };
 use gannet_local::get_unix_time_s;
 
@@ -24,7 +24,7 @@ use crate::{
     invitation::{Invitation, Target},
     keys::Zeroizing,
     member::{
-        OverriddenGrants, find_active_grant, iter_grants, list_revocations,
+        OverriddenGrants, find_active_grant, find_sponsor, iter_grants, list_revocations,
         list_undefeated_redemptions, map_overridden_records,
     },
     repository::members::{create_successor_body, find_open_successor},
@@ -641,6 +641,18 @@ impl Plan {
         if self.state.get_membership().get_member_state(key) != MemberState::Revoked {
             return self.overridden_keys.contains(key);
         }
+        // A removed admin knows the seed of its invitation, so that must not get a grant.
+        let is_admin_invitation = |grant: &GrantRecord| {
+            grant.key.signing == *key
+                && grant.invitation.is_some_and(|terms| !terms.is_link)
+                && find_sponsor(&self.state, grant)
+                    .is_some_and(|sponsor| sponsor.role == Role::Admin)
+        };
+        if self.state.get_membership().has_only_void_grants(key)
+            && !iter_grants(&self.state).any(is_admin_invitation)
+        {
+            return false;
+        }
         let fingerprint = self.list_deliberate_marks(key);
         match directory.withdrawals.get(&(self.repository.get_id(), *key)) {
             Some(recorded) if fingerprint.is_subset(recorded) => false,
@@ -664,9 +676,16 @@ impl Plan {
             })
     }
 
-    /// Returns the [`list_revocation_marks`] of `key`, without those that only follow from its removal.
+    /// Returns the [`list_revocation_marks`] of `key`, without those that only follow from its removal or are of void grants.
     fn list_deliberate_marks(&self, key: &PeerKey) -> BTreeSet<String> {
         let mut fingerprint = list_revocation_marks(&self.state, key);
+        for grant in iter_grants(&self.state).filter(|grant| {
+            grant.key.signing == *key
+                && grant.invitation.is_none()
+                && self.state.get_membership().is_void(&grant.id)
+        }) {
+            fingerprint.remove(&grant.id.to_string());
+        }
         for &index in self.overridden_records.get(key).into_iter().flatten() {
             fingerprint.remove(
                 &self.state.get_membership_records()[index]

@@ -168,7 +168,7 @@ impl Organization {
                     Err(error) => report.failures.push((name, error)),
                 }
             }
-            // Without these entries a removal is final, so an interruption grants nothing.
+            // Without these entries a removal is final. After an interruption, this device's next import writes them.
             match entries.is_empty() || leaving.contains(&own_key) {
                 true => Ok(()),
                 false => self.write_entries(&entries),
@@ -236,12 +236,18 @@ impl Plan {
                     targets.map_err(|error| result = Err(error.into())).is_ok()
                 });
             }
-            let mut keys = revoker
-                .revoke_keys(&self.removals, &RemovalOptions::default(), false)?
-                .granted_keys;
-            let (repository, state) = (self.repository.get_id(), self.repository.get_state()?);
             let revoked_keys = BTreeSet::from_iter(self.removals.iter().map(|key| key.signing));
             self.withdrawals.retain(|key| revoked_keys.contains(key));
+            // An invitation whose role changes has no grant until the last transaction.
+            let mut withdrawn_keys =
+                Vec::from_iter(self.grants.iter().map(|(key, ..)| key.signing));
+            withdrawn_keys.retain(|key| revoked_keys.contains(key));
+            withdrawn_keys.extend(&self.withdrawals);
+            let options = RemovalOptions::default();
+            let mut keys = revoker
+                .revoke_and_withdraw_keys(&self.removals, &withdrawn_keys, &options, false)?
+                .granted_keys;
+            let (repository, state) = (self.repository.get_id(), self.repository.get_state()?);
             withdrawals.extend(self.withdrawals.iter().map(|key| Entry::Withdrawal {
                 repository,
                 key: *key,

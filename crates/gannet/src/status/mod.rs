@@ -242,6 +242,16 @@ impl Repository {
         }
         status.operations_pending = tree.count_pending_operations();
         status.add_operations(ProblemKind::WaitingForKey, status.operations_pending);
+        if status.operations_pending > 0 && status.role.is_some() {
+            let history = self.get_history()?;
+            let author = (self.local)
+                .use_keyring(|keyring| Ok(keyring.find_invalid_seal_author(history, &state)?))?;
+            if let Some(key) = author {
+                let name = self.local.create_author_index()?.get_member_name(&key)?;
+                let detail = format!("{name} ({key:.12})");
+                status.add_problem(Problem::new(ProblemKind::InvalidKey).with_detail(detail));
+            }
+        }
         status.operations_revoked = Effectiveness::new(&state).count_excluded(&state);
         status.operations_unsupported = self.local.count_unsupported_operations(tree)?;
         status.add_operations(

@@ -85,6 +85,8 @@ pub enum ProblemKind {
     Unreadable,
     /// Directories whose files are on a drive that is not mounted.
     Unmounted,
+    /// Operations cannot be decrypted, and a member sealed an invalid epoch key to this device.
+    InvalidKey,
     /// There are uncommitted changes, and the role of this device permits no commit.
     ReadOnly,
     /// Paths in the working directory are never committed.
@@ -158,6 +160,7 @@ impl ProblemKind {
             Self::Lost => "Lost to disk damage",
             Self::Unreadable => "Unreadable",
             Self::Unmounted => "Not mounted",
+            Self::InvalidKey => "A member sent this device an invalid content key",
             Self::ReadOnly => "This device is a reader and cannot commit its changes",
             Self::Skipped => "Skipped",
             Self::ExcludedByRemoval => "Excluded by the removal of a device",

@@ -523,14 +523,21 @@ fn read_remote_info(context: &RemoteContext) -> Result<StoredRemoteInfo, Storage
     let (plan, replica) = (&context.plan, &context.node.replica);
     let (mut is_device, mut is_relay) = (plan.is_member_only, plan.url.token.is_some());
     let mut has_nothing_to_push = true;
+    // Release 0.1.0 wrote unbound grants, and any member can write one that names a relay.
+    let (mut has_unproven_grant, mut has_ticket) = (false, false);
     for repository in &plan.repositories {
         // The exchange of a repository that cannot be read reports that, and the others go on.
         let state = replica.get_state(repository);
         has_nothing_to_push &= matches!(state, Ok(None));
         if let Ok(Some(state)) = state {
-            is_device |=
-                state.get_membership().get_member_state(&plan.url.pin) != MemberState::Unknown;
+            let membership = state.get_membership();
+            is_device |= state.is_proven_device(&plan.url.pin);
+            has_unproven_grant |= membership.get_member_state(&plan.url.pin)
+                != MemberState::Unknown
+                && !membership.has_only_void_grants(&plan.url.pin);
             let read_checkpoint = || replica.get_checkpoint(&plan.url.pin, repository);
+            has_ticket = has_ticket
+                || (plan.url.token.is_none() && !is_device && read_checkpoint()?.ticket.is_some());
             // A writer must not be able to demote a relay by naming it as a courier.
             is_device |= plan.url.token.is_none()
                 && state.get_courier_consent(&plan.url.pin).is_some()
@@ -538,6 +545,7 @@ fn read_remote_info(context: &RemoteContext) -> Result<StoredRemoteInfo, Storage
             is_relay = is_relay || read_checkpoint()?.remote_cursor.position > 0;
         }
     }
+    is_device |= has_unproven_grant && plan.url.token.is_none() && !has_ticket;
     let kind = match (is_device, is_relay) {
         (true, _) => Some(PartyKind::Device),
         (false, true) => Some(PartyKind::Relay),

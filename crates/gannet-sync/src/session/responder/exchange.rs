@@ -6,11 +6,12 @@ use std::{
 };
 
 use gannet_core::{
-    Coverage, Cursor, History, Locator, LogId, MemberState, PeerKey, Point, RepositoryId,
-    RepositoryState, SegmentEncoder, StorageError, Ticket, WriteOutcome,
+    Coverage, Cursor, History, Locator, LogId, PeerKey, Point, RepositoryId, RepositoryState,
+    SegmentEncoder, StorageError, Ticket, WriteOutcome,
 };
 
 use super::staging::Staging;
+use crate::session::access::is_peer_revoked;
 use crate::session::{
     Channel, ExchangeError, MAX_TIP_COUNT, MAX_TIP_UPDATE_COUNT, Message, Open, Policy, Refusal,
     SessionError, Statistics,
@@ -64,6 +65,8 @@ enum Phase {
 
 pub(super) struct Exchange {
     peer: PeerKey,
+    /// Whether the initiator replicates without being a member.
+    pub(super) is_mirror: bool,
     pub(super) open: Open,
     cursor: Cursor,
     ticket: Option<Ticket>,
@@ -113,6 +116,7 @@ impl Exchange {
         open.grant_chain = Vec::new();
         Self {
             peer,
+            is_mirror: false,
             cursor,
             ticket,
             phase: if open.has_tips {
@@ -488,9 +492,7 @@ impl Exchange {
                 outbox.push(channel, &Message::Pushed);
             }
         }
-        if self.open.is_own_logs_only
-            || state.get_membership().get_member_state(&self.peer) == MemberState::Revoked
-        {
+        if self.open.is_own_logs_only || is_peer_revoked(&state, &self.peer, self.is_mirror) {
             return Err(Refusal::Revoked.into());
         }
         comparison.extend_coverage(&state, true, self.sender.get_coverage_mut());

@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 
-use gannet_core::{Cursor, History, MemberState, RepositoryId, Ticket};
+use gannet_core::{Cursor, History, RepositoryId, Ticket};
 
 use super::{Responder, exchange::Stop};
+use crate::session::access::is_peer_revoked;
 use crate::session::{
     Channel, Follow, Message, Refusal, RemoteState, ShortTip,
     follow::{
@@ -69,7 +70,7 @@ impl Responder {
             return Err(Stop::Truncated);
         }
         let state = history.get_state_or_empty(&repository)?;
-        if state.get_membership().get_member_state(&self.peer) == MemberState::Revoked {
+        if is_peer_revoked(&state, &self.peer, self.policy.can_watch_all()) {
             return Err(Refusal::Revoked.into());
         }
         match resolve_tips(history, &state, &follower.tips)? {

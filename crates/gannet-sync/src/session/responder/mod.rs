@@ -355,6 +355,7 @@ impl Responder {
         let is_storage_full = open.has_tips && !open.is_pull_only && self.policy.is_storage_full();
         let mut exchange = Exchange::new(self.peer, open, cursor, state, ticket, budget, position);
         exchange.is_storage_full = is_storage_full;
+        exchange.is_mirror = self.policy.can_watch_all();
         self.exchanges.insert(channel, Box::new(exchange));
         Ok(())
     }

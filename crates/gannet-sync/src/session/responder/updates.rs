@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gannet_core::{History, MemberState, RepositoryId, RepositoryState, StorageError};
+use gannet_core::{History, RepositoryId, RepositoryState, StorageError};
 
 use super::{Responder, ResponderEvent};
+use crate::session::access::is_peer_revoked;
 use crate::session::{
     Message, Update, access::authorize, roots::RootRecorder, update::read_new_segments,
 };
@@ -37,8 +38,7 @@ impl Responder {
     ) -> Result<(), StorageError> {
         let state = history.get_state_or_empty(&repository)?;
         // A mirror has access by its token, whatever a writer states about its key as a courier.
-        let has_lost_access = state.get_membership().get_member_state(&self.peer)
-            == MemberState::Revoked
+        let has_lost_access = is_peer_revoked(&state, &self.peer, self.policy.can_watch_all())
             || (!self.policy.can_watch_all() && state.has_lost_access(&self.peer));
         if self.watch.is_some()
             && self.is_interested(&repository)

@@ -223,6 +223,17 @@ impl Repository {
         options: &RemovalOptions,
         is_dry_run: bool,
     ) -> Result<RemovalPlan> {
+        self.revoke_and_withdraw_keys(keys, &[], options, is_dry_run)
+    }
+
+    /// As [`Self::revoke_keys`]. An organization's import can undo the revocations of `withdrawn_keys`, which are among `keys`.
+    pub(crate) fn revoke_and_withdraw_keys(
+        &self,
+        keys: &[DeviceKey],
+        withdrawn_keys: &[PeerKey],
+        options: &RemovalOptions,
+        is_dry_run: bool,
+    ) -> Result<RemovalPlan> {
         let mut writer = self.lock()?;
         let plan = writer.run_transaction(|transaction| {
             Ok(transaction.confirm_contest_winners(keys, options, is_dry_run)?)
@@ -231,7 +242,9 @@ impl Repository {
             return Ok(plan);
         }
         let plan = writer.append_transaction(|transaction| {
-            Ok::<_, crate::Error>(transaction.remove_members(keys, options)?)
+            let (plan, segments) = transaction.remove_members(keys, options)?;
+            self.record_pending_withdrawals(keys, withdrawn_keys, &segments)?;
+            Ok::<_, crate::Error>((plan, segments))
         })?;
         drop(writer);
         if !options.widen {

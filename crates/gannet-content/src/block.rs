@@ -32,6 +32,8 @@ pub(super) const TEXT_DELTA_ENCODING: u8 = 3;
 /// Set in the encoding byte if zeros and their count, in two bytes, follow the body.
 const PADDED_FLAG: u8 = 0x80;
 const TAG_BYTES: usize = 16;
+/// A data block is at most this much longer than twice its content.
+const MAX_OVERHEAD_BYTES: u64 = 4096;
 pub(super) const DATA_HEADER: [u8; 1] = [0];
 
 thread_local! {
@@ -102,6 +104,13 @@ impl BlockReference {
             digest: content.digest,
             size,
         }
+    }
+
+    /// Returns whether this data block is readable and has the content `bytes`. The digest is only
+    /// what some writer states, and no reader checks it.
+    pub fn has_content(&self, source: &(impl BlockSource + ?Sized), bytes: &[u8]) -> bool {
+        let mut chunk = Chunk::default();
+        chunk.decrypt(source, self).is_ok() && chunk.as_bytes() == bytes
     }
 
     /// Returns the length that the parent states for this data block, within the possible range.
@@ -272,6 +281,10 @@ pub(super) fn open_chunk(
             });
         }
         _ => {}
+    }
+    if buffer.len() as u64 > size.saturating_mul(2).saturating_add(MAX_OVERHEAD_BYTES) {
+        let length = buffer.len();
+        return Err(BlockDefect::Overlong { length, size });
     }
     let start = match open(buffer, DATA_HEADER.len(), key)? {
         RAW_ENCODING => DATA_HEADER.len(),

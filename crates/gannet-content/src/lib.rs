@@ -93,6 +93,12 @@ pub enum BlockDefect {
     /// The block holds another amount of plaintext than its parent states.
     #[error("it holds {actual} bytes of content, expected {expected}")]
     WrongSize { expected: u64, actual: u64 },
+    /// A data block takes far more bytes than its content.
+    #[error("it takes {length} bytes for {size} bytes of content")]
+    Overlong { length: usize, size: u64 },
+    /// A manifest tree would take too many reads for its content.
+    #[error("its tree has {block_count} blocks for the first {size} bytes of content")]
+    TooManyBlocks { block_count: u64, size: u64 },
     /// The block is not one level below its parent.
     #[error("its level is {actual}, expected {expected}")]
     WrongLevel { expected: u8, actual: u8 },

@@ -11,11 +11,18 @@ use super::{
     block::{
         BlockReference, DATA_HEADER, diagnose_defect, load_block, open_parent, sum_tree_bytes,
     },
-    chunker::ChunkerSeed,
+    chunker::{ChunkerSeed, MIN_CHUNK_BYTES},
+    delta::MAX_CHUNKS,
 };
 
 /// The longest encoding of a child's size, key and digest.
 pub(super) const MAX_CHILD_BYTES: usize = 10 + 32 + 32;
+
+/// A tree may have one block for this many bytes of content, plus [`BLOCK_ALLOWANCE`]. A writer adds at
+/// most one manifest for 15 data blocks.
+const MIN_BYTES_PER_BLOCK: u64 = MIN_CHUNK_BYTES as u64 / 2;
+/// A rebase may keep every data block of a delta chain, and those can have any size.
+const BLOCK_ALLOWANCE: u64 = 2 * MAX_CHUNKS as u64;
 
 /// A decrypted manifest.
 pub(super) struct Manifest {
@@ -38,6 +45,9 @@ pub(super) struct Node {
 pub(super) struct TreeIterator<'a, S: ?Sized> {
     source: &'a S,
     stack: Vec<(u8, std::vec::IntoIter<BlockReference>)>,
+    /// The blocks that were visited, and the content of the data blocks among them.
+    block_count: u64,
+    content_bytes: u64,
 }
 
 /// Reads and decrypts `block`, and sets its tree length. Returns `None` if it is a data block and
@@ -109,6 +119,8 @@ impl<'a, S: BlockSource + ?Sized> TreeIterator<'a, S> {
         Self {
             source,
             stack: vec![(root.level - 1, root.children.into_iter())],
+            block_count: 0,
+            content_bytes: 0,
         }
     }
 
@@ -119,6 +131,14 @@ impl<'a, S: BlockSource + ?Sized> TreeIterator<'a, S> {
                 self.stack.pop();
                 continue;
             };
+            self.block_count += 1;
+            self.content_bytes += if level == 0 { block.size } else { 0 };
+            if self.block_count > BLOCK_ALLOWANCE + self.content_bytes / MIN_BYTES_PER_BLOCK {
+                let (block_count, size) = (self.block_count, self.content_bytes);
+                return Err(
+                    BlockDefect::TooManyBlocks { block_count, size }.in_block(block.link.id)
+                );
+            }
             if level > 0 {
                 let mut bytes = Vec::new();
                 load_block(self.source, &block.link.id, &mut bytes)?;

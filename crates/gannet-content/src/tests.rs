@@ -3,7 +3,12 @@ use std::io::{self, Read};
 use gannet_core::block::{MAX_MANIFEST_CHILDREN, VerifiedBlock};
 use gannet_testing::generate_bytes;
 
-use super::{chunker::MIN_CHUNK_BYTES, *};
+use super::{
+    block::{BlockReference, Padding, seal_chunk, seal_manifest},
+    chunker::MIN_CHUNK_BYTES,
+    manifest::Manifest,
+    *,
+};
 
 const OLD_SECRET: [u8; 32] = [1; 32];
 const NEW_SECRET: [u8; 32] = [2; 32];
@@ -230,4 +235,145 @@ fn each_damaged_block_is_discarded_and_reported_missing() {
         }
         blocks.put_block(&block).unwrap();
     }
+}
+
+/// Stores a manifest of `level` over `children`, whatever they state.
+fn store_manifest(
+    blocks: &MemoryBlocks,
+    level: u8,
+    children: Vec<BlockReference>,
+) -> BlockReference {
+    let (size, seed) = (
+        children.iter().map(|child| child.size).sum(),
+        [3; 32].into(),
+    );
+    let manifest = Manifest {
+        level,
+        seed,
+        children,
+    };
+    let (links, body) = (manifest.list_links(), manifest.encode_body());
+    let sealed = seal_manifest(&OLD_SECRET, level, &links, &body);
+    blocks.put_block(&sealed.block).unwrap();
+    sealed.to_reference(
+        blake3::derive_key("gannet 1 manifest digest", &body),
+        size,
+        &links,
+    )
+}
+
+fn store_chunk(blocks: &MemoryBlocks, bytes: &[u8]) -> BlockReference {
+    let digest = compute_digest(bytes);
+    let sealed = seal_chunk(&OLD_SECRET, bytes, &digest, Padding::Padded);
+    blocks.put_block(&sealed.block).unwrap();
+    sealed.to_reference(digest, bytes.len() as u64, &[])
+}
+
+fn create_content(root: &BlockReference, bytes: &[u8]) -> BlockContent {
+    BlockContent {
+        root: root.link.id,
+        key: (*root.key).into(),
+        digest: compute_digest(bytes),
+    }
+}
+
+#[test]
+fn block_with_a_false_digest_is_not_reused() {
+    let [first, second, third] = [1, 2, 3].map(|seed| generate_bytes(seed, 10_000));
+    // Without one of its blocks, the previous version is no delta base.
+    for is_base in [true, false] {
+        let blocks = MemoryBlocks::default();
+        let forged = BlockReference {
+            digest: compute_digest(&third),
+            ..store_chunk(&blocks, &first)
+        };
+        let other = store_chunk(&blocks, &second);
+        let root = store_manifest(&blocks, 1, vec![forged, other.clone()]);
+        if !is_base {
+            blocks.discard_damaged(&other.link.id).unwrap();
+        }
+        let content = create_content(&root, &[&first[..], &second].concat());
+        let previous = PreviousVersion::load(&blocks, &content, root.size).unwrap();
+        let content = write_next(&blocks, &OLD_SECRET, &third, &previous);
+        assert!(
+            read(&blocks, &content, third.len()).unwrap() == third,
+            "is_base: {is_base}"
+        );
+    }
+}
+
+#[test]
+fn manifest_with_a_false_digest_is_not_reused() {
+    let (blocks, bytes) = (MemoryBlocks::default(), generate_bytes(1, 3 << 20));
+    let store_version = |digest| {
+        let chunks = vec![store_chunk(&blocks, &vec![0; MAX_CHUNK_BYTES]); 3];
+        let forged = BlockReference {
+            digest,
+            ..store_manifest(&blocks, 1, chunks)
+        };
+        let root = store_manifest(&blocks, 2, vec![forged]);
+        let content = create_content(&root, &vec![0; bytes.len()]);
+        let previous = PreviousVersion::load(&blocks, &content, root.size).unwrap();
+        write_next(&blocks, &OLD_SECRET, &bytes, &previous)
+    };
+    let expected = store_version([0; 32]);
+    let size = bytes.len() as u64;
+    let manifest = delta::Chain::load(&blocks, &expected, size)
+        .unwrap()
+        .manifest
+        .unwrap();
+    let digest = blake3::derive_key("gannet 1 manifest digest", &manifest.encode_body());
+    assert_eq!(store_version(digest), expected);
+}
+
+#[test]
+fn short_chunks_are_readable_up_to_what_a_rebase_can_keep() {
+    let blocks = MemoryBlocks::default();
+    // 16 is the smallest fan-out of a writer.
+    let mut node = store_chunk(&blocks, b"x");
+    for level in 1..=4 {
+        node = store_manifest(&blocks, level, vec![node; 16]);
+    }
+    assert_eq!(node.size, delta::MAX_CHUNKS as u64);
+    let read_node = |node: &BlockReference| {
+        let bytes = vec![b'x'; node.size as usize];
+        read(&blocks, &create_content(node, &bytes), bytes.len())
+    };
+    read_node(&node).unwrap();
+    assert!(matches!(
+        read_node(&store_manifest(&blocks, 5, vec![node; 3])),
+        Err(ContentError::InvalidBlock {
+            defect: BlockDefect::TooManyBlocks { .. },
+            ..
+        })
+    ));
+}
+
+#[test]
+fn data_block_that_is_far_longer_than_its_content_is_rejected() {
+    let blocks = MemoryBlocks::default();
+    // Zstandard skips a frame with this magic number.
+    let mut body = [
+        &0x184D_2A50u32.to_le_bytes()[..],
+        &100_000u32.to_le_bytes(),
+        &[0; 100_000],
+    ]
+    .concat();
+    body.extend(zstd::bulk::compress(b"x", 1).unwrap());
+    let sealed = block::seal(
+        &OLD_SECRET,
+        &block::DATA_HEADER,
+        &body,
+        &compute_digest(&body),
+        1,
+    );
+    blocks.put_block(&sealed.block).unwrap();
+    let content = create_content(&sealed.to_reference([0; 32], 1, &[]), b"x");
+    assert!(matches!(
+        read(&blocks, &content, 1),
+        Err(ContentError::InvalidBlock {
+            defect: BlockDefect::Overlong { .. },
+            ..
+        })
+    ));
 }

@@ -3,11 +3,11 @@
 use gannet_core::block::{Child, MAX_MANIFEST_CHILDREN};
 
 use super::{
-    BlockSink, ContentError, Digest, PreviousVersion,
+    BlockSink, BlockSource, ContentError, Digest, PreviousVersion,
     block::{BlockReference, Padding, SealedBlock, seal_chunk, seal_manifest},
     chunker::ChunkerSeed,
     compute_digest,
-    manifest::{Manifest, Node},
+    manifest::{Manifest, Node, load_parent},
     map_items,
 };
 
@@ -60,7 +60,9 @@ impl BlockStorer<'_> {
         digest: Digest,
         padding: Padding,
     ) -> Result<BlockReference, ContentError> {
-        self.store_block(digest, chunk.len() as u64, &[], || {
+        let is_equal =
+            |block: &BlockReference, source: &dyn BlockSource| block.has_content(source, chunk);
+        self.store_block(digest, chunk.len() as u64, &[], is_equal, || {
             seal_chunk(self.secret, chunk, &digest, padding.min(self.max_padding))
         })
     }
@@ -77,17 +79,20 @@ impl BlockStorer<'_> {
         tree.finish()
     }
 
-    /// Reuses the previous version's block for `digest` if it is held, and otherwise seals a new one.
+    /// Reuses the previous version's block for `digest` if it is held and satisfies `is_equal`, and
+    /// otherwise seals a new one.
     fn store_block(
         &self,
         digest: Digest,
         size: u64,
         links: &[Child],
+        is_equal: impl FnOnce(&BlockReference, &dyn BlockSource) -> bool,
         seal: impl FnOnce() -> SealedBlock,
     ) -> Result<BlockReference, ContentError> {
-        if let Some(block) = self.previous.find_block(&digest)
+        if let Some((block, source)) = self.previous.find_block(&digest)
             && block.size == size
             && self.sink.has_block(&block.link.id)?
+            && is_equal(block, source)
         {
             return Ok(block.clone());
         }
@@ -161,12 +166,17 @@ impl<'a> TreeBuilder<'a> {
             children: std::mem::take(&mut self.levels[child_level]),
         };
         let (links, body) = (manifest.list_links(), manifest.encode_body());
-        // The body has each child's key, and so determines the links too.
         let digest = blake3::derive_key("gannet 1 manifest digest", &body);
         let size = manifest.children.iter().map(|child| child.size).sum();
-        let block = self.storer.store_block(digest, size, &links, || {
-            seal_manifest(self.storer.secret, manifest.level, &links, &body)
-        })?;
+        let is_equal = |block: &BlockReference, source: &dyn BlockSource| {
+            let parts = load_parent(source, &mut block.clone(), Some(manifest.level));
+            matches!(parts, Ok(Some(parts)) if parts.children == links && parts.payload == body[..])
+        };
+        let block = self
+            .storer
+            .store_block(digest, size, &links, is_equal, || {
+                seal_manifest(self.storer.secret, manifest.level, &links, &body)
+            })?;
         self.add_block(child_level + 1, block)
     }
 }

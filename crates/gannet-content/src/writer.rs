@@ -59,9 +59,12 @@ impl<'a> PreviousVersion<'a> {
         }
     }
 
-    /// Returns the data block or manifest whose plaintext has `digest`.
-    pub(super) fn find_block(&self, digest: &Digest) -> Option<&BlockReference> {
-        self.blocks.get(digest)
+    /// Returns the data block or manifest for which a manifest states `digest`, and its source.
+    pub(super) fn find_block(
+        &self,
+        digest: &Digest,
+    ) -> Option<(&BlockReference, &dyn BlockSource)> {
+        Some((self.blocks.get(digest)?, self.version.as_ref()?.0))
     }
 
     fn read_parents(

@@ -1,7 +1,7 @@
 //! Counts a repository's operations and blocks against one quota.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -12,7 +12,7 @@ use gannet_core::{
     forward_block_storage, scan_entries,
     transfer::{self, BlockStorage, Quota},
 };
-use gannet_store::{BlockStore, Store, StoreError};
+use gannet_store::{BlockStore, ReachableBlocks, Store, StoreError};
 use gannet_sync::session::PushBudget;
 use parking_lot::Mutex;
 
@@ -107,22 +107,22 @@ impl Accounting {
         if !self.blocks.list_damaged_roots(repository)?.is_empty() {
             return Ok(());
         }
-        let (mut kept, mut is_whole) = (HashSet::new(), true);
+        let (mut kept, mut is_whole) = (ReachableBlocks::default(), true);
         self.blocks.for_each_root(repository, |root| {
             match root.block_count {
-                1 => _ = kept.insert(root.id),
+                1 => _ = kept.ids.insert(root.id),
                 _ => is_whole &= (self.blocks).collect_reachable(repository, root.id, &mut kept)?,
             }
             Ok(())
         })?;
-        if !is_whole || usage.block_count <= kept.len() as u64 {
+        if !is_whole || usage.block_count <= kept.ids.len() as u64 {
             return Ok(());
         }
-        let mut unused = HashSet::new();
+        let mut unused = ReachableBlocks::default();
         if self.blocks.has_registered_roots(repository)? {
             // Any other block may belong to an operation that a restored history still lacks.
             for (_, root) in self.store.list_roots(repository, 0, usize::MAX)? {
-                if !kept.contains(&root) {
+                if !kept.ids.contains(&root) {
                     let blocks = match self.blocks.measure_root(repository, root)? {
                         Some(_) => &mut kept,
                         None => &mut unused,
@@ -132,10 +132,10 @@ impl Accounting {
             }
         } else {
             let blocks = self.blocks.list_blocks(repository, None, usize::MAX)?;
-            unused.extend(blocks.into_iter().map(|(id, _)| id));
+            unused.ids.extend(blocks.into_iter().map(|(id, _)| id));
         }
         if self.blocks.list_damaged_roots(repository)?.is_empty() {
-            let unused = Vec::from_iter(unused.difference(&kept).copied());
+            let unused = Vec::from_iter(unused.ids.difference(&kept.ids).copied());
             let freed_bytes = self.blocks.delete_blocks(repository, &unused)?.byte_count;
             tracing::info!(%repository, freed_bytes, "deleted unfinished uploads at the quota");
         }

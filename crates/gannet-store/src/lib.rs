@@ -14,4 +14,5 @@ pub use error::{StoreError, format_causes};
 pub use gannet_platform::filesystem;
 pub use history::{BatchResult, Follower, Store, Subscription};
 pub use spare::SpareFile;
+pub use transfer::reachable::ReachableBlocks;
 pub use transfer::withdrawn::{ReleasePlan, StepCallback};

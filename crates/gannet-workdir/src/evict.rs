@@ -8,6 +8,7 @@ use gannet_model::{
     FileSet, TreePath,
     custody::{CustodyError, Removal, Trust},
 };
+use gannet_store::ReachableBlocks;
 
 use super::{
     BlockedFile, Locked, Scope, Selection, Workdir, WorkdirError, error::CheckoutError,
@@ -230,7 +231,7 @@ impl FileManager<'_> {
             self.repository.get_id(),
             self.repository.get_device().get_block_store()?,
         );
-        let mut wanted = HashSet::new();
+        let mut wanted = ReachableBlocks::default();
         let selection = self.get_selection()?;
         for entry in self.repository.get_tree()?.iter_block_files()? {
             let entry = entry?;
@@ -241,7 +242,7 @@ impl FileManager<'_> {
                 store.collect_reachable(&id, root, &mut wanted)?;
             }
         }
-        let wanted = Vec::from_iter(wanted);
+        let wanted = Vec::from_iter(wanted.ids);
         let is_held = store.has_blocks(&id, &wanted)?;
         let mut missing: HashSet<_> = (wanted.into_iter().zip(is_held))
             .filter_map(|(block, is_held)| (!is_held).then_some(block))
@@ -251,9 +252,12 @@ impl FileManager<'_> {
         }
         let mut roots = Vec::new();
         for file in self.select_incomplete(workdir.list_working_files(|_| true)?)? {
-            let (mut blocks, missing_count) = (HashSet::new(), missing.len());
+            let (mut blocks, missing_count) = (ReachableBlocks::default(), missing.len());
             store.collect_reachable(&id, file.content.root, &mut blocks)?;
-            blocks.iter().for_each(|block| _ = missing.remove(block));
+            blocks
+                .ids
+                .iter()
+                .for_each(|block| _ = missing.remove(block));
             roots.extend((missing.len() < missing_count).then_some(file.content.root));
         }
         self.rebuild_roots(&roots).map(drop)

@@ -10,7 +10,9 @@ use std::{
     sync::OnceLock,
 };
 
-use gannet_content::{ContentError, Digest, MAX_UNCHUNKED_BYTES, PreviousVersion, compute_digest};
+use gannet_content::{
+    ContentError, Digest, MAX_UNCHUNKED_BYTES, PreviousVersion, compute_digest, read_blocks,
+};
 use gannet_local::{FileEntry, Importer, LocalError, RepositoryWriter};
 use gannet_model::{BlockContent, Content, ContentRef, FileData, MAX_INLINE_BYTES};
 use parking_lot::Mutex;
@@ -506,9 +508,10 @@ impl Examiner<'_> {
             self.get_importer()?;
             repository.rebuild_content(&content, size, file)?;
         }
-        Ok(repository
-            .is_content_complete(&reference)?
-            .then_some(content))
+        // A record takes the root of any version that states its digest, so nothing may have read that root yet.
+        let is_reusable = repository.is_content_complete(&reference)?
+            && read_blocks(&repository.get_blocks()?, &content, size, &mut io::sink()).is_ok();
+        Ok(is_reusable.then_some(content))
     }
 
     /// Loads the version that `file` was edited from, and may change the offset of `file`.

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use gannet_core::BlockId;
 use gannet_local::LocalRepository;
 use gannet_model::custody::{Removal, Trust};
+use gannet_store::ReachableBlocks;
 
 use super::{EvictReport, Workdir};
 use crate::{ManageFiles, Result};
@@ -76,11 +77,11 @@ impl Release {
             repository.get_device().get_block_store()?,
         );
         let collect_blocks = |roots: &mut dyn Iterator<Item = &BlockId>| -> Result<_> {
-            let mut blocks = HashSet::new();
+            let mut blocks = ReachableBlocks::default();
             for root in roots {
                 store.collect_reachable(&id, *root, &mut blocks)?;
             }
-            Ok(blocks)
+            Ok(blocks.ids)
         };
         let retained = collect_blocks(&mut self.retained_roots.iter())?;
         let mut unused = &collect_blocks(&mut self.released_roots.iter())? - &self.kept_blocks;

@@ -67,14 +67,14 @@ impl MemoryStorage {
 
     fn collect_reachable(&self, repository: RepositoryId, roots: &[BlockId]) -> HashSet<BlockId> {
         let mut stack = Vec::from_iter(roots.iter().map(|root| BlockLink::for_root(*root, 0)));
-        let mut reachable = HashSet::new();
+        let mut visited = HashSet::new();
         while let Some(link) = stack.pop() {
-            if reachable.insert(link.id)
+            if visited.insert((link.id, link.level))
                 && let Ok(Some(block)) = read_verified(self, &repository, &link.id)
             {
                 stack.extend(block.list_links(link.level));
             }
         }
-        reachable
+        visited.into_iter().map(|(id, _)| id).collect()
     }
 }

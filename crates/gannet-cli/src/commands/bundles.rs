@@ -11,7 +11,7 @@ use gannet::{
     BundleOptions, BundleReport, Repository, RepositoryConfig,
     network::{SyncProblem, SyncReport},
     read_bundle_repository,
-    workdir::{CommitOptions, LostBasePolicy, Workdir},
+    workdir::{CommitOptions, EvictOptions, LostBasePolicy, Workdir},
 };
 use serde_json::json;
 
@@ -74,7 +74,16 @@ pub fn create_bundle(
 }
 
 pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
-    let known = match context.find_target()? {
+    let mut target = context.find_target()?;
+    // An interrupted join, or one by 0.3.0, may have registered the id of a damaged header.
+    if let Some(repository) = target.as_ref().map(|target| &target.repository)
+        && repository.get_id() != read_bundle_repository(path)?
+        && repository.get_config()?.working_directory == Some(context.resolve_directory(None)?)
+        && leave_empty_repository(repository)?
+    {
+        target = None;
+    }
+    let known = match target {
         Some(target) => Some((target.open_workdir()?, target.repository)),
         None => match context
             .device
@@ -167,11 +176,14 @@ fn join_from_bundle(
     let repository = context.device.join_repository(id, config)?;
     if is_empty {
         let workdir = Workdir::create(&repository, &directory)?;
-        return Ok((
-            read_bundle(context.ui, &repository, path)?,
-            Some(workdir),
-            repository,
-        ));
+        return match read_bundle(context.ui, &repository, path) {
+            Ok(bundle) => Ok((bundle, Some(workdir), repository)),
+            Err(error) => {
+                drop(workdir);
+                leave_empty_repository(&repository)?;
+                Err(error)
+            }
+        };
     }
     let result = read_bundle(context.ui, &repository, path).and_then(|bundle| {
         // Against a part of the history, a current file would look like an edit.
@@ -189,6 +201,17 @@ fn join_from_bundle(
         context.device.forget_repository(&id)?;
     }
     result
+}
+
+/// Leaves `repository` if it has no operation and no remote, and returns whether it did.
+/// No checksum covers the id in a bundle's header, so only an operation confirms it.
+fn leave_empty_repository(repository: &Repository) -> Result<bool> {
+    let is_empty = repository.get_config()?.remotes.is_empty()
+        && repository.as_local().get_state()?.get_position() == 0;
+    if is_empty {
+        repository.leave(&EvictOptions::default(), true)?;
+    }
+    Ok(is_empty)
 }
 
 /// Writes the revocations and content keys that a sync would. A failure is no reason to carry nothing.

@@ -1,9 +1,12 @@
 //! Compares a stream of chunks with the previous version, in bounded memory.
 //!
-//! A chunk whose digest is that of a data block of the previous version is a copy, and costs no
-//! read. Any other is compared with the previous version's bytes after the last copy.
+//! A chunk whose digest is that of a data block of the previous version is a copy, once that block
+//! has been read and found equal. Any other is compared with the previous version's bytes after the last copy.
 
-use std::{collections::HashMap, ops::Range};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+};
 
 use super::{
     MAX_PIECES,
@@ -55,6 +58,9 @@ pub(crate) struct Differ<'a> {
     pub(super) is_base_damaged: bool,
     /// The ascending offsets at which the previous version contains each whole data block.
     intact_offsets: HashMap<(Digest, u64), Vec<u64>>,
+    /// The distinct data blocks at `intact_offsets` that have not been compared with a chunk yet.
+    unverified_blocks: HashMap<(Digest, u64), Vec<&'a BlockReference>>,
+    source: &'a dyn BlockSource,
     /// The offset in the previous version at which the last anchor ended.
     cursor: u64,
     /// The length of the new version when the last anchor ended.
@@ -89,6 +95,7 @@ impl ChunkConsumer for Differ<'_> {
         let keys = map_items(chunks.to_vec(), total_bytes, |chunk| {
             Ok((chunk.compute_digest(), chunk.bytes.len() as u64))
         })?;
+        self.verify_intact_blocks(chunks, &keys)?;
         let (mut unsealed, mut unsealed_bytes) = (Vec::new(), 0);
         for (index, (chunk, &(digest, size))) in chunks
             .iter()
@@ -144,11 +151,13 @@ impl<'a> Differ<'a> {
     pub fn new(storer: BlockStorer<'a>, source: &'a dyn BlockSource, previous: &'a Layout) -> Self {
         let size = previous.pieces.get_size();
         let mut intact_offsets = HashMap::<_, Vec<_>>::new();
+        let (mut unverified_blocks, mut seen) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         for (offset, chunk) in previous.iter_intact_chunks() {
-            intact_offsets
-                .entry((chunk.digest, chunk.size))
-                .or_default()
-                .push(offset);
+            let key = (chunk.digest, chunk.size);
+            if seen.insert((key, chunk.link.id, &*chunk.key)) {
+                unverified_blocks.entry(key).or_default().push(chunk);
+            }
+            intact_offsets.entry(key).or_default().push(offset);
         }
         Self {
             storer,
@@ -159,6 +168,8 @@ impl<'a> Differ<'a> {
             chunks: Vec::new(),
             is_base_damaged: false,
             intact_offsets,
+            unverified_blocks,
+            source,
             cursor: 0,
             cursor_position: 0,
             miss_count: 0,
@@ -180,6 +191,29 @@ impl<'a> Differ<'a> {
             }
             result => result.map(Some),
         }
+    }
+
+    /// Compares `chunks`, whose digests and sizes are `keys`, with the data blocks that state those.
+    /// If one differs or is unreadable, the chunk is no copy and the previous version is no base.
+    fn verify_intact_blocks(
+        &mut self,
+        chunks: &[InputChunk],
+        keys: &[(Digest, u64)],
+    ) -> Result<(), ContentError> {
+        let mut jobs = Vec::new();
+        for (chunk, key) in chunks.iter().zip(keys) {
+            let blocks = self.unverified_blocks.remove(key).unwrap_or_default();
+            jobs.extend(blocks.into_iter().map(|block| (key, block, chunk.bytes)));
+        }
+        let (source, total_bytes) = (self.source, jobs.iter().map(|(key, ..)| key.1).sum());
+        let false_keys = map_items(jobs, total_bytes, |(key, block, bytes)| {
+            Ok((!block.has_content(source, bytes)).then_some(key))
+        })?;
+        for key in false_keys.into_iter().flatten() {
+            self.intact_offsets.remove(key);
+            self.is_base_damaged = true;
+        }
+        Ok(())
     }
 
     /// Returns the offset nearest after the cursor at which the previous version has the chunk of `key`.

@@ -26,6 +26,6 @@ const MAX_PIECES: usize = 1 << 19;
 /// The most literal bytes in all deltas of a chain together.
 const MAX_LITERAL_BYTES: usize = 8 << 20;
 /// The most data blocks below a delta, counted with repetitions: about 20 GB of content.
-const MAX_CHUNKS: usize = 1 << 16;
+pub(super) const MAX_CHUNKS: usize = 1 << 16;
 /// The largest content of a delta or its base.
 const MAX_CONTENT_BYTES: u64 = 1 << 36;

@@ -141,11 +141,11 @@ impl BlockStore {
         })?;
         let mut missing = HashSet::new();
         for repository in repositories {
-            let mut reachable = HashSet::new();
+            let mut reachable = crate::ReachableBlocks::default();
             for root in self.list_damaged_roots(&repository)? {
                 self.collect_reachable(&repository, root, &mut reachable)?;
             }
-            let blocks = Vec::from_iter(reachable);
+            let blocks = Vec::from_iter(reachable.ids);
             for (block, is_held) in blocks.iter().zip(self.has_blocks(&repository, &blocks)?) {
                 missing.extend((!is_held).then_some((repository, *block)));
             }

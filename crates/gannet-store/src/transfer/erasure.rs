@@ -1,6 +1,6 @@
 //! Deletes the blocks that only erased roots reach, while transfers continue.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use gannet_core::{
     BlockId, DeltaChain, ReleasedRoot, RepositoryId,
@@ -18,7 +18,7 @@ use super::{
     },
 };
 use crate::{
-    BlockStore, StoreError,
+    BlockStore, ReachableBlocks, StoreError,
     blocks::{
         compaction::{mark_number_sparse, mark_sparse},
         dropped::{erase_damaged_copies, remove_dropped},
@@ -39,7 +39,7 @@ impl BlockStore {
         let Some(mut candidates) = self.list_erased_blocks(plan, |_| true, should_continue)? else {
             return Ok((0, false));
         };
-        let (mut kept, mut sequence, mut freed_bytes) = (HashSet::new(), 0, 0);
+        let (mut kept, mut sequence, mut freed_bytes) = (ReachableBlocks::default(), 0, 0);
         if plan.roots.values().any(|root| root.is_approved) {
             self.require_complete_index(&repository)?;
         }
@@ -86,7 +86,7 @@ impl BlockStore {
                 }
                 let new_roots = list_roots_after(connection, number, sequence)?;
                 if new_roots.is_empty() {
-                    for block in page.iter().filter(|block| !kept.contains(block)) {
+                    for block in page.iter().filter(|block| !kept.ids.contains(block)) {
                         freed_bytes += erase_block(connection, (&repository, number), block)?;
                     }
                 }
@@ -101,7 +101,7 @@ impl BlockStore {
             for (root_sequence, root) in new_roots {
                 sequence = root_sequence;
                 if root.block_count == 1 {
-                    kept.insert(root.id);
+                    kept.ids.insert(root.id);
                 } else if !self.collect_reachable(&repository, root.id, &mut kept)? {
                     // The next attempt finds the root damaged, or its volume missing.
                     self.write_repository(&repository, |connection, number| {
@@ -183,6 +183,7 @@ impl BlockStore {
         should_continue: StepCallback,
     ) -> Result<Option<Vec<BlockId>>, StoreError> {
         let (repository, mut levels) = (plan.state.get_repository(), HashMap::new());
+        let mut reachable = ReachableBlocks::default();
         let erased_roots = plan
             .roots
             .iter()
@@ -195,11 +196,11 @@ impl BlockStore {
             while let Some(link) = stack.pop() {
                 if link.is_leaf() {
                     levels.entry(link.id).or_insert(0);
-                } else if levels.get(&link.id).is_none_or(|level| *level == 0)
+                } else if reachable.visit_link(&link)
                     && let Some(block) = self.read_intact_block(&repository, &link.id)?
                 {
                     levels.insert(link.id, block.parse().map_or(0, |parts| parts.level));
-                    stack.extend(block.list_links(link.level));
+                    stack.extend(reachable.expand_block(&link, &block));
                 }
             }
         }

@@ -3,6 +3,7 @@
 
 mod erasure;
 mod partials;
+pub(crate) mod reachable;
 mod refusal;
 pub(crate) mod registration;
 mod released;

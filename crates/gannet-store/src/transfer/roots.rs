@@ -13,7 +13,9 @@ use super::{
     registration::require_registration,
     withdrawn::{get_withdrawal, invalidate_applied},
 };
-use crate::{BlockStore, BlockWriter, StoreError, blocks::index::get_repository_number};
+use crate::{
+    BlockStore, BlockWriter, ReachableBlocks, StoreError, blocks::index::get_repository_number,
+};
 
 /// The roots that are read at a time when all are visited.
 const PAGE_LENGTH: usize = 4096;
@@ -218,14 +220,14 @@ impl BlockStore {
         &self,
         repository: &RepositoryId,
         root: BlockId,
-        reachable: &mut HashSet<BlockId>,
+        reachable: &mut ReachableBlocks,
     ) -> Result<bool, StoreError> {
         let mut stack = vec![gannet_core::block::BlockLink::for_root(root, 0)];
         let mut is_whole = true;
         while let Some(link) = stack.pop() {
-            if reachable.insert(link.id) && !link.is_leaf() {
+            if reachable.visit_link(&link) {
                 match self.read_intact_block(repository, &link.id)? {
-                    Some(block) => stack.extend(block.list_links(link.level)),
+                    Some(block) => stack.extend(reachable.expand_block(&link, &block)),
                     None => is_whole = false,
                 }
             }

@@ -223,11 +223,12 @@ impl Replica {
             let Some(root) = source_store.measure_root(&repository, want.id).unwrap() else {
                 continue;
             };
-            let mut ids = Default::default();
+            let mut ids = gannet_store::ReachableBlocks::default();
             source_store
                 .collect_reachable(&repository, root.id, &mut ids)
                 .unwrap();
             let blocks: Vec<_> = ids
+                .ids
                 .iter()
                 .map(|id| source_store.read_block(&repository, id).unwrap().unwrap())
                 .collect();

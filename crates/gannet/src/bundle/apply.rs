@@ -1,6 +1,6 @@
 //! Taking operations and blocks from a bundle, through the verification and admission of a sync.
 
-use std::{collections::HashMap, mem, path::Path};
+use std::{collections::HashSet, mem, path::Path};
 
 use bytes::Bytes;
 use gannet_core::{BlockId, HashedSegment, StreamVerifier, block::VerifiedBlock, codec::Reader};
@@ -23,8 +23,8 @@ struct Application<'a> {
     segments: Vec<HashedSegment>,
     segment_bytes: usize,
     block_writer: BlockWriter,
-    /// The children of accepted manifests that have not been read yet, with their levels.
-    expected_blocks: HashMap<BlockId, Option<u8>>,
+    /// The children of accepted manifests that have not been read yet.
+    expected_blocks: HashSet<BlockId>,
     roots: Vec<BlockId>,
     /// Whether the bundle has a root that this device has erased. Its blocks are stored, because a later
     /// root can share them and the bundle has each block once, and are then erased again.
@@ -56,7 +56,7 @@ impl Repository {
                 .get_device()
                 .get_block_store()?
                 .create_writer(&self.get_id()),
-            expected_blocks: HashMap::new(),
+            expected_blocks: HashSet::new(),
             roots: Vec::new(),
             has_erased_root: false,
             block_error: None,
@@ -148,7 +148,7 @@ impl Application<'_> {
                 return Ok(());
             }
         };
-        let level = match (
+        match (
             self.expected_blocks.remove(&id),
             device.get_store()?.has_root(&repository, &id)?,
         ) {
@@ -164,14 +164,13 @@ impl Application<'_> {
                         .manage_releases()
                         .invalidate_purge_progress()?;
                 }
-                None
             }
-            (Some(level), false) => level,
-            (None, false) => return Ok(()),
-        };
-        let links = block.list_links(level).into_iter();
-        self.expected_blocks
-            .extend(links.map(|link| (link.id, link.level)));
+            (true, false) => {}
+            (false, false) => return Ok(()),
+        }
+        // Two parents may state different levels, so only the block's own level counts.
+        let links = block.list_links(None).into_iter();
+        self.expected_blocks.extend(links.map(|link| link.id));
         if !device.get_block_store()?.has_block(&repository, &id)? {
             self.block_writer.put(&block)?;
             self.report.block_count += 1;

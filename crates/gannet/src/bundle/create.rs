@@ -1,7 +1,7 @@
 //! Writing a bundle, in as many parts as its size needs.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -13,7 +13,7 @@ use gannet_core::{
     scan_segments,
     transfer::Root,
 };
-use gannet_store::{StoreError, filesystem::sync_parent};
+use gannet_store::{ReachableBlocks, StoreError, filesystem::sync_parent};
 
 use super::{
     BundleDefect, BundleOptions, BundleReport, MIN_BUNDLE_PART_BYTES,
@@ -127,7 +127,7 @@ impl Creation<'_> {
         let tree_bytes = new_roots.iter().map(|root| root.tree_bytes);
         self.report.total_bytes += usage_bytes.min(tree_bytes.fold(0, u64::saturating_add));
         let visited = match new_roots.is_empty() {
-            true => HashSet::new(),
+            true => ReachableBlocks::default(),
             false => self.list_reachable_blocks(&old_roots)?,
         };
         self.write_blocks(&new_roots, visited)?;
@@ -172,42 +172,42 @@ impl Creation<'_> {
     }
 
     /// Returns the blocks of `roots`. It reads only those that have children.
-    fn list_reachable_blocks(&self, roots: &[Root]) -> Result<HashSet<BlockId>> {
-        let mut reachable = HashSet::new();
-        let mut links = Vec::from_iter(roots.iter().map(|root| BlockLink {
-            is_base: false,
-            level: (root.block_count == 1).then_some(0),
-            ..BlockLink::for_root(root.id, root.tree_bytes)
-        }));
-        while let Some(link) = links.pop() {
-            if reachable.insert(link.id)
-                && !link.is_leaf()
-                && let Some(block) = self.read_block(&link.id)?
-            {
-                links.extend(block.list_links(link.level));
-            }
+    fn list_reachable_blocks(&self, roots: &[Root]) -> Result<ReachableBlocks> {
+        let blocks = self.repository.get_device().get_block_store()?;
+        let mut reachable = ReachableBlocks::default();
+        for root in roots {
+            match root.block_count {
+                1 => reachable.ids.insert(root.id),
+                _ => {
+                    blocks.collect_reachable(&self.repository.get_id(), root.id, &mut reachable)?
+                }
+            };
         }
         Ok(reachable)
     }
 
     /// Writes the blocks of `roots` that are not in `visited`. A reader accepts a block only after its
     /// parent, so a part repeats the ancestors that an earlier part has.
-    fn write_blocks(&mut self, roots: &[Root], mut visited: HashSet<BlockId>) -> Result<()> {
+    fn write_blocks(&mut self, roots: &[Root], mut visited: ReachableBlocks) -> Result<()> {
         let mut parents = HashMap::<BlockId, BlockId>::new();
         let mut links = Vec::new();
         for root in roots.iter().rev() {
             // The reader records a root as complete only if it reads the root's own block.
-            visited.remove(&root.id);
+            visited.forget_root(&root.id);
             links.push((BlockLink::for_root(root.id, root.tree_bytes), None));
         }
         while let Some((link, parent)) = links.pop() {
-            if !visited.insert(link.id) {
+            let is_new = !visited.ids.contains(&link.id);
+            if !visited.visit_link(&link) && !is_new {
                 continue;
             }
             let Some(block) = self.read_block(&link.id)? else {
                 continue;
             };
-            let children = block.list_links(link.level);
+            let children = visited.expand_block(&link, &block);
+            if !is_new && children.is_empty() {
+                continue;
+            }
             if self.reserve_bytes(size_of::<BlockId>() + block.as_bytes().len())? {
                 let ancestors = std::iter::successors(parent, |id| parents.get(id).copied());
                 for id in Vec::from_iter(ancestors).iter().rev() {

@@ -9,6 +9,7 @@ mod replacement;
 mod retention;
 mod revived;
 mod sharing;
+mod unused_references;
 mod versions;
 
 use std::collections::{BTreeSet, HashMap};
@@ -144,6 +145,14 @@ impl ReleaseManager<'_> {
                 .entry(version.get_reference())
                 .or_default()
                 .push(version);
+        }
+        // An unused reference is shown as an earlier version with its root.
+        if releases.iter().any(|release| release.kind == PURGE) {
+            let unused =
+                self.find_unused_references(&all_versions, |version| !version.is_current())?;
+            for unused in unused.iter().filter(|unused| unused.is_releasable) {
+                by_reference.insert(Some(unused.reference), vec![unused.version]);
+            }
         }
         let mut inline_counts = HashMap::<_, u64>::new();
         for version in &all_versions {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use gannet_core::{
     ActiveRelease, BlockId, MemberState, OperationId, PURGE, PeerKey, REPLACEMENT, ReleaseCoverage,
-    RepositoryState, Role, compute_releases_digest,
+    RepositoryState, Role, RootReference, compute_releases_digest,
 };
 use gannet_model::release::{
     ContentSource, ErasurePlan, FileVersion, VersionCopy, list_derived_versions,
@@ -246,6 +246,7 @@ impl<'a> PurgeReview<'a> {
         (review.progress.absent_roots).retain(|root| !is_complete[&BlockId(*root)]);
         review.progress.purge_record_count = state.count_purge_records();
         review.add_omitted_versions(state, &purges)?;
+        review.add_unused_references(&purges)?;
         Ok(review)
     }
 
@@ -357,6 +358,37 @@ impl<'a> PurgeReview<'a> {
                         && purges.iter().any(has_omitted))
             {
                 self.progress.add_blocker(version);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records as blockers the operations that keep the root of a purged version without a version of it.
+    fn add_unused_references(&mut self, purges: &[Purge]) -> Result<()> {
+        let is_purged = |reference: &RootReference| {
+            let state = self.coverage.get_reference_state(reference);
+            state.is_purged && state.is_approved
+        };
+        // A root that a current file has stays anyway.
+        let current = self.versions.iter().filter(|version| version.is_current());
+        let current_roots = HashSet::from_iter(current.filter_map(FileVersion::get_root));
+        let is_kept = |version: &FileVersion| {
+            version.get_reference().as_ref().is_some_and(is_purged)
+                && !version.is_erased(&self.plan.roots)
+                && !version.has_root_in(&current_roots)
+        };
+        let manager = self.repository.manage_releases();
+        for unused in manager.find_unused_references(self.versions, is_kept)? {
+            // An operation that follows the purge and lacks its key here may add the content again on purpose.
+            let is_unaware = |purge: &Purge| {
+                purge.has_ancestor(&unused.operation) || purge.is_concurrent(&unused.operation)
+            };
+            if !is_purged(&unused.reference)
+                && (unused.is_releasable || purges.iter().any(is_unaware))
+            {
+                let FileVersion { path, size, .. } = unused.version;
+                let (operation, author) = (unused.operation.id.0, unused.author.0);
+                (self.progress.blockers).insert((path.to_string(), operation, author, *size));
             }
         }
         Ok(())

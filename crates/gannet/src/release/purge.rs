@@ -164,6 +164,13 @@ impl ReleaseManager<'_> {
         let released = Vec::from_iter(released);
         report.totals = VersionTotals::new(&released);
         report.release_ids = self.release_versions(PURGE, &released)?;
+        let mut unused =
+            self.find_unused_references(&versions, |version| version.has_root_in(&roots))?;
+        unused.retain(|unused| {
+            unused.is_releasable && !coverage.get_reference_state(&unused.reference).is_purged
+        });
+        let references = unused.iter().map(|unused| unused.reference).collect();
+        (report.release_ids).extend(self.purge_unused_references(references)?);
         self.approve_locally(&report.release_ids)?;
         Ok(report)
     }

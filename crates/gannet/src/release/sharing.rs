@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use gannet_content::ChunkMatcher;
 use gannet_core::BlockId;
 use gannet_model::{BlockContent, release::FileVersion};
+use gannet_store::ReachableBlocks;
 
 use super::{ReleaseManager, ReleaseSettings, SETTINGS_EXTENSION};
 use crate::{ContentRef, Result, TreePath};
@@ -35,14 +36,14 @@ impl ReleaseManager<'_> {
             Ok(())
         })?;
         let collect_blocks = |versions: &[&FileVersion]| -> Result<HashSet<BlockId>> {
-            let mut blocks = HashSet::new();
+            let mut blocks = ReachableBlocks::default();
             for root in versions.iter().filter_map(|version| version.get_root()) {
                 match leaf_roots.contains(&root) {
-                    true => blocks.insert(root),
+                    true => blocks.ids.insert(root),
                     false => store.collect_reachable(&repository, root, &mut blocks)?,
                 };
             }
-            Ok(blocks)
+            Ok(blocks.ids)
         };
         let collect_digests = |versions: &[&FileVersion]| {
             HashSet::<_>::from_iter(versions.iter().map(|version| *version.content.get_digest()))

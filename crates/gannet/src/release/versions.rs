@@ -47,6 +47,15 @@ impl ReleaseManager<'_> {
             &self.repository.local.get_signer()?.get_peer_key(),
             versions,
         )?;
+        self.write_releases(kind, &releases)
+    }
+
+    /// Writes `releases`, which are of `kind`, and returns the ids of their operations.
+    pub(super) fn write_releases(
+        &self,
+        kind: ExtensionKind,
+        releases: &[Release],
+    ) -> Result<Vec<OperationId>> {
         Ok(self.repository.lock()?.run_transaction(|transaction| {
             transaction.require_role(kind.role)?;
             (releases.iter().flat_map(Release::to_bodies))

@@ -1,0 +1,15 @@
+# input6-3: A rename or copy commits another writer's invalid blocks
+
+**Found by** the independent tester of inputs from other members.
+
+**How it showed.** A writer's version stated a file's current digest with the root of other blocks. An honest rename or copy named that root, and no other member got the file.
+
+**Cause.** `rebase_record` takes the root of any version with an equal digest, and `find_stored_content` reused any complete root of a record.
+
+**Fix.** `find_stored_content` reads the root and checks its digest before it reuses it, and otherwise stores the file anew. A check in `rebase_record` cannot suffice, because the blocks may arrive later.
+
+Cost: the commit of a rename or copy decrypts the stored content once.
+
+Not changed: `compact` exits with status 1, naming the invalid block, while such a version is current. A rename that is already committed needs an edit, as in [input6-2](input6-2.md).
+
+**Tests.** `crates/gannet-cli/tests/regressions/inputs/rename_reuses_root_with_false_digest.py`, also with `--copy`.

@@ -168,3 +168,11 @@ fn theft_seeds_with_excluded_edits_keep_live_versions_and_erase_purged_roots() {
         gannet_sim::run_theft_seed(seed, false).unwrap();
     }
 }
+
+/// The owner commits a copy in its last sync of the final rounds.
+#[test]
+fn copy_from_the_last_sync_reaches_a_new_member() {
+    for seed in [2_276_000_255, 2_276_019_821] {
+        gannet_sim::run_theft_seed(seed, false).unwrap();
+    }
+}

@@ -80,6 +80,7 @@ pub fn run_theft_seed(seed: u64, is_traced: bool) -> Result<Counters, Violation>
     }
     world.relay.is_withholding = false;
     world.sync_honest_devices()?;
+    world.send_owner_copies()?;
     world.check_live_versions()?;
     world.check_purges()?;
     Ok(world.counters)
@@ -154,6 +155,17 @@ impl World {
             self.finish_step()?;
         }
         Ok(())
+    }
+
+    /// Syncs the owner once more if its last sync has committed copies, as `gannet sync` does before it exits.
+    fn send_owner_copies(&mut self) -> Result<(), Violation> {
+        let segments = &self.devices[OWNER].replica.segments;
+        if self.relay.segments.clone().merge(segments).is_empty() {
+            return Ok(());
+        }
+        self.record("sync: the owner's last copies", OWNER);
+        self.sync_with_relay(OWNER, false)?;
+        self.finish_step()
     }
 
     fn finish_step(&mut self) -> Result<(), Violation> {

@@ -8,10 +8,10 @@ use std::{
 use anyhow::{Result, bail};
 use gannet::MemberState;
 use gannet::{
-    BundleOptions, BundleReport, Repository, RepositoryConfig,
+    BundleOptions, BundleReport, LocalError, Repository, RepositoryConfig,
     network::{SyncProblem, SyncReport},
     read_bundle_repository,
-    workdir::{CommitOptions, EvictOptions, LostBasePolicy, Workdir},
+    workdir::{CommitOptions, EvictOptions, LostBasePolicy, SkipReason, Workdir, WorkdirError},
 };
 use serde_json::json;
 
@@ -37,7 +37,7 @@ pub fn create_bundle(
     };
     let target = context.get_target()?;
     maintain_membership(context.ui, &target.repository);
-    commit_if_possible(
+    let has_storage_failed = commit_if_possible(
         context.ui,
         target.open_workdir()?.as_ref(),
         LostBasePolicy::CommitEdited,
@@ -62,7 +62,7 @@ pub fn create_bundle(
         "part_count": report.part_count,
         "files_without_content": report.files_without_content,
     });
-    Ok(context.ui.print_result(json, |ui| {
+    context.ui.print_result(json, |ui| {
         ui.print_line(format_args!(
             "Wrote {} to {} ({} in {})",
             describe_contents(&report),
@@ -70,7 +70,14 @@ pub fn create_bundle(
             format_size(report.byte_count),
             format_count(u64::from(report.part_count), "part")
         ))
-    })?)
+    })?;
+    if has_storage_failed {
+        bail!(CommandError::new(
+            "the bundle may lack changes that an I/O error or a full disk kept from being committed",
+            "remove the cause, then run `gannet bundle create` again"
+        ));
+    }
+    Ok(())
 }
 
 pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
@@ -222,16 +229,34 @@ fn maintain_membership(ui: &mut Ui, repository: &Repository) {
     }
 }
 
-/// A failed commit, such as a reader's, is no reason to carry nothing.
-fn commit_if_possible(ui: &mut Ui, workdir: Option<&Workdir>, lost_base_policy: LostBasePolicy) {
+/// A failed commit, such as a reader's, is no reason to carry nothing. Returns whether storage has failed.
+fn commit_if_possible(
+    ui: &mut Ui,
+    workdir: Option<&Workdir>,
+    lost_base_policy: LostBasePolicy,
+) -> bool {
     let options = CommitOptions {
         lost_base_policy,
         ..CommitOptions::default()
     };
-    let commit = |workdir| Ok(commit_with_progress(ui, workdir, options)?.check()?);
-    if let Some(Err::<(), anyhow::Error>(error)) = workdir.map(commit) {
-        ui.print_warning(format_args!("some changes were not committed: {error:#}"));
-    }
+    let mut is_out_of_space = false;
+    let commit = |workdir| {
+        let report = commit_with_progress(ui, workdir, options)?;
+        is_out_of_space = (report.skipped.iter())
+            .any(|skipped| matches!(skipped.reason, SkipReason::OutOfSpace { .. }));
+        Ok(report.check()?)
+    };
+    let Some(Err::<(), anyhow::Error>(error)) = workdir.map(commit) else {
+        return false;
+    };
+    ui.print_warning(format_args!("some changes were not committed: {error:#}"));
+    is_out_of_space
+        || matches!(
+            error.downcast_ref(),
+            Some(WorkdirError::Local(
+                LocalError::Store(_) | LocalError::Io { .. }
+            ))
+        )
 }
 
 fn describe_contents(report: &BundleReport) -> String {

@@ -205,6 +205,9 @@ impl<'a> Joiner<'a> {
             &self.get_sync_options(),
             on_event,
         )?;
+        for (id, remote) in self.list_remotes(targets) {
+            Repository::new(self.device.clone(), id).restore_https_port(&remote.url)?;
+        }
         self.add_report(report);
         self.report.repositories = repositories;
         Ok(())

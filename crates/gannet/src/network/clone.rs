@@ -120,19 +120,21 @@ impl PendingClone {
         on_event: EventCallback,
     ) -> Result<SyncReport> {
         let repository = self.repository.clone();
-        let run_sync = |no_content, timeout| {
+        let run_sync = |no_content, timeout| -> Result<SyncReport> {
             let options = SyncOptions {
                 only_remote: Some(crate::RemoteConfig::new(url)),
                 no_content,
                 timeout,
                 ..options.clone()
             };
-            sync(
+            let report = sync(
                 repository.get_device(),
                 std::slice::from_ref(&repository),
                 &options,
                 on_event,
-            )
+            )?;
+            repository.restore_https_port(url)?;
+            Ok(report)
         };
         let gets_files =
             target != CloneTarget::Bare && repository.get_config()?.working_directory.is_none();

@@ -188,6 +188,21 @@ impl Repository {
         })?)
     }
 
+    /// Gives the remote at `url` the HTTPS port of `url` again. Call it after a clone from `url`,
+    /// to which even the oldest announcement is new. The announced ports are still tried.
+    pub(crate) fn restore_https_port(&self, url: &RemoteUrl) -> Result<()> {
+        if url.https_port.is_none() {
+            return Ok(());
+        }
+        Ok(self.get_device().get_registry().update(|configs| {
+            let config = configs.get_mut(&self.get_id());
+            for remote in config.into_iter().flat_map(|config| &mut config.remotes) {
+                remote.adopt_https_port(url);
+            }
+            Ok(())
+        })?)
+    }
+
     /// Returns the addresses of the relays that `keys` announced, and no other admin.
     pub(super) fn list_relays_announced_by(&self, keys: &[DeviceKey]) -> Result<Vec<String>> {
         let (state, mut announcements) = (

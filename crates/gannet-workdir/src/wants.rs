@@ -1,14 +1,14 @@
 //! Which content a sync should fetch, and reading content that may not have arrived.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     io::{self, Seek, Write},
 };
 
 use gannet_content::{ContentError, read_blocks};
 use gannet_core::BlockId;
 use gannet_local::{FileEntry, Tree, TreeCursor};
-use gannet_model::Content;
+use gannet_model::{Content, FileSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -74,7 +74,7 @@ impl FileManager<'_> {
             true => Ok(None),
             false => Workdir::open_configured(self.repository),
         };
-        let (mut is_cacheable, workdir) = (workdir.is_ok(), workdir.ok().flatten());
+        let (is_cacheable, workdir) = (workdir.is_ok(), workdir.ok().flatten());
         let (mut wants, mut released, mut bases) =
             (self.list_open_requests()?, Vec::new(), Vec::new());
         let (tree, mut selected) = (self.repository.get_tree()?, Vec::new());
@@ -87,11 +87,9 @@ impl FileManager<'_> {
         let mut authors = (!selection.is_everything())
             .then(|| self.repository.create_author_index())
             .transpose()?;
-        for_each_changed_block_file(&tree, workdir.as_ref(), since.as_ref(), |entry| {
+        let mut visit_file = |entry: FileEntry| -> Result<()> {
             let root = entry.content.get_root();
             let is_matched = self.is_selected_by_rules(&selection, &entry)?;
-            // Another part of its set may arrive later, which selects this unchanged file.
-            is_cacheable &= is_matched || !selection.contains(&entry);
             // The status reports a removed author's file that no relay holds, even if it is not selected.
             if let Some(authors) = &mut authors
                 && !is_matched
@@ -123,7 +121,13 @@ impl FileManager<'_> {
                 _ => {}
             }
             Ok(())
-        })?;
+        };
+        for_each_changed_block_file(&tree, workdir.as_ref(), since.as_ref(), &mut visit_file)?;
+        if let Some(since) = since.filter(|_| !selection.is_everything()) {
+            // A change of one part of a set can select its unchanged parts.
+            let parts = list_unchanged_set_parts(&tree, &since)?;
+            parts.into_iter().try_for_each(visit_file)?;
+        }
         if let Some(workdir) = &workdir {
             // With the blocks of the checked-out version, only the difference is fetched.
             workdir.rebuild_files(&self.select_incomplete(bases)?)?;
@@ -360,6 +364,20 @@ impl Workdir {
             .get_record(&entry.path)?
             .is_some_and(|record| record.has_content_of(entry) && !record.stat.is_omitted()))
     }
+}
+
+/// Returns the unchanged files in blocks of each set in which a path has changed after `since`.
+fn list_unchanged_set_parts(tree: &Tree, since: &TreeCursor) -> Result<Vec<FileEntry>> {
+    let paths = tree.list_changed_paths(since)?.unwrap_or_default();
+    let sets = BTreeSet::from_iter(paths.iter().filter_map(|path| FileSet::find(path)));
+    let mut parts = Vec::new();
+    for path in sets.iter().flat_map(FileSet::list_paths) {
+        if paths.binary_search(&path).is_err() {
+            parts.extend(tree.get_file(&path)?);
+        }
+    }
+    parts.retain(|part| part.content.get_root().is_some());
+    Ok(parts)
 }
 
 /// Visits a superset of the files in blocks that differ from the tree at `since`, or that `workdir`

@@ -17,3 +17,6 @@ A second review found this still weaker than the removed bound: it counts nothin
 
 **After the second review.** The test in virtual time now counts until the change to TCP, a tick and a handshake after the measurement, within the same 1.1 MB.
 The test in real time now also requires that TCP carried over 750 kB of one transfer. The old bound left about 490 kB of both transfers to UDP besides the jump. A late change or a return to UDP shows in both transfers, since one dialer serves both, whereas load would have to restart at least three periods of each.
+
+**After the third review.** Two long pauses of the process could fail that bound. The test now measures the pauses on a thread of its own. A run that misses a bound fails the test unless it had a pause of over 0.5 s, and then another run must meet all bounds.
+The test in virtual time also has the original bound of 1.0 MB on what the original test counted: all of the relay's packets, and the device's packets that pass the policer. With the device's dropped packets the total is over 1.0 MB, so that bound stays at 1.1 MB.

@@ -1,6 +1,10 @@
 //! Networks that pass the UDP handshake and then drop, throttle, delay or rebind datagrams.
 
-use std::time::Duration;
+use std::{
+    sync::mpsc::{RecvTimeoutError, channel},
+    thread,
+    time::{Duration, Instant},
+};
 
 use gannet::{
     RemoteConfig,
@@ -88,25 +92,50 @@ fn sync_passes_a_nat_that_keeps_changing_the_source_port() {
     check_sync_and_clone(UdpRule::RebindAfter(6));
 }
 
+/// Returns the result of `action`, and the longest time for which this process did not run meanwhile.
+fn measure_longest_pause<T>(action: impl FnOnce() -> T) -> (T, Duration) {
+    let (sender, receiver) = channel::<()>();
+    let monitor = thread::spawn(move || {
+        let (mut previous_time, mut longest_pause) = (Instant::now(), Duration::ZERO);
+        while receiver.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout) {
+            let now = Instant::now();
+            longest_pause = longest_pause.max(now - previous_time);
+            previous_time = now;
+        }
+        longest_pause
+    });
+    let result = action();
+    drop(sender);
+    (result, monitor.join().unwrap())
+}
+
 #[test]
 fn sync_and_clone_change_to_tcp_where_udp_is_throttled() {
+    /// A gap of 1.1 s between packets restarts the period that detects throttling.
+    const MAX_PAUSE: Duration = Duration::from_millis(500);
+    const MAX_RUN_COUNT: usize = 8;
     let Some(network) = Network::start() else {
         return;
     };
     network.throttle_udp(100);
-    // The middlebox also sees the relay's datagrams that the policer drops, so those are no measure.
-    // `policer_receives_at_most_one_jump_before_throttling_is_measured` bounds them in virtual time.
-    let tcp_bytes @ [upload_bytes, download_bytes] = run_sync_and_clone(&network, UdpRule::Forward);
-    assert!(
-        upload_bytes + download_bytes > 1_000_000 && upload_bytes.min(download_bytes) > 100_000,
-        "{tcp_bytes:?} bytes of TCP"
-    );
-    // The policer passes 250 kB in 17 s, and the change is due after 5 s. One dialer serves both
-    // directions, so a late change or a return to UDP shows in both, unlike the pauses of a loaded machine.
-    assert!(
-        upload_bytes.max(download_bytes) > 750_000,
-        "{tcp_bytes:?} bytes of TCP"
-    );
+    for _ in 0..MAX_RUN_COUNT {
+        // The middlebox also sees the relay's datagrams that the policer drops, so those are no measure.
+        // `policer_receives_at_most_one_jump_before_throttling_is_measured` bounds them in virtual time.
+        let (tcp_bytes @ [upload_bytes, download_bytes], pause) =
+            measure_longest_pause(|| run_sync_and_clone(&network, UdpRule::Forward));
+        // The policer passes 250 kB in 17 s, and the change is due after 5 s. One dialer serves both
+        // directions, so a late change or a return to UDP shows in both.
+        if upload_bytes + download_bytes > 1_000_000
+            && upload_bytes.min(download_bytes) > 100_000
+            && upload_bytes.max(download_bytes) > 750_000
+        {
+            return;
+        }
+        // Only a measured pause invalidates a run. A later run must then meet the same bounds.
+        assert!(pause > MAX_PAUSE, "{tcp_bytes:?} bytes of TCP");
+        eprintln!("{tcp_bytes:?} bytes of TCP with a pause of {pause:?}");
+    }
+    panic!("none of {MAX_RUN_COUNT} runs met the bounds, and each had a pause above {MAX_PAUSE:?}");
 }
 
 #[test]

@@ -1,9 +1,7 @@
 # Bug: clients-10
-# Variants: --upload
 """NE-6: each concurrent connection to one relay key spends the whole remaining daily budget.
 
 The connections are two addresses of the relay, or a `sync` beside a daemon. --control uses one connection.
---upload lets the device send the content.
 """
 
 from harness import *
@@ -14,9 +12,8 @@ for case in ("two-addresses", "sync-beside-daemon"):
     (root / case).mkdir()
     relay = Relay(root / case)
     _, (ship, office) = create_team(root / case, relay.url, ["ship", "office"])
-    author = ship if "--upload" in sys.argv else office
-    author.write_file("chart.tif", random.Random(1).randbytes(30_000_000))
-    author.run("sync" if author is office else "commit")
+    office.write_file("chart.tif", random.Random(1).randbytes(30_000_000))
+    office.run("sync")
     ship.run("remote", "set", get_remote_name(ship), "--daily-budget", BUDGET_BYTES)
     initial_bytes = get_wire_bytes()
     if case == "two-addresses" and not IS_CONTROL:

@@ -65,15 +65,22 @@ fn policer_receives_at_most_one_jump_before_throttling_is_measured() {
         max_delay: Duration::ZERO,
         is_udp_only: true,
     };
-    let byte_counts = [(1_000_000, 0), (0, 1_000_000)].map(|(upload_bytes, download_bytes)| {
+    let outcomes = [(1_000_000, 0), (0, 1_000_000)].map(|(upload_bytes, download_bytes)| {
         let scenario = Scenario {
             impairment: Some(policer),
             ..Scenario::new(link, 1, &[upload_bytes], download_bytes)
         };
         let outcome = scenario.run().unwrap();
         assert!(outcome.bytes_before_throttling.is_some(), "{outcome:?}");
-        outcome.bytes_before_protocol_change
+        outcome
     });
+    let server_byte_counts =
+        (outcomes.each_ref()).map(|outcome| outcome.server_bytes_before_protocol_change);
+    assert!(
+        server_byte_counts.iter().sum::<usize>() < 1_000_000,
+        "{server_byte_counts:?} bytes of UDP on the server's side of the policer"
+    );
+    let byte_counts = outcomes.map(|outcome| outcome.bytes_before_protocol_change);
     // Each transfer sends one jump, and then what the policer passes in a period.
     assert!(
         byte_counts.iter().sum::<usize>() < 1_100_000,

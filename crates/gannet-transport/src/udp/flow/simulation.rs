@@ -64,6 +64,8 @@ pub(super) struct Outcome {
     pub bytes_before_throttling: Option<usize>,
     /// The same until [`PROTOCOL_CHANGE_DELAY`] later.
     pub bytes_before_protocol_change: usize,
+    /// The same without the dropped uploads, which the server's side of the link does not see.
+    pub server_bytes_before_protocol_change: usize,
     pub link: Link,
     /// The arrivals before which the driver or the address validation would have timed out.
     pub timeout_count: usize,
@@ -107,6 +109,8 @@ struct Network {
     queue_delays: Vec<(Duration, Duration)>,
     packet_count: usize,
     sent_bytes: usize,
+    /// The bytes of all downloads, and of the uploads that were not dropped.
+    server_bytes: usize,
 }
 
 impl Scenario {
@@ -181,9 +185,11 @@ impl Scenario {
             queue_delays: Vec::new(),
             packet_count: 0,
             sent_bytes: 0,
+            server_bytes: 0,
         };
         let mut bytes_before_throttling = None;
         let (mut throttling_time, mut bytes_before_protocol_change) = (None, 0);
+        let mut server_bytes_before_protocol_change = 0;
         if let Some(impairment) = self.impairment {
             network.link.set_impairment(impairment);
         }
@@ -304,6 +310,7 @@ impl Scenario {
             }
             if throttling_time.is_none_or(|time| now <= time + PROTOCOL_CHANGE_DELAY) {
                 bytes_before_protocol_change = network.sent_bytes;
+                server_bytes_before_protocol_change = network.server_bytes;
             }
             if let Some(completion_times) =
                 clients.clone().map(|party| party.completion_time).collect()
@@ -318,6 +325,7 @@ impl Scenario {
                     throttlings: clients.map(|party| party.throttling).collect(),
                     bytes_before_throttling,
                     bytes_before_protocol_change,
+                    server_bytes_before_protocol_change,
                     max_late_queue_delay: late_delays
                         .map(|(_, delay)| *delay)
                         .max()
@@ -456,6 +464,8 @@ impl Network {
             (Direction::Download, link.download_kbit_s),
             (Direction::Upload, link.upload_kbit_s),
         ][receiver % 2];
+        let is_upload = matches!(direction, Direction::Upload);
+        self.server_bytes += if is_upload { 0 } else { size };
         let drain_time = &mut self.drain_times[receiver % 2];
         let queued_bytes = drain_time.saturating_sub(now).as_secs_f64() * kbit_s as f64 * 125.0;
         if size > scenario.mtu || queued_bytes as usize + size > scenario.max_queue_bytes {
@@ -464,6 +474,7 @@ impl Network {
         let Some(due_time) = self.link.transmit_packet(direction, size, true, now) else {
             return;
         };
+        self.server_bytes += if is_upload { size } else { 0 };
         *drain_time = due_time - link.rtt / 2;
         self.queue_delays.push((now, *drain_time - now));
         let copy_count = 1 + usize::from(self.random.random_bool(scenario.disorder_fraction));

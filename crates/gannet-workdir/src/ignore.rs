@@ -1,7 +1,7 @@
 //! `.gannetignore` files and the built-in rules, with git's syntax and precedence.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     io::{self, Read},
     sync::{Arc, LazyLock},
 };
@@ -34,7 +34,14 @@ static BUILT_IN_RULES: LazyLock<Arc<RuleFile>> =
 pub(super) struct IgnoreRules {
     nearest: Option<Arc<RuleFile>>,
     case: Case,
+    /// What `nearest` would be with `pending` applied. It is `None` if `pending` is empty.
+    nearest_received: Option<Arc<RuleFile>>,
+    pending: PendingRules,
 }
+
+/// By directory, the content of each ignore file whose received update is not checked out. It is empty for a removal.
+#[derive(Clone, Default)]
+pub(super) struct PendingRules(Arc<HashMap<String, Vec<u8>>>);
 
 /// The rules of one ignore file, linked to those of the nearest ancestor that has one.
 struct RuleFile {
@@ -47,6 +54,7 @@ struct RuleFile {
 /// Applies the user's rules, without the built-in ones, to paths that need not exist.
 pub(super) struct MissingPathMatcher<'a> {
     workdir: &'a Workdir,
+    pending: PendingRules,
     /// The ancestors of the last path from the root down, with their rules, or `None` for an ignored one.
     ancestors: Vec<(String, Option<IgnoreRules>)>,
 }
@@ -61,7 +69,23 @@ impl IgnoreRules {
             } else {
                 Case::Sensitive
             },
+            nearest_received: None,
+            pending: PendingRules::default(),
         }
+    }
+
+    /// Returns these rules for the root, which then also ignore each path that is ignored once `pending` is applied.
+    pub fn with_pending(self, pending: &PendingRules) -> Self {
+        Self {
+            nearest_received: self.nearest.clone().filter(|_| !pending.0.is_empty()),
+            pending: pending.clone(),
+            ..self
+        }
+    }
+
+    /// Returns the rules of the directory `path`, which has no ignore file, if they differ from `self`.
+    pub fn enter_pending(&self, path: &str) -> Option<Self> {
+        (self.pending.0.contains_key(path)).then(|| self.extend(None, path))
     }
 
     /// Returns the rules of `directory`, which is at `path`, given that `self` are those of its parent.
@@ -72,7 +96,13 @@ impl IgnoreRules {
     /// Returns whether `path`, relative to the root, is ignored. The nearest file with a matching
     /// rule decides, by its last such rule.
     pub fn is_ignored(&self, path: &str, is_directory: bool) -> bool {
-        std::iter::successors(self.nearest.as_deref(), |file| file.parent.as_deref())
+        [&self.nearest, &self.nearest_received]
+            .into_iter()
+            .any(|nearest| self.is_ignored_by(nearest.as_deref(), path, is_directory))
+    }
+
+    fn is_ignored_by(&self, nearest: Option<&RuleFile>, path: &str, is_directory: bool) -> bool {
+        std::iter::successors(nearest, |file| file.parent.as_deref())
             .find_map(|file| {
                 let path = &path[file.prefix_length..];
                 let name_index = path.rfind('/').map(|index| index + 1);
@@ -90,13 +120,18 @@ impl IgnoreRules {
     }
 
     fn extend(&self, content: Option<Vec<u8>>, directory: &str) -> Self {
-        let parent = self.nearest.clone();
+        let link_file = |content: Option<&Vec<u8>>, parent: &Option<Arc<RuleFile>>| match content {
+            Some(content) => Some(RuleFile::parse(content, directory, parent.clone())),
+            None => parent.clone(),
+        };
+        let pending = &self.pending.0;
+        let received =
+            (pending.get(directory)).or(content.as_ref().filter(|_| !pending.is_empty()));
         Self {
-            nearest: match content {
-                Some(content) => Some(RuleFile::parse(&content, directory, parent)),
-                None => parent,
-            },
+            nearest: link_file(content.as_ref(), &self.nearest),
             case: self.case,
+            nearest_received: link_file(received, &self.nearest_received),
+            pending: self.pending.clone(),
         }
     }
 }
@@ -118,6 +153,24 @@ impl RuleFile {
 }
 
 impl Workdir {
+    /// Returns the received ignore files that a checkout has postponed, except those whose content cannot be read.
+    pub(super) fn load_pending_rules(&self) -> crate::Result<PendingRules> {
+        let mut contents = HashMap::new();
+        for (path, _) in self.state.list_pending()? {
+            if !is_ignore_file(&path) {
+                continue;
+            }
+            let (tree, record) = (self.get_tree()?, self.state.get_record(&path)?);
+            // A commit on this device also makes a path pending.
+            if tree.get_file(&path)?.map(|entry| entry.base) != record.map(|record| record.base)
+                && let Ok(content) = self.read_tree_rules(&tree, &path)
+            {
+                contents.insert(split_path(&path).0.to_owned(), content);
+            }
+        }
+        Ok(PendingRules(Arc::new(contents)))
+    }
+
     /// Fails if `task` removes an ignore file, or replaces one that may have moved, and the next commit
     /// would then record an untracked file that stays here. Only an edit of the rules asks for that.
     pub(super) fn check_rule_removal(
@@ -242,8 +295,14 @@ impl<'a> MissingPathMatcher<'a> {
     pub fn new(workdir: &'a Workdir) -> Self {
         Self {
             workdir,
+            pending: PendingRules::default(),
             ancestors: Vec::new(),
         }
+    }
+
+    /// See [`IgnoreRules::with_pending`].
+    pub fn with_pending(self, pending: PendingRules) -> Self {
+        Self { pending, ..self }
     }
 
     /// Returns whether `path` or one of its directories is ignored. Sorted paths are fastest.
@@ -259,10 +318,13 @@ impl<'a> MissingPathMatcher<'a> {
             return Ok(rules.clone());
         }
         let inherited = match depth {
-            0 => Some(IgnoreRules {
-                nearest: None,
-                ..IgnoreRules::new(self.workdir.is_name_folding())
-            }),
+            0 => Some(
+                IgnoreRules {
+                    nearest: None,
+                    ..IgnoreRules::new(self.workdir.is_name_folding())
+                }
+                .with_pending(&self.pending),
+            ),
             _ => (self.load_rules(split_path(directory).0, depth - 1)?)
                 .filter(|rules| !rules.is_ignored(directory, true)),
         };

@@ -12,7 +12,7 @@ use super::{
     directories::DirectoryChanges,
     directory_ids::DirectoryIds,
     filesystem::{FileStat, list_ancestors},
-    ignore::{MissingPathMatcher, is_version_control_path},
+    ignore::{MissingPathMatcher, PendingRules, is_version_control_path},
     mounts::{MountPoints, PortableStatExt},
     omitted::{OmittedFile, OmittedStatExt, find_moved_files, find_renamed_directories},
     record::Record,
@@ -89,8 +89,11 @@ impl Workdir {
         forced_paths: &BTreeSet<TreePath>,
         accepted_mount: Option<&TreePath>,
     ) -> Result<Scan> {
-        let (listing, tracked) =
-            get_thread_pool().join(|| walk(self, scope), || self.load_stats(scope));
+        let pending_rules = self.load_pending_rules()?;
+        let (listing, tracked) = get_thread_pool().join(
+            || walk(self, scope, &pending_rules),
+            || self.load_stats(scope),
+        );
         let (listing, tracked) = (listing?, tracked?);
         let databases = self.find_database_files(scope, listing.files.iter().flatten())?;
         let Comparison {
@@ -119,7 +122,7 @@ impl Workdir {
         };
         missing.retain(|(path, _)| is_known(path) && !is_version_control_path(path));
         scan.directories = self.scan_directories(scope, &listing.directories, is_known)?;
-        self.add_missing_files(&missing, &mut scan)?;
+        self.add_missing_files(&missing, pending_rules, &mut scan)?;
         // FAT and exFAT have no ctime.
         let mut renamed_directories = match !scan.omitted.is_empty() && self.has_modes() {
             true => find_renamed_directories(
@@ -188,8 +191,13 @@ impl Workdir {
     }
 
     /// Adds each of `files` to `scan` as missing or as omitted.
-    fn add_missing_files(&self, files: &[(&str, FileStat)], scan: &mut Scan) -> Result<()> {
-        let mut matcher = MissingPathMatcher::new(self);
+    fn add_missing_files(
+        &self,
+        files: &[(&str, FileStat)],
+        pending_rules: PendingRules,
+        scan: &mut Scan,
+    ) -> Result<()> {
+        let mut matcher = MissingPathMatcher::new(self).with_pending(pending_rules);
         let mut paths = Vec::new();
         for &(path, stat) in files {
             match matcher.is_ignored(path, false) {

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use super::{
     Workdir,
     filesystem::{Directory, FileStat, Node, is_absent},
-    ignore::{IGNORE_FILE_NAME, IgnoreRules, is_version_control_path},
+    ignore::{IGNORE_FILE_NAME, IgnoreRules, PendingRules, is_version_control_path},
     mounts::read_mount_id,
     scope::Scope,
     spellings::Spellings,
@@ -147,7 +147,11 @@ impl fmt::Display for SkippedPath {
 }
 
 /// Lists the files of `scope`.
-pub(super) fn walk(workdir: &Workdir, scope: &Scope) -> Result<Listing, StoreError> {
+pub(super) fn walk(
+    workdir: &Workdir,
+    scope: &Scope,
+    pending_rules: &PendingRules,
+) -> Result<Listing, StoreError> {
     let (is_name_folding, spellings) = (workdir.is_name_folding(), Spellings::load(workdir)?);
     let visit = Visit {
         workdir,
@@ -155,7 +159,7 @@ pub(super) fn walk(workdir: &Workdir, scope: &Scope) -> Result<Listing, StoreErr
         is_name_folding,
         spellings: spellings.as_ref(),
         path: "",
-        rules: &IgnoreRules::new(is_name_folding),
+        rules: &IgnoreRules::new(is_name_folding).with_pending(pending_rules),
         is_ignored: false,
         is_in_scope: scope.is_all(),
     };
@@ -234,7 +238,7 @@ impl Visit<'_> {
         }
         let rules = has_ignore_file.then(|| self.rules.enter_directory(directory, self.path));
         let rules = match rules.transpose() {
-            Ok(rules) => rules,
+            Ok(rules) => rules.or_else(|| self.rules.enter_pending(self.path)),
             Err(error) => {
                 let cause = format!("{prefix}{IGNORE_FILE_NAME}: {error}");
                 return Ok(self.skip_directory(SkipReason::Unreadable(cause)));

@@ -80,7 +80,7 @@ impl BaseSource for DeviceBases<'_> {
 
     fn is_merge_refused(&self, path: &TreePath, live: &[VersionRef]) -> bool {
         (self.get_outcomes().find_outcome(path, live))
-            .is_some_and(|outcome| outcome.refusal.is_some() || outcome.is_excluded)
+            .is_some_and(|outcome| outcome.refusal.is_some())
     }
 
     fn is_own_version(&self, entry: &FileEntry) -> Result<bool, LocalError> {

@@ -41,9 +41,6 @@ pub(crate) struct Outcome {
     /// Whether content is missing, and no [`ViewScope::Present`] merge has ended.
     is_postponed: bool,
     pub refusal: Option<Refusal>,
-    /// Whether [`MERGE_FILE_NAME`] excludes the path, whose working file is still the view of `live`.
-    #[serde(default)]
-    pub is_excluded: bool,
     /// Whether it ended with an I/O error, so that the next call tries again.
     #[serde(default)]
     has_failed: bool,
@@ -165,26 +162,13 @@ impl FileManager<'_> {
         let mut new = BTreeMap::new();
         for entries in concurrent {
             let path = &entries[0].path;
-            let live = to_version_ids(entries.iter().flat_map(|entry| &entry.base.versions));
-            if setting.find_exclusion(path).is_some() {
-                // A device that holds the view lists the conflict, as the others do.
-                if bases.get_held_file(path)?.is_some_and(|held| {
-                    held.base.source_path == *path && to_version_ids(&held.base.versions) == live
-                }) {
-                    let outcome = Outcome {
-                        live,
-                        is_excluded: true,
-                        ..Outcome::default()
-                    };
-                    new.insert(path.to_string(), outcome);
-                }
-                continue;
-            }
-            if !entries.iter().all(|entry| selection.contains(entry))
-                && bases.get_held_file(path)?.is_none()
+            if setting.find_exclusion(path).is_some()
+                || !entries.iter().all(|entry| selection.contains(entry))
+                    && bases.get_held_file(path)?.is_none()
             {
                 continue;
             }
+            let live = to_version_ids(entries.iter().flat_map(|entry| &entry.base.versions));
             let mut outcome = valid.remove(path.as_str()).unwrap_or_default();
             // The first attempt may rebuild missing content from a working file.
             for _ in 0..2 {
@@ -268,7 +252,6 @@ impl FileManager<'_> {
     ) -> Result<bool> {
         let roots = Vec::from_iter(outcome.missing_roots.iter().copied().map(BlockId));
         Ok(outcome.live == live
-            && !outcome.is_excluded
             && !outcome.is_retry_due()
             && (outcome.members.is_empty()
                 || self.find_view(&to_base(path, &outcome.members)).is_some())

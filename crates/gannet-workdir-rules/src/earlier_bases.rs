@@ -4,7 +4,7 @@ use gannet_core::codec::{DecodeError, Reader, Writer};
 use gannet_model::{Base, TreePath, VersionRef};
 
 /// The most earlier bases of one file.
-pub const MAX_BASE_COUNT: usize = 16;
+const MAX_BASE_COUNT: usize = 16;
 
 /// The bases that updates have replaced since a file was last saved on this device, oldest first.
 /// The oldest, which is that save if there was one, is never dropped.

@@ -23,7 +23,7 @@ mod sqlite;
 
 pub use self::{
     archive::visit_archive_members,
-    earlier_bases::{EarlierBases, MAX_BASE_COUNT},
+    earlier_bases::EarlierBases,
     graph::VersionGraph,
     keys::may_reuse_keys,
     naming::{LiveVersion, Named, select_named},

@@ -8,8 +8,7 @@ use std::{
 use gannet_content::{Digest, MAX_UNCHUNKED_BYTES, PreviousVersion, get_thread_pool};
 use gannet_core::scan_segments;
 use gannet_local::{FileEntry, Importer, LogOptions, Tree};
-use gannet_model::{EpochKey, FileSet, LogEvent, TreePath, VersionRef, history::OperationView};
-use gannet_workdir_rules::MAX_BASE_COUNT;
+use gannet_model::{EpochKey, FileSet, LogEvent, TreePath, history::OperationView};
 use rayon::prelude::*;
 
 use super::{
@@ -182,48 +181,6 @@ impl Workdir {
         Ok(())
     }
 
-    /// Gives each of `records` the earlier bases that its lost record may have had: those of its
-    /// ancestors, back to the last save on this device, whose content is here.
-    fn recover_earlier_bases(&self, records: &mut [(TreePath, Option<Record>)]) -> Result<()> {
-        let (repository, own_key) = (&self.repository, self.repository.get_device().get_key()?);
-        let mut next_versions: HashMap<_, _> = (records.iter())
-            .filter_map(|(path, record)| Some((path, *record.as_ref()?.base.versions.first()?)))
-            .collect();
-        // By path, the adopted version and its ancestors, newest first.
-        let mut ancestries = HashMap::<TreePath, Vec<_>>::new();
-        repository.for_each_log_entry(&LogOptions::default(), |operation| {
-            let LogEvent::Changed(payload) = &operation.event else {
-                return Ok(());
-            };
-            let version = VersionRef::new(operation.depth, &operation.locator.id);
-            for change in &payload.changes {
-                if let Some(next) = next_versions.get_mut(&change.path)
-                    && *next == version
-                    && let Some(file) = &change.file
-                {
-                    let ancestry = ancestries.entry(change.path.clone()).or_default();
-                    ancestry.push((version, file.content.to_ref()));
-                    if operation.author != own_key && ancestry.len() <= MAX_BASE_COUNT {
-                        *next = change.supersedes.first().copied().unwrap_or(version);
-                    }
-                }
-            }
-            Ok(())
-        })?;
-        for (path, record) in records {
-            let Some((record, ancestry)) = record.as_mut().zip(ancestries.get(path)) else {
-                continue;
-            };
-            for (version, content) in ancestry[1..].iter().rev() {
-                if repository.is_content_complete(content)? {
-                    let bases = std::mem::take(&mut record.earlier_bases);
-                    record.earlier_bases = bases.with_replaced(&[*version], false);
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Returns `None` if the file cannot be read or changes. The next commit then examines it.
     fn hash_file(
         &self,
@@ -283,10 +240,6 @@ impl Locked<'_> {
             return Ok((workdir.state).set_variable(Variable::IsInitialized, Some(Vec::new()))?);
         }
         let mut update = self.match_candidates(&candidates, None)?;
-        // A copy becomes the configured directory only after its adoption, so this one has lost its records.
-        if workdir.repository.get_config()?.working_directory.is_some() {
-            workdir.recover_earlier_bases(&mut update.records)?;
-        }
         (update.variables).push((Variable::IsInitialized, Some(Vec::new())));
         self.record_adopted_files(update)
     }

@@ -23,6 +23,8 @@ enum MatchKey {
     Content(Digest),
     /// The path below its first component.
     Subpath(String),
+    /// The parts of the path before and after one of its other directories.
+    AroundDirectory(String, String),
     Name(String),
 }
 
@@ -59,12 +61,18 @@ fn list_content_keys(path: &TreePath, digest: &Digest) -> [MatchKey; 2] {
     ]
 }
 
-fn list_name_keys(path: &TreePath) -> [MatchKey; 2] {
+fn list_name_keys(path: &TreePath) -> Vec<MatchKey> {
     let subpath = (path.split_once('/')).map_or(path.as_str(), |(_, subpath)| subpath);
-    [
-        MatchKey::Subpath(subpath.to_owned()),
-        MatchKey::Name(path.get_name().to_owned()),
-    ]
+    let mut keys = vec![MatchKey::Subpath(subpath.to_owned())];
+    keys.extend(path.match_indices('/').filter_map(|(index, _)| {
+        let (_, suffix) = path[index + 1..].split_once('/')?;
+        Some(MatchKey::AroundDirectory(
+            path[..index].to_owned(),
+            suffix.to_owned(),
+        ))
+    }));
+    keys.push(MatchKey::Name(path.get_name().to_owned()));
+    keys
 }
 
 impl OperationIndex {
@@ -79,10 +87,9 @@ impl OperationIndex {
             let digest = *file.content.to_ref().get_digest();
             index.digests.insert(path.clone(), digest);
             let name_keys = change.supersedes.is_empty().then(|| list_name_keys(path));
-            for key in [Some(list_content_keys(path, &digest)), name_keys]
+            for key in list_content_keys(path, &digest)
                 .into_iter()
-                .flatten()
-                .flatten()
+                .chain(name_keys.into_iter().flatten())
             {
                 index.paths.entry(key).or_default().push(path.clone());
             }
@@ -91,7 +98,7 @@ impl OperationIndex {
     }
 
     /// Returns the only written path that has one of `keys`, which start with the most specific.
-    fn find_path(&self, keys: [MatchKey; 2]) -> Option<&TreePath> {
+    fn find_path(&self, keys: &[MatchKey]) -> Option<&TreePath> {
         (keys.iter().filter_map(|key| self.paths.get(key)))
             .find(|paths| paths.len() == 1)?
             .first()
@@ -99,16 +106,33 @@ impl OperationIndex {
 }
 
 impl RenameTracer<'_> {
+    /// Loads the operations that deleted `paths`. Separate searches would each read the same segments.
+    fn load_deletions<'a>(&mut self, paths: impl Iterator<Item = &'a TreePath>) -> Result<()> {
+        let mut deletions = BTreeMap::new();
+        for path in paths {
+            deletions.extend((self.tree.find_deletion(path)?).map(|version| (version, path)));
+        }
+        Ok(self
+            .repository
+            .for_each_payload(&deletions, |version, payload| {
+                (self.operations).insert(version, OperationIndex::new(payload));
+            })?)
+    }
+
     /// Returns the operation `version`, which is one of the last that changed `path`.
     fn load_operation(
         &mut self,
         path: &TreePath,
         version: &VersionRef,
     ) -> Result<Option<&OperationIndex>> {
-        if !self.operations.contains_key(version) {
+        // The limit rises from 1, so that no operation older than `version` is decoded.
+        for limit in 1..=MAX_SEARCHED_OPERATIONS {
+            if self.operations.contains_key(version) {
+                break;
+            }
             let options = LogOptions {
                 path: Some(path.clone()),
-                limit: Some(MAX_SEARCHED_OPERATIONS),
+                limit: Some(limit),
             };
             self.repository.for_each_log_entry(&options, |entry| {
                 if let LogEvent::Changed(payload) = &entry.event
@@ -147,8 +171,8 @@ impl RenameTracer<'_> {
             let Some(operation) = self.operations.get(&deletion) else {
                 return Ok(None);
             };
-            let equal_path = operation.find_path(list_content_keys(&path, &digest));
-            let Some(new_path) = equal_path.or(operation.find_path(list_name_keys(&path))) else {
+            let equal_path = operation.find_path(&list_content_keys(&path, &digest));
+            let Some(new_path) = equal_path.or(operation.find_path(&list_name_keys(&path))) else {
                 return Ok(None);
             };
             is_by_name |= equal_path.is_none();
@@ -233,15 +257,19 @@ impl Workdir {
                 None => _ = unpaired_paths.insert(path),
             }
         }
+        if unpaired_paths.is_empty() {
+            return Ok(renames);
+        }
         let paired_paths: HashSet<_> = renames.values().map(|rename| rename.source.0).collect();
         let mut tracer = RenameTracer {
             repository: &self.repository,
             tree,
             operations: BTreeMap::new(),
         };
-        for source in sources.iter().filter(|_| !unpaired_paths.is_empty()) {
-            if !paired_paths.contains(source.0)
-                && let Some((path, rename)) = tracer.trace_renames(source)?
+        let unpaired_sources = (sources.iter()).filter(|source| !paired_paths.contains(source.0));
+        tracer.load_deletions(unpaired_sources.clone().map(|source| source.0))?;
+        for source in unpaired_sources {
+            if let Some((path, rename)) = tracer.trace_renames(source)?
                 && let Some(&path) = unpaired_paths.get(&path)
                 && renames.get(path).is_none_or(|other| other.is_by_name)
             {

@@ -1,6 +1,11 @@
 //! Reading the tree, inline content and the history.
 
-use std::{collections::BTreeSet, io::Write, ops::ControlFlow, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Write,
+    ops::ControlFlow,
+    sync::Arc,
+};
 
 use gannet_core::{
     BlockId, Body, Locator, MemberState, Origin, RepositoryState, StorageError, list_entry_page,
@@ -180,6 +185,36 @@ impl LocalRepository {
                 }
                 None => visit_canonical(history, &state, Direction::Descending, visit_operation),
             }
+        })
+    }
+
+    /// Visits the payload of each of `versions` that changed its path, in one pass over their segments.
+    pub fn for_each_payload(
+        &self,
+        versions: &BTreeMap<VersionRef, &TreePath>,
+        mut visit: impl FnMut(VersionRef, &Payload),
+    ) -> Result<()> {
+        let (tree, mut positions) = (self.get_tree()?, Vec::new());
+        for path in versions.values() {
+            positions.extend(tree.list_change_positions(path)?);
+        }
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        let mut remaining_count = versions.len();
+        self.use_keyring(|keyring| {
+            let entries = list_entries_at(history, &state, positions)?;
+            visit_descending(history, &state, entries, &mut |operation| {
+                let version = VersionRef::new(operation.get_depth(), &operation.get_id());
+                if versions.contains_key(&version) {
+                    remaining_count -= 1;
+                    if let Some(Ok(payload)) = operation.decrypt(history, &state, keyring)? {
+                        visit(version, &payload);
+                    }
+                }
+                Ok(match remaining_count {
+                    0 => ControlFlow::Break(()),
+                    _ => ControlFlow::Continue(()),
+                })
+            })
         })
     }
 

@@ -11,3 +11,5 @@
 **Limit.** Coarser rounding, or rounding with that many new records, is not detected if the records are both unpaired and reordered.
 
 **Tests.** `crates/gannet-cli/tests/regressions/merge/converted_csv_columns_merge_with_old_units.py`, in that directory `rounded_conversion_of_sorted_records_merges.py`, and `crates/gannet-merge/tests/merge/ambiguities.rs`.
+
+The comparison of rounded numbers causes [files7-5](files7-5.md).

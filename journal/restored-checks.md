@@ -1,9 +1,17 @@
 # Planted faults, new seeds and restored checks
 
-## Open: three theft seeds fail
+## Theft seeds
 
-`gannet-sim --theft --seed` 2276000255, 2276017846 and 2276019821 report a live version that does not reach a new member. They are not traced, and may be a loss.
-The first also fails with the check as it was before the changes below. In its trace all four honest devices copy a revived version after the removal.
+| Seeds | Cause | Scripts in `crates/gannet-cli/tests/regressions/access/` |
+|---|---|---|
+| 2276017846 | [theft-1](bugs/theft-1.md), open | `renamed_delta_of_purged_content_waits_beside_its_copy.py` |
+| 2276000255, 2276019821 | [theft-2](bugs/theft-2.md): the simulation was wrong | `sync_that_copies_a_revived_version_uploads_the_copy.py` |
+| 880000972, 880002351, 880029534 | access-11 | `purger_removal_makes_current_file_unavailable.py` |
+| 880042455 | Probably access-1 | `purge_keep_current_revives_superseded_version.py` |
+| 880047020, 880052708 | Probably access-1 | `purge_keeps_version_below_excluded_edit.py` |
+| 880045131 | Not proved: the fix of access-18 changes its run | `retention_releases_path_in_deletion_conflict.py` |
+
+The last four scripts fail on 0.3.0 and pass now. Their seeds' causes are from [leads-purge.md](leads-purge.md), and those seeds' own histories were not replayed on real processes.
 
 ## Runs
 
@@ -33,3 +41,17 @@ All 49 planted faults are caught. They were compiled in behind a run-time switch
 
 A Windows writer that shares deletion is asserted again, but that needs oplocks and has never run. With a damaged token the server no longer buffers 30 kB, by design (7fd0542).
 Only scenario tests catch an `Ack` after a rejected segment (20,000 seeds miss it) and the blame for a mixed block (4,000 miss it).
+
+## Review
+
+A developer who did not write these changes compared them with 513bcd4. Each is at least as strict, except for the compacted copy, which 513bcd4 did not count.
+That exemption is right: the device made the copy from verified content, and its working file gives the dropped blocks.
+The site check is stricter. With `--purge` it can fail on checks-2 unless it has `--accept-purge-conflicts`. CI does not run it.
+
+| Repeated on a loaded machine | Runs | Failures |
+|---|---|---|
+| Both tests of `disk_faults.rs` that check the recovery | 120 each | 0 |
+| `released_homes_sync_through_the_released_relay` | 60 | 0 |
+| `files.rs`, on Linux | 300 | 0 |
+| The address token test of `streams.rs` | 200 | 0 |
+| The link sweep, the changed test of `references.rs`, and `seeds.rs`, whose inputs are fixed | 5, 5 and 10 | 0 |

@@ -1,0 +1,26 @@
+# Bug: limits-6
+"""MB-15: `whereis` counts the author as a holder after a `leave` that reached no remote has deleted its blocks.
+
+`whereis --max-copies 1` then omits a file that only the relay has. With --control the relay runs during the `leave`.
+"""
+
+import random
+
+from harness import *
+
+root = create_root()
+relay = Relay(root)
+alice, bob = create_team(root, relay, ["alice", "bob"])
+alice.write_file("video.mp4", random.Random(1).randbytes(300_000))
+sync_devices(alice, bob)
+bob.run_command("evict", "video.mp4")
+if not IS_CONTROL:
+    kill_process(relay.process)
+print("Alice's leave:", alice.run_command("leave", "--trust-relay").text)
+shutil.rmtree(alice.directory)
+if not IS_CONTROL:
+    relay.start_process()
+alice.run_command("sync", "--all", expected=None)
+sync_devices(bob)
+single_copies = [file["path"] for file in bob.get_json("whereis", "--max-copies", "1")["files"]]
+report_result(single_copies == ["video.mp4"], "--max-copies 1 lists video.mp4", single_copies)

@@ -1,0 +1,11 @@
+# limits-3: moving a merged GeoPackage over a file with another extension changes copied ids (open)
+
+**Found by** a review of the journal, as a remainder of [merge4-8](merge4-8.md).
+
+**Symptom.** Alice copied the id of her new feature to a CSV file. Bob moved the merged `nests.gpkg` over `old.sqlite`. That id then named his feature, and nobody was asked.
+
+**Cause.** An existing file counts as the possible target of a rename only if it has the same extension.
+
+**Not fixed.** There was no time for a further attempt.
+
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/merge/merged_file_over_other_extension_changes_copied_ids.py`.

@@ -1,6 +1,6 @@
 //! Reads the members of ZIP and gzip files with bounded work, so that a commit can search them.
 
-use std::io::{self, Cursor, Read, Seek};
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 
 use flate2::read::{DeflateDecoder, MultiGzDecoder};
 use quick_xml::{Reader, events::Event};
@@ -47,7 +47,9 @@ impl ArchiveReader<'_> {
             source.rewind()?;
             self.read_member(MultiGzDecoder::new(source), depth)
         } else if magic == ZIP_MAGIC {
-            self.read_zip(source, depth).or_else(ignore_zip_damage)
+            let length = source.seek(SeekFrom::End(0))?;
+            source.rewind()?;
+            (self.read_zip(BoundedSource { source, length }, depth)).or_else(ignore_zip_damage)
         } else {
             Ok(())
         }
@@ -96,6 +98,29 @@ impl ArchiveReader<'_> {
         match depth < MAX_ARCHIVE_DEPTH {
             true => self.read_archive(Cursor::new(&content[..]), depth + 1),
             false => Ok(()),
+        }
+    }
+}
+
+/// A source that refuses a seek beyond its `length` itself, since the operating system fails on a very large offset.
+struct BoundedSource<R> {
+    source: R,
+    length: u64,
+}
+
+impl<R: Read> Read for BoundedSource<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.source.read(buffer)
+    }
+}
+
+impl<R: Seek> Seek for BoundedSource<R> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        match position {
+            SeekFrom::Start(offset) if offset > self.length => {
+                Err(io::ErrorKind::UnexpectedEof.into())
+            }
+            _ => self.source.seek(position),
         }
     }
 }

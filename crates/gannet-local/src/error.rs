@@ -32,7 +32,7 @@ pub enum LocalError {
     /// The tree index differs from the history.
     #[error("the tree index of repository {repository} does not match its history")]
     IndexMismatch { repository: RepositoryId },
-    /// One of a repository's JSON files in the home cannot be parsed.
+    /// A JSON file in the home cannot be parsed.
     #[error("{} is damaged", path.display())]
     DamagedFile { path: PathBuf, source: io::Error },
     /// Another process or thread holds a lock for too long.
@@ -107,6 +107,18 @@ impl LocalError {
         match self {
             Self::Store(error) => error.is_damage(),
             error => matches!(error, Self::IndexMismatch { .. } | Self::DamagedFile { .. }),
+        }
+    }
+
+    /// Returns [`Self::DamagedFile`] if this is the error of parsing a JSON file, and else this error.
+    pub fn classify_json_error(self) -> Self {
+        match self {
+            Self::Io { path, source, .. }
+                if (source.get_ref()).is_some_and(|cause| cause.is::<serde_json::Error>()) =>
+            {
+                Self::DamagedFile { path, source }
+            }
+            error => error,
         }
     }
 

@@ -207,6 +207,7 @@ impl Device {
             report.errors.extend(history.errors);
         }
         if report.errors.is_empty() {
+            report.record_damage(self.verify_join_record())?;
             for repository in self.list_repositories()? {
                 report.record_damage(repository.verify_state_files())?;
                 report.record_damage(verify_tree(&repository))?;
@@ -299,7 +300,7 @@ impl Device {
         if blocks.is_index_rebuilt {
             repaired.push("the block index was corrupt".into());
         }
-        let mut reset_files = Vec::new();
+        let mut reset_files = Vec::from_iter(self.reset_damaged_join_record()?);
         for repository in self.list_repositories()? {
             reset_files.extend(repository.reset_damaged_state_files()?);
             match repository.manage_files().verify_workdir_state() {

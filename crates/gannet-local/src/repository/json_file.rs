@@ -14,14 +14,7 @@ impl LocalRepository {
             .get_device()
             .get_layout()
             .get_repository_path(&self.get_id(), extension);
-        read_json_file(&path).map_err(|error| match error {
-            LocalError::Io { path, source, .. }
-                if (source.get_ref()).is_some_and(|cause| cause.is::<serde_json::Error>()) =>
-            {
-                LocalError::DamagedFile { path, source }
-            }
-            error => error,
-        })
+        read_json_file(&path).map_err(LocalError::classify_json_error)
     }
 
     /// Applies `change` to that value, and stores it durably if `change` succeeds.

@@ -13,7 +13,7 @@ use gannet_transport::url::RemoteUrl;
 
 use super::{JoinOptions, JoinReport, Target, join::Joiner, own_devices::list_links};
 use crate::{
-    Device, Error, Repository, Result,
+    Device, Error, LocalError, Repository, Result,
     member::{find_active_grant, find_sponsor, iter_grants},
     network::EventCallback,
     organization::{NAME_PREFIX, admins::list_named_admins},
@@ -22,6 +22,8 @@ use crate::{
 
 /// The file in a home that holds its [`JoinRecord`].
 const RECORD_FILE_NAME: &str = "joins.json";
+/// The key in [`JoinRecord::removed_devices`] for the repositories that a damaged record may have listed.
+const UNKNOWN_REPOSITORY: &str = "unknown";
 /// Tells a history that an interrupted discovery left from that of a repository which the user has left.
 const IS_JOINING_EXTENSION: &str = "joining";
 
@@ -160,19 +162,53 @@ impl Device {
     }
 
     pub(super) fn update_join_record(&self, change: impl FnOnce(&mut JoinRecord)) -> Result<()> {
-        let (_lock, path) = (
-            self.local.get_layout().lock()?,
-            self.get_home().join(RECORD_FILE_NAME),
-        );
+        let _lock = self.local.get_layout().lock()?;
         let mut record = self.read_join_record()?;
         change(&mut record);
-        let bytes = serde_json::to_vec(&record)
+        self.write_join_record(&record)
+    }
+
+    /// Stores `record`. The caller holds the lock of the home.
+    fn write_join_record(&self, record: &JoinRecord) -> Result<()> {
+        let path = self.get_home().join(RECORD_FILE_NAME);
+        let bytes = serde_json::to_vec(record)
             .map_err(|error| Error::from_io("write", &path)(error.into()))?;
         Ok(replace_private_file(&path, &bytes)?)
     }
 
     pub(super) fn read_join_record(&self) -> Result<JoinRecord> {
-        Ok(read_json_file(&self.get_home().join(RECORD_FILE_NAME))?)
+        let result = read_json_file(&self.get_home().join(RECORD_FILE_NAME));
+        Ok(result.map_err(LocalError::classify_json_error)?)
+    }
+
+    /// Fails if the [`JoinRecord`] is damaged.
+    pub(crate) fn verify_join_record(&self) -> Result<()> {
+        self.read_join_record().map(drop)
+    }
+
+    /// Replaces a damaged [`JoinRecord`] with one that trusts no inviter and no linked device, and describes that.
+    pub(crate) fn reset_damaged_join_record(&self) -> Result<Option<String>> {
+        let Err(Error::Local(LocalError::DamagedFile { path, .. })) = self.read_join_record()
+        else {
+            return Ok(None);
+        };
+        // A repository that this device has left may have removed any of its linked devices.
+        let (own_key, mut linked_keys) = (self.get_key()?.signing, BTreeSet::new());
+        for repository in self.list_repositories()? {
+            let state = repository.get_state()?;
+            let links = list_links(&state).filter(|(linker, _)| linker.signing == own_key);
+            linked_keys.extend(links.map(|(_, linked)| linked.signing.to_string()));
+        }
+        let record = JoinRecord {
+            removed_devices: BTreeMap::from([(UNKNOWN_REPOSITORY.to_owned(), linked_keys)]),
+            ..JoinRecord::default()
+        };
+        let _lock = self.local.get_layout().lock()?;
+        self.write_join_record(&record)?;
+        Ok(Some(format!(
+            "{} was damaged and is reset; `gannet discover` asks again before it joins, and your other devices get no new repositories from this one until you link them again",
+            path.display()
+        )))
     }
 }
 

@@ -24,7 +24,7 @@ links = alice.import_rows([f"{name},,{'' if name in unjoined_names else person.k
 sync_devices(alice, ann)
 identifiers = {item["name"]: item["repository_id"] for item in alice.get_json("repositories")["repositories"]}
 lowered_names, blocked_names, written_files, snapshots = set(), set(), [], set()
-used_links = {}
+used_links, used_repositories, removed_names = {}, set(), set()
 
 
 def sync_person(name):
@@ -79,6 +79,7 @@ for step in range(int(os.environ.get("STEPS", 14))):
     elif action in ("remove", "restore"):
         admin.try_run("organization", action, name)
         lowered_names |= {name} if action == "remove" else set()
+        removed_names |= {name} if action == "remove" else set()
     elif action == "member_remove":
         if admin.try_run("member", "remove", people[name].key, "--all").returncode == 0:
             blocked_names.add(name)
@@ -108,7 +109,7 @@ check_rule("reconcile is idempotent", not result.get("access_changes") and "erro
 roles, directory = list_roles(alice), list_people(alice)
 # The admins rightly know of no join if a removal excluded its only use. The person then has a new link to use.
 for name, link in used_links.items():
-    if links[name] != link and not any(roles[name, repository] for repository in repositories):
+    if name in removed_names and links[name] != link and not any(roles[name, repository] for repository in repositories):
         unjoined_names.add(name)
 for name, person in directory.items():
     listed_roles = {item["name"]: item["role"] for item in person["repositories"]}
@@ -130,10 +131,20 @@ for name in people:
         *[argument for device in directory[name]["devices"] * (name in blocked_names) for argument in ("--device", device)],
     )
     links.update(alice.import_rows([f"{name},,,,birds;seals,writer"], expected=None))
-results = [admin.sync_all() for admin in admins * 2]
+warnings = "".join(admin.sync_all().stderr.decode() for admin in admins * 2).splitlines()
 # No sync grants the further repositories of an invitation whose use it admits: docs/organizations.md#the-csv-file.
-if any(b"used its invitation concurrently" in result.stderr for result in results):
+late_names = [
+    name for name in people if any(people[name].key[:12] in line and "used its invitation concurrently" in line for line in warnings)
+]
+if late_names:
+    # A device that has a repository has used its invitation there, so a sync must admit it. Only a removal excuses that.
+    for name in set(late_names) - lowered_names:
+        used_repositories |= {(name, item["name"]) for item in people[name].get_json("repositories")["repositories"]}
+    roles = list_roles(alice)
     alice.try_run("organization", "reconcile")
+    for (name, repository), role in list_roles(alice).items():
+        is_further = name in late_names and roles[name, repository] is None and (name, repository) not in used_repositories
+        check_rule("reconcile adds only further repositories", role == roles[name, repository] or is_further, (name, repository, role))
     sync_devices(*admins * 2)
 for name in people:
     sync_person(name)

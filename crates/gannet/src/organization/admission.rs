@@ -1,7 +1,7 @@
 //! Decides whether a sync may admit a device whose use of an invitation arrived after that was revoked,
 //! and ends the invitation that replaced the used one.
 
-use gannet_core::{GrantRecord, MemberState, PeerKey, Role};
+use gannet_core::{DeviceKey, GrantRecord, MemberState, PeerKey, Role};
 
 use super::{Organization, directory::Presence, planner::Planner};
 use crate::{
@@ -23,6 +23,47 @@ impl Repository {
             }
         }
         Ok(descriptions)
+    }
+
+    /// Returns whether `key` used `invitation` as a listed device that had joined with the invitation that it replaced.
+    /// The directory must give that device the role of `invitation`, and list each revocation of `invitation`.
+    pub(crate) fn is_use_by_joined_device(
+        &self,
+        invitation: &GrantRecord,
+        key: &DeviceKey,
+    ) -> Result<bool> {
+        let (id, invitation_key) = (self.get_id(), invitation.key.signing);
+        for organization in self.get_device().list_organizations()? {
+            if organization.require_admin().is_err() {
+                continue;
+            }
+            let (directory, mut planner) = (organization.read_directory()?, Planner::default());
+            if !directory.repositories.contains_key(&id)
+                || !directory.withdrawals.contains_key(&(id, invitation_key))
+                || directory.blocked_keys.contains(&invitation_key)
+            {
+                continue;
+            }
+            for person in (directory.people.values()).filter(|person| !person.is_removed) {
+                let Some(device) = person.devices.values().find(|device| {
+                    device.presence == Presence::Listed
+                        && !device.replaced.is_empty()
+                        && (device.concurrent.iter().chain([&device.credential]))
+                            .any(|credential| planner.get_key(credential) == invitation.key)
+                }) else {
+                    continue;
+                };
+                let roles = directory.resolve_roles(person);
+                if roles.get(&id).copied().flatten() < Some(invitation.role) {
+                    return Ok(false);
+                }
+                organization.load_repositories(&directory, &mut planner)?;
+                return Ok(planner.plans[&id].is_withdrawn(&directory, &invitation_key)
+                    && planner
+                        .has_joined_with_replaced_invitation(&directory, device, key, &roles));
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether nothing on this device says that the device `key`, which used `invitation`, has lost `role` since.

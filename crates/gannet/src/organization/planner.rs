@@ -13,10 +13,11 @@ use gannet_core::{
     RepositoryState, Role,
 };
 use gannet_local::get_unix_time_s;
+use gannet_model::history::Ancestry;
 
 use super::{
     AccessChange, Directory, OpenInvitation, Person, ReconcileReport, Row,
-    directory::{BlockCause, Credential, DeviceRecord, Entry, Presence},
+    directory::{BlockCause, Credential, DeviceRecord, Entry, Presence, fold_name},
     origin::GrantOrigin,
 };
 use crate::{
@@ -91,6 +92,8 @@ pub(super) struct Planner {
     pub removed_keys: BTreeSet<PeerKey>,
     /// The devices that used each invitation, in any repository.
     redeemers: HashMap<PeerKey, Vec<DeviceKey>>,
+    /// The devices whose use of each invitation is excluded. They get no grant, and lose those that followed from that use.
+    excluded_redeemers: HashMap<PeerKey, Vec<DeviceKey>>,
     holders: Vec<Holder>,
     admin_keys: HashSet<PeerKey>,
     /// The keys that several devices of the directory joined with. Each has the latest expiry time of the invitations of the listed ones.
@@ -121,6 +124,9 @@ impl Planner {
                         && (repository.find_direct_grant(&state, invitation, &grant.key.signing)?)
                             .is_none()
                     {
+                        let keys =
+                            (self.excluded_redeemers.entry(invitation.key.signing)).or_default();
+                        keys.extend((!keys.contains(&grant.key)).then_some(grant.key));
                         continue;
                     }
                     late_redeemers.insert(grant.key.signing);
@@ -160,6 +166,18 @@ impl Planner {
             Credential::Invitation { .. } => self.get_redeemers(&self.get_key(credential)).to_vec(),
         };
         device.iter_credentials().flat_map(list_keys).collect()
+    }
+
+    /// Returns the keys with an excluded use of an invitation of `device`. After [`Self::plan_changes`], it omits the
+    /// admins and the keys of the directory's devices.
+    pub fn list_excluded_keys(&self, device: &DeviceRecord) -> Vec<DeviceKey> {
+        if self.excluded_redeemers.is_empty() {
+            return Vec::new();
+        }
+        let keys = (device.iter_credentials()).filter_map(|credential| {
+            (self.excluded_redeemers).get(&self.get_key(credential).signing)
+        });
+        keys.flatten().copied().collect()
     }
 
     /// Returns the devices that were removed by name or from every repository.
@@ -280,6 +298,7 @@ impl Planner {
             .extend(admins.iter().map(|admin| admin.key.signing));
         let no_roles = Roles::from_iter(self.plans.keys().map(|id| (*id, None)));
         self.shared_keys = self.find_shared_keys(directory);
+        self.retain_unlisted_redeemers(directory, own_id);
         for person in directory.people.values() {
             let roles = (!person.is_removed).then(|| directory.resolve_roles(person));
             for (name, device) in &person.devices {
@@ -316,6 +335,7 @@ impl Planner {
                         report.invitations.truncate(invitation_count);
                     }
                 }
+                self.remove_excluded_keys(directory, person, name, roles.unwrap_or(&no_roles));
                 let has_role = roles.is_none_or(|roles| roles.values().any(Option::is_some));
                 if !is_open && !person.is_removed && has_role && device.presence == Presence::Listed
                 {
@@ -369,6 +389,54 @@ impl Planner {
         report
     }
 
+    /// Drops the admins of `own_id` and the devices of `directory` from [`Self::excluded_redeemers`], since the holder
+    /// of an invitation can redeem it for any key.
+    fn retain_unlisted_redeemers(&mut self, directory: &Directory, own_id: RepositoryId) {
+        if self.excluded_redeemers.is_empty() {
+            return;
+        }
+        let devices = (directory.people.values()).flat_map(|person| person.devices.values());
+        let listed_keys = HashSet::<PeerKey>::from_iter(
+            (devices.flat_map(|device| self.list_device_keys(device))).map(|key| key.signing),
+        );
+        let own_plan = self.plans.get(&own_id);
+        for keys in self.excluded_redeemers.values_mut() {
+            keys.retain(|key| {
+                !listed_keys.contains(&key.signing)
+                    && own_plan.is_none_or(|plan| plan.get_role(&key.signing).is_none())
+            });
+        }
+    }
+
+    /// Plans the removals in `roles` for the [`Self::list_excluded_keys`] of the device `name` of `person`. An admin who
+    /// had the use, and not the revocation that excludes it, may have given such a key a grant.
+    fn remove_excluded_keys(
+        &mut self,
+        directory: &Directory,
+        person: &Person,
+        name: &str,
+        roles: &Roles,
+    ) {
+        let device = &person.devices[name];
+        for key in self.list_excluded_keys(device) {
+            let invitations =
+                Vec::from_iter(device.iter_credentials().map(|c| self.get_key(c).signing));
+            let mut removals = roles.clone();
+            removals.retain(|id, role| {
+                role.is_none()
+                    && self.plans.get(id).is_some_and(|plan| {
+                        plan.get_role(&key.signing).is_some()
+                            && (plan.has_only_grants_of(&key.signing, person, &invitations))
+                                .unwrap_or(false)
+                    })
+            });
+            if !removals.is_empty() {
+                let names = [person.name.as_str().into(), name.into()];
+                self.assign_roles(directory, key, names, None, &removals);
+            }
+        }
+    }
+
     /// Adds the unused invitations of `device` to [`Self::obsolete_invitations`], if a member that may get `roles` has
     /// used one that they replaced.
     fn record_obsolete_invitations(
@@ -395,6 +463,22 @@ impl Planner {
                 self.obsolete_invitations.insert(key.signing);
             }
         }
+    }
+
+    /// Returns whether `key` is the only key of `device`, is a member through an invitation that `device` has replaced,
+    /// and may get `roles`.
+    pub fn has_joined_with_replaced_invitation(
+        &self,
+        directory: &Directory,
+        device: &DeviceRecord,
+        key: &DeviceKey,
+        roles: &Roles,
+    ) -> bool {
+        (device.replaced.iter())
+            .any(|credential| self.get_redeemers(&self.get_key(credential)) == [*key])
+            && (self.list_device_keys(device).iter()).all(|other| other == key)
+            && (self.plans.values()).any(|plan| plan.get_role(&key.signing).is_some())
+            && !self.is_blocked(directory, &key.signing, roles)
     }
 
     /// Names the invitation of `device` as the successor of its replaced `credential`, in each repository of `roles` in
@@ -629,6 +713,48 @@ impl Plan {
         }
     }
 
+    /// Returns whether each grant of `key` is a use of one of `invitations`, has the name of `person`, or has no name
+    /// and follows such a grant, as a role change does.
+    fn has_only_grants_of(
+        &self,
+        key: &PeerKey,
+        person: &Person,
+        invitations: &[PeerKey],
+    ) -> Result<bool> {
+        let (history, state) = (self.repository.get_history()?, &*self.state);
+        let (mut named_records, mut unnamed_records) = (Vec::new(), Vec::new());
+        for grant in iter_grants(state).filter(|grant| grant.key.signing == *key) {
+            let record = &state.get_membership_records()[grant.record_index];
+            let name = self.repository.decrypt_name(state, grant)?;
+            if (state.iter_issuers(grant).next())
+                .is_some_and(|issuer| invitations.contains(&issuer.key.signing))
+                || fold_name(&name) == fold_name(&person.name)
+            {
+                named_records.push(record);
+            } else if name.is_empty() {
+                unnamed_records.push(record);
+            } else {
+                return Ok(false);
+            }
+        }
+        for record in unnamed_records {
+            let mut is_role_change = false;
+            for named in &named_records {
+                is_role_change |= Ancestry::is_ancestor(history, state, named, record)?;
+            }
+            if !is_role_change {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns whether the entries of `directory` list each revocation of `key` here, and there is one.
+    pub fn is_withdrawn(&self, directory: &Directory, key: &PeerKey) -> bool {
+        (directory.withdrawals.get(&(self.repository.get_id(), *key)))
+            .is_some_and(|marks| list_revocation_marks(&self.state, key).is_subset(marks))
+    }
+
     pub fn has_only_unrevoked_grants(&self, key: &PeerKey) -> bool {
         self.get_role(key).is_some()
             && iter_grants(&self.state).all(|grant| {
@@ -669,11 +795,7 @@ impl Plan {
         (iter_grants(&self.state).filter(|grant| grant.key.signing == *key))
             .filter_map(|grant| self.state.iter_issuers(grant).next())
             .filter(|issuer| issuer.invitation.is_some())
-            .any(|invitation| {
-                let key = invitation.key.signing;
-                (directory.withdrawals.get(&(self.repository.get_id(), key)))
-                    .is_some_and(|marks| list_revocation_marks(&self.state, &key).is_subset(marks))
-            })
+            .any(|invitation| self.is_withdrawn(directory, &invitation.key.signing))
     }
 
     /// Returns the [`list_revocation_marks`] of `key`, without those that only follow from its removal or are of void grants.

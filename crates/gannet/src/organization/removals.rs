@@ -203,6 +203,10 @@ impl Organization {
                 candidates.extend(device.keys.iter().map(|key| (id, *key)));
             }
         }
+        let devices = (directory.people.values()).flat_map(|person| person.devices.values());
+        let excluded_keys = HashSet::<PeerKey>::from_iter(
+            (devices.flat_map(|device| planner.list_excluded_keys(device))).map(|key| key.signing),
+        );
         let mut selector = RemovalSelector::new(self, &directory, &planner, denials);
         let own_state = self.0.get_state()?;
         let other_admins = HashSet::<PeerKey>::from_iter(
@@ -228,7 +232,15 @@ impl Organization {
                 {
                     continue;
                 }
-                let grants = list_current_grants(&plan, &key.signing);
+                let mut grants = list_current_grants(&plan, &key.signing);
+                // A role change states no origin, so that of the excluded use counts.
+                if excluded_keys.contains(&key.signing) {
+                    grants.extend(iter_grants(&plan.state).filter(|grant| {
+                        grant.key.signing == key.signing
+                            && (plan.state.iter_issuers(grant).next())
+                                .is_some_and(|issuer| issuer.invitation.is_some())
+                    }));
+                }
                 let is_candidate = candidates.contains(&(id, key.signing))
                     && plan.has_only_unrevoked_grants(&key.signing);
                 let is_concurrent = match selector.is_concurrent(&plan, &origins, &grants)? {
@@ -334,7 +346,9 @@ impl<'a> RemovalSelector<'a> {
                 let credentials = record
                     .iter_credentials()
                     .map(|credential| planner.get_key(credential));
-                for key in credentials.chain(keys.clone()) {
+                for key in
+                    (credentials.chain(keys.clone())).chain(planner.list_excluded_keys(record))
+                {
                     let keys = keys.clone();
                     owners.entry(key.signing).or_default().push(Owner {
                         person,

@@ -111,7 +111,8 @@ impl Repository {
     }
 
     /// Handles each invitation whose only use is beyond its cutoff, although this device did not mean to end its
-    /// access: it granted the invitation again with another role, replaced it, or granted that device directly.
+    /// access: it granted the invitation again with another role, replaced it, granted that device directly,
+    /// or ended it because the same device had joined with an earlier one.
     fn admit_late_redeemers(&self) -> Result<Vec<PeerKey>> {
         let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
         if find_active_grant(&state, &own_key).is_none_or(|grant| grant.role < Role::Admin) {
@@ -151,6 +152,13 @@ impl Repository {
                 });
             let direct_grant = self.find_direct_grant(&state, invitation, &key.signing)?;
             let Some(successor) = replacement.or(direct_grant.filter(|grant| is_own(grant))) else {
+                // An unreadable directory admits nobody.
+                if direct_grant.is_none()
+                    && (self.is_use_by_joined_device(invitation, &key)).unwrap_or(false)
+                    && self.widen_cutoff(&invitation.key)?
+                {
+                    admitted_keys.push(key.signing);
+                }
                 continue;
             };
             if direct_grant.is_none() {
@@ -212,7 +220,11 @@ impl Repository {
         }
     }
 
-    fn decrypt_name(&self, state: &RepositoryState, grant: &GrantRecord) -> Result<String> {
+    pub(crate) fn decrypt_name(
+        &self,
+        state: &RepositoryState,
+        grant: &GrantRecord,
+    ) -> Result<String> {
         let history = self.get_history()?;
         Ok((self.local)
             .use_keyring(|keyring| Ok(decrypt_grant_name(history, state, keyring, grant)?))?)

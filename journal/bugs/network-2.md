@@ -20,3 +20,5 @@ The test in real time now also requires that TCP carried over 750 kB of one tran
 
 **After the third review.** Two long pauses of the process could fail that bound. The test now measures the pauses on a thread of its own. A run that misses a bound fails the test unless it had a pause of over 0.5 s, and then another run must meet all bounds.
 The test in virtual time also has the original bound of 1.0 MB on what the original test counted: all of the relay's packets, and the device's packets that pass the policer. With the device's dropped packets the total is over 1.0 MB, so that bound stays at 1.1 MB.
+
+**After the fourth review.** The repetition also excused the bound that replaces the original one. Every run must now meet that bound, and that of 100 kB. Only a miss of the added bound of 750 kB is repeated after a pause.

@@ -164,7 +164,10 @@ impl Dialer {
     pub async fn connect(&self, timeout: Duration) -> Result<Connection, TransportError> {
         let (url, counters) = (&self.server.url, self.counters.clone());
         let memory = self.server.memory.lock().clone();
-        let probe_round_trip = self.get_probe_round_trip();
+        let probe_result = self.probe_result.lock().take();
+        let probe_round_trip = (probe_result.as_ref())
+            .filter(|(_, answer)| !answer.may_follow_retransmission())
+            .map(|(_, answer)| answer.round_trip);
         let plan = RacePlan {
             server: self.server.clone(),
             timeout: timeout.min(MAX_TIMEOUT),
@@ -193,7 +196,6 @@ impl Dialer {
             observations: self.fallback.observations.clone(),
             probe_round_trip,
         };
-        let probe_result = self.probe_result.lock().take();
         let (reader, writer) =
             spawn_connection(|early_data| Race::run(plan, early_data, probe_result));
         Ok(Connection {

@@ -9,6 +9,8 @@ use crate::{ByteKind, TransportError, counters::Direction, tcp, udp};
 
 /// The options of a SYN, beyond the headers that every segment has.
 const SYN_OPTION_BYTES: usize = 8;
+/// The kernel retransmits a SYN no earlier than this: the initial 1 s of RFC 6298, less the granularity of timers.
+const SYN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(950);
 
 /// A probe that reached something.
 pub(super) struct Answer {
@@ -18,6 +20,13 @@ pub(super) struct Answer {
     /// The connection, unless the route is UDP.
     pub stream: Option<TcpStream>,
     pub udp_path: Option<udp::ProbedPath>,
+}
+
+impl Answer {
+    /// Returns whether the kernel may have retransmitted the SYN, so that `round_trip` includes a wait.
+    pub fn may_follow_retransmission(&self) -> bool {
+        self.stream.is_some() && self.round_trip >= SYN_RETRANSMISSION_DELAY
+    }
 }
 
 /// A direct stream is not dialled to the addresses in `excluded`.

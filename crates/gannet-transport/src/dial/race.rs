@@ -225,6 +225,10 @@ impl Race {
     }
 
     fn handle_answer(&mut self, answer: Answer) -> Result<(), TransportError> {
+        // No UDP probe leaves with a retransmitted SYN, which may only be the first packet after an outage.
+        if answer.may_follow_retransmission() {
+            self.start_unprobed_flight()?;
+        }
         match answer.route {
             Route::Udp(address) => return self.handle_udp_answer(address, answer),
             Route::Tcp if answer.round_trip <= LOCAL_NETWORK_RTT && self.streams.is_empty() => {

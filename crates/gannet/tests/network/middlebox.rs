@@ -80,6 +80,18 @@ impl Network {
         self.emulator.set_online(self.site, true);
     }
 
+    /// Drops every packet of the site during `action`, and until `duration` after the first that it sends.
+    pub fn drop_first_packets<T>(&self, duration: Duration, action: impl FnOnce() -> T) -> T {
+        let get_dropped_bytes = || self.emulator.get_counters(self.site).upload.offline_bytes;
+        self.emulator.set_online(self.site, false);
+        let (initial_bytes, result) = (get_dropped_bytes(), action());
+        gannet_testing::wait_until("the site has sent a packet", || {
+            get_dropped_bytes() > initial_bytes
+        });
+        self.interrupt_link(duration);
+        result
+    }
+
     /// Polices the site's UDP packets to `kbit_s` in each direction.
     pub fn throttle_udp(&self, kbit_s: u64) {
         let policer = Impairment::RateLimit {

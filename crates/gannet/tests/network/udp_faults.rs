@@ -42,12 +42,16 @@ fn run_sync_and_clone(network: &Network, rule: UdpRule) -> [usize; 2] {
     middlebox.get_tcp_bytes()
 }
 
-fn follow_remotes(member: &Member) -> LiveNetwork {
+fn start_live_network(member: &Member) -> LiveNetwork {
     let options = LiveOptions {
         follow_remotes: true,
         listen_address: None,
     };
-    let live = LiveNetwork::start(member.get_device(), options, |_| {}).unwrap();
+    LiveNetwork::start(member.get_device(), options, |_| {}).unwrap()
+}
+
+fn follow_remotes(member: &Member) -> LiveNetwork {
+    let live = start_live_network(member);
     wait_until("the device is connected", || {
         live.get_status().remotes[0].is_connected
     });
@@ -123,15 +127,17 @@ fn sync_and_clone_change_to_tcp_where_udp_is_throttled() {
         // `policer_receives_at_most_one_jump_before_throttling_is_measured` bounds them in virtual time.
         let (tcp_bytes @ [upload_bytes, download_bytes], pause) =
             measure_longest_pause(|| run_sync_and_clone(&network, UdpRule::Forward));
+        // These bounds apply to every run, with or without a pause.
+        assert!(
+            upload_bytes + download_bytes > 1_000_000 && upload_bytes.min(download_bytes) > 100_000,
+            "{tcp_bytes:?} bytes of TCP"
+        );
         // The policer passes 250 kB in 17 s, and the change is due after 5 s. One dialer serves both
         // directions, so a late change or a return to UDP shows in both.
-        if upload_bytes + download_bytes > 1_000_000
-            && upload_bytes.min(download_bytes) > 100_000
-            && upload_bytes.max(download_bytes) > 750_000
-        {
+        if upload_bytes.max(download_bytes) > 750_000 {
             return;
         }
-        // Only a measured pause invalidates a run. A later run must then meet the same bounds.
+        // Only a measured pause excuses a miss of that bound. A later run must then meet it.
         assert!(pause > MAX_PAUSE, "{tcp_bytes:?} bytes of TCP");
         eprintln!("{tcp_bytes:?} bytes of TCP with a pause of {pause:?}");
     }
@@ -164,6 +170,35 @@ fn live_device_changes_to_tcp_when_udp_is_blocked_but_not_after_an_outage() {
     alice.commit_file("second", generate_bytes(2, 1_000_000));
     wait_until_held(&alice);
     assert_eq!(middlebox.get_tcp_connection_count(), 1);
+}
+
+/// Returns the bytes that TCP carried to the relay, of an upload of 1 MB whose first answered packet is a retransmitted SYN.
+fn upload_after_retransmitted_syn(rule: UdpRule) -> Option<usize> {
+    // UDP probes leave after 0.6 s and 1.4 s, and the kernel retransmits the SYN after 1 s.
+    const OUTAGE: Duration = Duration::from_millis(750);
+    let network = Network::start()?;
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let middlebox = network.start_middlebox(relay.get_url(), rule);
+    let alice = environment.create_repository("alice", "survey", &[&middlebox.url]);
+    alice.commit_file("video", generate_bytes(1, 1_000_000));
+    let _live = network.drop_first_packets(OUTAGE, || start_live_network(&alice));
+    wait_until_held(&alice);
+    Some(middlebox.get_tcp_bytes()[0])
+}
+
+#[test]
+fn live_device_uses_udp_if_a_retransmitted_syn_is_answered_first() {
+    if let Some(tcp_bytes) = upload_after_retransmitted_syn(UdpRule::Forward) {
+        assert!(tcp_bytes < 1_000_000, "{tcp_bytes} bytes of TCP");
+    }
+}
+
+#[test]
+fn live_device_uses_a_retransmitted_syn_if_udp_is_blocked() {
+    if let Some(tcp_bytes) = upload_after_retransmitted_syn(UdpRule::DropAfter(0)) {
+        assert!(tcp_bytes > 1_000_000, "{tcp_bytes} bytes of TCP");
+    }
 }
 
 #[test]

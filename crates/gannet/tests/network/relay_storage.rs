@@ -108,6 +108,9 @@ fn scrub_finds_a_damaged_block_and_a_holder_sends_only_that_one_again() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let alice = upload_video(&environment, &relay);
+    // The relay stops before the damage, since a restart resets the count of what its own scrub has dropped.
+    let url = relay.get_url().clone();
+    drop(relay);
     let packs = list_files(&environment.get_path("relay/packs"));
     flip_middle_bit(
         packs
@@ -115,9 +118,6 @@ fn scrub_finds_a_damaged_block_and_a_holder_sends_only_that_one_again() {
             .max_by_key(|path| path.metadata().unwrap().len())
             .unwrap(),
     );
-    // A pass that ended before the damage is followed by the next only after a restart.
-    let url = relay.get_url().clone();
-    drop(relay);
     let relay = Relay::start(environment.configure_restart("relay", &url)).unwrap();
     wait_until("the scrub drops the block", || {
         read_metric(&relay, "gannet_damaged_blocks_total") == 1.0

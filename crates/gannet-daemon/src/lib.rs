@@ -203,7 +203,7 @@ fn start_discovery(services: &Arc<Services>, mut address: SocketAddr) -> Option<
 /// Monitors until the result is dropped. Without the monitor a new link is found at the next retry,
 /// so a failure is only logged.
 fn start_interface_monitor(services: Arc<OnceLock<Weak<Services>>>) -> mpsc::Sender<()> {
-    let (start_sender, start_receiver) = mpsc::channel::<()>();
+    let (start_sender, start_receiver) = mpsc::sync_channel(0);
     let (stop_sender, stop_receiver) = mpsc::channel();
     thread::spawn(move || {
         let monitor = netwatcher::watch_interfaces_with_callback(move |update| {
@@ -218,12 +218,16 @@ fn start_interface_monitor(services: Arc<OnceLock<Weak<Services>>>) -> mpsc::Sen
                 services.network.sync_now();
             }
         });
-        drop(start_sender);
+        if start_sender.send(()).is_err() {
+            tracing::info!("the wait for the network interfaces has ended");
+        }
         match monitor {
             Ok(_monitor) => _ = stop_receiver.recv(),
             Err(error) => tracing::warn!(%error, "cannot monitor the network interfaces"),
         }
     });
-    let _ = start_receiver.recv_timeout(INTERFACE_LIST_TIMEOUT);
+    if start_receiver.recv_timeout(INTERFACE_LIST_TIMEOUT).is_err() {
+        tracing::info!("starting without the list of network interfaces, which is late");
+    }
     stop_sender
 }

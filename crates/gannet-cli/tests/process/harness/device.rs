@@ -153,6 +153,10 @@ impl Device {
     pub fn start_daemon(&self, arguments: &[&str]) -> Process {
         let mut daemon = self.spawn(&[&["daemon"], arguments].concat());
         daemon.wait_for_log("daemon started");
+        // Other tests' namespaces can delay that list, and its arrival causes a reconnect.
+        if daemon.read_stderr().contains("without the list of network") {
+            daemon.wait_for_log("the wait for the network interfaces has ended");
+        }
         daemon
     }
 

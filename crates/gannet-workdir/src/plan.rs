@@ -1,10 +1,13 @@
 //! Finds the differences between the records and the tree, and changes nothing.
 
-use std::{cell::LazyCell, collections::HashMap};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeSet, HashMap},
+};
 
 use gannet_core::codec::Writer;
 use gannet_local::{FileEntry, LocalError, Tree, TreeCursor};
-use gannet_model::TreePath;
+use gannet_model::{FileSet, TreePath};
 
 use super::{
     Locked, Workdir,
@@ -142,6 +145,21 @@ impl Workdir {
                     .iter()
                     .chain(pending.iter().map(|(path, _)| path))
                     .collect();
+                // A change of one part of a set can select its unchanged parts.
+                let sets: BTreeSet<_> = (paths.iter().filter(|_| !selection.is_everything()))
+                    .filter_map(|path| FileSet::find(path))
+                    .collect();
+                let mut parts = Vec::new();
+                for path in sets.iter().flat_map(FileSet::list_paths) {
+                    parts.extend(tree.get_file(&path)?.map(|_| path));
+                }
+                if !sets.is_empty() {
+                    let copies = tree.iter_conflict_copies()?.filter(|copy| {
+                        FileSet::find(&copy.base.source_path).is_some_and(|set| sets.contains(&set))
+                    });
+                    parts.extend(copies.map(|copy| copy.path.clone()));
+                }
+                paths.extend(&parts);
                 paths.sort();
                 paths.dedup();
                 for page in paths.chunks(PAGE_LENGTH) {

@@ -268,12 +268,32 @@ impl Workdir {
         };
         let unpaired_sources = (sources.iter()).filter(|source| !paired_paths.contains(source.0));
         tracer.load_deletions(unpaired_sources.clone().map(|source| source.0))?;
+        let mut untraced_sources = Vec::new();
         for source in unpaired_sources {
-            if let Some((path, rename)) = tracer.trace_renames(source)?
-                && let Some(&path) = unpaired_paths.get(&path)
+            let Some((path, rename)) = tracer.trace_renames(source)? else {
+                untraced_sources.push(source);
+                continue;
+            };
+            if let Some(&path) = unpaired_paths.get(&path)
                 && renames.get(path).is_none_or(|other| other.is_by_name)
             {
                 renames.insert(path, rename);
+            }
+        }
+        if renames.values().all(|rename| rename.is_by_name) {
+            return Ok(renames);
+        }
+        // A path that its content has paired makes no name ambiguous. This pass replaces no pair.
+        for operation in tracer.operations.values_mut() {
+            for paths in operation.paths.values_mut() {
+                paths.retain(|path| renames.get(path).is_none_or(|rename| rename.is_by_name));
+            }
+        }
+        for source in untraced_sources {
+            if let Some((path, rename)) = tracer.trace_renames(source)?
+                && let Some(&path) = unpaired_paths.get(&path)
+            {
+                renames.entry(path).or_insert(rename);
             }
         }
         Ok(renames)

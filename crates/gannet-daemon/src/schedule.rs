@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -71,6 +72,8 @@ struct Entry {
     side_file_changes: HashMap<String, ChangeKind>,
     /// Whether the checkout was blocked by something that may end without an event.
     is_blocked: bool,
+    /// [`CheckoutReport::pending_rules`] of the last checkout.
+    pending_rules: Arc<HashMap<String, Vec<u8>>>,
     retry_time: Option<Instant>,
     retry_delay: Duration,
     /// The latest failure of the commit, the membership's maintenance, the tree's update and the checkout.
@@ -504,6 +507,17 @@ impl Entry {
             tracing::info!(repository, written, removed, "updated files");
         }
         self.is_blocked = !checkout.blocked.is_empty();
+        // A change of the pending rules causes no file system event.
+        let previous = std::mem::replace(&mut self.pending_rules, checkout.pending_rules.clone());
+        for directory in previous.keys().chain(checkout.pending_rules.keys()) {
+            if previous.get(directory) != checkout.pending_rules.get(directory) {
+                (self.debouncer).record_change(
+                    directory.into(),
+                    ChangeKind::Complete,
+                    Instant::now(),
+                );
+            }
+        }
         Ok(checkout.check()?)
     }
 }

@@ -53,6 +53,8 @@ pub struct CheckoutReport {
     pub out_of_space_count: usize,
     /// Whether it committed a database again, because its update would change ids that another file has.
     pub has_committed: bool,
+    /// By directory, the received ignore rules that commits apply although they are not checked out.
+    pub pending_rules: std::sync::Arc<std::collections::HashMap<String, Vec<u8>>>,
     root: std::path::PathBuf,
     /// The number of replaced or removed files whose blocks were stored first.
     preserved_count: usize,
@@ -132,7 +134,8 @@ impl Workdir {
             true => ViewScope::Present,
             false => ViewScope::Complete,
         };
-        let report = locked.checkout_with(progress, uses_intermediate_versions, scope)?;
+        let mut report = locked.checkout_with(progress, uses_intermediate_versions, scope)?;
+        report.pending_rules = self.load_pending_rules()?.0;
         if let Err(error) = locked.drop_rebuilt_blocks() {
             tracing::warn!(%error, "cannot drop the blocks that were rebuilt for a remote");
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gannet_local::{LogOptions, Tree};
-use gannet_model::{Change, LogEvent, STATE_DIRECTORY_NAME, TreePath};
+use gannet_model::{Change, Content, LogEvent, STATE_DIRECTORY_NAME, TreePath, VersionRef};
 use gix_ignore::glob::{Pattern, pattern::Case, wildmatch};
 
 use super::{
@@ -39,9 +39,10 @@ pub(super) struct IgnoreRules {
     pending: PendingRules,
 }
 
-/// By directory, the content of each ignore file whose received update is not checked out. It is empty for a removal.
+/// By directory, the content of each ignore file whose received update is not checked out.
+/// For a removal, it is that of the last update that was not checked out, or else empty.
 #[derive(Clone, Default)]
-pub(super) struct PendingRules(Arc<HashMap<String, Vec<u8>>>);
+pub(super) struct PendingRules(pub Arc<HashMap<String, Vec<u8>>>);
 
 /// The rules of one ignore file, linked to those of the nearest ancestor that has one.
 struct RuleFile {
@@ -162,13 +163,42 @@ impl Workdir {
             }
             let (tree, record) = (self.get_tree()?, self.state.get_record(&path)?);
             // A commit on this device also makes a path pending.
-            if tree.get_file(&path)?.map(|entry| entry.base) != record.map(|record| record.base)
-                && let Ok(content) = self.read_tree_rules(&tree, &path)
-            {
-                contents.insert(split_path(&path).0.to_owned(), content);
-            }
+            let content = match (tree.get_file(&path)?, record) {
+                (None, None) => None,
+                (Some(entry), Some(record)) if entry.base == record.base => None,
+                (Some(_), _) => self.read_tree_rules(&tree, &path).ok(),
+                (None, Some(record)) => Some(self.read_deleted_rules(&record)?),
+            };
+            contents.extend(content.map(|content| (split_path(&path).0.to_owned(), content)));
         }
         Ok(PendingRules(Arc::new(contents)))
+    }
+
+    /// Returns the last version of the deleted ignore file of `record`. It is empty unless that version
+    /// is inline and newer than the record's.
+    fn read_deleted_rules(&self, record: &Record) -> crate::Result<Vec<u8>> {
+        let path = &record.base.source_path;
+        let options = LogOptions {
+            path: Some(path.clone()),
+            ..LogOptions::default()
+        };
+        let (mut last_version, mut content) = (record.base.versions.first().copied(), Vec::new());
+        self.repository.for_each_log_entry(&options, |operation| {
+            let version = Some(VersionRef::new(operation.depth, &operation.locator.id));
+            if let LogEvent::Changed(payload) = &operation.event
+                && version > last_version
+                && let Some(change) = payload.changes.iter().find(|change| change.path == *path)
+                && let Some(file) = &change.file
+            {
+                last_version = version;
+                content = match &file.content {
+                    Content::Inline(bytes) => bytes.to_vec(),
+                    Content::Blocks(_) => Vec::new(),
+                };
+            }
+            Ok(())
+        })?;
+        Ok(content)
     }
 
     /// Fails if `task` removes an ignore file, or replaces one that may have moved, and the next commit
@@ -186,7 +216,8 @@ impl Workdir {
         let (tree, parent) = (self.get_tree()?, split_path(&task.path).0);
         let mut tracked_paths = HashSet::new();
         (self.state).for_each_stat(parent, |path, _| _ = tracked_paths.insert(path.to_owned()))?;
-        let exposed_path = self.find_exposed_file(&tree, parent, &tracked_paths);
+        let pending_rules = self.load_pending_rules()?;
+        let exposed_path = self.find_exposed_file(&tree, parent, &tracked_paths, &pending_rules);
         Ok(match (exposed_path, &task.entry) {
             (Ok(None), _) => Ok(()),
             (Ok(Some(path)), None) => Err(CheckoutError::IgnoreRulesRemoved(path)),
@@ -240,6 +271,7 @@ impl Workdir {
         tree: &Tree,
         path: &str,
         tracked_paths: &HashSet<String>,
+        pending_rules: &PendingRules,
     ) -> io::Result<Option<String>> {
         let mut inherited = IgnoreRules::new(self.is_name_folding());
         let ancestors = (list_ancestors(path).chain([""])).filter(|ancestor| *ancestor != path);
@@ -254,7 +286,8 @@ impl Workdir {
             return Ok(None);
         }
         // Each has the current rules, or `None` inside a directory that they ignore, and the future rules.
-        let mut pending = vec![(path.to_owned(), Some(inherited.clone()), inherited)];
+        let current = inherited.clone().with_pending(pending_rules);
+        let mut pending = vec![(path.to_owned(), Some(current), inherited)];
         while let Some((parent, current, mut remaining)) = pending.pop() {
             let directory = self.root.open_descendant(&parent)?;
             let current =

@@ -7,7 +7,7 @@ use gannet_local::FileEntry;
 use gannet_model::{Base, Edit, TreePath};
 
 use super::{Locked, state::Variable};
-use crate::{FileManager, ManageFiles, Result};
+use crate::{FileManager, ManageFiles, Result, Scope};
 
 impl FileManager<'_> {
     /// Commits `edited` as the successor of `original`, the base of the copy that it was, which is then in conflict again.
@@ -42,6 +42,7 @@ impl Locked<'_> {
     }
 
     /// Reopens the conflict of each copy in the journal that this directory has committed and no merge has removed.
+    /// A copy that the user has since edited, renamed or deleted stays an ordinary file.
     pub(super) fn recover_merge(&self) -> Result<()> {
         let (repository, state) = (&self.workdir.repository, &self.workdir.state);
         let copies = state.decode_variable(Variable::MergeJournal, |reader| {
@@ -52,13 +53,21 @@ impl Locked<'_> {
         let Some(copies) = copies else {
             return Ok(());
         };
+        let mut has_reopened = false;
         for (path, original) in copies {
+            let scope = Scope::from_paths([path.as_str()]);
             let entry = repository.get_tree()?.get_file(&path)?;
             if let Some(edited) = entry.filter(|entry| !entry.is_conflict())
                 && (state.get_record(&path)?).is_some_and(|record| record.base == edited.base)
+                && self.workdir.list_changes(&scope)?.changes.is_empty()
             {
                 (repository.manage_files()).reopen_conflict(&original, &edited)?;
+                has_reopened = true;
             }
+        }
+        if has_reopened {
+            // The old copy's record has a deleted base, so a change of that file would miss the conflict.
+            self.checkout(None)?;
         }
         Ok(state.set_variable(Variable::MergeJournal, None)?)
     }

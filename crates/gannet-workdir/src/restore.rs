@@ -540,7 +540,12 @@ impl FileManager<'_> {
                     is_before_merge: !matches!(resolution, Resolution::Keep(_)),
                     ..CommitOptions::default()
                 };
-                (report.operation_ids).extend(require_committed(locked.commit(&options, true)?)?);
+                let result = locked.commit(&options, true).and_then(require_committed);
+                if result.is_err() {
+                    // The next lock repeats a failed recovery.
+                    let _ = locked.recover_merge();
+                }
+                report.operation_ids.extend(result?);
             }
             shown_base = locked
                 .workdir

@@ -3,6 +3,7 @@
 //! A save by rename frees the replaced inode, and with it the access time that
 //! [`Workdir::was_never_read`] needs. A link keeps that inode until the save is committed.
 //! A missing link is only a lack of proof. A link that cannot be read stays, and defers the commit of its file.
+//! An empty marker replaces the link of a deleted unread update, which frees its space before the deletion is committed.
 
 use std::{
     collections::HashSet,
@@ -25,6 +26,7 @@ use super::{
 use crate::Result;
 
 pub(super) const LINK_DIRECTORY_NAME: &str = "unread";
+const MARKER_EXTENSION: &str = "deleted";
 
 /// The link directory. It has at most one link for each tracked path, named by the hash of that path.
 pub(super) struct UnreadLinks {
@@ -45,7 +47,12 @@ impl UnreadLinks {
     /// Returns the metadata of the link of `path`, if it refers to `inode`. It opens no descriptor of
     /// the file, since closing one would release this process's POSIX locks on it.
     pub fn read_metadata(&self, path: &str, inode: u64) -> io::Result<Option<Metadata>> {
-        let Some(metadata) = convert_absence(self.get_link_path(path).symlink_metadata())? else {
+        let metadata = match self.get_link_path(path).symlink_metadata() {
+            // Another user, such as root, created the directory, so no later attempt could succeed.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
+            result => convert_absence(result)?,
+        };
+        let Some(metadata) = metadata else {
             return Ok(None);
         };
         let node = convert_absence(
@@ -60,6 +67,11 @@ impl UnreadLinks {
         matches!(self.read_metadata(path, inode), Ok(None))
     }
 
+    /// Returns whether an earlier commit found `path` missing, with an update that nothing had read.
+    pub fn has_deletion_marker(&self, path: &str) -> bool {
+        self.get_marker_path(path).exists()
+    }
+
     pub fn remove(&self, path: &str) {
         let _ = fs::remove_file(self.get_link_path(path));
     }
@@ -71,6 +83,7 @@ impl UnreadLinks {
             return;
         }
         for (path, record) in records {
+            let _ = fs::remove_file(self.get_marker_path(path));
             let is_current = record.as_ref().is_some_and(|record| {
                 (needs_link(record) || record.is_database())
                     && !self.is_absent(path, record.stat.inode)
@@ -83,6 +96,10 @@ impl UnreadLinks {
 
     fn get_link_path(&self, path: &str) -> PathBuf {
         self.directory.join(format_link_name(path))
+    }
+
+    fn get_marker_path(&self, path: &str) -> PathBuf {
+        self.get_link_path(path).with_extension(MARKER_EXTENSION)
     }
 }
 
@@ -214,7 +231,7 @@ impl Workdir {
 }
 
 impl Locked<'_> {
-    /// Removes the links whose files were read or renamed, and those without a record.
+    /// Removes the links whose files were read or are missing, and those without a record.
     /// Returns the missing paths whose link proved that nothing had read them.
     pub(super) fn remove_unneeded_links(&self) -> Result<HashSet<String>> {
         let (state, links) = (&self.workdir.state, &self.workdir.state.unread_links);
@@ -227,6 +244,12 @@ impl Locked<'_> {
         let mut directories = DirectoryCache::new(&self.workdir.root);
         state.for_each_stat("", |path, stat| {
             let name = OsString::from(format_link_name(path));
+            let marker_name = Path::new(&name).with_extension(MARKER_EXTENSION);
+            if unneeded_names.contains(marker_name.as_os_str())
+                && matches!(directories.get_node(path), Ok(None))
+            {
+                unneeded_names.remove(marker_name.as_os_str());
+            }
             if !unneeded_names.contains(&name) {
                 return;
             }
@@ -245,12 +268,13 @@ impl Locked<'_> {
             let is_missing = matches!(node, Ok(None));
             if is_missing && is_unread {
                 unread_paths.insert(path.to_owned());
+                // This commit may fail. The marker is optional, since the disk may be full.
+                let _ = fs::File::create_new(links.get_marker_path(path));
             }
             // The link of a renamed database goes with its record, once the commit has paired its side files.
             let is_renamed = gannet_platform::get_link_count(&metadata) > 1
                 && !matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
-            // A deleted update keeps its link until its record goes, since this commit may fail.
-            if is_unread && !(is_missing && is_renamed)
+            if is_unread && !is_missing
                 || is_database_size(metadata.len())
                     && (is_renamed || self.workdir.remove_database_link(&mut directories, path))
             {

@@ -25,16 +25,6 @@ enum RenameKey {
     Inode(u64),
     Name(String),
     Stat(PortableStat),
-    /// All that a file keeps in a save by rename that a rename follows.
-    DirectoryAndExtension(String, Option<String>),
-}
-
-impl RenameKey {
-    fn from_sibling(path: &str) -> Self {
-        let (directory, name) = split_path(path);
-        let extension = name.rsplit_once('.').map(|(_, extension)| extension);
-        Self::DirectoryAndExtension(directory.to_owned(), extension.map(str::to_owned))
-    }
 }
 
 /// The files that a commit has skipped, and that a missing file may have been renamed to.
@@ -82,15 +72,7 @@ impl Committer<'_> {
                 Err(error) if !is_absent(&error) => continue,
                 _ => {}
             }
-            // The skipped file may be a stale save, which no commit after the deletion could recognize.
-            let find_saved_sibling = || {
-                (rename_targets.reasons.get(&RenameKey::from_sibling(&path))).filter(|_| {
-                    !record.earlier_bases.is_empty() && self.may_be_unread(&path, &record)
-                })
-            };
-            if let Some(reason) =
-                (rename_targets.find_reason(&path, &record.stat)).or_else(find_saved_sibling)
-            {
+            if let Some(reason) = rename_targets.find_reason(&path, &record.stat) {
                 // Other devices would have the file under neither name.
                 let (path, reason) = (path.to_string(), reason.clone());
                 self.report.skipped.push(SkippedPath { path, reason });
@@ -165,9 +147,6 @@ impl Committer<'_> {
                         RenameKey::Name(split_path(path).1.to_owned()),
                         reason.clone(),
                     );
-                }
-                if record.is_none() && matches!(reason, OutOfSpace(_) | Unreadable(_)) {
-                    targets.insert(RenameKey::from_sibling(path), reason.clone());
                 }
                 if record.is_none_or(|record| record.stat.inode != stat.inode) {
                     targets.insert(RenameKey::Inode(stat.inode), reason.clone());

@@ -122,9 +122,10 @@ fn list_keys<'a>(path: &'a str, digest: &'a Digest, stat: &FileStat) -> [MatchKe
 
 impl Committer<'_> {
     /// Returns whether the missing file `path` has an update that nothing read, or its link cannot be read.
-    pub(super) fn may_be_unread(&self, path: &str, record: &Record) -> bool {
+    fn may_be_unread(&self, path: &str, record: &Record) -> bool {
         let links = &self.examiner.workdir.state.unread_links;
         self.renamed_saves.unread_paths.contains(path)
+            || links.has_deletion_marker(path)
             || (links.read_metadata(path, record.stat.inode)).map_or(true, |link| {
                 link.is_some_and(|metadata| has_unread_mark(&metadata, &record.stat))
             })

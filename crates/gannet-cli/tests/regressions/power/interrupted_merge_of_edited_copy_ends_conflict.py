@@ -1,11 +1,11 @@
 # Bug: power6-13
 # Requires: cc
-# Variants: --sync
+# Variants: --sync --edit
 """`resolve --merge` of a conflict whose copy was edited is killed. The conflict is then over, with nothing merged (WD-14, MG-3).
 
 The repeated command says "has no conflict", the verdict is `safe`, and the colleague's edit is only in a stray file.
 The script kills the command at each of its fsyncs in turn. With --sync, both devices sync before it is repeated,
-if it has saved an operation. With --control, it is not killed.
+if it has saved an operation. With --edit, the copy is edited again before the next command. With --control, it is not killed.
 """
 
 import itertools
@@ -36,6 +36,11 @@ def main():
         fault = [f"LD_PRELOAD={library_path}", f"FAULT_PATH={author.root}/", "FAULT_SYNC_ONLY=1", "FAULT_KIND=kill", f"FAULT_INDEX={index}"]
         history = author.get_json("log")
         interrupted = author.run("resolve", name, "--merge", prefix=[] if IS_CONTROL else ["env", *fault], expected=None)
+        expected_count = 3
+        if "--edit" in sys.argv:
+            for copy_path in author.directory.glob(f"notes{index}.conflict-*"):
+                edit_line(copy_path, 70)
+                expected_count = 4
         # If the command has saved nothing, a sync commits the edited copy as an ordinary file, as documented.
         if "--sync" in sys.argv and author.get_json("log") != history:
             author.run("sync")
@@ -44,9 +49,9 @@ def main():
         author.run("sync")
         edit_count = (author.directory / name).read_bytes().count(b"edited")
         copies = list(author.directory.glob(f"notes{index}.conflict-*"))
-        if edit_count != 3 or copies:
+        if edit_count != expected_count or copies:
             print(
-                f"kill at fsync {index}: expected 3 edits in {name} and no copy, got {edit_count} and {copies}; {repeated.stderr.decode()}"
+                f"kill at fsync {index}: expected {expected_count} edits in {name} and no copy, got {edit_count} and {copies}; {repeated.stderr.decode()}"
             )
             return False
         if interrupted.returncode == 0:

@@ -1,0 +1,44 @@
+# Bug: space-1
+# Requires: setpriv
+"""After one `sudo gannet sync`, the owner's stale save by rename replaces an unread binary update (OF-8).
+
+That sync gives the updated file to its owner, but creates .gannet/unread for root, with mode 0700.
+With --control, the owner runs that sync.
+"""
+
+import os
+import random
+import subprocess
+
+from power_disk import IS_CONTROL, compare_values, create_team, harness, run_main, set_up
+
+USER_ID = 65534
+AS_OWNER = ("setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups")
+
+
+def main():
+    root, rng = set_up(), random.Random(1)
+    first, update, save = (rng.randbytes(length) for length in (6000, 6100, 6200))
+    root.chmod(0o755)
+    relay, author, colleague = harness.Relay(root), harness.Device(root, "author"), harness.Device(root, "colleague")
+    create_team(relay.url, [author, colleague])
+    author.write("notes.bin", first)
+    author.run("sync")
+    colleague.run("sync")
+    subprocess.run(["chown", "-R", f"{USER_ID}:{USER_ID}", author.root], check=True)
+    author.run("sync", prefix=AS_OWNER)
+    colleague.write("notes.bin", update)
+    colleague.run("sync")
+    author.run("sync", prefix=AS_OWNER if IS_CONTROL else ())
+    path, temporary_path = author.directory / "notes.bin", author.directory / "notes.new"
+    temporary_path.write_bytes(save)
+    os.chown(temporary_path, USER_ID, USER_ID)
+    temporary_path.rename(path)
+    for _ in range(3):
+        result = author.run("sync", prefix=AS_OWNER, expected=None)
+    print(f"sync exited {result.returncode}: {result.stderr.decode()}")
+    colleague.run("sync")
+    return compare_values("the colleague has the update", True, colleague.has_content(update))
+
+
+run_main(main)

@@ -8,7 +8,7 @@
 
 **Fix.** The writer decrypts each block before it reuses it, and compares it with the new chunk or manifest. After a difference the version is stored without a delta. A check in the reader would not cover versions that are checked out already, adopted, or built from a working file.
 
-Cost: the commit of an edit reads and decrypts the unchanged part of the previous version once. It was not measured.
+Cost: the commit of an edit reads and decrypts the unchanged part of the previous version once. CPU time of `commit` in the dev profile, before and after: 0.23 s and 0.52 s for an append of 100 bytes to 300 MB.
 
 A version that is already corrupt is not repaired. Receivers report it as invalid, but its author's `status` and `verify` do not. The author's next edit is stored correctly.
 

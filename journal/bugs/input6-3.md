@@ -8,7 +8,7 @@
 
 **Fix.** `find_stored_content` reads the root and checks its digest before it reuses it, and otherwise stores the file anew. A check in `rebase_record` cannot suffice, because the blocks may arrive later.
 
-Cost: the commit of a rename or copy decrypts the stored content once.
+Cost: the commit of a rename or copy decrypts the stored content once. CPU time of `commit` in the dev profile, before and after: 0.10 s and 0.43 to 0.54 s for a rename of 300 MB (peak RSS 28 MB and 66 MB); 0.26 s and 0.69 to 0.81 s for a rename of 600 edited files of 900 kB.
 
 Not changed: `compact` exits with status 1, naming the invalid block, while such a version is current. A rename that is already committed needs an edit, as in [input6-2](input6-2.md).
 

@@ -38,7 +38,7 @@ pub use matcher::ChunkMatcher;
 pub(crate) use memory_blocks::MemoryBlocks;
 pub use pool::get_thread_pool;
 pub use reader::read_blocks;
-pub use rebuild::{TrialSink, list_retained_blocks, rebuild_blocks};
+pub use rebuild::{TrialSink, list_retained_blocks, rebuild_blocks, rebuild_moved_blocks};
 pub use storage::{BlockSink, BlockSource};
 pub use writer::{ContentWriter, PreviousVersion, derive_content_secret};
 

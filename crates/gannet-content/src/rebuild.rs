@@ -4,9 +4,10 @@
 //! Each block is stored only if it has the id that its parent states.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     io::{self, Read, Seek, SeekFrom},
     ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use gannet_core::{BlockId, block::VerifiedBlock};
@@ -32,6 +33,12 @@ enum Part<'a> {
 
 /// Stores nothing, and holds the blocks for which its function returns `true`.
 pub struct TrialSink<F>(pub F);
+
+/// Passes only the expected blocks to `sink`, and marks each that it has passed.
+struct FilteringSink<'a> {
+    sink: &'a dyn BlockSink,
+    expected: HashMap<BlockId, AtomicBool>,
+}
 
 /// Returns the blocks of `content` that [`rebuild_blocks`] cannot derive from a file.
 pub fn list_retained_blocks(
@@ -79,6 +86,34 @@ pub fn rebuild_blocks(
         Err(ContentError::InvalidBlock { .. }) => Ok(false),
         result => result,
     }
+}
+
+/// Puts into `sink` those of `missing_ids` that encrypting `file`, an edit of `previous`, under one of `secrets` gives.
+pub fn rebuild_moved_blocks(
+    sink: &dyn BlockSink,
+    secrets: &[[u8; 32]],
+    previous: &PreviousVersion,
+    missing_ids: Vec<BlockId>,
+    file: &mut (impl Read + Seek),
+) -> Result<(), ContentError> {
+    let expected = (missing_ids.into_iter().map(|id| (id, false.into()))).collect();
+    let sink = FilteringSink { sink, expected };
+    for secret in secrets {
+        if sink.expected.values().all(|is_put| is_put.load(Relaxed)) {
+            break;
+        }
+        let written = (file.seek(SeekFrom::End(0)))
+            .and_then(|size| file.rewind().map(|()| size))
+            .map_err(ContentError::Input)
+            .and_then(|size| {
+                ContentWriter::new(&sink, secret)
+                    .write_blocks(&mut file.by_ref().take(size), previous)
+            });
+        if let Err(error @ ContentError::Storage(_)) = written {
+            return Err(error);
+        }
+    }
+    Ok(())
 }
 
 /// Rebuilds content that lacks a manifest, which works if one key epoch wrote all of it.
@@ -191,6 +226,19 @@ fn read_ranges(file: &mut (impl Read + Seek), ranges: &[Range<u64>]) -> io::Resu
         file.read_exact(&mut bytes[start..])?;
     }
     Ok(bytes)
+}
+
+impl BlockSink for FilteringSink<'_> {
+    fn put_block(&self, block: &VerifiedBlock) -> Result<(), ContentError> {
+        match self.expected.get(&block.get_id()) {
+            Some(is_put) if !is_put.swap(true, Relaxed) => self.sink.put_block(block),
+            _ => Ok(()),
+        }
+    }
+
+    fn has_block(&self, id: &BlockId) -> Result<bool, ContentError> {
+        self.sink.has_block(id)
+    }
 }
 
 impl<F: Fn(&BlockId) -> Result<bool, ContentError> + Sync> BlockSink for TrialSink<F> {

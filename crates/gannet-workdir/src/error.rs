@@ -166,6 +166,8 @@ impl<E: Into<LocalError>> From<E> for WorkdirError {
 pub(super) enum CheckoutError {
     #[error("it has an uncommitted edit")]
     UncommittedEdit,
+    #[error("its version has invalid blocks, so it may be the only copy; edit and commit it first")]
+    InvalidVersion,
     #[error("an uncommitted file has this name, or one that this file system treats as equal")]
     UntrackedFile,
     #[error("a directory that is not empty has this name")]

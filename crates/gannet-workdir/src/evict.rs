@@ -1,11 +1,15 @@
 //! Frees disk space by dropping the copies that the custody rule does not require.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    io,
+};
 
+use gannet_content::{ContentError, read_blocks};
 use gannet_core::BlockId;
-use gannet_local::FileEntry;
+use gannet_local::{FileEntry, LogOptions};
 use gannet_model::{
-    FileSet, TreePath,
+    Content, ContentRef, FileSet, LogEvent, TreePath,
     custody::{CustodyError, Removal, Trust},
 };
 use gannet_store::ReachableBlocks;
@@ -340,6 +344,24 @@ impl FileManager<'_> {
             .collect())
     }
 
+    /// Returns whether the blocks of `content` that are here prove that it does not have `size`
+    /// bytes with its stated digest. A working file takes the root of any version that states its digest, unread.
+    pub fn is_content_invalid(&self, content: &ContentRef, size: u64) -> Result<bool> {
+        let ContentRef::Blocks(blocks) = content else {
+            return Ok(false);
+        };
+        Ok(self.repository.is_content_complete(content)?
+            && matches!(
+                read_blocks(
+                    &self.repository.get_blocks()?,
+                    blocks,
+                    size,
+                    &mut io::sink()
+                ),
+                Err(ContentError::InvalidBlock { .. } | ContentError::DigestMismatch { .. })
+            ))
+    }
+
     /// Returns the roots in the history whose every version is at a path that satisfies `is_matched`.
     pub(super) fn list_version_roots(
         &self,
@@ -360,7 +382,8 @@ impl Workdir {
     /// Returns the removals of the working files of `entries`, and adds the modified files to `report`.
     fn plan_eviction(&self, entries: &[FileEntry], report: &mut EvictReport) -> Result<Vec<Task>> {
         let modified = self.list_modified_paths()?;
-        let modified_sets: HashMap<_, _> = (modified.iter())
+        let invalid = self.list_invalid_paths(entries)?;
+        let modified_sets: HashMap<_, _> = (modified.iter().chain(&invalid))
             .filter_map(|path| Some((FileSet::find(path)?, path)))
             .collect();
         let records = self
@@ -371,6 +394,7 @@ impl Workdir {
             let path = entry.path.clone();
             let error = match FileSet::find(&path).and_then(|set| modified_sets.get(&set)) {
                 _ if modified.contains(&path) => Some(CheckoutError::UncommittedEdit),
+                _ if invalid.contains(&path) => Some(CheckoutError::InvalidVersion),
                 part => part.map(|&part| CheckoutError::OtherPart(part.clone())),
             };
             if let Some(error) = error {
@@ -387,6 +411,37 @@ impl Workdir {
             }
         }
         Ok(tasks)
+    }
+
+    /// Returns the paths of those of `entries` whose working file came from another root with their
+    /// digest, and whose own blocks are invalid.
+    fn list_invalid_paths(&self, entries: &[FileEntry]) -> Result<HashSet<TreePath>> {
+        let mut roots_by_digest: HashMap<_, HashSet<BlockId>> = (entries.iter())
+            .map(|entry| (*entry.content.get_digest(), HashSet::new()))
+            .collect();
+        self.repository
+            .for_each_log_entry(&LogOptions::default(), |entry| {
+                if let LogEvent::Changed(payload) = &entry.event {
+                    for file in payload.changes.iter().flat_map(|change| &change.file) {
+                        if let Content::Blocks(content) = &file.content
+                            && let Some(roots) = roots_by_digest.get_mut(&content.digest)
+                        {
+                            roots.insert(content.root);
+                        }
+                    }
+                }
+                Ok(())
+            })?;
+        let (files, mut paths) = (self.repository.manage_files(), HashSet::new());
+        for entry in entries {
+            if roots_by_digest[entry.content.get_digest()].len() > 1
+                && self.has_file(entry)?
+                && files.is_content_invalid(&entry.content, entry.size)?
+            {
+                paths.insert(entry.path.clone());
+            }
+        }
+        Ok(paths)
     }
 
     /// Returns whether the disk has room to commit the `modified` files and to check out all selected ones.

@@ -4,17 +4,19 @@ pub(super) mod growing;
 mod secrets;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     fs::File,
     io::{self, Read, Seek},
     sync::OnceLock,
 };
 
 use gannet_content::{
-    ContentError, Digest, MAX_UNCHUNKED_BYTES, PreviousVersion, compute_digest, read_blocks,
+    BlockSource, ContentError, ContentWriter, Digest, MAX_UNCHUNKED_BYTES, PreviousVersion,
+    compute_digest, read_blocks,
 };
 use gannet_local::{FileEntry, Importer, LocalError, RepositoryWriter};
 use gannet_model::{BlockContent, Content, ContentRef, FileData, MAX_INLINE_BYTES};
+use gannet_store::ReachableBlocks;
 use parking_lot::Mutex;
 
 use super::{
@@ -363,9 +365,9 @@ impl Examiner<'_> {
         } else if let Some(content) = self.find_stored_content(file, stat.size, &digest)? {
             Content::Blocks(content)
         } else {
-            let previous = self.load_previous(candidate, file)?;
-            let writer = self.get_importer()?.get_writer();
-            Content::Blocks(writer.write_small_file(&bytes, &digest, &previous)?)
+            Content::Blocks(self.write_version(candidate, file, |writer, previous| {
+                writer.write_small_file(&bytes, &digest, previous)
+            })?)
         };
         Ok((
             self.describe_change(content, digest, stat, candidate),
@@ -375,7 +377,7 @@ impl Examiner<'_> {
 
     fn read_large_file(
         &self,
-        source @ Source { mut file, stat, .. }: Source,
+        source @ Source { file, stat, .. }: Source,
         candidate: &Candidate,
         alternatives: &Alternatives,
     ) -> Result<(ExaminationResult, Digest), Failure> {
@@ -404,17 +406,15 @@ impl Examiner<'_> {
                 return Ok((result, digest));
             }
         }
-        let previous = self.load_previous(candidate, file)?;
-        file.rewind()?;
         let mut input = StableInput {
             source,
             progress: &self.progress,
             remaining_bytes: stat.size,
         };
-        let (content, _) = self
-            .get_importer()?
-            .get_writer()
-            .write_blocks(&mut input, &previous)?;
+        let content = self.write_version(candidate, file, |writer, previous| {
+            input.source.file.rewind().map_err(ContentError::Input)?;
+            Ok(writer.write_blocks(&mut input, previous)?.0)
+        })?;
         Ok((
             self.describe_change(
                 Content::Blocks(content.clone()),
@@ -508,14 +508,88 @@ impl Examiner<'_> {
             self.get_importer()?;
             repository.rebuild_content(&content, size, file)?;
         }
+        if !repository.is_content_complete(&reference)? {
+            return Ok(None);
+        }
         // A record takes the root of any version that states its digest, so nothing may have read that root yet.
-        let is_reusable = repository.is_content_complete(&reference)?
-            && read_blocks(&repository.get_blocks()?, &content, size, &mut io::sink()).is_ok();
+        let blocks = repository.get_blocks()?;
+        let read_content = || read_blocks(&blocks, &content, size, &mut io::sink());
+        let is_reusable = match read_content() {
+            Err(ContentError::MissingBlock { .. }) => {
+                self.repair_content(&content, size, file)? && read_content().is_ok()
+            }
+            result => result.is_ok(),
+        };
         Ok(is_reusable.then_some(content))
     }
 
-    /// Loads the version that `file` was edited from, and may change the offset of `file`.
-    fn load_previous(&self, candidate: &Candidate, file: &File) -> Result<PreviousVersion<'_>> {
+    /// Drops every damaged block of `content`, rebuilds the missing ones from `file`, and returns
+    /// whether `content` is complete. After this commit, no record may name `content` any more.
+    fn repair_content(&self, content: &BlockContent, size: u64, file: &File) -> Result<bool> {
+        self.get_importer()?;
+        let repository = &self.workdir.repository;
+        let (store, blocks) = (
+            repository.get_device().get_block_store()?,
+            repository.get_blocks()?,
+        );
+        let mut checked_ids = HashSet::new();
+        // A rebuilt manifest makes further blocks reachable.
+        loop {
+            let mut reachable = ReachableBlocks::default();
+            let has_all_parents =
+                store.collect_reachable(&repository.get_id(), content.root, &mut reachable)?;
+            let checked_count = checked_ids.len();
+            for id in reachable.ids {
+                if checked_ids.insert(id) {
+                    blocks.discard_damaged(&id)?;
+                }
+            }
+            let is_rebuilt = repository.rebuild_content(content, size, file)?;
+            if !is_rebuilt || has_all_parents || checked_ids.len() == checked_count {
+                return Ok(is_rebuilt);
+            }
+        }
+    }
+
+    /// Calls `write` with the version that `file` was edited from, and may change the offset of `file`.
+    fn write_version(
+        &self,
+        candidate: &Candidate,
+        file: &File,
+        write: impl FnOnce(ContentWriter, &PreviousVersion) -> Result<BlockContent, ContentError>,
+    ) -> Result<BlockContent, Failure> {
+        let importer = self.get_importer()?;
+        let version = self.find_previous(candidate, file)?;
+        let version = version.as_ref().map(|(content, size)| (content, *size));
+        let written = write(importer.get_writer(), &importer.load_previous(version)?)?;
+        // The writer and the search for a rename's source read blocks, and drop the damaged ones.
+        if let Some((ContentRef::Blocks(content), size)) = version
+            && self.is_content_damaged(content)?
+            && !self.repair_content(content, size, file)?
+        {
+            (self.workdir.repository)
+                .rebuild_moved_blocks(content, size, file)
+                .map_err(WorkdirError::from)?;
+        }
+        Ok(written)
+    }
+
+    /// Returns whether `content` has lost a block to damage, as opposed to a compaction.
+    fn is_content_damaged(&self, content: &BlockContent) -> Result<bool> {
+        let repository = &self.workdir.repository;
+        let store = repository.get_device().get_block_store()?;
+        Ok(
+            !repository.is_content_complete(&ContentRef::Blocks(content.clone()))?
+                && (store.list_damaged_roots(&repository.get_id())?).contains(&content.root),
+        )
+    }
+
+    /// Returns the content and size of the version that `file` was edited from, and may change the offset of `file`.
+    fn find_previous(
+        &self,
+        candidate: &Candidate,
+        file: &File,
+    ) -> Result<Option<(ContentRef, u64)>> {
         let (importer, repository) = (self.get_importer()?, &self.workdir.repository);
         let version = (candidate.record.as_ref()).map(|record| (&record.content, record.stat.size));
         // On a compacted device, a file that has only grown still holds its previous version.
@@ -538,8 +612,7 @@ impl Examiner<'_> {
                 record.stat.size,
             )
         });
-        let version = base.as_ref().map(|(content, size)| (content, *size));
-        Ok(importer.load_previous(version.or_else(find_source))?)
+        Ok(base.or_else(|| find_source().map(|(content, size)| (content.clone(), size))))
     }
 
     pub fn get_importer(&self) -> Result<&Importer> {

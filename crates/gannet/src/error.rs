@@ -66,6 +66,11 @@ pub enum Error {
     /// No operation has written a file at or below a path.
     #[error("the history has no version of {path:?}")]
     NoVersion { path: crate::TreePath },
+    /// The blocks of a current version do not give the content that it states, which a purge would erase.
+    #[error(
+        "the current version of {path:?} has invalid blocks, and this purge would erase the version with its content; edit and commit the file first"
+    )]
+    InvalidKeptVersion { path: crate::TreePath },
     /// A release names a version that is current, or that this device does not know.
     #[error(
         "release {id:.12} names a version that is current or unknown here, so it cannot be approved; if its author's device was stolen, remove that member"

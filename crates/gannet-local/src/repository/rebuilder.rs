@@ -2,9 +2,13 @@
 
 use std::{collections::HashSet, fs::File};
 
-use gannet_content::{TrialSink, derive_content_secret, list_retained_blocks, rebuild_blocks};
+use gannet_content::{
+    PreviousVersion, TrialSink, derive_content_secret, list_retained_blocks, rebuild_blocks,
+    rebuild_moved_blocks,
+};
 use gannet_core::BlockId;
 use gannet_model::{BlockContent, EpochKey, keyring::list_epochs, keys::Zeroizing};
+use gannet_store::ReachableBlocks;
 
 use crate::{Importer, LocalRepository, Result};
 
@@ -33,6 +37,29 @@ impl LocalRepository {
         let mut rebuilder = self.create_rebuilder()?;
         let is_rebuilt = rebuilder.rebuild_content(content, size, file)?;
         rebuilder.flush().map(|()| is_rebuilt)
+    }
+
+    /// Stores the missing data blocks of `content` whose chunks an edited `file` has at any offset, and flushes.
+    pub fn rebuild_moved_blocks(
+        &self,
+        content: &BlockContent,
+        size: u64,
+        mut file: &File,
+    ) -> Result<()> {
+        let (id, store) = (self.get_id(), self.get_device().get_block_store()?);
+        let mut reachable = ReachableBlocks::default();
+        store.collect_reachable(&id, content.root, &mut reachable)?;
+        let block_ids = Vec::from_iter(reachable.ids);
+        let missing_ids = (block_ids.iter().zip(store.has_blocks(&id, &block_ids)?))
+            .filter_map(|(block_id, is_held)| (!is_held).then_some(*block_id))
+            .collect();
+        let (mut rebuilder, source) = (self.create_rebuilder()?, self.get_blocks()?);
+        if let Some(sink) = &rebuilder.sink {
+            let previous = PreviousVersion::load(&source, content, size)?;
+            rebuild_moved_blocks(sink, &rebuilder.secrets, &previous, missing_ids, &mut file)?;
+        }
+        rebuilder.rebuilt_roots.push(content.root);
+        rebuilder.flush()
     }
 
     /// Returns a rebuilder with every epoch key that this device holds.

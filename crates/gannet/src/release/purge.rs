@@ -101,6 +101,18 @@ impl ReleaseManager<'_> {
         let needs_purge =
             |version: &&FileVersion| version.has_root_in(&roots) && !version.is_purged(&coverage);
         let released = Vec::from_iter(versions.iter().filter(needs_purge));
+        let released_digests =
+            HashSet::<_>::from_iter(released.iter().map(|version| version.content.get_digest()));
+        for version in versions.iter().filter(|version| is_kept(version)) {
+            if version.path.is_within(path)
+                && released_digests.contains(version.content.get_digest())
+                && (self.repository.manage_files())
+                    .is_content_invalid(&version.content, version.size)?
+            {
+                let path = version.path.clone();
+                return Err(crate::Error::InvalidKeptVersion { path });
+            }
+        }
         report.former_paths = self.find_former_paths(path, &versions, &roots)?;
         let is_staying =
             |version: &FileVersion| !version.has_root_in(&roots) && !version.is_purged(&coverage);

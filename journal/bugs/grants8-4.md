@@ -1,0 +1,7 @@
+# grants8-4: A removed reader's grant prevents a courier (open)
+
+- **Found by** the independent tester of the fixes of grants and imports.
+- **How it showed.** `courier add` refused the key, or the relay refused the courier. It is a remainder of [input6-1](input6-1.md).
+- **Cause.** `set_courier` needs an unknown key. A grant that reaches the relay before the removal is void only on the remover.
+- **Fix.** None yet.
+- **Test.** `crates/gannet-cli/tests/regressions/access/void_grant_prevents_courier_consent.py`, expected to fail.

@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use super::{
     BlockContent, BlockSource, ContentError, Digest, MAX_PARALLEL_FILE_BYTES, WINDOW_BYTES,
     block::{Chunk, DATA_HEADER, diagnose_defect, load_block, open_chunk, open_parent},
+    chunker::MIN_CHUNK_BYTES,
     compute_digest,
     delta::{Layout, RangeReader, deflate::TokenChain, iter_windows},
     manifest::{Manifest, TreeIterator},
@@ -159,6 +160,11 @@ fn decrypt_window<S: BlockSource + ?Sized>(
         }
     }
     window.resize_with(blocks.len(), Chunk::default);
+    // Threads that load tiny blocks only contend for the source.
+    if window_size < MIN_CHUNK_BYTES as u64 {
+        let mut jobs = window.iter_mut().zip(&blocks);
+        return jobs.try_for_each(|(chunk, block)| chunk.decrypt(source, block));
+    }
     let jobs = window.par_iter_mut().zip(&blocks);
     get_thread_pool().install(|| jobs.try_for_each(|(chunk, block)| chunk.decrypt(source, block)))
 }

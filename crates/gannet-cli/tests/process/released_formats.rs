@@ -8,7 +8,7 @@ use crate::harness::{
     Device, Environment, Relay, assert_converged, read_files, sync_all, wait_until,
 };
 
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
 fn extract_fixture(environment: &Environment, release: &str) {
     let archive_path = format!(
@@ -256,9 +256,13 @@ fn test_organization(release: &str) {
     erin.run_ok(&["sync"]);
 }
 
-/// Extracts the repository `season` of 0.3.0, and starts its restored relay with `arguments`.
-fn open_season(environment: &Environment, arguments: &[&str]) -> (Relay, [Device; 3]) {
-    extract_fixture(environment, "0.3.0");
+/// Extracts the repository `season` of `release`, and starts its restored relay with `arguments`.
+fn open_season(
+    environment: &Environment,
+    release: &str,
+    arguments: &[&str],
+) -> (Relay, [Device; 3]) {
+    extract_fixture(environment, release);
     let relay = environment.start_relay_with("restored-relay", arguments);
     let devices = ["heidi", "ivan", "judy"].map(|name| relocate_device(environment, &relay, name));
     (relay, devices)
@@ -273,8 +277,13 @@ fn assert_season_clones_whole(environment: &Environment, relay: &Relay, device: 
 
 #[test]
 fn released_views_lineages_and_purges_open_whole_and_sync() {
+    RELEASES[2..].iter().copied().for_each(test_season);
+}
+
+fn test_season(release: &str) {
+    eprintln!("release {release}");
     let environment = Environment::new();
-    let (relay, [heidi, ivan, judy]) = open_season(&environment, &[]);
+    let (relay, [heidi, ivan, judy]) = open_season(&environment, release, &[]);
     for device in [&heidi, &ivan] {
         assert_opens_whole(&environment, device);
         assert_eq!(device.run_json(&["commit"])["operation_ids"], json!([]));
@@ -312,8 +321,13 @@ fn released_views_lineages_and_purges_open_whole_and_sync() {
 
 #[test]
 fn released_restored_relay_keeps_current_files_when_it_applies_a_release() {
+    RELEASES[2..].iter().copied().for_each(test_restored_relay);
+}
+
+fn test_restored_relay(release: &str) {
+    eprintln!("release {release}");
     let environment = Environment::new();
-    let (mut relay, [.., judy]) = open_season(&environment, &[]);
+    let (mut relay, [.., judy]) = open_season(&environment, release, &[]);
     relay.enable_metrics();
     let initial_bytes = relay.read_metric("block_bytes");
     relay.arguments.push("--release-grace=1s".into());
@@ -322,4 +336,71 @@ fn released_restored_relay_keeps_current_files_when_it_applies_a_release() {
         relay.read_metric("block_bytes") + 40_000 <= initial_bytes
     });
     assert_season_clones_whole(&environment, &relay, &judy);
+}
+
+/// Runs `test` on the repository `atlas` of each release, with kate, leo, tablet and mia.
+fn test_each_atlas(test: impl Fn(&Environment, &Relay, [Device; 4])) {
+    for release in &RELEASES[3..] {
+        eprintln!("release {release}");
+        let environment = Environment::new();
+        extract_fixture(&environment, release);
+        let volumes = ["volume-0", "volume-1"]
+            .map(|name| format!("--volume={}", environment.get_path(name).display()));
+        let relay = environment.start_relay_with("volume-relay", &[&volumes[0], &volumes[1]]);
+        let names = ["kate", "leo", "tablet", "mia"];
+        let devices = names.map(|name| relocate_device(&environment, &relay, name));
+        test(&environment, &relay, devices);
+    }
+}
+
+#[test]
+fn released_relay_serves_both_volumes_and_the_open_invitation() {
+    test_each_atlas(|environment, relay, [kate, ..]| {
+        let mut nina = environment.create_device("nina");
+        let invitation = read_expected(environment, "atlas_invitation");
+        // No device has connected, so every block comes from the volumes. Only late.dat is missing.
+        nina.run(&["join", &invitation, "--remote", &relay.url])
+            .assert_status(3);
+        nina.directory.push("atlas");
+        let mut expected_files = read_files(&environment.get_path("expected/atlas"));
+        let late_content = expected_files.remove("late.dat");
+        assert!(nina.read_files() == expected_files);
+
+        assert_opens_whole(environment, &kate);
+        sync_all(&[&kate, &nina]);
+        assert!(nina.read_file("late.dat") == late_content);
+    });
+}
+
+#[test]
+fn released_selection_roles_and_received_ignore_rules_still_apply() {
+    test_each_atlas(|environment, _, [kate, leo, tablet, mia]| {
+        for device in [&leo, &mia] {
+            assert_opens_whole(environment, device);
+        }
+        kate.write_file("later.txt", "after the upgrade");
+        sync_all(&[&kate, &leo, &mia, &kate]);
+        let mut expected_files = read_files(&environment.get_path("expected/atlas"));
+        expected_files.insert("later.txt".into(), b"after the upgrade".into());
+        assert!(kate.read_files() == expected_files);
+        for path in ["map.dat", "late.dat", "plots/renamed.csv"] {
+            for device in [&leo, &mia] {
+                assert!(device.read_file(path).as_ref() == expected_files.get(path));
+            }
+        }
+        assert_eq!(mia.read_file("photos/0.jpg"), None);
+
+        // The received rules outlast the rename of their directory.
+        fs::rename(leo.directory.join("site"), leo.directory.join("field")).unwrap();
+        mia.write_file("mia.txt", "written as a reader");
+        mia.run(&["sync"]);
+        tablet.run(&["sync"]).assert_status(1);
+        sync_all(&[&leo, &kate]);
+        assert!(leo.read_file("field/locations.secret").is_some());
+        let paths = Vec::from_iter(kate.read_files().into_keys());
+        let is_private = |path: &String| path.ends_with(".secret") || path.ends_with(".log");
+        assert!(!paths.iter().any(is_private), "{paths:?}");
+        assert_eq!(kate.read_text("mia.txt").unwrap(), "written as a writer\n");
+        assert_eq!(tablet.read_file("later.txt"), None);
+    });
 }

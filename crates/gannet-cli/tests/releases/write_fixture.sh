@@ -17,6 +17,12 @@
 #   heidi   the creator; has a merged view of counts.csv, and a workbook delta
 #   ivan    a reader that became a writer; has edited the merged nests.gpkg, which records a lineage
 #   judy    a reader that has not cloned
+# From 0.4.0 on, it also holds the repository `atlas` on `volume-relay`, whose blocks are on `volume-0` and `volume-1`.
+#   kate    the creator; has pushed the operation of late.dat, but not its content
+#   leo     a writer with unread updates, a received rename, and a file that only the received rules of a waiting ignore file match
+#   tablet  a device that leo linked and removed
+#   mia     a writer that became a reader; has not selected `photos`, and waits for the content of late.dat
+#   nina    has an open invitation, in `expected/atlas_invitation`
 # `expected/` has what the release itself reads from them, and the files after it syncs them.
 set -euo pipefail
 gannet=$(realpath "$1") output=$(realpath "$2") root=$(mktemp -d)
@@ -140,6 +146,63 @@ write_season() {
     devices+=(heidi ivan judy restored-relay restored-relay.identity)
 }
 
+write_atlas() {
+    mkdir volume-0 volume-1
+    start_relay 0 volume-relay --volume "$root/volume-0" --volume "$root/volume-1"
+    local url name index port
+    port=$(sed 's/.*:\([0-9]*\)?.*/\1/' relay.url)
+    url=$(run_gannet kate init --json --name atlas --member-name kate --relay "$(cat relay.url)" \
+        --recovery-key "$(run_gannet recovery id)" | jq -r .url)
+    for name in leo mia; do run_gannet kate member add "$(run_gannet $name id)" --name $name; done
+    mkdir kate/files/{photos,site,plots}
+    echo '*.log' >kate/files/site/.gannetignore
+    { echo label,number,species && print_rows first 300; } >kate/files/plots/counts.csv
+    head -c 6000 /dev/urandom >kate/files/map.dat
+    # Each batch of blocks goes to a random volume.
+    for ((index = 0; index < 8 || $(find volume-? -name '*.pack' -printf '%h\n' | sort -u | wc -l) < 2; index++)); do
+        head -c 6000 /dev/urandom >kate/files/photos/$index.jpg
+        sync_all kate
+    done
+    run_gannet leo clone "$url" .
+    run_gannet mia clone "$url" . --no-content
+    for name in plots site map.dat late.dat; do run_gannet mia pin $name; done
+    echo "written as a writer" >mia/files/mia.txt
+    sync_all mia kate
+    run_gannet kate member role mia reader
+
+    run_gannet leo member add "$(run_gannet tablet id)"
+    sync_all leo
+    run_gannet tablet clone "$url" .
+    echo "written on the tablet" >tablet/files/tablet.txt
+    sync_all tablet leo
+    run_gannet leo member remove "$(run_gannet tablet id)"
+    sync_all leo kate
+    run_gannet kate invite create --name nina --role reader --expires 520w --json | jq -r .invitation >expected/atlas_invitation
+
+    cat leo/files/map.dat leo/files/plots/counts.csv >/dev/null
+    echo "ignored by the first rules" >leo/files/site/debug.log
+    echo '*.secret' >kate/files/site/.gannetignore
+    mkdir kate/files/tools && echo '*.pyc' >kate/files/tools/.gannetignore
+    head -c 6000 /dev/urandom >kate/files/map.dat
+    print_rows second 3 >>kate/files/plots/counts.csv
+    sync_all kate leo
+    mv kate/files/plots/counts.csv kate/files/plots/renamed.csv
+    sync_all kate leo
+    echo "ignored by the received rules" >leo/files/site/locations.secret
+    sync_all leo kate
+
+    stop_relay
+    start_relay "$port" volume-relay --volume "$root/volume-0" --volume "$root/volume-1" --block-quota 1
+    head -c 9000 /dev/urandom >kate/files/late.dat
+    for name in kate mia; do run_gannet $name sync --timeout 5 || [ $? = 3 ] || [ $name = kate ]; done
+    stop_relay
+    echo "$url" >expected/atlas_url
+    for name in kate leo mia; do run_gannet $name export-history >expected/$name.history; done
+    cp -a kate/files expected/atlas && rm -r expected/atlas/.gannet
+    devices+=(kate leo tablet mia volume-relay volume-relay.identity volume-0 volume-1)
+}
+
+version=$("$gannet" --version)
 has_purge=$("$gannet" --help | grep purge || true)
 has_organizations=$("$gannet" --help | grep organization || true)
 start_relay 0
@@ -195,6 +258,7 @@ devices=(alice bob carol)
 if [ -n "$has_organizations" ]; then write_organization; fi
 stop_relay
 if [ -n "$has_purge" ]; then write_season; fi
+if [[ $version != *\ 0.[123].* ]]; then write_atlas; fi
 echo "$url" >expected/url
 for name in alice bob carol; do run_gannet $name export-history >expected/$name.history; done
 # The spare files only occupy space.

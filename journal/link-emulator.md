@@ -26,3 +26,25 @@ half of the emulator's time. With TCP, two threads carried 0.46 Gbit/s; six fill
 for 200; eight were slower than six. Four carried 1.7 Gbit/s of Gannet's UDP. So several Gbit/s were not reached on the shared machine.
 `Emulator::get_health` counts late and dropped packets, so that such a run is not mistaken for a valid one. Segmentation offload
 would be the next step, at the price of the packet spacing that the UDP transport measures.
+
+## Link profiles
+
+**Problem.** Every large gap between the transport and the kernel's TCP appeared on links that the emulator could not produce: changing rates,
+jitter, bursty loss, stalls, policers, deep buffers, a competing flow and a small MTU. A separate trace-driven emulator had found them, one link per process.
+
+`LinkProfile` now has those links (`testing/gannet-link/src/profile/catalogue.rs`). Rates and delays scale with the link's own; times such as slots and stalls do not.
+
+| Choice | Reason | Rejected |
+|---|---|---|
+| A trace is a hash of the seed and the step's index | It has no end and needs no memory, traffic cannot change it, and a floor can be computed for any past instant | Tables of 400 s for each link |
+| The competing flow is a model of cubic inside the queue's arithmetic | No socket, thread or real packet. It is frozen four round trips after the last real packet, so an idle link costs nothing | A kernel flow for each link: 60 links of 8 Mbit/s would need a core for the emulator alone |
+| A packet's departure is computed when it is queued | The transport's simulation and the forwarder keep one event per packet | A serializer that advances with the clock. Bandwidth on demand therefore assumes that the latest request persists |
+
+The floor of a profile (`compute_transfer_time`) counts its rates, stalls, loss and policer burst, and half of the rate beside the competitor. It counts no headers, and no wait in the competitor's queue.
+A test saturates each profile without a competitor, and finds the delivery within 3% of that floor (25% with windows, where one packet can move it past an outage).
+
+**Differences from the first emulator.** The competitor has a fixed direction (`cubic_upload` and `cubic_vsat_upload` are new), and its acknowledgements use no capacity. A NAT rebinds periodically.
+`address_change` changes only the public port, because devices share a network namespace.
+
+**Sources.** Starlink's reconfiguration every 15 s (arXiv 2310.09242) and loss at handovers (IMC 2022), Certus's rates and stalls (FFI report 20/01338), and the delay of a bandwidth request over a
+geostationary satellite follow search excerpts of published measurements. The other parameters are estimates. Proxies that split TCP and fair queueing are not modelled.

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use rustix::thread::CpuSet;
 
 use crate::{
-    Host, Impairment, LinkCounters, LinkId, LinkParameters, MAX_LAN_HOST_COUNT,
+    Direction, Host, Impairment, LinkCounters, LinkId, LinkParameters, LinkProfile,
+    MAX_LAN_HOST_COUNT,
     forwarder::{self, MAX_ROUTE_COUNT, Worker, WorkerStatus},
     namespace,
     proxy::{self, Proxy},
@@ -158,7 +159,38 @@ impl Emulator {
 
     /// Adds the link of a site or a relay. It starts online.
     pub fn add_link(&self, parameters: LinkParameters) -> LinkId {
-        self.topology.add_link(parameters)
+        self.add_profiled_link(parameters, LinkProfile::default())
+    }
+
+    /// Like [`Emulator::add_link`], with `profile`: see [`Link::with_profile`](crate::Link::with_profile).
+    /// The byte proxy treats every profile as `steady`.
+    pub fn add_profiled_link(&self, parameters: LinkParameters, profile: LinkProfile) -> LinkId {
+        let profile = match self.backend {
+            Backend::Packets { .. } => profile,
+            Backend::Proxy { .. } => LinkProfile::default(),
+        };
+        self.topology.add_link(parameters, profile)
+    }
+
+    /// See [`Link::compute_transfer_time`](crate::Link::compute_transfer_time). `start` may be past or future.
+    pub fn compute_transfer_time(
+        &self,
+        link: LinkId,
+        direction: Direction,
+        start: Instant,
+        byte_count: u64,
+    ) -> Duration {
+        let start = start.saturating_duration_since(self.topology.start_time);
+        self.topology.with_link(link, |link| {
+            link.compute_transfer_time(direction, start, byte_count)
+        })
+    }
+
+    /// See [`Link::compute_round_trip_time`](crate::Link::compute_round_trip_time). `start` may be past or future.
+    pub fn compute_round_trip_time(&self, link: LinkId, start: Instant) -> Duration {
+        let start = start.saturating_duration_since(self.topology.start_time);
+        self.topology
+            .with_link(link, |link| link.compute_round_trip_time(start))
     }
 
     /// Returns the address at which a client behind link `client` reaches the server that listens

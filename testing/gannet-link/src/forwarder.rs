@@ -21,7 +21,7 @@ use std::{
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::{
-    Host, MTU,
+    Direction, Host, Link, MTU,
     namespace::{ETHERNET_HEADER, HOST_ADDRESS},
     topology::{Path, Topology, build_path},
 };
@@ -140,13 +140,16 @@ impl Worker {
             return Some(());
         }
         let route = self.topology.find_route(route_index)?;
-        if bytes[PROTOCOL_OFFSET] == PROTOCOL_UDP
-            && self
-                .topology
-                .with_link(route.client, |link| link.is_udp_blocked)
-        {
-            return None;
-        }
+        let direction = match network {
+            SERVER_NETWORK => Direction::Upload,
+            _ => Direction::Download,
+        };
+        let is_shaped = self
+            .topology
+            .is_shaped(&build_path(route.client, route.server));
+        self.topology.with_link(route.client, |link| {
+            self.filter_packet(link, direction, is_shaped, bytes)
+        })?;
         let client_address = route
             .host
             .as_ref()
@@ -169,6 +172,30 @@ impl Worker {
             self.admit_packet(bytes, build_path(route.server, route.client), route.host);
         }
         Some(())
+    }
+
+    /// Passes a packet through the firewall and the middlebox of its client's `link`.
+    fn filter_packet(
+        &self,
+        link: &mut Link,
+        direction: Direction,
+        is_shaped: bool,
+        bytes: &mut [u8],
+    ) -> Option<()> {
+        let protocol = bytes[PROTOCOL_OFFSET];
+        match &mut link.middlebox {
+            _ if protocol == PROTOCOL_UDP && link.is_udp_blocked => None,
+            Some(middlebox) if is_shaped && [PROTOCOL_TCP, PROTOCOL_UDP].contains(&protocol) => {
+                let (header_length, now) = (get_header_length(bytes)?, self.topology.read_clock());
+                middlebox.pass_segment(
+                    direction,
+                    protocol == PROTOCOL_UDP,
+                    &mut bytes[header_length..],
+                    now,
+                )
+            }
+            _ => Some(()),
+        }
     }
 
     /// Passes a packet to the other hosts of the LAN that `destination` addresses.
@@ -335,7 +362,7 @@ fn read_address(packet: &[u8], offset: usize) -> u32 {
 }
 
 /// Updates a 2-byte Internet checksum after `old_address` became `new_address` (RFC 1624).
-fn update_checksum(checksum: &mut [u8], old_address: u32, new_address: u32) {
+pub(crate) fn update_checksum(checksum: &mut [u8], old_address: u32, new_address: u32) {
     let previous = !u16::from_be_bytes([checksum[0], checksum[1]]);
     let sum = u64::from(previous) + u64::from(!old_address) + u64::from(new_address);
     // The result is never zero, which UDP reserves for "no checksum".

@@ -1,5 +1,7 @@
 //! Emulates network links between real sockets: delay, bandwidth, a tail-drop queue and seeded loss.
 //!
+//! A [`LinkProfile`] adds the behaviour of a real link, such as changing rates or other traffic.
+//!
 //! Every site and every relay has one link to an ideal core network. A *route* joins two links and
 //! has its own destination address, so the address that a client dials selects the links that its
 //! packets cross. Clients need no source address and no namespace of their own.
@@ -25,6 +27,7 @@ mod impairment;
 mod lan;
 mod link;
 mod namespace;
+mod profile;
 mod proxy;
 mod topology;
 
@@ -33,4 +36,5 @@ pub use field_links::{FieldLink, list_field_links};
 pub use impairment::Impairment;
 pub use lan::{Host, MAX_LAN_HOST_COUNT};
 pub use link::{Direction, DirectionCounters, Link, LinkCounters, LinkParameters, MTU};
+pub use profile::{LinkProfile, UnknownProfileError};
 pub use topology::LinkId;

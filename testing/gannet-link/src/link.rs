@@ -5,7 +5,10 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::impairment::{Impairment, ImpairmentState};
+use crate::{
+    impairment::{Impairment, ImpairmentState},
+    profile::{LinkProfile, Middlebox, ProfiledQueue},
+};
 
 /// The largest IP packet, in bytes.
 pub const MTU: usize = 1500;
@@ -60,6 +63,10 @@ pub struct DirectionCounters {
     pub overflow_bytes: u64,
     /// Bytes dropped because the link was offline.
     pub offline_bytes: u64,
+    /// Bytes that the profile's policer or MTU dropped.
+    pub filtered_bytes: u64,
+    /// Bytes that the profile's competing flow delivered. It pauses while the link has no other traffic.
+    pub competitor_bytes: u64,
 }
 
 /// A link's state: two queues, their loss generators and their counters.
@@ -74,6 +81,7 @@ pub struct Link {
     pub(crate) is_udp_blocked: bool,
     /// When the site sent its first packet since the link went online.
     pub(crate) first_upload_time: Option<Duration>,
+    pub(crate) middlebox: Option<Middlebox>,
 }
 
 #[derive(Debug)]
@@ -83,6 +91,8 @@ struct Queue {
     busy_until: Duration,
     random: ChaCha8Rng,
     impairment: Option<ImpairmentState>,
+    /// Replaces the fields above, unless the profile is `steady` or the byte proxy is in use.
+    profiled: Option<Box<ProfiledQueue>>,
     counters: DirectionCounters,
 }
 
@@ -95,6 +105,14 @@ impl LinkParameters {
             upload_kbit_s: bandwidth_kbit_s[1],
             loss_fraction,
             queue_delay: rtt,
+        }
+    }
+
+    /// Returns the capacity in `direction`.
+    pub fn get_kbit_s(&self, direction: Direction) -> u64 {
+        match direction {
+            Direction::Download => self.download_kbit_s,
+            Direction::Upload => self.upload_kbit_s,
         }
     }
 
@@ -117,28 +135,37 @@ impl LinkCounters {
 impl Link {
     /// Returns an idle link that is online. `seed` determines which of its packets are lost.
     pub fn new(parameters: LinkParameters, seed: u64) -> Self {
-        let create_queue = |kbit_s: u64, stream| {
+        Self::with_profile(parameters, LinkProfile::default(), seed)
+    }
+
+    /// Like [`Link::new`], with `profile` scaled to the rates and the round trip of `parameters`.
+    /// Each profile but `steady` has its own `queue_delay`. `seed` also determines how the link changes.
+    pub fn with_profile(parameters: LinkParameters, profile: LinkProfile, seed: u64) -> Self {
+        let create_queue = |direction| {
             let mut random = ChaCha8Rng::seed_from_u64(seed);
-            random.set_stream(stream);
+            random.set_stream(direction as u64);
             Queue {
-                nanoseconds_per_byte: 8e6 / kbit_s.max(1) as f64,
+                nanoseconds_per_byte: 8e6 / parameters.get_kbit_s(direction).max(1) as f64,
                 busy_until: Duration::ZERO,
                 random,
                 impairment: None,
+                profiled: (profile != LinkProfile::default())
+                    .then(|| Box::new(ProfiledQueue::new(parameters, profile, seed, direction))),
                 counters: DirectionCounters::default(),
             }
         };
         Self {
             parameters,
-            download: create_queue(parameters.download_kbit_s, 0),
-            upload: create_queue(parameters.upload_kbit_s, 1),
+            download: create_queue(Direction::Download),
+            upload: create_queue(Direction::Upload),
             is_online: true,
             is_udp_blocked: false,
             first_upload_time: None,
+            middlebox: Middlebox::create(profile),
         }
     }
 
-    /// Applies `impairment` in both directions, instead of any earlier one.
+    /// Applies `impairment` in both directions, instead of any earlier one. The profile must be `steady`.
     pub fn set_impairment(&mut self, impairment: Impairment) {
         let phase = self.download.random.random();
         for queue in [&mut self.download, &mut self.upload] {
@@ -174,6 +201,9 @@ impl Link {
             queue.counters.offline_bytes += byte_count as u64;
             return None;
         }
+        if let Some(profiled) = &mut queue.profiled {
+            return profiled.transmit_packet(byte_count, is_udp, now, &mut queue.counters);
+        }
         let min_queue_delay = queue.compute_transmission_time(MIN_QUEUE_PACKETS * MTU);
         let backlog = queue.busy_until.saturating_sub(now);
         let transmission_time = queue.compute_transmission_time(byte_count);
@@ -191,6 +221,39 @@ impl Link {
             departure = impairment.pass_packet(byte_count, is_udp, departure, &mut queue.random)?;
         }
         Some(departure + parameters.rtt / 2)
+    }
+
+    /// Returns the time in which the idle link carries `byte_count` bytes from `start`, without propagation.
+    ///
+    /// It counts the profile's rates, stalls, loss, policer and grants, and gives a competing flow half
+    /// of the rate. It does not count the loss of the link's parameters, or time offline.
+    pub fn compute_transfer_time(
+        &mut self,
+        direction: Direction,
+        start: Duration,
+        byte_count: u64,
+    ) -> Duration {
+        let (queue, start) = (self.get_queue(direction), start.as_secs_f64());
+        match &mut queue.profiled {
+            Some(profiled) => {
+                Duration::from_secs_f64(profiled.compute_finish_time(start, byte_count) - start)
+            }
+            None => queue.compute_transmission_time(byte_count as usize),
+        }
+    }
+
+    /// Returns the time from `start` until a request has been answered, with empty queues and no random loss.
+    /// It counts the profile's delays and slots, and waits for the end of a stall or an outage.
+    pub fn compute_round_trip_time(&mut self, start: Duration) -> Duration {
+        let (Some(upload), Some(download)) =
+            (&mut self.upload.profiled, &mut self.download.profiled)
+        else {
+            return self.parameters.rtt;
+        };
+        let start = start.as_secs_f64();
+        Duration::from_secs_f64(
+            download.compute_arrival_time(upload.compute_arrival_time(start)) - start,
+        )
     }
 
     /// Returns the link's parameters.

@@ -26,7 +26,8 @@ use crate::{
 };
 
 /// What a byte proxy cannot apply.
-pub(crate) const UNENFORCED_PROPERTIES: [&str; 5] = [
+pub(crate) const UNENFORCED_PROPERTIES: [&str; 6] = [
+    "link profiles",
     "packet loss",
     "tail-drop queue and MTU (so no slow start or retransmission)",
     "UDP is not carried",

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Direction, Host, Link, LinkParameters};
+use crate::{Direction, Host, Link, LinkParameters, LinkProfile};
 
 /// Names a link of one [`Emulator`](crate::Emulator).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,11 +58,11 @@ impl Topology {
         self.start_time.elapsed()
     }
 
-    pub fn add_link(&self, parameters: LinkParameters) -> LinkId {
+    pub fn add_link(&self, parameters: LinkParameters, profile: LinkProfile) -> LinkId {
         let mut links = self.links.write();
         let index = links.len() as u32;
         let seed = self.seed.rotate_left(32) ^ u64::from(index);
-        links.push(Mutex::new(Link::new(parameters, seed)));
+        links.push(Mutex::new(Link::with_profile(parameters, profile, seed)));
         LinkId(index)
     }
 

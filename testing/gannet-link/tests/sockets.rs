@@ -102,6 +102,27 @@ fn closed_udp_port_is_reported_to_the_sender() {
     assert_eq!(error.kind(), ErrorKind::ConnectionRefused);
 }
 
+#[test]
+fn tcp_passes_a_small_mtu_when_the_middlebox_clamps_its_segments() {
+    let emulator = start_emulator(false);
+    if !emulator.check_test_support() {
+        return;
+    }
+    let parameters = LinkParameters::for_site(RTT, [8000; 2], 0.0);
+    let site = emulator.add_profiled_link(parameters, "mtu_1200_mss_clamped".parse().unwrap());
+    let relay = emulator.add_link(LinkParameters::for_relay(1_000_000));
+    let mut stream = TcpStream::connect(start_echo_server(&emulator, site, relay)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.write_all(&[b'a'; 20_000]).unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(std::io::read_to_string(stream).unwrap().len(), 20_000);
+    let counters = emulator.get_counters(site);
+    assert_eq!(
+        counters.upload.filtered_bytes + counters.download.filtered_bytes,
+        0
+    );
+}
+
 fn start_emulator(force_proxy: bool) -> Emulator {
     let config = EmulatorConfig {
         force_proxy,

@@ -1,4 +1,4 @@
-# ignore10-3: A copy over a directory with a tracked ignore file sends files that received rules ignore (open)
+# ignore10-3: A copy over a directory with a tracked ignore file sends files that received rules ignore
 
 **Found by** the independent tester of ignore rules.
 
@@ -6,6 +6,6 @@
 
 **Cause** `list_inherited_versions` lets a tracked ignore file inherit only if the source was replaced too, which a copy never does.
 
-**Fix** Not attempted. It was found shortly before the end of the last round, too late to test a fix.
+**Fix.** [Received rules live in the directory](../local-ignore-rules.md), so a copy or a move carries them, and no other directory gets them.
 
 **Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_miss_copy_over_directory.py`

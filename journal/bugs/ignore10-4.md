@@ -1,4 +1,4 @@
-# ignore10-4: A postponed ignore rule removes a recorded empty directory on other devices (open)
+# ignore10-4: A postponed ignore rule removes a recorded empty directory on other devices
 
 **Found by** the independent tester of ignore rules.
 
@@ -6,6 +6,6 @@
 
 **Cause** The walk skips `raw/` by the pending rules, but `scan_directories` builds its `MissingPathMatcher` without `with_pending`.
 
-**Fix** Not attempted. It was found shortly before the end of the last round, too late to test a fix.
+**Fix.** [Received rules live in the directory](../local-ignore-rules.md), where the walk and the matcher for missing paths read the same ones.
 
 **Test** `crates/gannet-cli/tests/regressions/merge/postponed_ignore_rule_removes_empty_directory.py`

@@ -1,4 +1,4 @@
-# ignore10-6: Renaming a directory with a postponed ignore rule duplicates the tracked files that it matches (open)
+# ignore10-6: Renaming a directory with a postponed ignore rule duplicates the tracked files that it matches
 
 **Found by** the independent tester of ignore rules.
 
@@ -6,6 +6,6 @@
 
 **Cause** From reading: the pending rules make the old path omitted. No rule of the walk ignores the new path, so `find_moved_files` does not pair them.
 
-**Fix** Not attempted. It was found shortly before the end of the last round, too late to test a fix.
+**Fix.** [Received rules live in the directory](../local-ignore-rules.md), where the walk and the matcher for missing paths read the same ones.
 
 **Test** `crates/gannet-cli/tests/regressions/merge/postponed_ignore_rule_duplicates_renamed_file.py`

@@ -1,4 +1,4 @@
-# last11-1: A skipped backup undoes each deletion or rename of its original (open)
+# last11-1: A skipped backup undoes each deletion or rename of its original
 
 **Found by** the independent tester of a2dbd356, which introduced it.
 
@@ -6,6 +6,6 @@
 
 **Cause** `apply_retained_rules` takes each skipped candidate with the name, size and modification time of a missing file for its move, even if an earlier commit saw both files.
 
-**Fix** None was attempted. Commit a2dbd356 stays, since the deletions on other devices that it prevents were worse.
+**Fix.** [Received rules live in the directory](../local-ignore-rules.md). A tracked file stays at its old path only if its own inode entered a directory that they ignore.
 
 **Test** `crates/gannet-cli/tests/regressions/merge/private_backup_undoes_deletion.py`

@@ -1,4 +1,4 @@
-# last11-2: A private file is synced after a directory copy and an appended rule (open)
+# last11-2: A private file is synced after a directory copy and an appended rule
 
 **Found by** the independent tester of a2dbd356, which introduced it.
 
@@ -6,6 +6,6 @@
 
 **Cause** `has_untracked_copy` and `has_replaced_rules` were removed. `may_have_become` compares prefixes only with `original_text`, not with `local_text`. `has_moved_rules` requires the same inode.
 
-**Fix** None was attempted. The removed guesses caused [ignore10-1](ignore10-1.md) and [ignore10-2](ignore10-2.md).
+**Fix.** [Received rules live in the directory](../local-ignore-rules.md), so a copy or a move carries them, and no other directory gets them.
 
 **Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_miss_copy_after_append.py`

@@ -1,4 +1,4 @@
-# private9-1: Received ignore rules do not follow some copies and renames of their directory (open)
+# private9-1: Received ignore rules do not follow some copies and renames of their directory
 
 **Found by** the independent tester of ignore rules and the search for secrets.
 
@@ -11,5 +11,7 @@
 A first fix also passed the versions on whenever the source's ignore file had a new inode, or a new file had the same relative path as an untracked file in the source directory. That covered the copy, but spread rules to unrelated directories ([ignore10-1](ignore10-1.md), [ignore10-2](ignore10-2.md)), and was undone.
 
 **Cost** From reading: these moves are not recognized on a file system without stable inodes or creation times, or if the moved ignore file is saved by rename before the next commit.
+
+**Final fix.** [Received rules live in the directory](../local-ignore-rules.md), so a copy or a move carries them, and no other directory gets them.
 
 **Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_do_not_follow_directory.py`

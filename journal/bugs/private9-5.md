@@ -1,4 +1,4 @@
-# private9-5: Received ignore rules exclude files of an unrelated new directory (open)
+# private9-5: Received ignore rules exclude files of an unrelated new directory
 
 **Found by** the independent tester of ignore rules and the search for secrets.
 
@@ -6,8 +6,8 @@
 
 **Cause** `may_have_become` takes each untracked ignore file that starts with `original_text` for a copy. With 1,500 such files, `status` takes 3 to 7 s (before: 0.1 s), and a commit of 1,500 more 17 s (0.3 s).
 
-**Fix** None. Two histories give the same files: Bob writes `*.log` and `*.o` to a new ignore file, or he copies `site/.gannetignore` and appends `*.o`. In the second, the manual promises that the received rules count. Removing the prefix test would send a private file there, whereas keeping it lists a file as skipped until a `!` rule is added. This was decided from the code, and the removal was not built.
-
 The fix of [private9-1](private9-1.md) parses only the ignore files above and below each version. The times above were not measured again.
+
+**Fix.** [Received rules live in the directory](../local-ignore-rules.md), so a copy or a move carries them, and no other directory gets them.
 
 **Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_apply_to_unrelated_directory.py`

@@ -3,14 +3,16 @@
 use std::{
     collections::{BTreeMap, HashMap},
     path::{Path, PathBuf},
-    sync::Arc,
     time::{Duration, Instant},
 };
 
 use gannet::{
     RepositoryId, STATE_DIRECTORY_NAME, format_causes,
     network::{CommitRequest, LiveEvent, PassReport, SyncObserver},
-    workdir::{self, CheckoutReport, CommitReport, IGNORE_FILE_NAME, split_side_file_path},
+    workdir::{
+        self, CheckoutReport, CommitReport, IGNORE_FILE_NAME, LOCAL_IGNORE_FILE_NAME,
+        split_side_file_path,
+    },
 };
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -72,8 +74,6 @@ struct Entry {
     side_file_changes: HashMap<String, ChangeKind>,
     /// Whether the checkout was blocked by something that may end without an event.
     is_blocked: bool,
-    /// [`CheckoutReport::pending_rules`] of the last checkout.
-    pending_rules: Arc<HashMap<String, Vec<u8>>>,
     retry_time: Option<Instant>,
     retry_delay: Duration,
     /// The latest failure of the commit, the membership's maintenance, the tree's update and the checkout.
@@ -145,7 +145,10 @@ impl Schedule {
                     if path == Path::new("") {
                         // A new directory of the same name may even have the same inode number.
                         entry.needs_new_watch = true;
-                    } else if path.ends_with(IGNORE_FILE_NAME) || path.to_str().is_none() {
+                    } else if path.ends_with(IGNORE_FILE_NAME)
+                        || path.ends_with(LOCAL_IGNORE_FILE_NAME)
+                        || path.to_str().is_none()
+                    {
                         entry.debouncer.record_change(
                             path.parent().unwrap_or(path).to_owned(),
                             kind,
@@ -507,17 +510,6 @@ impl Entry {
             tracing::info!(repository, written, removed, "updated files");
         }
         self.is_blocked = !checkout.blocked.is_empty();
-        // A change of the pending rules causes no file system event.
-        let previous = std::mem::replace(&mut self.pending_rules, checkout.pending_rules.clone());
-        for directory in previous.keys().chain(checkout.pending_rules.keys()) {
-            if previous.get(directory) != checkout.pending_rules.get(directory) {
-                (self.debouncer).record_change(
-                    directory.into(),
-                    ChangeKind::Complete,
-                    Instant::now(),
-                );
-            }
-        }
         Ok(checkout.check()?)
     }
 }

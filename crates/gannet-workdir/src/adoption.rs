@@ -19,7 +19,7 @@ use super::{
     examine::compute_prefix_digest,
     file_sets::sort_keeping_sets,
     filesystem::{Directory, DirectoryCache, FileStat, Node},
-    ignore::{IgnoreRules, MissingPathMatcher, is_version_control_path},
+    ignore::{IgnoreRules, MissingPathMatcher, is_unsynced_path},
     record::Record,
     scan::{Candidate, Scan},
     state::{StateUpdate, Variable},
@@ -115,7 +115,7 @@ impl OverlapCounter<'_> {
         for name in directory.list_names().map_err(describe_error)? {
             let path = match TreePath::new(format!("{path}/{name}").trim_start_matches('/')) {
                 _ if self.foreign_count > self.max_foreign_count => break,
-                Ok(path) if !is_version_control_path(&name) => path,
+                Ok(path) if !is_unsynced_path(&name) => path,
                 _ => continue,
             };
             match directory.get_node(&name).map_err(describe_error)? {

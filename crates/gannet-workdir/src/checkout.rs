@@ -52,8 +52,6 @@ pub struct CheckoutReport {
     pub out_of_space_count: usize,
     /// Whether it committed a database again, because its update would change ids that another file has.
     pub has_committed: bool,
-    /// By directory, the received ignore rules that commits apply although they are not checked out.
-    pub pending_rules: std::sync::Arc<std::collections::HashMap<String, Vec<u8>>>,
     root: std::path::PathBuf,
     /// The number of replaced or removed files whose blocks were stored first.
     preserved_count: usize,
@@ -133,15 +131,12 @@ impl Workdir {
             true => ViewScope::Present,
             false => ViewScope::Complete,
         };
-        // After a failure, superseded rules only apply for longer.
-        let waiting_rules = self.list_waiting_rules().unwrap_or_default();
-        let mut report = locked.checkout_with(progress, uses_intermediate_versions, scope)?;
-        let pending_rules = self.load_pending_rules()?;
-        // The next commit repeats this before it records anything.
-        if let Err(error) = self.retain_pending_rules(&waiting_rules, &pending_rules) {
-            tracing::warn!(%error, "cannot store the received ignore rules");
-        }
-        report.pending_rules = pending_rules.0;
+        self.migrate_retained_rules()?;
+        let earlier_ignore_files = self.list_pending_ignore_files()?;
+        let report = locked.checkout_with(progress, uses_intermediate_versions, scope)?;
+        // The next commit repeats this before it records anything, and reports the failures.
+        self.store_received_rules(&earlier_ignore_files)?;
+        self.store_received_rules(&self.list_pending_ignore_files()?)?;
         if let Err(error) = locked.drop_rebuilt_blocks() {
             tracing::warn!(%error, "cannot drop the blocks that were rebuilt for a remote");
         }

@@ -27,6 +27,7 @@ use super::{
     examine::{Alternatives, ExaminationResult, Examiner},
     file_sets::{reconcile_results, sort_keeping_sets},
     filesystem::DirectoryCache,
+    ignore::is_ignore_file,
     reach_fault_point,
     record::Record,
     renames::RenameSources,
@@ -232,6 +233,9 @@ impl Locked<'_> {
             forced_paths.append(&mut waiting_paths);
         }
         let (forced_paths, awaited_bases) = (&forced_paths, &waiting_paths - &forced_paths);
+        workdir.migrate_retained_rules()?;
+        let pending_ignore_files = workdir.list_pending_ignore_files()?;
+        let unprotected_directories = workdir.store_received_rules(&pending_ignore_files)?;
         let run_scan = || {
             workdir.scan_accepting(
                 options.scope.unwrap_or(&Scope::all()),
@@ -249,8 +253,10 @@ impl Locked<'_> {
             (missing_count, rescan_count) = (scan.missing.len(), rescan_count + 1);
             scan = run_scan()?;
         }
-        let is_complete = options.scope.is_none_or(Scope::is_all);
-        workdir.store_retained_rules(&workdir.apply_retained_rules(&mut scan, is_complete)?)?;
+        scan.skip_new_files(unprotected_directories);
+        if options.scope.is_none_or(Scope::is_all) {
+            workdir.remove_unused_rules(&scan.unused_rule_directories, &pending_ignore_files);
+        }
         if !includes_deletions {
             scan.missing.clear();
         }
@@ -554,7 +560,12 @@ impl Committer<'_> {
                     Some(stale_base) => stale_base.to_base(&record.base),
                     None => record.base.clone(),
                 });
-                let base = base.filter(|base| !base.versions.is_empty());
+                // An ignore file that stayed to keep files private replaces the deletion that this device has received.
+                let tree = &self.versions.tree;
+                let is_recreated = is_ignore_file(&path)
+                    && tree.find_deletion(&path)?.is_some()
+                    && tree.get_file(&path)?.is_none();
+                let base = base.filter(|base| !base.versions.is_empty() && !is_recreated);
                 batch.files.push(WrittenFile {
                     path: path.clone(),
                     content,

@@ -13,7 +13,7 @@ use super::{
     ChangeKind, Locked, Selection, Workdir,
     destination::Destinations,
     filesystem::list_ancestors,
-    ignore::{MissingPathMatcher, is_version_control_path},
+    ignore::{MissingPathMatcher, is_unsynced_path},
     reach_fault_point,
     scope::Scope,
     state::{DirectoryState, StateUpdate},
@@ -45,8 +45,17 @@ impl Workdir {
         is_known: impl Fn(&str) -> bool,
     ) -> Result<DirectoryChanges> {
         let mut changes = DirectoryChanges::default();
-        for FoundDirectory { path, is_empty } in found {
-            if *is_empty && is_known(path) && self.state.get_directory(path)?.is_none() {
+        for FoundDirectory {
+            path,
+            is_empty,
+            verdict,
+        } in found
+        {
+            if *is_empty
+                && !verdict.is_ignored()
+                && is_known(path)
+                && self.state.get_directory(path)?.is_none()
+            {
                 changes.added.push(path.clone());
             }
         }
@@ -169,7 +178,7 @@ impl Workdir {
         };
         for directory in directories
             .into_iter()
-            .filter(|path| !is_version_control_path(path))
+            .filter(|path| !is_unsynced_path(path))
         {
             let state = match (
                 tree.get_directory_marker(&directory)?,

@@ -2,7 +2,7 @@
 //! rename, nothing else tells that file from a new one, which must stay uncommitted.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs::File,
     path::Path,
     time::UNIX_EPOCH,
@@ -14,7 +14,6 @@ use gannet_model::TreePath;
 use super::{
     Workdir,
     filesystem::{FileStat, split_path},
-    omitted::{OmittedFile, OmittedStatExt},
     state::Variable,
     walk::FoundFile,
 };
@@ -55,17 +54,13 @@ impl DirectoryIds {
     }
 
     /// Returns the old and the new path of each of these directories that now holds one of the
-    /// untracked `files` with the name of one of `omitted`.
+    /// untracked `files`.
     pub fn find_renamed_directories<'a>(
         &'a self,
         root_path: &Path,
-        omitted: &[OmittedFile],
         files: &[&'a FoundFile],
     ) -> Vec<(&'a str, &'a str)> {
-        let omitted = omitted.iter().filter(|file| !file.stat.is_omitted());
-        let names: HashSet<_> = omitted.map(|file| file.path.get_name()).collect();
-        let files = (files.iter().copied()).filter(|file| names.contains(file.path.get_name()));
-        let new_paths: HashMap<_, _> = (read_parent_ids(root_path, files))
+        let new_paths: HashMap<_, _> = (read_parent_ids(root_path, files.iter().copied()))
             .map(|(path, id)| (id, path))
             .collect();
         (self.0.iter())
@@ -78,7 +73,8 @@ fn read_parent_ids<'a>(
     root_path: &Path,
     files: impl Iterator<Item = &'a FoundFile>,
 ) -> impl Iterator<Item = (&'a str, DirectoryId)> {
-    let parents = (files.filter(|file| file.is_ignored)).map(|file| split_path(&file.path).0);
+    let parents =
+        (files.filter(|file| file.verdict.is_ignored())).map(|file| split_path(&file.path).0);
     BTreeSet::from_iter(parents.filter(|parent| !parent.is_empty()))
         .into_iter()
         .filter_map(|parent| Some((parent, DirectoryId::read(&root_path.join(parent))?)))

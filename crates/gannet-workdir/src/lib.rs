@@ -89,7 +89,7 @@ pub use self::{
     deletion_burst::HeldDeletion,
     error::{Result, WorkdirError},
     evict::{EvictOptions, EvictReport},
-    ignore::IGNORE_FILE_NAME,
+    ignore::{IGNORE_FILE_NAME, LOCAL_IGNORE_FILE_NAME},
     manager::{FileHooks, FileManager, ManageFiles},
     merge::{
         Alternative, CellChange, ComparedFile, ConflictDetails, ConflictKind, Difference,

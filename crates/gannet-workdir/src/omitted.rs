@@ -88,48 +88,51 @@ pub(super) fn find_renamed_directories<'a>(
     directories
 }
 
-/// Returns those of the untracked, ignored `files` that are one of `omitted` in another directory.
+/// An untracked, ignored file that is a missing one in another directory.
+pub(super) struct Move<'a> {
+    pub target: &'a FoundFile,
+    pub has_same_inode: bool,
+    pub is_directory_renamed: bool,
+}
+
+/// Returns, by old path, those of the untracked, ignored `files` that are one of `missing` in another directory.
 pub(super) fn find_moved_files<'a>(
     root_path: &Path,
-    omitted: &mut [OmittedFile],
+    missing: &[(&'a str, FileStat)],
     renamed_directories: &HashMap<&str, &str>,
-    mut files: Vec<&'a FoundFile>,
-) -> Vec<&'a FoundFile> {
+    files: &[&'a FoundFile],
+) -> HashMap<&'a str, Move<'a>> {
     let mut by_new_path = HashMap::new();
     let (mut by_stat, mut by_inode) = (HashMap::new(), HashMap::new());
-    for (index, OmittedFile { path, stat, .. }) in omitted.iter().enumerate() {
-        if !stat.is_omitted() {
-            by_stat.insert((path.get_name().to_owned(), stat.to_portable()), index);
-            by_inode.insert((path.get_name().to_owned(), stat.inode), index);
-            by_new_path.extend(list_ancestors(path).skip(1).find_map(|old| {
-                let new = renamed_directories.get(old)?;
-                Some(([new, &path[old.len()..]].concat(), index))
-            }));
+    for &(path, stat) in missing.iter().filter(|(_, stat)| !stat.is_omitted()) {
+        by_stat.insert((split_path(path).1, stat.to_portable()), path);
+        by_inode.insert((split_path(path).1, stat.inode), (path, stat));
+        by_new_path.extend(list_ancestors(path).skip(1).find_map(|old| {
+            let new = renamed_directories.get(old)?;
+            Some(([new, &path[old.len()..]].concat(), path))
+        }));
+    }
+    let mut moves = HashMap::new();
+    for &target in files {
+        let (name, stat) = (target.path.get_name(), &target.stat);
+        // An edited file has only its inode left, which a newer file may have reused.
+        let identical = (by_inode.get(&(name, stat.inode)))
+            .filter(|(_, recorded)| {
+                is_created_before(&root_path.join(&*target.path), stat, recorded)
+            })
+            .map(|(path, _)| path);
+        let accompanying = by_new_path.get(target.path.as_str());
+        if let Some(path) =
+            (identical.or(by_stat.get(&(name, stat.to_portable())))).or(accompanying)
+        {
+            moves.entry(*path).or_insert(Move {
+                target,
+                has_same_inode: identical.is_some(),
+                is_directory_renamed: accompanying == Some(path),
+            });
         }
     }
-    files.retain(|file| {
-        if by_stat.is_empty() {
-            return false;
-        }
-        let name = file.path.get_name().to_owned();
-        // An edited file has only its inode left, which a newer file may have reused.
-        let edited = by_inode
-            .get(&(name.clone(), file.stat.inode))
-            .filter(|index| {
-                is_created_before(
-                    &root_path.join(&*file.path),
-                    &file.stat,
-                    &omitted[**index].stat,
-                )
-            });
-        (edited.or(by_stat.get(&(name, file.stat.to_portable()))))
-            .or(by_new_path.get(file.path.as_str()))
-            .map(|index| &mut omitted[*index].new_path)
-            .filter(|new_path| new_path.is_none())
-            .map(|new_path| *new_path = Some(file.path.clone()))
-            .is_some()
-    });
-    files
+    moves
 }
 
 /// Returns whether the file at `path`, which has `stat`, is known to have existed when its inode had the metadata `recorded`.

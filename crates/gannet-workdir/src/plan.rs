@@ -11,7 +11,7 @@ use gannet_model::{FileSet, TreePath};
 
 use super::{
     Locked, Workdir,
-    ignore::is_version_control_path,
+    ignore::is_unsynced_path,
     record::Record,
     state::{StateUpdate, Variable},
     versions::LiveVersions,
@@ -107,7 +107,7 @@ impl Workdir {
             |path: TreePath, record: Option<Record>, entry: Option<FileEntry>| -> Result<()> {
                 match (record, entry) {
                     (None, None) => {}
-                    _ if is_version_control_path(&path) => {}
+                    _ if is_unsynced_path(&path) => {}
                     (record, entry) if self.is_side_file_entry(tree, &path, entry.as_ref())? => {
                         update.records.extend(record.map(|_| (path, None)));
                     }

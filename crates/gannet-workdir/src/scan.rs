@@ -11,13 +11,13 @@ use super::{
     database::DatabaseFiles,
     directories::DirectoryChanges,
     directory_ids::DirectoryIds,
-    filesystem::{FileStat, list_ancestors},
-    ignore::{MissingPathMatcher, PendingRules, is_version_control_path},
+    filesystem::{FileStat, list_ancestors, split_path},
+    ignore::{LOCAL_IGNORE_FILE_NAME, MissingPathMatcher, Verdict, is_unsynced_path, join_path},
     mounts::{MountPoints, PortableStatExt},
-    omitted::{OmittedFile, OmittedStatExt, find_moved_files, find_renamed_directories},
+    omitted::{Move, OmittedFile, OmittedStatExt, find_moved_files, find_renamed_directories},
     record::Record,
     scope::Scope,
-    walk::{FoundFile, MountPoint, SkipReason, SkippedPath, walk},
+    walk::{FoundFile, Listing, MountPoint, SkipReason, SkippedPath, walk},
 };
 use crate::Result;
 
@@ -45,6 +45,8 @@ pub(super) struct Scan {
     pub mount_points: Option<MountPoints>,
     /// The ids of the scanned directories with a tracked file that an ignore rule matches.
     pub directory_ids: DirectoryIds,
+    /// The directories whose local ignore file has received rules that alone ignore nothing in the scope.
+    pub unused_rule_directories: Vec<String>,
 }
 
 impl Scan {
@@ -54,6 +56,52 @@ impl Scan {
             && self.missing.is_empty()
             && self.omitted.is_empty()
             && self.directories.is_empty()
+    }
+
+    /// Skips the untracked files and directories below each of `directories`.
+    pub fn skip_new_files(&mut self, directories: Vec<SkippedPath>) {
+        for directory in directories {
+            let is_kept = |path: &str| !is_within(path, &directory.path);
+            let count = self.candidates.len() + self.directories.added.len();
+            (self.candidates).retain(|file| file.record.is_some() || is_kept(&file.path));
+            self.directories.added.retain(|path| is_kept(path));
+            if self.candidates.len() + self.directories.added.len() < count {
+                self.skipped.push(directory);
+            }
+        }
+    }
+
+    /// Reports each of the untracked `files`, and each empty directory of `listing`, that only received rules ignore.
+    fn add_retained_paths(&mut self, files: &[&FoundFile], listing: &Listing) {
+        let directories = (listing.directories.iter()).filter(|directory| directory.is_empty);
+        let paths = (files.iter().map(|file| (&file.path, file.verdict)))
+            .chain(directories.map(|directory| (&directory.path, directory.verdict)));
+        let mut unused =
+            HashSet::<_>::from_iter(listing.retaining_directories.iter().map(String::as_str));
+        // A later scan may find files there.
+        let skipped = (listing.skipped.iter().map(|(skipped, _)| skipped)).chain(&self.skipped);
+        for SkippedPath { path, reason } in skipped {
+            if matches!(
+                reason,
+                SkipReason::Unreadable(_)
+                    | SkipReason::Unmounted
+                    | SkipReason::BeingWritten
+                    | SkipReason::SideFile(_)
+            ) {
+                unused
+                    .retain(|directory| !is_within(path, directory) && !is_within(directory, path));
+            }
+        }
+        for (path, verdict) in paths {
+            if let Some(directory) = verdict.get_retaining_directory(path) {
+                unused.remove(directory);
+                self.skipped.push(SkippedPath {
+                    path: path.to_string(),
+                    reason: SkipReason::ReceivedRule(join_path(directory, LOCAL_IGNORE_FILE_NAME)),
+                });
+            }
+        }
+        self.unused_rule_directories = unused.into_iter().map(str::to_owned).collect();
     }
 }
 
@@ -89,17 +137,14 @@ impl Workdir {
         forced_paths: &BTreeSet<TreePath>,
         accepted_mount: Option<&TreePath>,
     ) -> Result<Scan> {
-        let pending_rules = self.load_pending_rules()?;
-        let (listing, tracked) = get_thread_pool().join(
-            || walk(self, scope, &pending_rules),
-            || self.load_stats(scope),
-        );
+        let (listing, tracked) =
+            get_thread_pool().join(|| walk(self, scope), || self.load_stats(scope));
         let (listing, tracked) = (listing?, tracked?);
         let databases = self.find_database_files(scope, listing.files.iter().flatten())?;
         let Comparison {
             mut changed,
             mut unchanged,
-            ignored,
+            mut ignored,
             mut missing,
         } = tracked.compare(listing.files.iter().flatten(), forced_paths, &databases);
         let mut scan = Scan {
@@ -120,30 +165,14 @@ impl Workdir {
         let is_known = |path: &str| {
             !unknown.contains("") && !list_ancestors(path).any(|path| unknown.contains(path))
         };
-        missing.retain(|(path, _)| is_known(path) && !is_version_control_path(path));
+        missing.retain(|(path, _)| is_known(path) && !is_unsynced_path(path));
         scan.directories = self.scan_directories(scope, &listing.directories, is_known)?;
-        self.add_missing_files(&missing, pending_rules, &mut scan)?;
-        // FAT and exFAT have no ctime.
-        let mut renamed_directories = match !scan.omitted.is_empty() && self.has_modes() {
-            true => find_renamed_directories(
-                &self.root_path,
-                &missing,
-                changed.iter().chain(&ignored).copied(),
-            ),
-            false => HashMap::new(),
-        };
-        let directory_ids = self.read_directory_ids()?;
-        renamed_directories.extend(directory_ids.find_renamed_directories(
-            &self.root_path,
-            &scan.omitted,
-            &ignored,
-        ));
-        changed.extend(find_moved_files(
-            &self.root_path,
-            &mut scan.omitted,
-            &renamed_directories,
-            ignored,
-        ));
+        let moves = self.find_ignored_moves(&missing, &changed, &ignored)?;
+        let moved_files = self.add_missing_files(&missing, &moves, &mut scan)?;
+        let moved_paths = HashSet::<_>::from_iter(moved_files.iter().map(|file| &file.path));
+        ignored.retain(|file| !moved_paths.contains(&file.path));
+        changed.extend(moved_files);
+        scan.add_retained_paths(&ignored, &listing);
         scan.directory_ids = DirectoryIds::read_from_parents(
             &self.root_path,
             unchanged.iter().chain(&changed).copied(),
@@ -190,35 +219,88 @@ impl Workdir {
         Ok(())
     }
 
-    /// Adds each of `files` to `scan` as missing or as omitted.
-    fn add_missing_files(
+    /// Returns, by old path, those of the `ignored` files that are one of `missing` in another directory.
+    fn find_ignored_moves<'a>(
+        &self,
+        missing: &[(&'a str, FileStat)],
+        changed: &[&'a FoundFile],
+        ignored: &[&'a FoundFile],
+    ) -> Result<HashMap<&'a str, Move<'a>>> {
+        let missing_files = missing.iter().filter(|(_, stat)| !stat.is_omitted());
+        let names = HashSet::<_>::from_iter(missing_files.map(|(path, _)| split_path(path).1));
+        let files = ignored
+            .iter()
+            .filter(|file| names.contains(file.path.get_name()));
+        let files = Vec::from_iter(files.copied());
+        if files.is_empty() {
+            return Ok(HashMap::new());
+        }
+        // FAT and exFAT have no ctime.
+        let mut directories = match self.has_modes() {
+            true => find_renamed_directories(
+                &self.root_path,
+                missing,
+                changed.iter().chain(ignored).copied(),
+            ),
+            false => HashMap::new(),
+        };
+        let directory_ids = self.read_directory_ids()?;
+        directories.extend(directory_ids.find_renamed_directories(&self.root_path, &files));
+        Ok(find_moved_files(
+            &self.root_path,
+            missing,
+            &directories,
+            &files,
+        ))
+    }
+
+    /// Adds each of `files` to `scan` as missing or as omitted. Returns the targets of those of `moves` that are committed.
+    fn add_missing_files<'a>(
         &self,
         files: &[(&str, FileStat)],
-        pending_rules: PendingRules,
+        moves: &HashMap<&str, Move<'a>>,
         scan: &mut Scan,
-    ) -> Result<()> {
-        let mut matcher = MissingPathMatcher::new(self).with_pending(pending_rules);
-        let mut paths = Vec::new();
+    ) -> Result<Vec<&'a FoundFile>> {
+        let mut matcher = MissingPathMatcher::new(self);
+        let (mut paths, mut moved_files) = (Vec::new(), Vec::new());
         for &(path, stat) in files {
-            match matcher.is_ignored(path, false) {
-                Ok(false) if !stat.is_omitted() => paths.push(path),
-                Ok(is_ignored) => scan.omitted.push(OmittedFile {
+            let is_ignored = match matcher.is_ignored(path, false) {
+                Ok(is_ignored) => is_ignored,
+                Err(error) => {
+                    scan.skipped.push(SkippedPath {
+                        path: path.to_owned(),
+                        reason: SkipReason::Unreadable(format!("its ignore rules: {error}")),
+                    });
+                    continue;
+                }
+            };
+            // The user knows the synced rules, so a move below them is a deletion. Received ones must not cause that.
+            let found = moves
+                .get(path)
+                .filter(|found| is_ignored || found.target.verdict != Verdict::Ignored);
+            let is_entering = found.is_some_and(|found| {
+                found.target.verdict.is_in_retained_directory()
+                    && !found.is_directory_renamed
+                    && !matches!(matcher.has_ignored_directory(path), Ok(true))
+            });
+            let target = found.filter(|_| !is_entering).map(|found| found.target);
+            moved_files.extend(target);
+            let is_kept = is_entering && found.is_some_and(|found| found.has_same_inode);
+            match is_ignored || is_kept || stat.is_omitted() {
+                true => scan.omitted.push(OmittedFile {
                     path: TreePath::new_unchecked(path),
                     stat,
                     is_ignored,
-                    new_path: None,
+                    new_path: target.map(|file| file.path.clone()),
                 }),
-                Err(error) => scan.skipped.push(SkippedPath {
-                    path: path.to_owned(),
-                    reason: SkipReason::Unreadable(format!("its ignore rules: {error}")),
-                }),
+                false => paths.push(path),
             }
         }
         let records = self.state.get_records(paths.iter().copied())?;
         scan.missing = (paths.into_iter().zip(records))
             .filter_map(|(path, record)| Some((TreePath::new_unchecked(path), record?)))
             .collect();
-        Ok(())
+        Ok(moved_files)
     }
 
     fn load_candidates(
@@ -261,6 +343,11 @@ impl Workdir {
     }
 }
 
+/// Returns whether `path` is `directory` or is below it. The empty path is the root.
+fn is_within(path: &str, directory: &str) -> bool {
+    directory.is_empty() || list_ancestors(path).any(|ancestor| ancestor == directory)
+}
+
 /// The recorded metadata of many files, in path order, in two allocations.
 #[derive(Default)]
 struct TrackedFiles {
@@ -300,7 +387,7 @@ impl TrackedFiles {
                 Some((_, stat)) if stat == file.stat && !forced_paths.contains(&file.path) => {
                     comparison.unchanged.push(file)
                 }
-                None if file.is_ignored => comparison.ignored.push(file),
+                None if file.verdict.is_ignored() => comparison.ignored.push(file),
                 _ => comparison.changed.push(file),
             }
         }

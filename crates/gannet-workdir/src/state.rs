@@ -406,6 +406,19 @@ impl State {
         })
     }
 
+    /// Returns the pending paths whose last component is `name`, which has no wildcard of `GLOB`.
+    pub fn list_pending_with_name(&self, name: &str) -> Result<Vec<TreePath>> {
+        self.database.read(|connection| {
+            let mut query = connection.prepare_cached(
+                "SELECT path FROM pending WHERE path = ?1 OR path GLOB '*/' || ?1",
+            )?;
+            let paths = query.query_map([name], |row| row.get::<_, String>(0))?;
+            paths
+                .map(|path| Ok(TreePath::new_unchecked(path?)))
+                .collect()
+        })
+    }
+
     /// Applies `update` atomically. It survives a kill, and power loss only after [`Self::sync`].
     pub fn apply(&self, update: &StateUpdate) -> Result<()> {
         if update.records.is_empty()

@@ -83,9 +83,12 @@ impl Workdir {
         // Without the lock, as on a read-only disk, only the refreshed metadata is lost.
         let locked = self.try_lock().ok().flatten();
         self.check_marker()?;
+        if locked.is_some() {
+            // A commit reports the error, and records nothing.
+            let _ = self.migrate_retained_rules();
+        }
         let lost_bases = self.find_lost_bases()?;
         let mut scan = self.scan(scope, &lost_bases)?;
-        self.apply_retained_rules(&mut scan, false)?;
         let clock_ns = match &locked {
             Some(locked) if !scan.candidates.is_empty() => locked.read_clock_ns().ok(),
             _ => None,

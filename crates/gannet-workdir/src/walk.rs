@@ -10,7 +10,10 @@ use rayon::prelude::*;
 use super::{
     Workdir,
     filesystem::{Directory, FileStat, Node, is_absent},
-    ignore::{IGNORE_FILE_NAME, IgnoreRules, PendingRules, is_version_control_path},
+    ignore::{
+        IGNORE_FILE_NAME, IgnoreRules, LOCAL_IGNORE_FILE_NAME, Verdict, is_local_ignore_name,
+        is_version_control_path,
+    },
     mounts::read_mount_id,
     scope::Scope,
     spellings::Spellings,
@@ -62,11 +65,16 @@ pub enum SkipReason {
         "it holds an invitation link or a secret key, which every member could use; delete that text (in a SQLite database, then run VACUUM) or move the file out of the working directory"
     )]
     EmbeddedSecret,
-    /// It is untracked, and a received version of this ignore file, which was never checked out, ignores it.
+    /// It is untracked, and only received rules in this local ignore file ignore it.
     #[error(
-        "a version of {0:?} from another device ignores it; add a rule for it to that file, with `!` to sync it"
+        "rules from another device, which are kept in {0:?}, ignore it; add a rule for it to {IGNORE_FILE_NAME}, with `!` to sync it"
     )]
     ReceivedRule(String),
+    /// A directory whose received ignore rules could not be written to its local ignore file.
+    #[error(
+        "its new files are not committed, since received ignore rules cannot be written to {LOCAL_IGNORE_FILE_NAME}: {0}"
+    )]
+    RulesNotStored(String),
     /// A name that a repository cannot hold.
     #[error("{0}")]
     InvalidName(PathViolation),
@@ -105,7 +113,7 @@ pub(super) struct FoundFile {
     pub path: TreePath,
     pub stat: FileStat,
     /// An ignored file is committed only if it is already tracked.
-    pub is_ignored: bool,
+    pub verdict: Verdict,
 }
 
 /// The result of a walk.
@@ -117,13 +125,16 @@ pub(super) struct Listing {
     pub skipped: Vec<(SkippedPath, bool)>,
     pub mount_points: Vec<MountPoint>,
     pub directories: Vec<FoundDirectory>,
+    /// The directories whose local ignore file has received rules.
+    pub retaining_directories: Vec<String>,
 }
 
 /// A directory below the root that a walk listed.
 pub(super) struct FoundDirectory {
     pub path: TreePath,
-    /// Whether it has no entry and is not ignored.
+    /// Whether it has no entry.
     pub is_empty: bool,
+    pub verdict: Verdict,
 }
 
 /// A directory below the root at which a file system is mounted.
@@ -140,7 +151,11 @@ impl SkipReason {
     pub fn is_error(&self) -> bool {
         matches!(
             self,
-            Self::Unreadable(_) | Self::NotDurable(_) | Self::OutOfSpace(_) | Self::EmbeddedSecret
+            Self::Unreadable(_)
+                | Self::RulesNotStored(_)
+                | Self::NotDurable(_)
+                | Self::OutOfSpace(_)
+                | Self::EmbeddedSecret
         )
     }
 }
@@ -152,11 +167,7 @@ impl fmt::Display for SkippedPath {
 }
 
 /// Lists the files of `scope`.
-pub(super) fn walk(
-    workdir: &Workdir,
-    scope: &Scope,
-    pending_rules: &PendingRules,
-) -> Result<Listing, StoreError> {
+pub(super) fn walk(workdir: &Workdir, scope: &Scope) -> Result<Listing, StoreError> {
     let (is_name_folding, spellings) = (workdir.is_name_folding(), Spellings::load(workdir)?);
     let visit = Visit {
         workdir,
@@ -164,8 +175,8 @@ pub(super) fn walk(
         is_name_folding,
         spellings: spellings.as_ref(),
         path: "",
-        rules: &IgnoreRules::new(is_name_folding).with_pending(pending_rules),
-        is_ignored: false,
+        rules: &IgnoreRules::new(is_name_folding),
+        verdict: Verdict::Included,
         is_in_scope: scope.is_all(),
     };
     visit.list_directory(&workdir.root)
@@ -181,7 +192,7 @@ struct Visit<'a> {
     spellings: Option<&'a Spellings>,
     path: &'a str,
     rules: &'a IgnoreRules,
-    is_ignored: bool,
+    verdict: Verdict,
     /// Whether the whole directory is in the scope.
     is_in_scope: bool,
 }
@@ -205,6 +216,10 @@ impl Visit<'_> {
         let listed = self.for_each_name(directory, &prefix, |name, is_directory| {
             has_key_file |= name == KEY_FILE_NAME.as_bytes();
             has_ignore_file |= name == IGNORE_FILE_NAME.as_bytes();
+            if is_local_ignore_name(name) {
+                has_ignore_file = true;
+                return;
+            }
             if name == STATE_DIRECTORY_NAME.as_bytes() {
                 has_state_directory = true;
                 return;
@@ -214,10 +229,14 @@ impl Visit<'_> {
             {
                 Ok(path) if !self.is_in_scope && !self.scope.intersects(&path) => {}
                 Ok(path) if path.is_directory_marker() => {
-                    listing.skip(path.to_string(), SkipReason::ReservedName, self.is_ignored);
+                    listing.skip(
+                        path.to_string(),
+                        SkipReason::ReservedName,
+                        self.verdict.is_ignored(),
+                    );
                 }
                 Ok(path) if is_version_control_path(path.get_name()) => {
-                    let is_ignored = self.is_path_ignored(&path, true);
+                    let is_ignored = self.classify_path(&path, true).is_ignored();
                     listing.skip(path.to_string(), SkipReason::VersionControl, is_ignored);
                 }
                 Ok(path) => entries.push(Entry {
@@ -226,7 +245,11 @@ impl Visit<'_> {
                 }),
                 Err(error) => {
                     let path = format!("{prefix}{}", String::from_utf8_lossy(name));
-                    listing.skip(path, SkipReason::InvalidName(error.reason), self.is_ignored);
+                    listing.skip(
+                        path,
+                        SkipReason::InvalidName(error.reason),
+                        self.verdict.is_ignored(),
+                    );
                 }
             }
         });
@@ -243,12 +266,15 @@ impl Visit<'_> {
         }
         let rules = has_ignore_file.then(|| self.rules.enter_directory(directory, self.path));
         let rules = match rules.transpose() {
-            Ok(rules) => rules.or_else(|| self.rules.enter_pending(self.path)),
+            Ok(rules) => rules,
             Err(error) => {
-                let cause = format!("{prefix}{IGNORE_FILE_NAME}: {error}");
+                let cause = format!("{prefix}{error}");
                 return Ok(self.skip_directory(SkipReason::Unreadable(cause)));
             }
         };
+        if (rules.as_ref()).is_some_and(|rules| rules.has_received_rules(self.path)) {
+            listing.retaining_directories.push(self.path.to_owned());
+        }
         entries
             .par_iter_mut()
             .with_min_len(MIN_ENTRIES_PER_TASK)
@@ -262,9 +288,8 @@ impl Visit<'_> {
         if !self.path.is_empty() {
             listing.directories.push(FoundDirectory {
                 path: TreePath::new_unchecked(self.path),
-                is_empty: entries.is_empty()
-                    && !self.is_ignored
-                    && matches!(directory.is_empty(), Ok(true)),
+                is_empty: entries.is_empty() && matches!(directory.is_empty(), Ok(true)),
+                verdict: self.verdict,
             });
         }
         entries.par_sort_unstable_by(|left, right| left.compare_order(right, prefix.len()));
@@ -288,7 +313,12 @@ impl Visit<'_> {
             return directory.for_each_name(visit);
         }
         let mut names = self.scope.list_child_names(prefix);
-        names.extend([IGNORE_FILE_NAME, KEY_FILE_NAME, STATE_DIRECTORY_NAME]);
+        names.extend([
+            IGNORE_FILE_NAME,
+            LOCAL_IGNORE_FILE_NAME,
+            KEY_FILE_NAME,
+            STATE_DIRECTORY_NAME,
+        ]);
         for name in names {
             if !matches!(directory.get_node(name), Ok(None)) {
                 visit(name.as_bytes(), false);
@@ -326,11 +356,11 @@ impl Visit<'_> {
                 }
                 Ok(Some(Node::File(stat))) => {
                     if self.is_in_scope || self.scope.contains(&path) {
-                        let is_ignored = self.is_path_ignored(&path, false);
+                        let verdict = self.classify_path(&path, false);
                         files.push(FoundFile {
                             path,
                             stat,
-                            is_ignored,
+                            verdict,
                         });
                     }
                     continue;
@@ -343,6 +373,9 @@ impl Visit<'_> {
                     listing.files.extend(sublisting.files);
                     listing.skipped.extend(sublisting.skipped);
                     listing.directories.extend(sublisting.directories);
+                    listing
+                        .retaining_directories
+                        .extend(sublisting.retaining_directories);
                     listing.mount_points.extend(sublisting.mount_points);
                     continue;
                 }
@@ -351,7 +384,11 @@ impl Visit<'_> {
                 Ok(Some(Node::Special)) => SkipReason::SpecialFile,
                 Err(error) => SkipReason::Unreadable(error.to_string()),
             };
-            listing.skip(path.to_string(), reason, self.is_path_ignored(&path, false));
+            listing.skip(
+                path.to_string(),
+                reason,
+                self.classify_path(&path, false).is_ignored(),
+            );
         }
         listing.files.push(files);
         Ok(())
@@ -364,11 +401,11 @@ impl Visit<'_> {
     ) -> Result<Listing, StoreError> {
         let visit = Visit {
             path,
-            is_ignored: self.is_path_ignored(path, true),
+            verdict: self.classify_path(path, true),
             is_in_scope: self.is_in_scope || self.scope.contains(path),
             ..*self
         };
-        if visit.is_ignored && !self.workdir.state.has_records_below(path)? {
+        if visit.verdict == Verdict::Ignored && !self.workdir.state.has_records_below(path)? {
             return Ok(Listing::default());
         }
         let opened = parent.open_child(path.get_name());
@@ -395,8 +432,11 @@ impl Visit<'_> {
         }
     }
 
-    fn is_path_ignored(&self, path: &str, is_directory: bool) -> bool {
-        self.is_ignored || self.rules.is_ignored(path, is_directory)
+    fn classify_path(&self, path: &str, is_directory: bool) -> Verdict {
+        match self.verdict {
+            Verdict::Ignored => Verdict::Ignored,
+            verdict => verdict.max(self.rules.classify_path(path, is_directory)),
+        }
     }
 
     fn skip_directory(&self, reason: SkipReason) -> Listing {

@@ -30,6 +30,8 @@ fn main() -> ExitCode {
         };
         ui::start_logging(level, global.json);
     }
+    // macOS starts with 256, of which each watched or syncing repository needs several. The lower limit may suffice.
+    let _ = gannet_platform::raise_open_file_limit();
     let mut ui = Ui::new(global, arguments.command.is_server());
     ui.has_raw_stdout = matches!(
         arguments.command,

@@ -186,6 +186,11 @@ impl Debouncer {
         }
     }
 
+    /// Returns whether nothing waits for a commit. Unlike [`Self::get_deadline`], it visits no path.
+    pub(super) fn is_empty(&self) -> bool {
+        self.paths.is_empty() && self.full_scan.is_none()
+    }
+
     /// Returns whether `path`, a directory above it or a full scan waits for a commit.
     pub(super) fn is_pending(&self, path: &std::path::Path) -> bool {
         self.full_scan.is_some() || path.ancestors().any(|path| self.paths.contains_key(path))

@@ -139,7 +139,7 @@ impl Schedule {
                         .for_each(|entry| entry.side_file_changes.extend(change.clone()));
                 }
                 for entry in entries {
-                    if entry.debouncer.get_deadline().is_none() {
+                    if entry.debouncer.is_empty() {
                         self.announce_change();
                     }
                     if path == Path::new("") {
@@ -275,7 +275,7 @@ impl Schedule {
                     held_deletion_count: entry.held_deletion_count,
                     has_uncommitted_changes: entry.uncommitted.is_some()
                         || entry.is_committing
-                        || entry.debouncer.get_deadline().is_some(),
+                        || !entry.debouncer.is_empty(),
                     problems,
                 }
             })

@@ -141,7 +141,10 @@ fn start_watcher(
     let forward_event = move |result: notify::Result<Event>| match result {
         Ok(event) if event.need_rescan() => handle_event(WatchEvent::Overflow),
         // The next mount may reuse the ids of this one before the mount table is read.
-        Ok(event) if event.info() == Some("unmount") => {
+        // inotify calls it "unmount", and FSEvents "mount".
+        Ok(event)
+            if event.kind.is_remove() && matches!(event.info(), Some("unmount" | "mount")) =>
+        {
             (event.paths.into_iter()).for_each(|path| handle_event(WatchEvent::Unmounted(path)))
         }
         Ok(event) => list_changes(event).into_iter().for_each(&*handle_event),

@@ -174,7 +174,11 @@ impl LocalDevice {
         self.0.block_store.get_or_create(|| {
             self.0.home.create()?;
             let directory = self.0.home.get_block_directory();
-            Ok(BlockStore::open(&directory, BlockStoreOptions::default())?)
+            let options = BlockStoreOptions {
+                defers_index_flushes: true,
+                ..BlockStoreOptions::default()
+            };
+            Ok(BlockStore::open(&directory, options)?)
         })
     }
 

@@ -39,7 +39,7 @@ pub fn create_directory(directory: &Path) -> io::Result<()> {
 pub fn write_new_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     let mut file = crate::create_new_file(path, mode)?;
     file.write_all(content)?;
-    file.sync_all()
+    crate::sync_file(&file)
 }
 
 /// Creates or replaces the file at `path` atomically and durably. Calls for one `path` must not overlap.

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 pub mod filesystem;
+mod flush;
 mod names;
 mod network;
 mod page_cache;
@@ -18,6 +19,7 @@ mod uptime;
 #[cfg(windows)]
 mod windows;
 
+pub use flush::*;
 pub use names::*;
 pub use network::*;
 pub use page_cache::*;
@@ -58,6 +60,22 @@ pub const ALWAYS_DETECTS_OPEN_DATABASES: bool = cfg!(windows);
 pub enum LockMode {
     Shared,
     Exclusive,
+}
+
+/// What one sync of a whole file system achieves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileSystemSync {
+    /// It makes every file durable, or reports an error.
+    Complete,
+    /// It writes every file, but may leave data in the drive's cache or omit an error.
+    Unconfirmed,
+    /// There is no such call, or it does not reach the server of a FUSE or network file system.
+    Absent,
+}
+
+/// Makes the content and the metadata of `file` durable, with a flush of its own.
+pub fn sync_file(file: &std::fs::File) -> std::io::Result<()> {
+    system_flush::sync_file(file)
 }
 
 /// Returns the name of this machine.

@@ -37,6 +37,8 @@ const MAX_CONCURRENT_PASSES: usize = 4;
 /// How long the final pass waits for readers of older snapshots.
 const READER_TIMEOUT: Duration = Duration::from_millis(5);
 const FAILURE_SUFFIX: &str = "-failed";
+/// Names a file that exists while a flushed commit of [`Database::open_with_deferred_flushes`] may have been cut short.
+const UNSYNCED_SUFFIX: &str = "-unsynced";
 const ATTACH_STATEMENT: &str = "ATTACH ?1 AS memory";
 const READER_CACHE_KIB: i64 = 1 << 10;
 const WRITER_CACHE_KIB: i64 = 32 << 10;
@@ -92,6 +94,8 @@ pub struct Database {
     schema: Schema,
     /// Otherwise it has a rollback journal.
     has_wal: bool,
+    /// Whether [`Self::write_recomputable`] omits the flush.
+    defers_flushes: bool,
     vfs: BaseVfs,
     /// The URI of the tables of [`Self::open_unmigrated`], and the connection that keeps them in memory.
     memory_tables: Option<(String, Mutex<Connection>)>,
@@ -115,6 +119,21 @@ impl Database {
     /// Opens the database at `path`, creates it and its directory if they are absent, and migrates an older one.
     pub fn open(path: &Path, schema: Schema) -> Result<Self, DatabaseError> {
         Self::open_with_journal(path, schema, true, BaseVfs::Default)
+    }
+
+    /// Like [`Self::open`] for a durable `schema`, but [`Self::write_recomputable`] does not flush.
+    pub fn open_with_deferred_flushes(path: &Path, schema: Schema) -> Result<Self, DatabaseError> {
+        let mut database = Self::open_unsynced(path, schema, true, BaseVfs::Default)?;
+        database.defers_flushes = true;
+        let marker_path = database.get_sibling_path(UNSYNCED_SUFFIX);
+        if marker_path.exists() || database.get_sibling_path(FAILURE_SUFFIX).exists() {
+            database.sync_wal()?;
+            // A marker that stays costs only a flush. The transaction excludes a commit that needs it.
+            let _ = database.run_transaction("BEGIN IMMEDIATE", true, |_| {
+                fs::remove_file(&marker_path).with_path("remove", &marker_path)
+            });
+        }
+        Ok(database)
     }
 
     /// Like [`Self::open`], for the only process that must have access. If the disk has no space for the
@@ -173,6 +192,19 @@ impl Database {
         has_wal: bool,
         vfs: BaseVfs,
     ) -> Result<Self, DatabaseError> {
+        let database = Self::open_unsynced(path, schema, has_wal, vfs)?;
+        if schema.is_durable {
+            database.sync_wal()?;
+        }
+        Ok(database)
+    }
+
+    fn open_unsynced(
+        path: &Path,
+        schema: Schema,
+        has_wal: bool,
+        vfs: BaseVfs,
+    ) -> Result<Self, DatabaseError> {
         if let Some(directory) = path.parent() {
             filesystem::create_directory(directory).with_path("create", directory)?;
         }
@@ -180,6 +212,7 @@ impl Database {
             path: path.into(),
             schema,
             has_wal,
+            defers_flushes: false,
             vfs,
             memory_tables: None,
             writer_cache_kib: WRITER_CACHE_KIB,
@@ -196,9 +229,6 @@ impl Database {
         if version != schema.get_version() || is_in_wal_mode != has_wal {
             schema.list_migrations(path, version)?;
             database.migrate_tables()?;
-        }
-        if schema.is_durable {
-            database.sync_wal()?;
         }
         Ok(database)
     }
@@ -240,7 +270,44 @@ impl Database {
         &self,
         update: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
-        self.run_transaction("BEGIN IMMEDIATE", update)
+        if !self.defers_flushes {
+            return self.run_transaction("BEGIN IMMEDIATE", true, update);
+        }
+        // The failed flush may have lost pages of earlier commits, without which this one is void.
+        if self.get_sibling_path(FAILURE_SUFFIX).exists() {
+            self.sync_wal()?;
+        }
+        self.run_transaction("BEGIN IMMEDIATE", true, |connection| {
+            self.mark_unsynced();
+            update(connection)
+        })
+    }
+
+    /// Like [`Self::write`], for changes that the caller makes again if power loss undoes them. After
+    /// [`Self::open_with_deferred_flushes`], they become durable only with the next `write` or [`Self::sync_wal`].
+    pub fn write_recomputable<T, E: From<DatabaseError>>(
+        &self,
+        update: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.run_transaction("BEGIN IMMEDIATE", !self.defers_flushes, update)
+    }
+
+    /// Flushes the commits of [`Self::write_recomputable`], of which one has called [`Self::mark_unsynced`].
+    pub fn sync_deferred(&self) -> Result<(), DatabaseError> {
+        match self.defers_flushes {
+            true => self.sync_wal(),
+            false => Ok(()),
+        }
+    }
+
+    /// Has the next process that opens the database flush it, in case this one is killed before it does.
+    /// Call it inside the transaction that needs the flush.
+    pub fn mark_unsynced(&self) {
+        if self.defers_flushes
+            && let Err(error) = File::create(self.get_sibling_path(UNSYNCED_SUFFIX))
+        {
+            tracing::warn!(%error, path = %self.path.display(), "cannot record that a commit needs a flush");
+        }
     }
 
     /// As [`Self::write`], but takes each of SQLite's locks only when `update` needs it.
@@ -249,12 +316,14 @@ impl Database {
         &self,
         update: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
-        self.run_transaction("BEGIN DEFERRED", update)
+        self.run_transaction("BEGIN DEFERRED", true, update)
     }
 
+    /// Without `may_flush`, the commit is not flushed even if the schema is durable.
     fn run_transaction<T, E: From<DatabaseError>>(
         &self,
         begin_statement: &str,
+        may_flush: bool,
         update: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Result<T, E> {
         let mut slot = self.writer.lock();
@@ -263,6 +332,11 @@ impl Database {
             .map_or_else(|| self.connect(self.writer_cache_kib), Ok)?;
         let mut is_read_only = false;
         let result = (|| {
+            if self.defers_flushes {
+                let level = if may_flush { "FULL" } else { "NORMAL" };
+                (connection.pragma_update(None, "synchronous", level))
+                    .map_err(|error| self.convert_error(error))?;
+            }
             execute_cached(&connection, begin_statement).map_err(|error| {
                 is_read_only = error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly);
                 self.convert_error(error)
@@ -438,6 +512,14 @@ impl Database {
     /// Makes every commit durable: those of a database that does not fsync each, and one that SQLite
     /// recovered after its fsync failed or never ran.
     pub fn sync_wal(&self) -> Result<(), DatabaseError> {
+        self.sync_wal_with(gannet_platform::sync_data)
+    }
+
+    /// Like [`Self::sync_wal`], with `sync` making the log's content durable.
+    pub fn sync_wal_with(
+        &self,
+        sync: impl FnOnce(&File) -> io::Result<()>,
+    ) -> Result<(), DatabaseError> {
         // SQLite holds no lock on this file, so closing a second descriptor releases none.
         let path = self.get_sibling_path("-wal");
         let wal = match OpenOptions::new().read(true).write(true).open(&path) {
@@ -446,16 +528,15 @@ impl Database {
         };
         let failure_path = self.get_sibling_path(FAILURE_SUFFIX);
         if !failure_path.exists() {
-            return wal
-                .sync_data()
+            return sync(&wal)
                 .with_path("sync", &path)
                 .inspect_err(|_| self.record_failed_commit());
         }
         // The transaction keeps other writers out of the file.
-        self.write(|_| {
+        self.run_transaction("BEGIN IMMEDIATE", true, |_| {
             let rewrite = || filesystem::rewrite_range(&wal, 0..wal.metadata()?.len());
             rewrite()
-                .and_then(|()| wal.sync_data())
+                .and_then(|()| gannet_platform::sync_data(&wal))
                 .with_path("write", &path)?;
             // Another process may have removed it first.
             let _ = fs::remove_file(&failure_path);

@@ -7,7 +7,10 @@ use gannet_content::{
 };
 use gannet_local::{FileEntry, RepositoryBlocks, TreeCursor};
 use gannet_model::{BlockContent, Content, ContentRef, FileSet, TreePath};
-use gannet_platform::{FileExt, READS_KEEP_ACCESS_TIMES, start_writeback};
+use gannet_platform::{
+    FileExt, FileSystemSync, FlushRequest, MAX_SEPARATE_SYNCS, READS_KEEP_ACCESS_TIMES,
+    start_writeback, sync_file,
+};
 use gannet_store::filesystem::DiskSpace;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -19,7 +22,6 @@ use super::{
     error::CheckoutError,
     file_sets::{fail_whole_sets, sort_keeping_sets},
     filesystem::{DirectoryCache, FileStat, set_mtime},
-    install::{MAX_SEPARATE_SYNCS, should_sync_separately},
     merge::{KeyCheckFailures, UncommittedKeyChecker, ViewScope},
     plan::{Plan, Task},
     record::Record,
@@ -288,10 +290,13 @@ impl Locked<'_> {
             blocks: blocks.as_ref(),
             locked: self,
             clock_ns: self.read_clock_ns()?,
-            is_syncing: should_sync_separately(
-                tasks.iter().filter(|task| task.entry.is_some()).count(),
-            ),
-            unsynced_files: (tasks.len() <= MAX_SEPARATE_SYNCS).then(Mutex::default),
+            flush_mode: match tasks.iter().filter(|task| task.entry.is_some()).count() {
+                ..=MAX_SEPARATE_SYNCS => FlushMode::KeepOpen(Mutex::default()),
+                _ => match self.installer.staging.get_file_system_sync() {
+                    FileSystemSync::Absent => FlushMode::BeforeClose,
+                    _ => FlushMode::AfterClose,
+                },
+            },
             progress,
         };
         let space = DiskSpace::measure(&workdir.root_path)
@@ -403,9 +408,7 @@ impl Locked<'_> {
                 .iter()
                 .map(|(task, error)| (task.path.clone(), error.to_reason())),
         );
-        let outcomes = self
-            .installer
-            .install(steps, stager.is_syncing, stager.clock_ns, update)?;
+        let outcomes = self.installer.install(steps, stager.clock_ns, update)?;
         for (task, outcome) in step_tasks.into_iter().zip(outcomes) {
             match (outcome, &task.entry) {
                 (Ok(()), Some(_)) => report.written_count += 1,
@@ -431,12 +434,20 @@ type Job<'a> = (&'a Task, Option<OldFile>);
 struct Stager<'a> {
     locked: &'a Locked<'a>,
     clock_ns: i64,
-    is_syncing: bool,
-    /// In a small batch, the files by slot whose fsync waits until all are written.
-    unsynced_files: Option<Mutex<Vec<(usize, File)>>>,
+    flush_mode: FlushMode,
     /// `None` if all content is inline, so that the block store need not be opened.
     blocks: Option<&'a RepositoryBlocks>,
     progress: &'a ProgressCounter<'a>,
+}
+
+/// When the staged files are flushed.
+enum FlushMode {
+    /// These files, by slot, wait until all are written.
+    KeepOpen(Mutex<Vec<(usize, File)>>),
+    /// Each at once. A FUSE or network server gets no sync of the file system, and may report an error only to the writer.
+    BeforeClose,
+    /// By a sync of the file system.
+    AfterClose,
 }
 
 impl Stager<'_> {
@@ -483,19 +494,42 @@ impl Stager<'_> {
                 .map(|(slot, staged)| staged.map_or_else(|| stage(slot), Ok))
                 .collect::<Result<_>>()?
         };
-        for (slot, file) in self
-            .unsynced_files
-            .iter()
-            .flat_map(|files| std::mem::take(&mut *files.lock()))
-        {
-            if let Err(error) = file.sync_all() {
-                drop(file);
+        self.flush_staged_files(&mut staged)?;
+        Ok(staged)
+    }
+
+    /// Makes the files of `staged` and their names durable, and turns each that fails into an error.
+    fn flush_staged_files(
+        &self,
+        staged: &mut [Result<Option<Record>, CheckoutError>],
+    ) -> Result<()> {
+        let (workdir, staging) = (self.locked.workdir, &self.locked.installer.staging);
+        let slots =
+            Vec::from_iter((0..staged.len()).filter(|slot| matches!(staged[*slot], Ok(Some(_)))));
+        if slots.is_empty() {
+            return Ok(());
+        }
+        let flush = FlushRequest::new(staging, slots.len() + 1).wait();
+        let results = match &self.flush_mode {
+            FlushMode::KeepOpen(files) => {
+                let files = std::mem::take(&mut *files.lock()).into_iter();
+                Vec::from_iter(files.map(|(slot, file)| (slot, flush.sync_file(&file))))
+            }
+            FlushMode::AfterClose if !flush.cover_directory(staging) => {
+                let sync = |slot: usize| flush.sync_file(&staging.open_file(&slot.to_string())?.0);
+                Vec::from_iter(slots.into_iter().map(|slot| (slot, sync(slot))))
+            }
+            _ => Vec::new(),
+        };
+        for (slot, result) in results {
+            if let Err(error) = result {
                 // The staging directory is emptied later in any case.
-                let _ = self.locked.installer.staging.remove_file(&slot.to_string());
+                let _ = staging.remove_file(&slot.to_string());
                 staged[slot] = Err(error.into());
             }
         }
-        Ok(staged)
+        (flush.sync_directory(staging).and_then(|()| flush.finish()))
+            .map_err(workdir.describe_io("sync the new files of"))
     }
 
     fn stage(
@@ -580,12 +614,14 @@ impl Stager<'_> {
         let _ = set_times().or_else(|_| set_times());
         let stat = FileStat::read(&file).map_err(ContentError::Output)?;
         let is_in_place = self.locked.installer.is_copied_in_place(name, old.clone());
-        if self.is_syncing && !is_in_place.map_err(ContentError::Output)? {
-            start_writeback(&file, 0..stat.size);
-            match &self.unsynced_files {
-                Some(files) => files.lock().push((slot, file)),
-                None => file.sync_all().map_err(ContentError::Output)?,
+        match &self.flush_mode {
+            _ if is_in_place.map_err(ContentError::Output)? => {}
+            FlushMode::KeepOpen(files) => {
+                start_writeback(&file, 0..stat.size);
+                files.lock().push((slot, file));
             }
+            FlushMode::BeforeClose => sync_file(&file).map_err(ContentError::Output)?,
+            FlushMode::AfterClose => {}
         }
         // The file may have only the changed pages of a database.
         Ok(FileStat {

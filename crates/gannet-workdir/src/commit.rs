@@ -604,6 +604,8 @@ impl Committer<'_> {
         if edits.is_empty() && update.records.is_empty() {
             return Ok(workdir.state.apply(&update)?);
         }
+        // Whether the journal has all that `update` must not lose.
+        let mut is_recoverable = false;
         if edits.is_empty() {
             (self.report.skipped).extend(workdir.sync_recorded_files(&mut update)?);
         } else {
@@ -614,19 +616,6 @@ impl Committer<'_> {
                 .count();
             self.report.directory_count += marker_count;
             self.report.deleted_count += edits.len() - files.len() - marker_count;
-            let failures = self.sync_content(&edits, &files, &update)?;
-            // A deleted path has no file that a record could vouch for.
-            let written = files
-                .iter()
-                .map(|file| &file.path)
-                .chain(update.list_present_paths());
-            let suspended =
-                Vec::from_iter(written.filter(|path| failures.contains_key(*path)).cloned());
-            let mut journal_update = StateUpdate::default();
-            workdir.suspend_records(&mut journal_update, suspended.iter())?;
-            let journal_files = files
-                .iter()
-                .filter(|file| !failures.contains_key(&file.path));
             // The notice of a set names its main part. Without one, each file gets its own.
             let main_sets: HashSet<_> = (files.iter())
                 .filter_map(|file| FileSet::find(&file.path).filter(|set| set.is_main(&file.path)))
@@ -642,22 +631,44 @@ impl Committer<'_> {
                     notices.push(stale_base.clone().into_notice(path));
                 }
             }
-            journal_update.variables.extend([
-                (
-                    Variable::CommitJournal,
-                    Some(encode_journal(&edits, journal_files)),
-                ),
-                (
-                    Variable::CommitNotices,
-                    workdir.encode_commit_notices(notices)?,
-                ),
-            ]);
-            let result = workdir.state.apply(&journal_update);
-            for (_, value) in journal_update.variables {
-                drop(value.map(SecretBytes));
+            let notices = workdir.encode_commit_notices(notices)?.map(SecretBytes);
+            let position = workdir.repository.get_state()?.get_position();
+            // It leaves out the files of `failures`, and returns those whose records it has suspended.
+            let write_journal = |failures: &SyncFailures| -> Result<Vec<TreePath>> {
+                // A deleted path has no file that a record could vouch for.
+                let written =
+                    (files.iter().map(|file| &file.path)).chain(update.list_present_paths());
+                let suspended =
+                    Vec::from_iter(written.filter(|path| failures.contains_key(*path)).cloned());
+                let mut journal_update = StateUpdate::default();
+                workdir.suspend_records(&mut journal_update, suspended.iter())?;
+                let journal_files = files
+                    .iter()
+                    .filter(|file| !failures.contains_key(&file.path));
+                journal_update.variables.extend([
+                    (
+                        Variable::CommitJournal,
+                        Some(encode_journal(&edits, journal_files, position)),
+                    ),
+                    (
+                        Variable::CommitNotices,
+                        notices.as_ref().map(|bytes| bytes.0.clone()),
+                    ),
+                ]);
+                let result = workdir.state.apply(&journal_update);
+                for (_, value) in journal_update.variables {
+                    drop(value.map(SecretBytes));
+                }
+                Ok(result.map(|()| suspended)?)
+            };
+            let mut suspended = write_journal(&SyncFailures::new())?;
+            let failures = self.sync_content(&edits, &files, &update)?;
+            if !failures.is_empty() {
+                suspended = write_journal(&failures)?;
+                workdir.state.sync()?;
             }
-            result?;
-            workdir.state.sync()?;
+            is_recoverable =
+                failures.is_empty() && edits.len() == files.len() && update.pending.is_empty();
             reach_fault_point()?;
             let commit = self.examiner.use_writer(|writer| {
                 let message =
@@ -702,11 +713,13 @@ impl Committer<'_> {
             !self.lost_bases.is_empty(),
         );
         workdir.state.apply(&update)?;
-        // Recovery cannot find a version that a later sync has superseded.
-        Ok(workdir.state.sync()?)
+        if !is_recoverable {
+            workdir.state.sync()?;
+        }
+        Ok(())
     }
 
-    /// Makes the blocks of `files` durable, and the working files that `edits` and `update` describe.
+    /// Makes the journal and the blocks of `files` durable, and the working files that `edits` and `update` describe.
     fn sync_content(
         &self,
         edits: &[Edit],
@@ -716,17 +729,22 @@ impl Committer<'_> {
         let workdir = self.examiner.workdir;
         let paths = edits.iter().map(|edit| &edit.path);
         let paths = Vec::from_iter(paths.chain(update.list_present_paths()));
-        std::thread::scope(|scope| {
-            let failures = scope.spawn(|| workdir.sync_paths(&paths));
-            if let Some(importer) = self.examiner.importer.get() {
-                let roots: HashSet<_> = files
-                    .iter()
-                    .filter_map(|file| file.content.get_root())
-                    .collect();
-                importer.flush_selected(|root| roots.contains(root))?;
-            }
-            Ok((failures.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-        })
+        // A shared flush of the blocks serves this request too.
+        let request = workdir.request_flush(&paths, 1);
+        if let Some(importer) = self.examiner.importer.get() {
+            let roots: HashSet<_> = files
+                .iter()
+                .filter_map(|file| file.content.get_root())
+                .collect();
+            importer.flush_selected(|root| roots.contains(root))?;
+        }
+        let flush = request.wait();
+        let failures = workdir.sync_paths_with(&flush, &paths);
+        workdir.state.sync_with(&flush)?;
+        flush
+            .finish()
+            .map_err(workdir.describe_io("sync the files of"))?;
+        Ok(failures)
     }
 }
 

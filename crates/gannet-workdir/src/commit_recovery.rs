@@ -33,13 +33,27 @@ pub(super) struct WrittenFile {
 /// What the journal keeps of a written file: its version's fingerprint, and its metadata.
 type JournalFile = (Fingerprint, FileStat);
 
+pub(super) struct CommitJournal {
+    changes: Vec<(TreePath, Option<JournalFile>)>,
+    /// The history's position before the commit. Release 0.4.0 wrote none.
+    position: Option<u64>,
+}
+
 impl Locked<'_> {
     /// Brings the records of an interrupted commit up to date, if its operations were written.
     pub(super) fn recover_commit(&self) -> Result<()> {
         let state = &self.workdir.state;
-        let Some(changes) = state.decode_variable(Variable::CommitJournal, decode_journal)? else {
+        let Some(CommitJournal {
+            mut changes,
+            position,
+        }) = state.decode_variable(Variable::CommitJournal, decode_journal)?
+        else {
             return Ok(());
         };
+        // The journal shares its flush with the files, so it vouches for them only once an operation follows it.
+        if position == Some(self.workdir.repository.get_state()?.get_position()) {
+            changes.clear();
+        }
         let versions = LiveVersions::new(self.workdir.get_tree()?)?;
         let records = state.get_records(changes.iter().map(|(path, _)| path.as_str()))?;
         let mut update = StateUpdate::default();
@@ -58,6 +72,13 @@ impl Locked<'_> {
                     // A merge since the crash hides the new version among its members.
                     if entries.iter().any(FileEntry::is_view) {
                         entries.extend(versions.tree.list_live_entries(&path)?);
+                    }
+                    // Power loss can undo the records after a later sync has superseded the new version.
+                    if let Some(position) = position
+                        && find_equal_entry(&entries, &fingerprint, true).is_none()
+                    {
+                        entries =
+                            (self.workdir).list_unrecorded_versions(&versions, &path, position)?;
                     }
                     match find_equal_entry(&entries, &fingerprint, true) {
                         Some(entry) if !old_base.is_some_and(|base| base.overlaps(&entry.base)) => {
@@ -87,10 +108,11 @@ impl Locked<'_> {
     }
 }
 
-/// Returns the journal of a commit of `edits`, which write `files`.
+/// Returns the journal of a commit of `edits`, which write `files` after the history's `position`.
 pub(super) fn encode_journal<'a>(
     edits: &'a [Edit],
     files: impl Iterator<Item = &'a WrittenFile>,
+    position: u64,
 ) -> Vec<u8> {
     let deletions = edits
         .iter()
@@ -112,22 +134,25 @@ pub(super) fn encode_journal<'a>(
             encode_stat(output, &file.stat);
         });
     });
+    journal.write_varint(position);
     journal
 }
 
-pub(super) fn decode_journal(
-    reader: &mut Reader,
-) -> Result<Vec<(TreePath, Option<JournalFile>)>, DecodeError> {
+pub(super) fn decode_journal(reader: &mut Reader) -> Result<CommitJournal, DecodeError> {
     let decode_file = |reader: &mut Reader| {
         Ok((
             Fingerprint::decode(reader)?,
             decode_stat(&reader.read_array()?),
         ))
     };
-    reader.read_list("change count", reader.len(), |reader| {
+    let changes = reader.read_list("change count", reader.len(), |reader| {
         Ok((
             TreePath::decode(reader)?,
             reader.read_option("file flag", decode_file)?,
         ))
-    })
+    })?;
+    let position = (!reader.is_empty())
+        .then(|| reader.read_varint())
+        .transpose()?;
+    Ok(CommitJournal { changes, position })
 }

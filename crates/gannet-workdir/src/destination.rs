@@ -6,6 +6,7 @@ use std::{
 };
 
 use gannet_model::{MAX_PATH_DEPTH, STATE_DIRECTORY_NAME, TreePath};
+use gannet_platform::FlushRequest;
 
 use super::{
     Workdir,
@@ -15,9 +16,7 @@ use super::{
     error::CheckoutError,
     filesystem::{
         Directory, DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path,
-        sync_file_system,
     },
-    install::should_sync_separately,
     record::{Fingerprint, Record},
     spellings::Spellings,
     state::{DirectoryState, StateUpdate},
@@ -258,7 +257,12 @@ impl<'a> Destinations<'a> {
 
     /// Removes the prunable directories that are empty, and makes all changes durable. It adds a row to `update`
     /// for each one that it cannot remove, which a commit would otherwise record as the user's.
-    pub fn finish(mut self, update: &mut StateUpdate) -> crate::Result<()> {
+    /// The entries of `staging` become durable too.
+    pub fn finish(
+        mut self,
+        update: &mut StateUpdate,
+        staging: Option<&Directory>,
+    ) -> crate::Result<()> {
         for directory in std::mem::take(&mut self.prunable_directories).iter().rev() {
             self.remove_empty_directories(directory)?;
         }
@@ -266,17 +270,14 @@ impl<'a> Destinations<'a> {
             .map(|path| (path, Some(DirectoryState::PendingRemoval)));
         update.directories.extend(rows);
         let (changed, root) = (&self.changed_directories, &self.workdir.root);
-        // A sync of the root's file system would omit the drives below it.
-        let has_mounts = !self.workdir.read_mount_points()?.is_empty();
-        let synced = match has_mounts || should_sync_separately(changed.len()) {
-            true => changed
-                .iter()
-                .try_for_each(|path| match root.open_descendant(path) {
-                    Err(error) if is_absent(&error) => Ok(()),
-                    directory => directory?.sync(),
-                }),
-            false => sync_file_system(root),
-        };
+        let flush = FlushRequest::new(root, changed.len() + usize::from(staging.is_some())).wait();
+        let synced = (changed.iter())
+            .try_for_each(|path| match root.open_descendant(path) {
+                Err(error) if is_absent(&error) => Ok(()),
+                directory => flush.sync_directory(&*directory?),
+            })
+            .and_then(|()| staging.map_or(Ok(()), |staging| flush.sync_directory(staging)))
+            .and_then(|()| flush.finish());
         synced.map_err(self.workdir.describe_io("sync the directories of"))
     }
 

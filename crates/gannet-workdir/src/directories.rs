@@ -216,7 +216,8 @@ impl Locked<'_> {
         }
         // A removed directory may be a created one in another letter case.
         (creations.iter()).for_each(|directory| destinations.retain_parents(directory));
-        std::mem::replace(&mut destinations, Destinations::new(workdir)).finish(&mut update)?;
+        std::mem::replace(&mut destinations, Destinations::new(workdir))
+            .finish(&mut update, None)?;
         for directory in creations.into_iter().filter(is_attached) {
             if destinations.create_marked_directory(&directory) {
                 update
@@ -225,7 +226,7 @@ impl Locked<'_> {
             }
         }
         reach_fault_point()?;
-        destinations.finish(&mut update)?;
+        destinations.finish(&mut update, None)?;
         Ok(state.apply(&update)?)
     }
 }

@@ -13,17 +13,14 @@ use std::{
 use gannet_core::codec::Writer;
 use gannet_model::TreePath;
 use gannet_platform::{
-    FileUse, SQLITE_SIDE_FILE_SUFFIXES, has_coherent_mappings, probe_writer, release_cache,
+    FileUse, Flush, FlushRequest, SQLITE_SIDE_FILE_SUFFIXES, probe_writer, release_cache,
     sync_read_only_file,
 };
 
 use super::{
     Locked, Workdir,
     examine::find_unchanged_stat,
-    filesystem::{
-        DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path, sync_file_system,
-    },
-    install::should_sync_separately,
+    filesystem::{DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path},
     omitted::OmittedStatExt,
     record::Record,
     scan::Candidate,
@@ -59,7 +56,7 @@ pub(super) fn clean_mapped_pages(file: &File) -> io::Result<()> {
 }
 
 fn sync_before_reading(file: &File) -> io::Result<()> {
-    sync_file(file).inspect_err(|_| drop(release_file_cache(file)))
+    sync_file(file, sync_read_only_file).inspect_err(|_| drop(release_file_cache(file)))
 }
 
 fn release_file_cache(file: &File) -> io::Result<()> {
@@ -70,27 +67,48 @@ fn release_file_cache(file: &File) -> io::Result<()> {
 impl Workdir {
     /// Makes the content, the SQLite side files and the name of each of `paths` durable, or its absence.
     pub(super) fn sync_paths(&self, paths: &[&TreePath]) -> SyncFailures {
-        let list_parents = |path| list_ancestors(path).map(|path| split_path(path).0);
-        let parents: BTreeSet<_> = paths.iter().flat_map(|path| list_parents(path)).collect();
-        // After a failure of the whole file system's sync, the fsync of each file says which are affected.
-        if !should_sync_separately(paths.len().max(parents.len()))
-            && self.sync_file_systems(&parents).is_ok()
-        {
-            return SyncFailures::new();
+        let flush = self.request_flush(paths, 0).wait();
+        let mut failures = self.sync_paths_with(&flush, paths);
+        if let Err(error) = flush.finish() {
+            failures.extend(paths.iter().map(|&path| (path.clone(), error.to_string())));
         }
-        let (mut directories, mut failures) = (DirectoryCache::new(&self.root), BTreeMap::new());
-        for &path in paths {
-            if let Err(error) = self.visit_content_files(&mut directories, path, sync_file) {
-                failures.insert(path.clone(), error.to_string());
-            }
+        failures
+    }
+
+    /// Requests the flush of [`Self::sync_paths_with`] `paths`, and of `other_count` further files.
+    pub(super) fn request_flush(
+        &self,
+        paths: &[&TreePath],
+        other_count: usize,
+    ) -> FlushRequest<'_> {
+        let file_count = paths.len() + list_all_parents(paths).len() + other_count;
+        FlushRequest::new(&self.root, file_count)
+    }
+
+    /// Like [`Self::sync_paths`], as a part of `flush`.
+    pub(super) fn sync_paths_with(&self, flush: &Flush, paths: &[&TreePath]) -> SyncFailures {
+        let (mut failures, parents) = (SyncFailures::new(), list_all_parents(paths));
+        let mut errors = BTreeMap::new();
+        // The directories whose files need no call of their own.
+        let mut covered = BTreeSet::new();
+        for parent in parents {
+            let result = self.root.open_descendant(parent).and_then(|directory| {
+                if flush.cover_directory(&directory) {
+                    covered.insert(parent);
+                }
+                flush.sync_directory(&directory)
+            });
+            errors.extend(ignore_impossible(result).err().map(|error| (parent, error)));
         }
-        let sync_directory = |parent| {
-            let result = (self.root.open_descendant(parent)).and_then(|directory| directory.sync());
-            Some((parent, ignore_impossible(result).err()?))
-        };
-        let errors: BTreeMap<_, _> = parents.into_iter().filter_map(sync_directory).collect();
+        let mut directories = DirectoryCache::new(&self.root);
+        let sync = |file: &File| sync_file(file, |file| flush.sync_read_only_file(file));
         for &path in paths {
-            if let Some(error) = list_parents(path).find_map(|parent| errors.get(parent)) {
+            let result = match covered.contains(split_path(path).0) {
+                true => Ok(()),
+                false => self.visit_content_files(&mut directories, path, sync),
+            };
+            let parent_error = list_parents(path).find_map(|parent| errors.get(parent));
+            if let Some(error) = parent_error.or(result.as_ref().err()) {
                 failures.insert(path.clone(), error.to_string());
             }
         }
@@ -174,24 +192,6 @@ impl Workdir {
         Ok(update)
     }
 
-    /// Syncs each file system that holds one of `directories`, which include all their ancestors.
-    fn sync_file_systems(&self, directories: &BTreeSet<&str>) -> io::Result<()> {
-        for path in directories {
-            let directory = match self.root.open_descendant(path) {
-                Err(error) if is_absent(&error) => continue,
-                result => result?,
-            };
-            if path.is_empty() || directory.is_mount_point()? {
-                // The kernel passes an fsync to a FUSE or network server, but not always a `syncfs`.
-                if !has_coherent_mappings(&self.root_path.join(path)) {
-                    return Err(io::ErrorKind::Unsupported.into());
-                }
-                sync_file_system(&directory)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Calls `visit` with each existing file that determines the content of `path`. The write-ahead log
     /// goes first, since a concurrent checkpoint moves pages from it to the main file.
     fn visit_content_files(
@@ -262,10 +262,18 @@ impl Locked<'_> {
     }
 }
 
-fn sync_file(file: &File) -> io::Result<()> {
+fn list_parents(path: &str) -> impl Iterator<Item = &str> {
+    list_ancestors(path).map(|path| split_path(path).0)
+}
+
+fn list_all_parents<'a>(paths: &[&'a TreePath]) -> BTreeSet<&'a str> {
+    paths.iter().flat_map(|path| list_parents(path)).collect()
+}
+
+fn sync_file(file: &File, sync: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
     #[cfg(test)]
     super::tests::durability::record_sync(file)?;
-    ignore_impossible(sync_read_only_file(file))
+    ignore_impossible(sync(file))
 }
 
 /// Treats as success an error which says that the file is gone, or that no call could flush it.

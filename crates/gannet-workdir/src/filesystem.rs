@@ -10,8 +10,7 @@ use std::{
 };
 
 pub(super) use gannet_platform::{
-    CAN_SYNC_FILE_SYSTEM, FileStat, Node, has_writer, is_absent, read_clock_ns, set_executable,
-    sync_file_system,
+    FileStat, Node, has_writer, is_absent, read_clock_ns, set_executable,
 };
 
 /// An open directory that also resolves relative paths.

@@ -27,10 +27,7 @@ use super::{
     database::{Database, Header, ReplacedDatabase, VolatileFields, is_database_size},
     destination::{CleanFile, Destinations, OldFile, remove_empty_tree},
     error::CheckoutError,
-    filesystem::{
-        CAN_SYNC_FILE_SYSTEM, Directory, DirectoryCache, FileStat, Node, has_writer, is_absent,
-        sync_file_system,
-    },
+    filesystem::{Directory, DirectoryCache, FileStat, Node, has_writer, is_absent},
     reach_fault_point,
     record::{Fingerprint, Record},
     state::{StateUpdate, Variable},
@@ -38,8 +35,8 @@ use super::{
 use crate::{Result, WorkdirError};
 
 const STAGING_DIRECTORY_NAME: &str = "staging";
-/// The most files or directories that are fsynced one by one. More share one sync of the file system.
-pub(super) const MAX_SEPARATE_SYNCS: usize = 32;
+/// A file in the staging directory from before a journal is written until its removal is durable.
+const JOURNAL_MARKER_NAME: &str = "journal";
 
 /// The path's new record, or why the step changed nothing.
 type StepOutcome = Result<Option<Record>, CheckoutError>;
@@ -108,11 +105,6 @@ pub(super) struct Installer<'a> {
     pub staging: Directory,
 }
 
-/// Returns whether `count` files or directories should each get their own fsync.
-pub(super) fn should_sync_separately(count: usize) -> bool {
-    count <= MAX_SEPARATE_SYNCS || !CAN_SYNC_FILE_SYSTEM
-}
-
 impl Workdir {
     pub(super) fn get_staging_path(&self) -> PathBuf {
         (self.root_path.join(STATE_DIRECTORY_NAME)).join(STAGING_DIRECTORY_NAME)
@@ -136,7 +128,7 @@ impl<'a> Installer<'a> {
         installer.recover()?;
         let is_empty = installer.staging.list_names().map(|names| names.is_empty());
         if !is_empty.map_err(workdir.describe_io("list the staging directory of"))? {
-            installer.prepare_slots()?;
+            workdir.state.sync()?;
             installer.clear_staging()?;
         }
         Ok(installer)
@@ -145,7 +137,10 @@ impl<'a> Installer<'a> {
     /// Must precede any change of a slot. An earlier process may have cleared its journal without making
     /// that durable, and recovery would read the slots as those of that journal's steps.
     pub fn prepare_slots(&self) -> Result<()> {
-        Ok(self.workdir.state.sync()?)
+        match self.staging.get_node(JOURNAL_MARKER_NAME) {
+            Ok(None) => Ok(()),
+            _ => Ok(self.workdir.state.sync()?),
+        }
     }
 
     /// Returns the header fields of the staged file `slot` of `size` bytes, if it is a database.
@@ -192,28 +187,28 @@ impl<'a> Installer<'a> {
             || database.accepts_backup(&self.staging.open_file(slot)?.0)?)
     }
 
-    /// Runs `steps`, whose new files are staged, and applies `update` along with their records.
-    /// `is_synced` says whether each staged file has had its own fsync.
+    /// Runs `steps`, whose new files are staged durably, and applies `update` along with their records.
     ///
     /// Returns the outcome of each step. A step that was blocked is recorded as pending.
     pub fn install(
         &self,
         steps: Vec<Step>,
-        is_synced: bool,
         clock_ns: i64,
         mut update: StateUpdate,
     ) -> Result<Vec<Result<(), CheckoutError>>> {
         let state = &self.workdir.state;
         if steps.is_empty() {
             state.apply(&update)?;
+            self.prepare_slots()?;
             self.clear_staging()?;
             return Ok(Vec::new());
         }
-        match is_synced {
-            true => self.staging.sync(),
-            false => sync_file_system(&self.staging),
+        match self.staging.create_file(JOURNAL_MARKER_NAME, false) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                return Err(self.workdir.describe_io("start an update of")(error));
+            }
+            _ => {}
         }
-        .map_err(self.workdir.describe_io("sync the new files of"))?;
         reach_fault_point()?;
         state.set_variable(
             Variable::InstallJournal,
@@ -589,8 +584,7 @@ impl<'a> Installer<'a> {
 
     /// Makes the renames durable, then replaces the journal with `update`.
     fn finish(&self, destinations: Destinations, mut update: StateUpdate) -> Result<()> {
-        destinations.finish(&mut update)?;
-        (self.staging.sync()).map_err(self.workdir.describe_io("sync the staging directory of"))?;
+        destinations.finish(&mut update, Some(&self.staging))?;
         update.variables.push((Variable::InstallJournal, None));
         self.workdir.state.apply(&update)?;
         Ok(self.workdir.state.sync()?)

@@ -134,6 +134,7 @@ pub struct Workdir {
     has_change_times: std::sync::OnceLock<bool>,
     deferred_updates: file_use::DeferredUpdates,
     running_checkout: received_renames::RunningCheckout,
+    _flush_sharing: gannet_platform::FlushSharing,
 }
 
 /// How much file content a commit has read or a checkout has written.
@@ -193,6 +194,7 @@ impl Workdir {
                 .open_child(STATE_DIRECTORY_NAME)
                 .map_err(WorkdirError::from_io("open", &state_path))?,
             state: State::open(&state_path.join(STATE_FILE_NAME))?,
+            _flush_sharing: gannet_platform::FlushSharing::start(&root),
             root,
             root_path,
             home_path,

@@ -486,6 +486,11 @@ impl State {
         self.database.sync_wal().map_err(Into::into)
     }
 
+    /// Like [`Self::sync`], for the updates that preceded the request of `flush`.
+    pub fn sync_with(&self, flush: &gannet_platform::Flush) -> Result<()> {
+        Ok(self.database.sync_wal_with(|wal| flush.sync_data(wal))?)
+    }
+
     /// Removes the earlier values of all rows from the write-ahead log.
     pub fn truncate_wal(&self) -> Result<()> {
         self.database.truncate_wal().map_err(Into::into)

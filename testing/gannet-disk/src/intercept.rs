@@ -204,6 +204,7 @@ fn simulate(
         }
         (Call::Sync | Call::SyncFileSystem, _) if fault == Some(Fault::IgnoreSync) => Ok(0),
         (Call::SyncFileSystem, Some(code)) => Err(code),
+        (Call::SyncFileSystem, None) if !disk.supports_syncfs() => Err(libc::ENOSYS),
         (Call::SyncFileSystem, None) => Ok(disk.image.sync_tree(&disk.get_path()).map(|()| 0)?),
         (Call::Sync, error_code) => {
             let path = get_descriptor_path(descriptor);

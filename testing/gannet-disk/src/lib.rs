@@ -114,6 +114,15 @@ impl Disk {
         )
     }
 
+    /// Without support, `syncfs` fails with `ENOSYS`, so that a process must fsync each file.
+    pub fn set_syncfs_support(&self, is_supported: bool) -> io::Result<()> {
+        fs::write(self.directory.join("syncfs"), [u8::from(is_supported)])
+    }
+
+    fn supports_syncfs(&self) -> bool {
+        !fs::read(self.directory.join("syncfs")).is_ok_and(|flag| flag == [0])
+    }
+
     /// Ends the fault.
     pub fn clear_fault(&self) -> io::Result<()> {
         let _lock = self.lock()?;

@@ -14,9 +14,6 @@ use rustix::{
 
 use crate::{FileStat, Node, format_displaced_name, has_writer};
 
-/// Whether [`sync_file_system`] waits for the writes, so that many files can share one call.
-pub const CAN_SYNC_FILE_SYSTEM: bool = cfg!(target_os = "linux");
-
 /// Keeps a read out of the access time, which then shows whether a program has read the file.
 const KEEP_ACCESS_TIME: OFlags = cfg_select! {
     target_os = "linux" => OFlags::NOATIME,
@@ -294,7 +291,7 @@ impl Directory {
         // libfuse 2 ignores a request that has only one of the two.
         let times = FileTimes::new().set_accessed(metadata.accessed()?);
         copy.set_times(times.set_modified(metadata.modified()?))?;
-        copy.sync_all()
+        crate::sync_file(&copy)
     }
 
     /// Returns whether both handles refer to one directory.
@@ -307,7 +304,7 @@ impl Directory {
 
     /// Makes this directory's entries durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.0.sync_all()
+        crate::sync_file(&self.0)
     }
 
     fn open_entry(&self, name: &str, flags: OFlags) -> io::Result<File> {
@@ -341,19 +338,4 @@ pub fn is_absent(error: &io::Error) -> bool {
             Errno::from_io_error(error),
             Some(Errno::NOTDIR | Errno::LOOP)
         )
-}
-
-/// Makes every earlier write to the file system of `directory` durable.
-/// It goes through the C library, as every fsync does, so that a simulated disk sees it.
-#[cfg(target_os = "linux")]
-pub fn sync_file_system(directory: &Directory) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-    // SAFETY: the call takes no pointer, and `directory` keeps the descriptor open.
-    super::check_status(unsafe { libc::syncfs(directory.0.as_raw_fd()) })
-}
-
-/// Fails, since [`CAN_SYNC_FILE_SYSTEM`] is false.
-#[cfg(not(target_os = "linux"))]
-pub fn sync_file_system(_: &Directory) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }

@@ -64,12 +64,12 @@ pub fn restrict_directory(path: &Path) -> io::Result<()> {
 
 /// Makes the entries of the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    crate::sync_file(&File::open(path)?)
 }
 
 /// Makes the content of `file` durable, although it is open only for reading.
 pub fn sync_read_only_file(file: &File) -> io::Result<()> {
-    file.sync_all()
+    crate::sync_file(file)
 }
 
 /// Returns the number of names that a file has.

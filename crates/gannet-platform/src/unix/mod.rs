@@ -9,6 +9,7 @@ mod holes;
 mod mount;
 mod notification;
 mod process;
+pub(crate) mod system_flush;
 
 use std::io;
 

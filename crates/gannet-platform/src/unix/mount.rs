@@ -11,6 +11,12 @@ use rustix::fs::{AtFlags, fstat, statat};
 
 use super::Directory;
 
+/// Linux's magic numbers of NFS, SMB, CIFS, SMB2, FUSE, 9P, Ceph, two AFS clients, Lustre, GPFS and vboxsf.
+pub(super) const REMOTE_TYPES: [u32; 12] = [
+    0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x65735546, 0x01021997, 0x00c36400, 0x5346414f,
+    0x6b414653, 0x0bd00bd0, 0x47504653, 0x786f4256,
+];
+
 impl Directory {
     /// Returns whether a file system, or by a bind mount a part of one, is mounted here.
     pub fn is_mount_point(&self) -> io::Result<bool> {
@@ -107,12 +113,7 @@ pub fn has_coherent_mappings(directory: &Path) -> bool {
     };
     #[cfg(any(target_os = "linux", target_os = "android"))]
     {
-        /// The magic numbers of NFS, SMB, CIFS, SMB2, FUSE, 9P, Ceph, two AFS clients, Lustre, GPFS and vboxsf.
-        const TYPES: [u32; 12] = [
-            0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0x65735546, 0x01021997, 0x00c36400, 0x5346414f,
-            0x6b414653, 0x0bd00bd0, 0x47504653, 0x786f4256,
-        ];
-        !TYPES.contains(&(stat.f_type as _))
+        !REMOTE_TYPES.contains(&(stat.f_type as _))
     }
     #[cfg(not(any(target_os = "linux", target_os = "android")))]
     {

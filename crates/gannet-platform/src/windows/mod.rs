@@ -10,6 +10,7 @@ mod notification;
 mod oplock;
 mod process;
 mod security;
+pub(crate) mod system_flush;
 #[cfg(feature = "watcher")]
 mod watcher;
 

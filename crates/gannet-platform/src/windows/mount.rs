@@ -10,9 +10,6 @@ use windows_sys::Win32::Storage::FileSystem::GetDiskFreeSpaceExW;
 
 use super::{Directory, check_status, file::encode_path};
 
-/// Only an administrator may flush a volume.
-pub const CAN_SYNC_FILE_SYSTEM: bool = false;
-
 impl Directory {
     /// A mounted volume is a reparse point, which [`Self::open_child`] does not enter.
     pub fn is_mount_point(&self) -> io::Result<bool> {
@@ -31,10 +28,6 @@ impl Directory {
 /// No scan enters a mounted volume, so none is listed.
 pub fn list_mounts() -> io::Result<Vec<(PathBuf, String)>> {
     Ok(Vec::new())
-}
-
-pub fn sync_file_system(_: &Directory) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }
 
 /// The canonical path of a network share is a UNC path, even if the share has a drive letter.

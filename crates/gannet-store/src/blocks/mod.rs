@@ -78,6 +78,9 @@ pub struct BlockStoreOptions {
     /// Whether the packs may be copied while the store is open. Compaction then never moves a block to a
     /// file of another name, leaves an empty file for a deleted pack, and needs free space for a whole pack to rewrite one.
     pub allows_live_backup: bool,
+    /// Whether new blocks, roots, wants and acknowledgements enter the index without a flush of it.
+    /// After power loss, the packs and the next sync restore them. It has no effect with `is_exclusive`.
+    pub defers_index_flushes: bool,
 }
 
 /// An amount of stored blocks.
@@ -103,6 +106,8 @@ struct Shared {
     pack_check_cursor: Mutex<Option<i64>>,
     /// Held while the index is searched for truncated blocks, so that concurrent reads share one search.
     truncation_lock: Mutex<()>,
+    /// Shared by the running commits of few bytes.
+    small_commit_lock: RwLock<()>,
     damaged_block_count: AtomicU64,
     /// The stored paths of the volumes that are configured, or that were online when the store was opened.
     expected_paths: OnceLock<Vec<String>>,
@@ -124,6 +129,9 @@ impl BlockStore {
         let index_path = directory.join(INDEX_FILE_NAME);
         let index = match options.is_exclusive {
             true => open_exclusive_index(&index_path)?,
+            false if options.defers_index_flushes => {
+                Database::open_with_deferred_flushes(&index_path, SCHEMA)?
+            }
             false => Database::open(&index_path, SCHEMA)?,
         };
         let store = Self(Arc::new(Shared {
@@ -133,6 +141,7 @@ impl BlockStore {
             incarnation: gannet_core::generate_random(),
             pack_check_cursor: Mutex::default(),
             truncation_lock: Mutex::default(),
+            small_commit_lock: RwLock::default(),
             damaged_block_count: AtomicU64::new(0),
             expected_paths: OnceLock::new(),
             write_failures: Mutex::default(),

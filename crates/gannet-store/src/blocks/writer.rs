@@ -148,7 +148,7 @@ impl BlockWriter {
             Some(batch) => self
                 .commit_batch(batch, update)
                 .inspect_err(|error| *state = Err(error.clone())),
-            None => self.store.get_index().write(update),
+            None => self.store.get_index().write_recomputable(update),
         }
     }
 
@@ -157,13 +157,16 @@ impl BlockWriter {
         mut batch: Batch,
         update: impl FnOnce(&Connection) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
+        let _guard =
+            (batch.block_bytes <= WRITEBACK_BYTES).then(|| self.store.0.small_commit_lock.read());
         let volume = batch.lease.pack.volume;
         let record_failure = |error: &_| self.store.record_write_failure(volume, error);
         batch.write_buffer().inspect_err(record_failure)?;
         let PackLease {
             pack, path, file, ..
         } = &batch.lease;
-        (file.0.sync_data().with_path("sync", path)).inspect_err(record_failure)?;
+        (gannet_platform::sync_data(&file.0).with_path("sync", path))
+            .inspect_err(record_failure)?;
         if batch.block_bytes >= batch.block_count as u64 * STREAMED_BLOCK_BYTES {
             filesystem::release_cache_behind(
                 &file.0,
@@ -171,7 +174,7 @@ impl BlockWriter {
             );
         }
         let mut duplicates = Vec::new();
-        let value = self.store.get_index().write(|connection| {
+        let value = self.store.get_index().write_recomputable(|connection| {
             for (repository, pending) in &batch.repositories {
                 duplicates.push((
                     repository,
@@ -217,6 +220,13 @@ impl BlockWriter {
             });
         }
         Ok(())
+    }
+}
+
+impl BlockStore {
+    /// Waits for this process's running commits of few bytes, which is for about one flush.
+    pub fn wait_for_small_commits(&self) {
+        drop(self.0.small_commit_lock.write());
     }
 }
 

@@ -208,7 +208,7 @@ impl<'a> LogWriter<'a> {
         self.append_frame(COMMIT_TAG, |_| {});
         self.write_buffer()?;
         self.preallocate_space()?;
-        self.file.sync_data().with_path("sync", self.path)?;
+        gannet_platform::sync_data(self.file).with_path("sync", self.path)?;
         self.group_offset = self.written_length;
         self.has_unsynced_write = false;
         Ok(())

@@ -333,6 +333,26 @@ impl BlockStorage for BlockStore {
         for (repository, block) in &batch.blocks {
             writer.put_into(repository, block)?;
         }
-        Ok(writer.flush_with(|connection| self.apply_batch(connection, batch))?)
+        // No later sync is certain to repeat a ban, or the withdrawal of an acknowledgement.
+        let mut needs_flush = batch.updates.iter().any(|update| {
+            matches!(
+                update,
+                TransferUpdate::Ban { .. }
+                    | TransferUpdate::Invalidate { .. }
+                    | TransferUpdate::Acknowledge { is_held: false, .. }
+            )
+        });
+        let expired_remotes = writer.flush_with(|connection| {
+            let expired_remotes = self.apply_batch(connection, batch)?;
+            needs_flush |= !expired_remotes.is_empty();
+            if needs_flush {
+                self.get_index().mark_unsynced();
+            }
+            Ok(expired_remotes)
+        })?;
+        if needs_flush {
+            self.get_index().sync_deferred().map_err(StoreError::from)?;
+        }
+        Ok(expired_remotes)
     }
 }

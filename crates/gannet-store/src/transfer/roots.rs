@@ -128,7 +128,8 @@ impl BlockStore {
         if added.is_empty() && dropped.is_empty() {
             return Ok(());
         }
-        self.write_repository(repository, |connection, number| {
+        self.get_index().write_recomputable(|connection| {
+            let number = get_repository_number(connection, repository)?;
             dropped
                 .iter()
                 .try_for_each(|id| delete_want(connection, number, id))?;

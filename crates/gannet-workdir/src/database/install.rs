@@ -176,7 +176,7 @@ impl Database<'_> {
         (connection.execute_batch("BEGIN EXCLUSIVE")).map_err(convert_error)?;
         if self.has_trailing_pages(record)? {
             file.set_len(record.stat.size)?;
-            file.sync_all()?;
+            gannet_platform::sync_file(&file)?;
         }
         Ok(())
     }

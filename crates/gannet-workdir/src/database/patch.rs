@@ -173,7 +173,7 @@ impl Workdir {
     fn write_cookie(&self, slot: &str, cookie: u32) -> io::Result<()> {
         let mut file = File::create(self.get_cookie_path(slot))?;
         file.write_all(&cookie.to_be_bytes())?;
-        file.sync_all()?;
+        gannet_platform::sync_file(&file)?;
         sync_directory(&self.get_staging_path())
     }
 

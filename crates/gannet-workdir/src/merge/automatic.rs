@@ -214,6 +214,24 @@ impl FileManager<'_> {
             tokens.retain(|token| !used_tokens.contains(token));
             store.remove_views(&tokens);
             store.write_cached(OUTCOMES_NAME, &new)?;
+            // A working file is about to hold each new view, and retention may release what it was merged from.
+            let is_new = |(name, outcome): &(&String, &Outcome)| {
+                !outcome.members.is_empty()
+                    && old
+                        .get(*name)
+                        .is_none_or(|old| old.members != outcome.members)
+            };
+            let mut names = Vec::new();
+            for (name, outcome) in new.iter().filter(is_new) {
+                names.push(
+                    compute_view_token(&to_base(&TreePath::new(&**name)?, &outcome.members))
+                        .to_string(),
+                );
+            }
+            if !names.is_empty() {
+                names.push(OUTCOMES_NAME.to_owned());
+                store.sync_cached(&names)?;
+            }
             if new != old {
                 // A view changes the visible files with no operation.
                 (self.repository.get_device().get_notifier())

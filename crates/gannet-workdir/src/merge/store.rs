@@ -1,12 +1,18 @@
 //! The directory in the device's home that caches a repository's merges. All of it can be computed again.
 
-use std::{fs, io, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
 
 use gannet_core::OperationId;
 use gannet_local::{
     LocalRepository,
-    home::{acquire_lock, read_json_file, replace_private_file},
+    home::{acquire_lock, read_json_file},
 };
+use gannet_platform::{Directory, FlushRequest, is_absent};
 use gannet_store::filesystem::{DiskSpace, LockedFile};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -99,12 +105,37 @@ impl ViewDirectory {
 }
 
 impl ViewStore {
+    /// Replaces the value `name`, without a flush. What power loss leaves of it is no JSON, and counts as absent.
     pub fn write_cached(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let bytes = serde_json::to_vec(value).expect("every key is a string");
-        Ok(replace_private_file(
-            &self.directory.0.join(CACHE_DIRECTORY).join(name),
-            &bytes,
-        )?)
+        let (temporary_path, path) = (
+            self.temporary_directory.join("cached"),
+            self.directory.0.join(CACHE_DIRECTORY).join(name),
+        );
+        // A failed write may have left one.
+        let _ = fs::remove_file(&temporary_path);
+        (gannet_platform::create_new_file(&temporary_path, 0o600))
+            .and_then(|mut file| file.write_all(&bytes))
+            .and_then(|()| gannet_platform::rename_file(&temporary_path, &path))
+            .map_err(WorkdirError::from_io("write", &path))
+    }
+
+    /// Makes the values `names` durable, if they exist.
+    pub fn sync_cached(&self, names: &[String]) -> Result<()> {
+        let path = self.directory.0.join(CACHE_DIRECTORY);
+        let sync = || {
+            let directory = Directory::open(&path)?;
+            let flush = FlushRequest::new(&directory, names.len() + 1).wait();
+            for name in names.iter().filter(|_| !flush.cover_directory(&directory)) {
+                match directory.open_file(name) {
+                    Err(error) if is_absent(&error) => {}
+                    file => flush.sync_read_only_file(&file?.0)?,
+                }
+            }
+            flush.sync_directory(&directory)?;
+            flush.finish()
+        };
+        sync().map_err(WorkdirError::from_io("sync", &path))
     }
 
     /// Removes the content of the views `tokens`, and the cached values above their maximum age.

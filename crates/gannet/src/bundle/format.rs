@@ -128,7 +128,7 @@ impl BundleWriter {
         self.output.write_all(&self.length.to_le_bytes())?;
         self.output.write_all(&part)?;
         self.output.write_all(&compute_checksum(0, &part))?;
-        self.output.into_inner()?.sync_all()
+        gannet_platform::sync_file(&self.output.into_inner()?)
     }
 }
 

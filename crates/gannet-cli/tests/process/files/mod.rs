@@ -12,6 +12,8 @@ mod edits;
 mod faults;
 #[cfg(target_os = "linux")]
 mod file_systems;
+#[cfg(target_os = "linux")]
+mod flushes;
 mod forward_only;
 mod ignore_rules;
 mod lost_content;

@@ -48,10 +48,15 @@ pub struct Environment {
 impl Environment {
     /// Creates an empty environment.
     pub fn new() -> Self {
+        Self::new_in(&std::env::temp_dir())
+    }
+
+    /// Creates an empty environment in `directory`.
+    pub fn new_in(directory: &Path) -> Self {
         Self {
             root: tempfile::Builder::new()
                 .prefix("gannet-test-")
-                .tempdir()
+                .tempdir_in(directory)
                 .unwrap(),
         }
     }

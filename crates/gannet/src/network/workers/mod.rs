@@ -22,8 +22,9 @@ use self::pass::{OpenRepository, Worker};
 use super::{SyncProgress, engine::Engine};
 use crate::status::ProblemKind;
 
-/// The most passes that run at once. Their heavy work shares the library's thread pool.
-const MAX_THREAD_COUNT: usize = 6;
+/// The most passes that run at once. Their heavy work shares the library's thread pool, and those that
+/// wait for the disk share its flushes.
+const MAX_THREAD_COUNT: usize = 16;
 /// The pause after which a catch-up counts as ended, if it came by no exchange whose end is reported.
 const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The idle time after which a worker writes its index and closes its directory, so that a drive can be ejected.

@@ -641,6 +641,13 @@ impl Pass<'_> {
         } else if !engine.observer.uses_working_directories() {
             return;
         }
+        // Blocks that came with their operations would otherwise need a second checkout, with its own flushes.
+        if self.worker.has_changes
+            && engine.node.get_blocks().is_some()
+            && let Ok(store) = engine.device.get_block_store()
+        {
+            store.wait_for_small_commits();
+        }
         // An arriving stream is about to replace an intermediate version, and its end requests another pass.
         let is_receiving =
             (engine.node.get_blocks()).is_some_and(|blocks| blocks.is_receiving(&id));

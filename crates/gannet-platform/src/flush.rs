@@ -1,0 +1,322 @@
+//! Lets the files of one step, and the threads of one process, share a flush of their disk.
+//!
+//! An fsync waits for the disk's cache, whatever it writes: 20 ms on a hard disk or a memory card. One
+//! sync of the file system costs about the same and covers every file, but also waits for the unwritten
+//! data of other programs. `journal/shared-flushes.md` has the measurements.
+
+use std::{
+    cell::RefCell,
+    collections::HashMap,
+    fs::File,
+    io,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+
+use crate::{Directory, FileSystemSync, system_flush};
+
+/// With more unwritten data than this on the machine, a few files get an fsync each.
+const MAX_DIRTY_BYTES: u64 = 16 << 20;
+/// More files than this share a sync of their file system, whatever else is unwritten.
+pub const MAX_SEPARATE_SYNCS: usize = 32;
+/// A flush waits for the members of the previous one for at most that one's duration divided by this.
+const GATHER_DIVISOR: u32 = 2;
+
+/// The queue of each file system that has a [`FlushSharing`]. A relay has none.
+static QUEUES: RwLock<Vec<Weak<Queue>>> = RwLock::new(Vec::new());
+
+/// While it exists, this process's flushes on one file system are shared where that is safe and cheaper.
+#[derive(Debug)]
+pub struct FlushSharing {
+    _queue: Option<Arc<Queue>>,
+}
+
+#[derive(Debug)]
+struct Queue {
+    device: u64,
+    /// Whether the file system has no disk, so that none of the machine's unwritten data is its own.
+    is_in_memory: bool,
+    state: Mutex<QueueState>,
+    has_changed: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct QueueState {
+    /// The requests that the next flush covers.
+    next: Group,
+    is_flushing: bool,
+    /// The number of requests that the next flush waits for, and until when. Without that wait, threads
+    /// that flush in a loop would form two groups that take turns.
+    expected: Option<(usize, Instant)>,
+}
+
+#[derive(Debug, Default)]
+struct Group {
+    request_count: usize,
+    file_count: usize,
+    /// Set once the flush has ended, to whether it has covered the group's files.
+    outcome: Arc<Mutex<Option<bool>>>,
+}
+
+/// A request to flush what has been written so far. Any shared flush that starts later serves it.
+pub struct FlushRequest<'a> {
+    directory: &'a Directory,
+    file_count: usize,
+    membership: Option<Membership>,
+}
+
+struct Membership {
+    queue: Arc<Queue>,
+    outcome: Arc<Mutex<Option<bool>>>,
+}
+
+/// Makes files durable as they were at their [`FlushRequest`]. That holds once [`Self::finish`] has succeeded.
+#[must_use]
+pub struct Flush<'a> {
+    directory: &'a Directory,
+    /// The file system that a shared flush has covered, or on Apple's systems that `finish` will cover.
+    shared_device: Option<u64>,
+    /// For a request of many files, each file system that was synced for it, and whether that has covered them.
+    synced_devices: Option<RefCell<HashMap<u64, bool>>>,
+}
+
+impl FlushSharing {
+    /// Starts sharing on the file system of `directory`.
+    pub fn start(directory: &Directory) -> Self {
+        let device = (directory.get_file_system_sync() == FileSystemSync::Complete)
+            .then(|| system_flush::read_directory_device(directory))
+            .flatten();
+        let create_queue = |device| {
+            let mut queues = QUEUES.write();
+            queues.retain(|queue| queue.strong_count() > 0);
+            find_in(&queues, device).unwrap_or_else(|| {
+                let queue = Arc::new(Queue {
+                    device,
+                    is_in_memory: system_flush::is_in_memory(directory),
+                    state: Mutex::default(),
+                    has_changed: Condvar::new(),
+                });
+                queues.push(Arc::downgrade(&queue));
+                queue
+            })
+        };
+        Self {
+            _queue: device.map(create_queue),
+        }
+    }
+}
+
+fn find_in(queues: &[Weak<Queue>], device: u64) -> Option<Arc<Queue>> {
+    (queues.iter().filter_map(Weak::upgrade)).find(|queue| queue.device == device)
+}
+
+impl Membership {
+    /// Adds `file_count` files to the next flush of the file system that `read_device` identifies, if that is shared.
+    fn join(read_device: impl FnOnce() -> Option<u64>, file_count: usize) -> Option<Self> {
+        let queues = QUEUES.read();
+        let queue = find_in(&queues, (!queues.is_empty()).then(read_device)??)?;
+        drop(queues);
+        if !queue.is_in_memory && system_flush::read_dirty_bytes()? > MAX_DIRTY_BYTES {
+            return None;
+        }
+        let mut state = queue.state.lock();
+        state.next.request_count += 1;
+        state.next.file_count += file_count;
+        let outcome = state.next.outcome.clone();
+        drop(state);
+        Some(Self { queue, outcome })
+    }
+
+    /// Waits for the group's flush, and returns whether it has covered the group's files. If this
+    /// thread has to run it, it calls `run_flush` with the number of those files.
+    fn wait(self, run_flush: impl FnOnce(usize) -> bool) -> bool {
+        let mut state = self.queue.state.lock();
+        loop {
+            if let Some(is_covered) = *self.outcome.lock() {
+                return is_covered;
+            }
+            match state.expected {
+                _ if state.is_flushing => self.queue.has_changed.wait(&mut state),
+                Some((count, deadline))
+                    if state.next.request_count < count && Instant::now() < deadline =>
+                {
+                    self.queue.has_changed.wait_until(&mut state, deadline);
+                }
+                _ => break,
+            }
+        }
+        let (group, start_time) = (std::mem::take(&mut state.next), Instant::now());
+        state.is_flushing = true;
+        let is_covered = MutexGuard::unlocked(&mut state, || run_flush(group.file_count));
+        *group.outcome.lock() = Some(is_covered);
+        let gather_time: Duration = start_time.elapsed() / GATHER_DIVISOR;
+        let expected_count = group.request_count + state.next.request_count;
+        state.expected = Some((expected_count, Instant::now() + gather_time));
+        state.is_flushing = false;
+        self.queue.has_changed.notify_all();
+        is_covered
+    }
+}
+
+impl<'a> FlushRequest<'a> {
+    /// Requests a flush of `file_count` files and directories, most of which are on the file system of `directory`.
+    /// Only a write error that follows the opening of `directory` is certain to be reported for a closed file.
+    pub fn new(directory: &'a Directory, file_count: usize) -> Self {
+        let read_device = || system_flush::read_directory_device(directory);
+        Self {
+            directory,
+            file_count,
+            membership: (1..=MAX_SEPARATE_SYNCS)
+                .contains(&file_count)
+                .then(|| Membership::join(read_device, file_count))
+                .flatten(),
+        }
+    }
+
+    /// Waits for a shared flush, if there is to be one. After its failure, the fsync of each file tells which are affected.
+    pub fn wait(self) -> Flush<'a> {
+        let directory = self.directory;
+        let is_shared = match self.membership {
+            Some(membership) => {
+                membership.wait(|_| system_flush::sync_file_system(directory).is_ok())
+            }
+            None => system_flush::DEFERS_CACHE_FLUSH && self.file_count > 1,
+        };
+        let flush = Flush {
+            directory,
+            shared_device: is_shared
+                .then(|| system_flush::read_directory_device(directory))
+                .flatten(),
+            synced_devices: (self.file_count > MAX_SEPARATE_SYNCS).then(RefCell::default),
+        };
+        flush.cover_directory(directory);
+        flush
+    }
+}
+
+impl Flush<'_> {
+    /// Makes the content and the metadata of `file` durable.
+    pub fn sync_file(&self, file: &File) -> io::Result<()> {
+        self.sync_with(file, crate::sync_file)
+    }
+
+    /// Like [`Self::sync_file`], for a file that is open only for reading.
+    pub fn sync_read_only_file(&self, file: &File) -> io::Result<()> {
+        self.sync_with(file, crate::sync_read_only_file)
+    }
+
+    /// Makes the content of `file` durable.
+    pub fn sync_data(&self, file: &File) -> io::Result<()> {
+        self.sync_with(file, system_flush::sync_data)
+    }
+
+    /// Makes the entries of `directory` durable.
+    pub fn sync_directory(&self, directory: &Directory) -> io::Result<()> {
+        self.cover_directory(directory);
+        match self.is_shared(|| system_flush::read_directory_device(directory)) {
+            true => system_flush::sync_shared_directory(directory),
+            false => directory.sync(),
+        }
+    }
+
+    /// For a request of many files, syncs the file system of `directory` once. Returns whether its files
+    /// are durable without a call for each.
+    pub fn cover_directory(&self, directory: &Directory) -> bool {
+        let Some(devices) = &self.synced_devices else {
+            return false;
+        };
+        let sync = || match directory.get_file_system_sync() {
+            FileSystemSync::Complete => system_flush::sync_file_system(directory).is_ok(),
+            FileSystemSync::Unconfirmed => {
+                // The fsyncs then have nothing to write, and report any error.
+                let _ = system_flush::sync_file_system(directory);
+                false
+            }
+            FileSystemSync::Absent => false,
+        };
+        system_flush::read_directory_device(directory)
+            .is_some_and(|device| *devices.borrow_mut().entry(device).or_insert_with(sync))
+    }
+
+    /// Completes the flush. After an error, no file is known to be durable.
+    pub fn finish(self) -> io::Result<()> {
+        match self.shared_device {
+            Some(_) if system_flush::DEFERS_CACHE_FLUSH => self.directory.sync(),
+            _ => Ok(()),
+        }
+    }
+
+    fn sync_with(&self, file: &File, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
+        match self.is_shared(|| system_flush::read_device(file)) {
+            true => system_flush::sync_shared_file(file),
+            false => sync(file),
+        }
+    }
+
+    fn is_shared(&self, read_device: impl FnOnce() -> Option<u64>) -> bool {
+        let is_synced = |device| {
+            (self.synced_devices.as_ref())
+                .is_some_and(|devices| devices.borrow().get(&device) == Some(&true))
+        };
+        read_device().is_some_and(|device| self.shared_device == Some(device) || is_synced(device))
+    }
+}
+
+/// Makes the content of `file` durable, together with the flushes of other threads if there is a [`FlushSharing`].
+pub fn sync_data(file: &File) -> io::Result<()> {
+    let mut own_result = None;
+    let run_flush = |file_count| match file_count {
+        1 => own_result.insert(system_flush::sync_data(file)).is_ok(),
+        _ => system_flush::sync_file_system_of(file).is_ok(),
+    };
+    let is_covered = Membership::join(|| system_flush::read_device(file), 1)
+        .is_some_and(|membership| membership.wait(run_flush));
+    own_result.unwrap_or_else(|| match is_covered {
+        true => system_flush::sync_shared_file(file),
+        false => system_flush::sync_data(file),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    use super::*;
+
+    /// No file system has this device number.
+    const DEVICE: u64 = u64::MAX;
+
+    #[test]
+    fn each_request_is_served_by_a_flush_that_starts_after_it() {
+        let queue = Arc::new(Queue {
+            device: DEVICE,
+            is_in_memory: true,
+            state: Mutex::default(),
+            has_changed: Condvar::new(),
+        });
+        QUEUES.write().push(Arc::downgrade(&queue));
+        let join = || Membership::join(|| Some(DEVICE), 1).unwrap();
+        let (first, second) = (join(), join());
+        assert!(!second.wait(|file_count| file_count != 2));
+        assert!(!first.wait(|_| unreachable!("the other member has run the flush")));
+
+        let (written, durable) = (AtomicU64::new(0), AtomicU64::new(0));
+        let write_and_flush = || {
+            let number = written.fetch_add(1, SeqCst) + 1;
+            assert!(join().wait(|_| {
+                let covered = written.load(SeqCst);
+                std::thread::sleep(Duration::from_micros(100));
+                durable.store(covered, SeqCst);
+                true
+            }));
+            assert!(durable.load(SeqCst) >= number);
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| (0..200).for_each(|_| write_and_flush()));
+            }
+        });
+    }
+}

@@ -1,9 +1,9 @@
 # Bug: power6-11
 # Requires: cc
-"""After one failed fsync of the block index, a connected daemon never reports its content as held (DA-5, DA-7, ST-9).
+"""After one failed write of the block index, a connected daemon never reports its content as held (DA-5, DA-7, ST-9).
 
 The relay has the content, but the acknowledgement is not stored, and the daemon neither logs that nor asks again.
-The script fails each fsync of blocks.sqlite-wal in turn. With --control, none fails.
+The script fails each write and fsync of blocks.sqlite-wal in turn. With --control, none fails.
 """
 
 import itertools
@@ -27,7 +27,6 @@ def main():
         options["env"] |= {
             "LD_PRELOAD": str(library_path),
             "FAULT_PATH": "/blocks.sqlite-wal",
-            "FAULT_SYNC_ONLY": "1",
             "FAULT_LOG": str(log_path),
         }
         options["env"] |= {} if IS_CONTROL else {"FAULT_KIND": "eio", "FAULT_INDEX": str(index)}
@@ -42,7 +41,7 @@ def main():
         while daemon.poll() is None and (status := author.get_json("status"))["verdict"] != "safe":
             if time.monotonic() > deadline:
                 problems = [problem["kind"] for problem in status["problems"]]
-                print(f"fsync {index} failed: expected the verdict safe within {TIMEOUT_S} s, got {status['verdict']} {problems}")
+                print(f"call {index} failed: expected the verdict safe within {TIMEOUT_S} s, got {status['verdict']} {problems}")
                 print((root / "daemon.log").read_text())
                 return False
             time.sleep(0.3)

@@ -58,6 +58,7 @@ pub fn fuzz_stream(input: &[u8]) {
         payload_bytes: input.len(),
         revision: None,
         listed: Vec::new(),
+        classes: Vec::new(),
     });
     let pieces = (input.chunks(input.len() % 13 + 1)).map(|piece| Message::StreamData {
         piece: Bytes::copy_from_slice(piece),

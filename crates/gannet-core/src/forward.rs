@@ -62,7 +62,7 @@ macro_rules! forward_block_storage {
                 -> Vec<$crate::transfer::RootState>;
             find_complete_roots(repository: &$crate::RepositoryId, prefixes: &[$crate::transfer::RootPrefix])
                 -> Vec<Option<$crate::BlockId>>;
-            list_wants(repository: &$crate::RepositoryId, after: Option<(u64, $crate::BlockId)>, limit: usize)
+            list_wants(repository: &$crate::RepositoryId, after: Option<$crate::transfer::WantKey>, limit: usize)
                 -> Vec<$crate::transfer::Want>;
             sum_wants(repository: &$crate::RepositoryId) -> u64;
             list_unacknowledged(remote: &$crate::PeerKey, repository: &$crate::RepositoryId, after: u64, limit: usize)

@@ -3,6 +3,7 @@
 mod admission;
 pub mod block;
 mod checkpoint;
+mod class;
 pub mod codec;
 mod courier;
 mod device_key;
@@ -25,6 +26,10 @@ mod verification;
 
 pub use admission::{Admission, AdmissionError, SegmentSink};
 pub use checkpoint::{Checkpoint, Checksum, Coverage, Cursor, Ticket};
+pub use class::{
+    MAX_DOCUMENT_BYTES, MAX_EDIT_BYTES, TransferClass, TransferMark, compute_budget_reserve,
+    is_media_path,
+};
 pub use courier::{COURIER_CONSENT, CourierConsent};
 pub use device_key::{DeviceKey, ParseKeyError};
 pub use extension::{Extension, ExtensionKind};

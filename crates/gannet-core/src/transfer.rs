@@ -8,7 +8,7 @@ use std::{collections::HashSet, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    BlockId, PeerKey, RepositoryId,
+    BlockId, PeerKey, RepositoryId, TransferClass,
     block::{BlockLink, VerifiedBlock},
 };
 
@@ -62,11 +62,11 @@ pub trait BlockStorage: Send + Sync {
         prefixes: &[RootPrefix],
     ) -> Result<Vec<Option<BlockId>>, BlockStorageError>;
 
-    /// Lists at most `limit` wanted roots in (size, id) order, starting after `after`.
+    /// Lists at most `limit` wanted roots in the order of their keys, starting after `after`.
     fn list_wants(
         &self,
         repository: &RepositoryId,
-        after: Option<(u64, BlockId)>,
+        after: Option<WantKey>,
         limit: usize,
     ) -> Result<Vec<Want>, BlockStorageError>;
 
@@ -123,6 +123,15 @@ pub trait BlockStorage: Send + Sync {
     /// Returns the remotes whose acknowledgements [`StoreRevision::merge`] has expired.
     fn write_batch(&self, batch: &TransferBatch) -> Result<Vec<PeerKey>, BlockStorageError>;
 
+    /// Returns the class in which each of `ids` is sent, or `None` for one that must not be offered.
+    fn classify_roots(
+        &self,
+        _repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<Option<TransferClass>>, BlockStorageError> {
+        Ok(vec![Some(TransferClass::default()); ids.len()])
+    }
+
     /// Completes released roots from working files, and returns those of `ids` that are now complete.
     /// `remote` has answered that it lacks them.
     fn rebuild_roots(
@@ -163,12 +172,44 @@ pub enum RootState {
 }
 
 /// A root to fetch.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Want {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WantedRoot {
     /// The top block.
     pub id: BlockId,
     /// The approximate size of the content.
     pub bytes: u64,
+    /// Its class, before [`TransferClass::refine`].
+    pub class: TransferClass,
+    /// The next newer version, if this one only stands in for it. It is then fetched only if it is under
+    /// way or no newer version is available, and is no longer wanted once a newer one is complete.
+    pub successor: Option<BlockId>,
+}
+
+/// The class, size and id of a wanted root.
+pub type WantKey = (TransferClass, u64, BlockId);
+
+impl WantedRoot {
+    /// Returns a root of the default class that stands in for no other.
+    pub fn new(id: BlockId, bytes: u64) -> Self {
+        Self {
+            id,
+            bytes,
+            class: TransferClass::default(),
+            successor: None,
+        }
+    }
+
+    /// Returns the key by which wants are listed.
+    pub fn get_key(&self) -> WantKey {
+        (self.class, self.bytes, self.id)
+    }
+}
+
+/// A root to fetch, and what is known of its holders.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want {
+    /// The root.
+    pub root: WantedRoot,
     /// The remotes without a ban record that stated that they hold the root.
     pub holders: Vec<PeerKey>,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, Cursor, PeerKey, RepositoryId,
+    BlockId, Cursor, PeerKey, RepositoryId, TransferClass,
     transfer::{RootCursor, StoreRevision},
 };
 use gannet_node::driver::{
@@ -227,7 +227,9 @@ fn block_messages_match_their_vectors() {
         (Query { repository, ids: vec![BLOCK] }, "04 11*32 01 22*32"),
         (Holdings { query_number: 4, revision, holdings }, "05 04 01 REVISION 03 00 01 02"),
         (Changed { repository }, "06 11*32"),
-        (Offer { repository, roots: vec![(BLOCK, 300)] }, "07 11*32 01 22*32 ac 02"),
+        (Offer { repository, roots: vec![(BLOCK, 300)], class: Some(TransferClass::Media) }, "07 11*32 01 22*32 ac 02 04"),
+        (Reclassify { repository, roots: vec![BLOCK], class: Some(TransferClass::Superseded) }, "49 11*32 01 22*32 01 06"),
+        (Reclassify { repository, roots: vec![BLOCK], class: None }, "49 11*32 01 22*32 00"),
         (Receipt { repository, offer_result: OfferResult::Held, revision, roots: vec![BLOCK] }, "08 11*32 00 01 REVISION 01 22*32"),
         (build_receipt(OfferResult::Declined), "08 11*32 01 00 01 22*32"),
         (build_receipt(OfferResult::NotGranted), "08 11*32 02 00 01 22*32"),
@@ -242,13 +244,12 @@ fn block_messages_match_their_vectors() {
         (Absent, "0c"),
         (Pause { is_paused: true }, "42 01"),
         (Arrival { arrived_bytes: 300, skipped_bytes: 5 }, "43 ac 02 05"),
-        (Obsolete, "0e"),
         (Barrier([0x11; 8]), "48 11*8"),
         (ShortOffer { number: 2, repository, prefixes: vec![[0x22; 4]] }, "18 11*32 02 01 22*4"),
         (ShortReceipt { number: 2, revision: revision.unwrap(), digest: [0x33; 32], is_held: vec![true, false] }, "19 02 REVISION 33*32 02 01 00"),
         (Announce([0x11; 8]), "0f 11*8"),
-        (Stream(StreamHeader { repository, announcement_count: 2, is_offer: true, payload_bytes: 300, revision, listed: vec![(BLOCK, 5)] }),
-            "10 11*32 02 01 ac 02 01 REVISION 01 22*32 05"),
+        (Stream(StreamHeader { repository, announcement_count: 2, is_offer: true, payload_bytes: 300, revision, listed: vec![(BLOCK, 5)], classes: vec![TransferClass::Document] }),
+            "10 11*32 02 01 ac 02 01 REVISION 01 22*32 05 02"),
         (StreamData { piece: parse_hex("ab") }, "11 ab"),
         (StreamReceipt { version_count: 300, revision }, "12 ac 02 01 REVISION"),
         (ChainQuery { repository, root: BLOCK }, "40 11*32 22*32"),
@@ -257,7 +258,9 @@ fn block_messages_match_their_vectors() {
     for (message, expected) in vectors {
         let expected = parse_hex(&expected.replace("REVISION", REVISION_HEX));
         assert_eq!(message.encode(), expected, "{message:?}");
-        for length in 0..expected.len() {
+        // The classes are optional.
+        let optional_bytes = usize::from(matches!(message, Offer { .. } | Stream(_)));
+        for length in 0..expected.len() - optional_bytes {
             assert!(BlockMessage::decode(expected.slice(..length)).is_err());
         }
         assert_eq!(BlockMessage::decode(expected), Ok(message));
@@ -267,13 +270,18 @@ fn block_messages_match_their_vectors() {
         piece: parse_hex("ab cd"),
     };
     assert_eq!(BlockMessage::decode(parse_hex("0b 02 ab cd")), Ok(data));
-    // The `Attach` of release 0.2.0.
-    let offer = BlockMessage::decode(parse_hex("0d 11*32 ac 02 00 01 22*32 05"));
+    // Release 0.4.0 states no class.
+    let stream = BlockMessage::decode(parse_hex("10 11*32 02 01 ac 02 00 01 22*32 05"));
+    assert!(
+        matches!(stream, Ok(Stream(header)) if header.listed.len() == 1 && header.classes.is_empty())
+    );
+    let offer = BlockMessage::decode(parse_hex("07 11*32 01 22*32 05"));
     assert_eq!(
         offer,
         Ok(Offer {
             repository,
-            roots: vec![(BLOCK, 5)]
+            roots: vec![(BLOCK, 5)],
+            class: None
         })
     );
     // An unknown offer result, and a field after the roots.

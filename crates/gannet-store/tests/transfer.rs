@@ -3,8 +3,9 @@
 use std::{fs, path::Path, time::Duration};
 
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId,
+    BlockId, PeerKey, RepositoryId, TransferClass,
     block::VerifiedBlock,
+    transfer::WantedRoot,
     transfer::{
         Ban, BlockStorage, MAX_PARTIAL_BLOCKS, PartialBlock, Root, RootCursor, RootState,
         StoreRevision, TransferBatch, TransferUpdate, compute_loss_tag, get_root_prefix,
@@ -63,10 +64,14 @@ fn list_offers(store: &BlockStore) -> Vec<Root> {
 
 fn list_want_ids(store: &BlockStore, after: Option<(u64, BlockId)>) -> Vec<BlockId> {
     store
-        .list_wants(&REPOSITORY, after, 100)
+        .list_wants(
+            &REPOSITORY,
+            after.map(|(bytes, id)| WantedRoot::new(id, bytes).get_key()),
+            100,
+        )
         .unwrap()
         .iter()
-        .map(|want| want.id)
+        .map(|want| want.root.id)
         .collect()
 }
 
@@ -313,12 +318,44 @@ fn ban_is_listed_until_it_expires_or_is_removed() {
 }
 
 #[test]
+fn wants_are_listed_by_class_and_a_complete_version_ends_those_of_older_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let [oldest, older, newest, report] = [1, 2, 3, 4].map(|byte| BlockId([byte; 32]));
+    let create_photograph = |id, successor| WantedRoot {
+        id,
+        bytes: 10,
+        class: TransferClass::Media,
+        successor,
+    };
+    let mut wants = [
+        create_photograph(oldest, Some(older)),
+        create_photograph(older, Some(newest)),
+        create_photograph(newest, None),
+        WantedRoot::new(report, 99),
+    ];
+    store.update_wants(&REPOSITORY, &wants, || true).unwrap();
+    assert_eq!(list_want_ids(&store, None), [report, oldest, older, newest]);
+    wants[2].class = TransferClass::First;
+    store.update_wants(&REPOSITORY, &wants, || true).unwrap();
+    assert_eq!(list_want_ids(&store, None), [newest, report, oldest, older]);
+
+    let root = gannet_core::transfer::Root {
+        id: older,
+        tree_bytes: 10,
+        block_count: 1,
+    };
+    store.add_roots(&REPOSITORY, &[root]).unwrap();
+    assert_eq!(list_want_ids(&store, None), [newest, report]);
+}
+
+#[test]
 fn wants_from_an_outdated_state_drop_no_other_want() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path());
-    let [first, second] = [1, 2].map(|byte| (BlockId([byte; 32]), u64::from(byte)));
+    let [first, second] = [1, 2].map(|byte| WantedRoot::new(BlockId([byte; 32]), byte.into()));
     let count_wants = || store.list_wants(&REPOSITORY, None, 10).unwrap().len();
-    store.set_wants(&REPOSITORY, &[first]).unwrap();
+    store.update_wants(&REPOSITORY, &[first], || true).unwrap();
     store
         .update_wants(&REPOSITORY, &[second], || false)
         .unwrap();

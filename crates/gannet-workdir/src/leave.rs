@@ -8,8 +8,8 @@ use gannet_model::{STATE_DIRECTORY_NAME, custody::CustodyError};
 
 use super::{
     EvictOptions, EvictReport, MARKER_FILE_NAME, Workdir, WorkdirError, merge::VIEWS_EXTENSION,
-    refill::REFILL_EXTENSION, release::Release, selection::SELECTION_EXTENSION,
-    wants::REQUESTS_EXTENSION,
+    priorities::PRIORITIES_EXTENSION, refill::REFILL_EXTENSION, release::Release,
+    selection::SELECTION_EXTENSION, wants::REQUESTS_EXTENSION,
 };
 use crate::{FileManager, Result};
 
@@ -47,8 +47,13 @@ impl FileManager<'_> {
             .get_block_store()?
             .set_wants(&id, &[])
             .map_err(LocalError::from)?;
-        let settings = [SELECTION_EXTENSION, REFILL_EXTENSION, REQUESTS_EXTENSION]
-            .map(|extension| device.get_layout().get_repository_path(&id, extension));
+        let settings = [
+            SELECTION_EXTENSION,
+            PRIORITIES_EXTENSION,
+            REFILL_EXTENSION,
+            REQUESTS_EXTENSION,
+        ]
+        .map(|extension| device.get_layout().get_repository_path(&id, extension));
         let state_path = workdir
             .as_ref()
             .map(|workdir| workdir.get_root().join(STATE_DIRECTORY_NAME));

@@ -42,6 +42,7 @@ mod mounts;
 mod notices;
 mod omitted;
 mod plan;
+mod priorities;
 mod received_renames;
 mod record;
 mod refill;
@@ -97,6 +98,7 @@ pub use self::{
         RowConflict, ToolFiles, has_rows,
     },
     notices::Notice,
+    priorities::{Priorities, PriorityRule},
     restore::RestoreReport,
     scope::Scope,
     selection::{Selection, SelectionRule},

@@ -122,36 +122,7 @@ impl Selection {
     }
 
     fn compile(stored: StoredSelection) -> Result<Self> {
-        let reject = |pattern: &str, reason: String| WorkdirError::InvalidPattern {
-            pattern: pattern.chars().take(200).collect(),
-            reason,
-        };
-        let mut builder = GitignoreBuilder::new(".");
-        for (index, SelectionRule { pattern, .. }) in stored.rules.iter().enumerate() {
-            let reason = match pattern.as_str() {
-                _ if index == MAX_SELECTION_RULES => {
-                    format!("a selection has at most {MAX_SELECTION_RULES} rules")
-                }
-                _ if pattern.len() > MAX_PATTERN_BYTES => {
-                    format!("it is longer than {MAX_PATTERN_BYTES} bytes")
-                }
-                _ if pattern.trim().is_empty() => "it is empty".into(),
-                _ if pattern.starts_with(['!', '#']) => {
-                    "escape a leading `!` or `#` with a backslash".into()
-                }
-                // A glob's origin is the only way to learn which rule matched.
-                _ => match builder
-                    .add_line(Some(index.to_string().into()), &normalize_pattern(pattern))
-                {
-                    Ok(_) => continue,
-                    Err(error) => error.to_string(),
-                },
-            };
-            return Err(reject(pattern, reason));
-        }
-        let matcher = builder
-            .build()
-            .map_err(|error| reject("", error.to_string()))?;
+        let matcher = compile_patterns(stored.rules.iter().map(|rule| rule.pattern.as_str()))?;
         Ok(Self { stored, matcher })
     }
 }
@@ -307,8 +278,43 @@ fn is_inline(entry: &FileEntry) -> bool {
         && entry.size <= gannet_model::MAX_INLINE_BYTES as u64
 }
 
+/// Returns a matcher for [`find_last_rule`].
+pub(super) fn compile_patterns<'a>(patterns: impl Iterator<Item = &'a str>) -> Result<Gitignore> {
+    let reject = |pattern: &str, reason: String| WorkdirError::InvalidPattern {
+        pattern: pattern.chars().take(200).collect(),
+        reason,
+    };
+    let mut builder = GitignoreBuilder::new(".");
+    for (index, pattern) in patterns.enumerate() {
+        let reason = match pattern {
+            _ if index == MAX_SELECTION_RULES => {
+                format!("a repository has at most {MAX_SELECTION_RULES} such rules")
+            }
+            _ if pattern.len() > MAX_PATTERN_BYTES => {
+                format!("it is longer than {MAX_PATTERN_BYTES} bytes")
+            }
+            _ if pattern.trim().is_empty() => "it is empty".into(),
+            _ if pattern.starts_with(['!', '#']) => {
+                "escape a leading `!` or `#` with a backslash".into()
+            }
+            // A glob's origin is the only way to learn which rule matched.
+            _ => {
+                match builder.add_line(Some(index.to_string().into()), &normalize_pattern(pattern))
+                {
+                    Ok(_) => continue,
+                    Err(error) => error.to_string(),
+                }
+            }
+        };
+        return Err(reject(pattern, reason));
+    }
+    builder
+        .build()
+        .map_err(|error| reject("", error.to_string()))
+}
+
 /// Returns the index of the last rule that matches `path` or one of its directories.
-fn find_last_rule(matcher: &Gitignore, path: &str) -> Option<usize> {
+pub(super) fn find_last_rule(matcher: &Gitignore, path: &str) -> Option<usize> {
     super::filesystem::list_ancestors(path)
         .filter_map(
             |ancestor| match matcher.matched(ancestor, ancestor.len() < path.len()) {

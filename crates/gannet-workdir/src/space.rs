@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use gannet_core::transfer::BlockStorage;
+use gannet_core::{TransferClass, transfer::BlockStorage};
 use gannet_local::FileEntry;
 use gannet_model::{FileSet, TreePath};
 use gannet_store::filesystem::DiskSpace;
 
-use super::Workdir;
+use super::{Priorities, Workdir};
 use crate::{FileManager, Result};
 
 /// What one copy of a file takes beyond its size: its last file system block, and its rows in indexes.
@@ -21,6 +21,7 @@ pub(super) struct SelectedFile {
     pub path: TreePath,
     pub root: gannet_core::BlockId,
     pub size: u64,
+    pub class: TransferClass,
 }
 
 /// The bytes of blocks in the home, and of working files.
@@ -39,11 +40,12 @@ struct Budget {
 
 impl SelectedFile {
     /// Returns `None` if the content of `entry` is inline.
-    pub fn new(entry: &FileEntry) -> Option<Self> {
+    pub fn new(entry: &FileEntry, priorities: &Priorities) -> Option<Self> {
         Some(Self {
             path: entry.path.clone(),
             root: entry.content.get_root()?,
             size: entry.size,
+            class: priorities.classify_download(entry),
         })
     }
 }
@@ -92,9 +94,12 @@ impl FileManager<'_> {
         tree: &gannet_local::Tree,
         paths: &[TreePath],
     ) -> Result<HashSet<TreePath>> {
-        let mut files = Vec::new();
+        let (mut files, priorities) = (Vec::new(), self.get_priorities()?);
         for path in paths {
-            files.extend(tree.get_file(path)?.as_ref().and_then(SelectedFile::new));
+            files.extend(
+                tree.get_file(path)?
+                    .and_then(|entry| SelectedFile::new(&entry, &priorities)),
+            );
         }
         let (mut fitting, mut others) = self.split_by_space(files)?;
         if !others.is_empty() {
@@ -108,7 +113,7 @@ impl FileManager<'_> {
     /// Returns those of `files` whose content is incomplete: first the ones to fetch, then the ones that do not fit.
     ///
     /// Each fetched file has room for its blocks and for its working file. Files that have started to
-    /// arrive go first, then the smallest. A file set fits as a whole or not at all.
+    /// arrive go first, then the soonest class, then the smallest. A file set fits as a whole or not at all.
     pub(super) fn split_by_space(
         &self,
         mut files: Vec<SelectedFile>,
@@ -159,7 +164,13 @@ impl FileManager<'_> {
                 indexes.push(index);
             }
             let mut units = Vec::from_iter(units.into_values());
-            units.sort_by_key(|(has_started, usage, _)| (!has_started, usage.block_bytes));
+            units.sort_by_key(|(has_started, usage, indexes)| {
+                (
+                    !has_started,
+                    files[indexes[0]].class.refine(usage.block_bytes),
+                    usage.block_bytes,
+                )
+            });
             for (has_started, usage, indexes) in units {
                 // An unknown part of a started file's blocks is already counted in the free space.
                 let block_bytes = usage.block_bytes * u64::from(!has_started);
@@ -196,7 +207,7 @@ impl FileManager<'_> {
     fn list_wanted_roots(&self) -> Result<HashSet<gannet_core::BlockId>> {
         let store = self.repository.get_device().get_block_store()?;
         let wants = store.list_wants(&self.repository.get_id(), None, usize::MAX);
-        Ok(wants.iter().flatten().map(|want| want.id).collect())
+        Ok(wants.iter().flatten().map(|want| want.root.id).collect())
     }
 
     /// Returns the budget, and whether there is a working directory that it covers.

@@ -1,14 +1,14 @@
 //! Which content a sync should fetch, and reading content that may not have arrived.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     io::{self, Seek, Write},
 };
 
 use gannet_content::{ContentError, read_blocks};
-use gannet_core::BlockId;
+use gannet_core::{BlockId, MAX_EDIT_BYTES, TransferClass, transfer::WantedRoot};
 use gannet_local::{FileEntry, Tree, TreeCursor};
-use gannet_model::{Content, FileSet};
+use gannet_model::{Base, Content, FileSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -24,6 +24,9 @@ use crate::{FileManager, Result};
 pub(super) const REQUESTS_EXTENSION: &str = "requests";
 /// The most earlier versions that wait to be fetched. The oldest request is dropped first.
 const MAX_REQUESTS: usize = 100_000;
+/// The size above which earlier versions may stand in for a file, and their most.
+const MIN_FALLBACK_BYTES: u64 = 64 * 1024;
+const MAX_FALLBACK_COUNT: usize = 255;
 
 /// The roots and sizes of earlier versions that a command needed and did not find.
 #[derive(Default, Serialize, Deserialize)]
@@ -46,6 +49,7 @@ impl FileManager<'_> {
                 self.repository.get_state()?.get_totals().cursor,
                 self.get_selection()?.compute_digest(),
                 self.repository.get_config()?.defers_content,
+                self.get_priorities()?.get_rules().to_vec(),
             ))
         };
         let inputs = read_inputs()?;
@@ -60,7 +64,7 @@ impl FileManager<'_> {
             return Ok(0);
         }
         if self.repository.is_carried()? {
-            set_wants(&self.repository.list_courier_wants()?)?;
+            set_wants(&create_wants(self.repository.list_courier_wants()?))?;
             return Ok(0);
         }
         self.repository.reserve_spare_space();
@@ -68,15 +72,18 @@ impl FileManager<'_> {
             &self.create_base_source(),
             super::merge::ViewScope::Complete,
         )?;
-        let selection = self.get_selection()?;
+        let (selection, priorities) = (self.get_selection()?, self.get_priorities()?);
         // An unmounted working directory only makes this fetch what the rules alone select.
         let workdir = match selection.is_everything() && !selection.is_compact() {
             true => Ok(None),
             false => Workdir::open_configured(self.repository),
         };
         let (is_cacheable, workdir) = (workdir.is_ok(), workdir.ok().flatten());
-        let (mut wants, mut released, mut bases) =
-            (self.list_open_requests()?, Vec::new(), Vec::new());
+        let (mut wants, mut released, mut bases) = (
+            create_wants(self.list_open_requests()?),
+            Vec::new(),
+            Vec::new(),
+        );
         let (tree, mut selected) = (self.repository.get_tree()?, Vec::new());
         let key = (store.get_loss_cursor(&id)?, selection.compute_digest());
         let complete_tree = self
@@ -98,7 +105,7 @@ impl FileManager<'_> {
                 released.extend(root);
             }
             let Some(workdir) = &workdir else {
-                selected.extend(SelectedFile::new(&entry).filter(|_| is_matched));
+                selected.extend(SelectedFile::new(&entry, &priorities).filter(|_| is_matched));
                 return Ok(());
             };
             let record = (selection
@@ -111,7 +118,7 @@ impl FileManager<'_> {
             {
                 Some(record) if record.has_content_of(&entry) => released.extend(root),
                 record if workdir.is_selected_after_checkout(&tree, &selection, &entry)? => {
-                    selected.extend(SelectedFile::new(&entry));
+                    selected.extend(SelectedFile::new(&entry, &priorities));
                     if let Some(record) = record
                         && !self.repository.is_content_complete(&entry.content)?
                     {
@@ -138,7 +145,21 @@ impl FileManager<'_> {
         }
         store.add_released_roots(&id, &released)?;
         let (fitting, others) = self.split_by_space(selected)?;
-        wants.extend(fitting.iter().map(|file| (file.root, file.size)));
+        for file in &fitting {
+            // An update of a large document is usually a small delta, which its first block shows.
+            let is_update = file.class == TransferClass::Document
+                && file.size > MAX_EDIT_BYTES
+                && tree.list_change_positions(&file.path)?.len() > 1;
+            wants.push(WantedRoot {
+                class: if is_update {
+                    TransferClass::Edit
+                } else {
+                    file.class
+                },
+                ..WantedRoot::new(file.root, file.size)
+            });
+        }
+        self.add_fallbacks(&tree, &fitting, &mut wants)?;
         if wants.is_empty() && others.is_empty() && is_cacheable {
             let cursor = tree.get_cursor()?;
             self.repository
@@ -146,6 +167,64 @@ impl FileManager<'_> {
         }
         set_wants(&wants)?;
         Ok(others.len())
+    }
+
+    /// Adds to `wants` the earlier versions of each of `files` that has changed while it was wanted, down to the
+    /// newest complete one. Otherwise a file that changes faster than it can be transferred would never arrive.
+    fn add_fallbacks(
+        &self,
+        tree: &Tree,
+        files: &[SelectedFile],
+        wants: &mut Vec<WantedRoot>,
+    ) -> Result<()> {
+        let repository = self.repository;
+        let store = repository.get_device().get_block_store()?;
+        let mut replaced = store.list_wanted_ids(&repository.get_id())?;
+        wants.iter().for_each(|want| _ = replaced.remove(&want.id));
+        if replaced.is_empty() {
+            return Ok(());
+        }
+        // A checkout shows no intermediate version of a set, and a stream carries a small file at once.
+        let files = files
+            .iter()
+            .filter(|file| file.size > MIN_FALLBACK_BYTES && FileSet::find(&file.path).is_none());
+        let files = HashMap::<_, _>::from_iter(files.map(|file| (&file.path, file)));
+        let bases = Vec::from_iter(files.keys().map(|&path| Base {
+            source_path: path.clone(),
+            versions: Vec::new(),
+        }));
+        let (history, state) = (repository.get_history()?, repository.get_state()?);
+        for mut entries in repository.use_keyring(|keyring| {
+            tree.list_intermediate_entries(history, &state, keyring, &bases)
+        })? {
+            let is_complete =
+                repository.check_contents(entries.iter().map(|entry| &entry.content))?;
+            entries.truncate(is_complete.iter().take_while(|flag| !**flag).count());
+            let roots = Vec::from_iter(
+                entries
+                    .iter()
+                    .filter_map(|entry| Some((entry.content.get_root()?, entry.size))),
+            );
+            if !roots.iter().any(|(id, _)| replaced.contains(id)) {
+                continue;
+            }
+            let file = files[&entries[0].path];
+            let (mut successor, mut seen) = (file.root, HashSet::from([file.root]));
+            for (id, bytes) in roots
+                .into_iter()
+                .filter(|(id, _)| seen.insert(*id))
+                .take(MAX_FALLBACK_COUNT)
+            {
+                let successor = Some(std::mem::replace(&mut successor, id));
+                wants.push(WantedRoot {
+                    id,
+                    bytes,
+                    class: file.class,
+                    successor,
+                });
+            }
+        }
+        Ok(())
     }
 
     /// Has the next sync fetch `roots`, each given with its size, whether or not they are current.
@@ -368,6 +447,14 @@ impl Workdir {
             .get_record(&entry.path)?
             .is_some_and(|record| record.has_content_of(entry) && !record.stat.is_omitted()))
     }
+}
+
+fn create_wants(roots: Vec<(BlockId, u64)>) -> Vec<WantedRoot> {
+    Vec::from_iter(
+        roots
+            .into_iter()
+            .map(|(id, bytes)| WantedRoot::new(id, bytes)),
+    )
 }
 
 /// Returns the unchanged files in blocks of each set in which a path has changed after `since`.

@@ -12,13 +12,14 @@ use std::{
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, PeerKey, ReleasedRoot, ReleasedRoots, RepositoryId,
+    BlockId, PeerKey, ReleasedRoot, ReleasedRoots, RepositoryId, TransferClass,
     block::VerifiedBlock,
     transfer::{
         BlockStorage, BlockStorageError, PartialBlock, Quota, RELEASED_TREE_BYTES, RemoteRecord,
         Root, RootCursor, RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate,
         Usage, Want, compute_loss_tag, finish_root_page, measure_stored_tree,
     },
+    transfer::{WantKey, WantedRoot},
 };
 
 pub use self::{plain_tree::build_plain_tree, replica::MemoryReplica};
@@ -41,8 +42,10 @@ struct State {
     released_roots: HashMap<BlockKey, u64>,
     /// The complete and the released roots.
     roots_by_sequence: BTreeMap<(RepositoryId, u64), Root>,
-    wants: HashMap<BlockKey, u64>,
-    wants_by_size: BTreeSet<(RepositoryId, u64, BlockId)>,
+    wants: HashMap<BlockKey, WantedRoot>,
+    ordered_wants: BTreeMap<(RepositoryId, WantKey), WantedRoot>,
+    /// The roots whose class is not the default. One without a class is on hold.
+    classes: HashMap<BlockKey, Option<TransferClass>>,
     lost_roots: BTreeMap<BlockKey, u64>,
     loss_cursor: u64,
     withdrawn: HashMap<RepositoryId, ReleasedRoots>,
@@ -84,6 +87,18 @@ impl MemoryStorage {
     /// Wants `root`, of about `bytes`, unless it is complete.
     pub fn add_want(&self, repository: RepositoryId, root: BlockId, bytes: u64) {
         self.lock().add_want((repository, root), bytes);
+    }
+
+    /// Wants `root` unless it is complete, in place of any want with its id.
+    pub fn replace_want(&self, repository: RepositoryId, root: WantedRoot) {
+        let mut state = self.lock();
+        state.remove_want((repository, root.id));
+        state.insert_want(repository, root);
+    }
+
+    /// Sets the class in which `root` is sent. `None` puts it on hold.
+    pub fn set_class(&self, repository: RepositoryId, root: BlockId, class: Option<TransferClass>) {
+        self.lock().classes.insert((repository, root), class);
     }
 
     /// Drops a block as a scrub does when it finds damage.
@@ -208,28 +223,34 @@ impl State {
     }
 
     fn remove_want(&mut self, key: BlockKey) {
-        if let Some(bytes) = self.wants.remove(&key) {
-            self.wants_by_size.remove(&(key.0, bytes, key.1));
+        if let Some(root) = self.wants.remove(&key) {
+            self.ordered_wants.remove(&(key.0, root.get_key()));
         }
     }
 
     fn add_want(&mut self, key: BlockKey, bytes: u64) {
+        self.insert_want(key.0, WantedRoot::new(key.1, bytes));
+    }
+
+    fn insert_want(&mut self, repository: RepositoryId, root: WantedRoot) {
+        let key = (repository, root.id);
         if !self.roots.contains_key(&key) && !self.wants.contains_key(&key) {
-            self.wants.insert(key, bytes);
-            self.wants_by_size.insert((key.0, bytes, key.1));
+            self.wants.insert(key, root);
+            self.ordered_wants
+                .insert((repository, root.get_key()), root);
         }
     }
 
     fn iterate_wants(
         &self,
         repository: RepositoryId,
-        after: Option<(u64, BlockId)>,
-    ) -> impl Iterator<Item = (u64, BlockId)> {
-        let (bytes, id) = after.unwrap_or_default();
-        (self.wants_by_size.range((repository, bytes, id)..))
-            .take_while(move |want| want.0 == repository)
-            .map(|want| (want.1, want.2))
-            .filter(move |want| Some(*want) != after)
+        after: Option<WantKey>,
+    ) -> impl Iterator<Item = WantedRoot> {
+        let start = after.unwrap_or((TransferClass::Edit, 0, BlockId::ZERO));
+        (self.ordered_wants.range((repository, start)..))
+            .take_while(move |(key, _)| key.0 == repository)
+            .map(|(_, root)| *root)
+            .filter(move |root| Some(root.get_key()) != after)
     }
 
     /// Returns the remote whose acknowledgements a revision has expired, if any.
@@ -366,7 +387,7 @@ impl BlockStorage for MemoryStorage {
     fn list_wants(
         &self,
         repository: &RepositoryId,
-        after: Option<(u64, BlockId)>,
+        after: Option<WantKey>,
         limit: usize,
     ) -> Result<Vec<Want>, BlockStorageError> {
         let state = self.lock();
@@ -381,19 +402,28 @@ impl BlockStorage for MemoryStorage {
         };
         let wants = state.iterate_wants(*repository, after).take(limit);
         Ok(wants
-            .map(|(bytes, id)| Want {
-                id,
-                bytes,
-                holders: list_holders(id),
+            .map(|root| Want {
+                root,
+                holders: list_holders(root.id),
             })
             .collect())
+    }
+
+    fn classify_roots(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<Option<TransferClass>>, BlockStorageError> {
+        let (classes, default) = (&self.lock().classes, Some(TransferClass::default()));
+        let get_class = |id: &BlockId| *classes.get(&(*repository, *id)).unwrap_or(&default);
+        Ok(ids.iter().map(get_class).collect())
     }
 
     fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, BlockStorageError> {
         Ok(self
             .lock()
             .iterate_wants(*repository, None)
-            .map(|(bytes, _)| bytes)
+            .map(|root| root.bytes)
             .sum())
     }
 

@@ -128,6 +128,7 @@ fn print_daemon_event(event: LiveEvent) {
     let (stage, repository) = match event {
         LiveEvent::Pushed => return super::sync::print_event("pushed"),
         LiveEvent::Synced => return super::sync::print_event("synced"),
+        LiveEvent::WorkComplete => return super::sync::print_event("work_complete"),
         LiveEvent::Complete => return super::sync::print_event("complete"),
         LiveEvent::Stalled(id, kind) => {
             let line = json!({"event": "stalled", "repository": id.to_string(), "problem": kind});

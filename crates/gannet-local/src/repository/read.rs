@@ -218,6 +218,30 @@ impl LocalRepository {
         })
     }
 
+    /// Visits the path and root of each file version in blocks that the segments at `positions` have.
+    pub fn for_each_root_at(
+        &self,
+        positions: Vec<u64>,
+        mut visit: impl FnMut(&TreePath, BlockId),
+    ) -> Result<()> {
+        let (history, state) = (self.get_history()?, self.get_state()?);
+        self.use_keyring(|keyring| {
+            let entries = list_entries_at(history, &state, positions)?;
+            visit_descending(history, &state, entries, &mut |operation| {
+                if let Some(Ok(payload)) = operation.decrypt(history, &state, keyring)? {
+                    for change in &payload.changes {
+                        if let Some(Content::Blocks(content)) =
+                            change.file.as_ref().map(|file| &file.content)
+                        {
+                            visit(&change.path, content.root);
+                        }
+                    }
+                }
+                Ok(ControlFlow::Continue(()))
+            })
+        })
+    }
+
     /// Visits the operation, path, root and size of each file version that is stored in blocks, newest first.
     pub fn for_each_block_version(
         &self,

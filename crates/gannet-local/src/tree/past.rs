@@ -82,7 +82,7 @@ impl Tree {
     }
 
     /// Returns the positions of the segments that change `prefix` or a path below it, in any order.
-    pub(crate) fn list_change_positions(&self, prefix: &TreePath) -> Result<Vec<u64>> {
+    pub fn list_change_positions(&self, prefix: &TreePath) -> Result<Vec<u64>> {
         let mut positions = Vec::new();
         for item in self.scan(Filter::Within(prefix))? {
             let (path, state) = item?;

@@ -125,8 +125,15 @@ impl LinkHandle {
             for roots in sent {
                 let (node, repository, position) =
                     (node.clone(), roots.repository, roots.after_position);
-                let classify = Box::new(move |ids| node.classify_roots(&repository, position, ids));
-                (state.engine).stream_roots(self.id, repository, roots.ids, roots.budget, classify);
+                let select_new =
+                    Box::new(move |ids| node.select_new_roots(&repository, position, ids));
+                (state.engine).stream_roots(
+                    self.id,
+                    repository,
+                    roots.ids,
+                    roots.budget,
+                    select_new,
+                );
             }
         });
     }
@@ -162,6 +169,34 @@ impl LinkHandle {
     /// Withdraws the streams to a peer that does not implement them.
     pub(crate) fn disable_streams(&self) {
         (self.shared).update(|state| state.engine.disable_streams(self.id));
+    }
+
+    /// Records that the peer ignores classes.
+    pub(crate) fn disable_classes(&self) {
+        (self.shared).update(|state| state.engine.disable_classes(self.id));
+    }
+
+    /// Transfers only the classes that can spend the reserve of a daily budget.
+    pub(crate) fn restrict_to_reserve(&self) {
+        (self.shared).update(|state| state.engine.restrict_to_reserve(self.id));
+    }
+
+    /// Waits until the content of the classes 0 to 2 is durably transferred in both directions, or else
+    /// until the lane ends. Returns whether it is transferred.
+    pub async fn wait_for_transferred_work(&self) -> bool {
+        // A receipt and a fetched root each end with a write, and a listing is a job too.
+        let is_transferred = self
+            .shared
+            .wait_until(|engine| engine.has_transferred_work(self.id));
+        tokio::select! {
+            biased;
+            _ = self.wait_until_ended() => false,
+            () = is_transferred => {
+                let write_count = self.shared.lock().engine.get_target_write_count();
+                (self.shared.wait_until(|engine| engine.get_finished_write_count() >= write_count)).await;
+                true
+            }
+        }
     }
 
     /// Pauses or resumes the search for new roots of `repository` to offer.

@@ -109,8 +109,10 @@ impl Capabilities {
     pub const STREAMS: Self = Self(1);
     /// The responder answers `ShortOffer`.
     pub const SHORT_OFFERS: Self = Self(8);
+    /// The responder orders offers by their class, and takes `Reclassify`.
+    pub const CLASSES: Self = Self(16);
     /// What a responder that transfers blocks states.
-    pub const BLOCKS: Self = Self(Self::STREAMS.0 | Self::SHORT_OFFERS.0);
+    pub const BLOCKS: Self = Self(Self::STREAMS.0 | Self::SHORT_OFFERS.0 | Self::CLASSES.0);
 
     /// Returns whether every bit of `other` is set.
     pub fn contains(self, other: Self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::{future::pending, sync::Arc, time::Duration};
 
+use gannet_core::compute_budget_reserve;
 use gannet_transport::{DialerHandle, LinkBytes, url::RemoteUrl};
 use parking_lot::Mutex;
 use tokio::{
@@ -75,18 +76,33 @@ impl Meter {
         })
     }
 
-    pub fn is_budget_exhausted(&self) -> bool {
-        self.count_remaining_bytes() == Some(0)
+    /// Returns whether the budget is used up, and whether at most its reserve is left.
+    pub fn get_budget_state(&self) -> (bool, bool) {
+        let remaining_bytes = self.count_remaining_bytes().unwrap_or(u64::MAX);
+        (
+            remaining_bytes == 0,
+            remaining_bytes <= self.get_reserve_bytes(),
+        )
     }
 
-    /// Completes when the budget is used up, or when a new day has renewed it.
-    pub async fn wait_for_budget_change(&self, was_exhausted: bool) {
+    fn get_reserve_bytes(&self) -> u64 {
+        self.daily_budget.map_or(0, compute_budget_reserve)
+    }
+
+    /// Completes when [`Self::get_budget_state`] differs from `state`, or when a new day has renewed the budget.
+    pub async fn wait_for_budget_change(
+        &self,
+        state @ (was_exhausted, was_in_reserve): (bool, bool),
+    ) {
         let (mut previous_bytes, mut min_interval) = (None, MIN_CHECK_INTERVAL);
         let day = Day::get_current();
-        while self.is_budget_exhausted() == was_exhausted && Day::get_current() == day {
-            let Some(remaining_bytes) = self.count_remaining_bytes() else {
+        while self.get_budget_state() == state && Day::get_current() == day {
+            let Some(mut remaining_bytes) = self.count_remaining_bytes() else {
                 return pending().await;
             };
+            if !was_in_reserve {
+                remaining_bytes = remaining_bytes.saturating_sub(self.get_reserve_bytes());
+            }
             let is_idle = previous_bytes.replace(remaining_bytes) == Some(remaining_bytes);
             min_interval = adapt_check_interval(min_interval, is_idle);
             let interval = Duration::from_secs_f64(remaining_bytes as f64 / ASSUMED_RATE);

@@ -3,10 +3,7 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use gannet_core::{BlockId, RepositoryId, StorageError};
-use gannet_sync::{
-    blocks::NewRoots,
-    session::{ExchangeError, MAX_SENT_ROOTS},
-};
+use gannet_sync::session::{ExchangeError, MAX_SENT_ROOTS};
 use tokio::sync::Semaphore;
 
 use super::{
@@ -19,8 +16,6 @@ use gannet_transport::Identity;
 /// The most bytes that bulk transfers of all connections have received and not yet made durable.
 pub const MAX_BULK_WRITE_BYTES: usize = 64 << 20;
 
-type ListCurrentRoots = dyn Fn(&RepositoryId, u64) -> Option<HashSet<BlockId>> + Send + Sync;
-
 /// A device or a relay, as its connections see it.
 pub struct Node {
     pub(super) kind: PartyKind,
@@ -32,7 +27,6 @@ pub struct Node {
     pub(super) monitor: Arc<dyn Fn(Measurement<'_>) + Send + Sync>,
     pub(super) link_records: Option<super::LinkRecords>,
     pub(super) accepts_streams: Box<dyn Fn(&RepositoryId) -> bool + Send + Sync>,
-    list_current_roots: Box<ListCurrentRoots>,
     pub(super) changes: ChangeFeed,
     pub(super) scheduler: Scheduler,
     pub(super) turns: Turns,
@@ -71,7 +65,6 @@ impl Node {
             monitor: Arc::new(|_| {}),
             link_records: None,
             accepts_streams: Box::new(move |_| kind == PartyKind::Relay),
-            list_current_roots: Box::new(|_, _| None),
             changes: ChangeFeed::default(),
             scheduler: Scheduler::new(),
             turns: Turns::default(),
@@ -124,35 +117,19 @@ impl Node {
         self.site.as_deref()
     }
 
-    /// Has current versions sent before superseded ones. `list` returns the roots of a repository's files
-    /// that changed after a position, if it can tell. It may block.
-    pub fn with_current_roots(
-        mut self,
-        list: impl Fn(&RepositoryId, u64) -> Option<HashSet<BlockId>> + Send + Sync + 'static,
-    ) -> Self {
-        self.list_current_roots = Box::new(list);
-        self
-    }
-
-    /// Drops those of `ids` that an operation up to `after_position` names, as after a rename, and finds
-    /// those that are known to be no current version. It may block.
-    pub(crate) fn classify_roots(
+    /// Drops those of `ids` that an operation up to `after_position` names, as after a rename. It may block.
+    pub(crate) fn select_new_roots(
         &self,
         repository: &RepositoryId,
         after_position: u64,
         mut ids: Vec<BlockId>,
-    ) -> NewRoots {
+    ) -> Vec<BlockId> {
         let listed = (self.replica).list_new_roots(repository, after_position, 4 * MAX_SENT_ROOTS);
         if let Ok(Some(listed)) = listed {
             let listed = HashSet::<_>::from_iter(listed);
             ids.retain(|id| listed.contains(id));
         }
-        let current =
-            (ids.len() > 1).then(|| (self.list_current_roots)(repository, after_position));
-        let superseded = current.flatten().map_or_else(HashSet::new, |current| {
-            HashSet::from_iter(ids.iter().copied().filter(|id| !current.contains(id)))
-        });
-        NewRoots { ids, superseded }
+        ids
     }
 
     /// Passes each measurement to `monitor`, which must not block.

@@ -56,6 +56,7 @@ const SCHEMA: Schema = Schema {
         Migration::Function(transfer::registration::upgrade_to_version_4),
         Migration::Sql(dropped::VERSION_5_UPGRADE),
         Migration::Sql(dropped::VERSION_6_UPGRADE),
+        Migration::Sql(transfer::wants::CLASS_UPGRADE),
     ],
     is_durable: true,
 };

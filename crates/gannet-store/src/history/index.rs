@@ -272,13 +272,16 @@ pub fn insert_root(
     Ok(())
 }
 
-pub fn has_root(
+pub fn find_root(
     connection: &Connection,
     repository: &RepositoryId,
     root: &BlockId,
-) -> Result<bool, StoreError> {
-    let mut statement = connection.prepare_cached(select_rows!("1", "roots", "AND root = ?2"))?;
-    Ok(statement.exists((&repository.0, &root.0))?)
+) -> Result<Option<u64>, StoreError> {
+    let mut statement =
+        connection.prepare_cached(select_rows!("position", "roots", "AND root = ?2"))?;
+    Ok(statement
+        .query_row((&repository.0, &root.0), |row| row.get(0))
+        .optional()?)
 }
 
 pub fn list_roots(

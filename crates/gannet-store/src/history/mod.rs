@@ -247,7 +247,18 @@ impl Store {
 
     /// Returns whether a stored operation of `repository` names `root`.
     pub fn has_root(&self, repository: &RepositoryId, root: &BlockId) -> Result<bool, StoreError> {
-        self.read_repository(repository, |view| view.has_root(root))
+        Ok(self.find_roots(repository, &[*root])?[0].is_some())
+    }
+
+    /// Returns, for each of `roots`, the position of the first segment of `repository` that names it.
+    pub fn find_roots(
+        &self,
+        repository: &RepositoryId,
+        roots: &[BlockId],
+    ) -> Result<Vec<Option<u64>>, StoreError> {
+        self.read_repository(repository, |view| {
+            roots.iter().map(|root| view.find_root(root)).collect()
+        })
     }
 
     /// Indexes the commits that a crash left out of the index.

@@ -54,9 +54,10 @@ impl RepositoryView<'_> {
         Ok(ranges)
     }
 
-    pub fn has_root(&self, root: &BlockId) -> Result<bool, StoreError> {
-        Ok(self.find_unindexed_root(root).is_some()
-            || index::has_root(self.connection, self.repository, root)?)
+    /// Returns the position of the first segment that names `root`.
+    pub fn find_root(&self, root: &BlockId) -> Result<Option<u64>, StoreError> {
+        let indexed = index::find_root(self.connection, self.repository, root)?;
+        Ok(indexed.or_else(|| self.find_unindexed_root(root)))
     }
 
     /// See [`Store::list_roots`](super::Store::list_roots).
@@ -73,7 +74,7 @@ impl RepositoryView<'_> {
             let position = segment.row.entry.position;
             for root in BTreeSet::from_iter(&segment.roots) {
                 if self.find_unindexed_root(root) == Some(position)
-                    && !index::has_root(self.connection, self.repository, root)?
+                    && index::find_root(self.connection, self.repository, root)?.is_none()
                 {
                     roots.push((position, *root));
                 }

@@ -9,6 +9,7 @@ pub(crate) mod registration;
 mod released;
 mod remotes;
 mod roots;
+pub(crate) mod wants;
 pub(crate) mod withdrawn;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     transfer::{
         BlockStorage, BlockStorageError, PartialBlock, Quota, RemoteRecord, Root, RootCursor,
-        RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate, Usage, Want,
+        RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate, Usage, Want, WantKey,
     },
 };
 use rusqlite::{Connection, OptionalExtension};
@@ -242,17 +243,16 @@ impl BlockStorage for BlockStore {
     fn list_wants(
         &self,
         repository: &RepositoryId,
-        after: Option<(u64, BlockId)>,
+        after: Option<WantKey>,
         limit: usize,
     ) -> Result<Vec<Want>, BlockStorageError> {
         Ok(self.read_repository(repository, |connection, number| {
-            let wants = roots::list_wants(connection, number, after, limit)?;
+            let wants = wants::list_wants(connection, number, after, limit)?;
             (wants.into_iter())
-                .map(|(id, bytes)| {
+                .map(|root| {
                     Ok(Want {
-                        id,
-                        bytes,
-                        holders: remotes::list_holders(connection, number, &id, false)?,
+                        root,
+                        holders: remotes::list_holders(connection, number, &root.id, false)?,
                     })
                 })
                 .collect()

@@ -274,7 +274,7 @@ fn is_accounted_for(
 /// Makes the root `id` damaged, with an `is_repair` of 2.
 fn confirm_loss(connection: &Connection, repository: i64, id: &BlockId) -> Result<(), StoreError> {
     roots::lose_root(connection, repository, id)?;
-    roots::request_repair(connection, repository, id, 1)?;
+    super::wants::request_repair(connection, repository, id, 1)?;
     connection
         .prepare_cached("UPDATE wants SET is_repair = 2 WHERE repository = ?1 AND id = ?2")?
         .execute((repository, &id.0))?;

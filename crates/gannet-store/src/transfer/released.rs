@@ -2,10 +2,7 @@
 
 use gannet_core::{BlockId, RepositoryId};
 
-use super::{
-    roots::{lose_root, request_repair},
-    withdrawn::get_withdrawal,
-};
+use super::{roots::lose_root, wants::request_repair, withdrawn::get_withdrawal};
 use crate::{BlockStore, StoreError};
 
 impl BlockStore {

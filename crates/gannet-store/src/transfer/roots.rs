@@ -1,6 +1,4 @@
-//! Complete, released, wanted and lost roots. A released root is a row of `roots` with 0 `tree_bytes`.
-
-use std::collections::{HashMap, HashSet};
+//! Complete, released and lost roots. A released root is a row of `roots` with 0 `tree_bytes`.
 
 use gannet_core::{
     BlockId, RepositoryId,
@@ -11,6 +9,7 @@ use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::{
     registration::require_registration,
+    wants::{contains_want, delete_want, finish_want, request_repair},
     withdrawn::{get_withdrawal, invalidate_applied},
 };
 use crate::{
@@ -82,60 +81,6 @@ impl BlockStore {
                 .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND is_repair")?
                 .query_map([number], |row| row.get(0).map(BlockId))?
                 .collect::<Result<_, _>>()?)
-        })
-    }
-
-    /// Wants each of `roots`, given with its size, that is not complete, and drops every other want
-    /// except those for damaged content. It writes only if something changes.
-    pub fn set_wants(
-        &self,
-        repository: &RepositoryId,
-        roots: &[(BlockId, u64)],
-    ) -> Result<(), StoreError> {
-        self.update_wants(repository, roots, || true)
-    }
-
-    /// Like [`Self::set_wants`], but keeps the other wants unless `is_current`, which is called after they are read.
-    /// Another process may have added them from a later state than that of `roots`.
-    pub fn update_wants(
-        &self,
-        repository: &RepositoryId,
-        roots: &[(BlockId, u64)],
-        is_current: impl FnOnce() -> bool,
-    ) -> Result<(), StoreError> {
-        self.reconcile_repository(repository)?;
-        let (added, mut dropped) = self.read_repository(repository, |connection, number| {
-            let mut select = connection
-                .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND NOT is_repair")?;
-            let mut dropped: HashSet<_> = select
-                .query_map([number], |row| row.get(0).map(BlockId))?
-                .collect::<Result<_, _>>()?;
-            let mut added = HashMap::new();
-            for (id, bytes) in roots {
-                if !dropped.remove(id)
-                    && !contains_root(connection, number, id)?
-                    && !contains_want(connection, number, id)?
-                    && get_withdrawal(connection, number, id)?.is_none_or(|root| !root.is_approved)
-                {
-                    added.insert(*id, *bytes);
-                }
-            }
-            Ok((added, dropped))
-        })?;
-        if !dropped.is_empty() && !is_current() {
-            dropped.clear();
-        }
-        if added.is_empty() && dropped.is_empty() {
-            return Ok(());
-        }
-        self.get_index().write_recomputable(|connection| {
-            let number = get_repository_number(connection, repository)?;
-            dropped
-                .iter()
-                .try_for_each(|id| delete_want(connection, number, id))?;
-            added
-                .iter()
-                .try_for_each(|(id, bytes)| insert_want(connection, number, id, *bytes, false))
         })
     }
 
@@ -345,7 +290,7 @@ pub(super) fn insert_roots(
             invalidate_applied(connection, *repository)?;
         }
         regain.execute((repository, &root.id.0))?;
-        delete_want(connection, *repository, &root.id)?;
+        finish_want(connection, *repository, &root.id)?;
     }
     store_cursor(connection, &cursor)
 }
@@ -422,20 +367,6 @@ pub(super) fn find_complete(
         Ok(id.filter(|_| states == [RootState::Complete]))
     };
     prefixes.iter().map(find_root).collect()
-}
-
-pub(super) fn list_wants(
-    connection: &Connection,
-    repository: i64,
-    after: Option<(u64, BlockId)>,
-    limit: usize,
-) -> Result<Vec<(BlockId, u64)>, StoreError> {
-    let (bytes, id) = after.map_or((-1, BlockId::ZERO), |(bytes, id)| (bytes as i64, id));
-    let mut select = connection.prepare_cached("SELECT id, bytes FROM wants WHERE repository = ?1 AND (bytes, id) > (?2, ?3) ORDER BY bytes, id")?;
-    let rows = select.query_map((repository, bytes, id.0), |row| {
-        Ok((BlockId(row.get(0)?), row.get(1)?))
-    })?;
-    Ok(rows.take(limit).collect::<Result<_, _>>()?)
 }
 
 /// Returns the sequence number of the latest completion or loss, and that of the latest loss.
@@ -552,54 +483,6 @@ pub(super) fn contains_root(
     Ok(connection
         .prepare_cached("SELECT 1 FROM roots WHERE repository = ?1 AND id = ?2 AND tree_bytes > 0")?
         .exists((repository, &id.0))?)
-}
-
-fn contains_want(
-    connection: &Connection,
-    repository: i64,
-    id: &BlockId,
-) -> Result<bool, StoreError> {
-    Ok(connection
-        .prepare_cached("SELECT 1 FROM wants WHERE repository = ?1 AND id = ?2")?
-        .exists((repository, &id.0))?)
-}
-
-fn insert_want(
-    connection: &Connection,
-    repository: i64,
-    id: &BlockId,
-    bytes: u64,
-    is_repair: bool,
-) -> Result<(), StoreError> {
-    connection
-        .prepare_cached("INSERT OR IGNORE INTO wants VALUES (?1, ?2, ?3, ?4)")?
-        .execute((repository, &id.0, bytes.min(MAX_TREE_BYTES), is_repair))?;
-    Ok(())
-}
-
-/// Wants the root `id` as damaged content. An existing want keeps its size.
-pub(super) fn request_repair(
-    connection: &Connection,
-    repository: i64,
-    id: &BlockId,
-    bytes: u64,
-) -> Result<(), StoreError> {
-    insert_want(connection, repository, id, bytes, true)?;
-    connection
-        .prepare_cached("UPDATE wants SET is_repair = 1 WHERE repository = ?1 AND id = ?2")?
-        .execute((repository, &id.0))?;
-    Ok(())
-}
-
-pub(super) fn delete_want(
-    connection: &Connection,
-    repository: i64,
-    id: &BlockId,
-) -> Result<(), StoreError> {
-    connection
-        .prepare_cached("DELETE FROM wants WHERE repository = ?1 AND id = ?2")?
-        .execute((repository, &id.0))?;
-    Ok(())
 }
 
 /// Turns a complete root into a lost one, which invalidates the acknowledgements of this repository.

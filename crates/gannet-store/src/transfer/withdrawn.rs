@@ -401,7 +401,7 @@ fn set_withdrawal(
     connection
         .prepare_cached("REPLACE INTO withdrawn_roots VALUES (?1, ?2, ?3, ?4)")?
         .execute((repository, &root.0, state.is_approved, state.is_purged))?;
-    roots::delete_want(connection, repository, root)?;
+    super::wants::delete_want(connection, repository, root)?;
     if state.is_approved {
         roots::lose_root(connection, repository, root)?;
     }

@@ -11,8 +11,8 @@ use gannet_core::{
 };
 
 use super::{
-    ClassifyRoots, Job, LinkError, LinkId, LinkKind, LinkReport, OfferResult, Outcome, PartyKind,
-    Progress, StreamBudget, UplinkEvent,
+    Job, LinkError, LinkId, LinkKind, LinkReport, OfferResult, Outcome, PartyKind, Progress,
+    SelectNewRoots, StreamBudget, UplinkEvent,
     job::{Completion, Inspections},
     limits::RETRY_INTERVAL,
     link::{Link, Shared},
@@ -213,7 +213,7 @@ impl Engine {
         repository: RepositoryId,
         mut ids: Vec<BlockId>,
         mut budget: StreamBudget,
-        classify: ClassifyRoots,
+        select_new: SelectNewRoots,
     ) {
         // A device offers superseded versions after its exchange, since session messages cannot overtake a sent stream.
         budget.includes_superseded &= self.shared.mode == PartyKind::Relay;
@@ -224,7 +224,7 @@ impl Engine {
         }
         self.streaming.insert((repository, id));
         self.update_link(id, |link, _| {
-            link.queue_stream(repository, ids, budget, classify)
+            link.queue_stream(repository, ids, budget, select_new)
         });
     }
 
@@ -250,6 +250,19 @@ impl Engine {
     /// Records that a peer answers `ShortOffer`.
     pub fn enable_short_offers(&mut self, id: LinkId) {
         self.update_link(id, |link, _| link.offerer.can_shorten = true);
+    }
+
+    /// Records that a peer ignores classes and `Reclassify`, as release 0.4.0 does.
+    pub fn disable_classes(&mut self, id: LinkId) {
+        self.update_link(id, |link, _| link.offerer.ignores_classes = true);
+    }
+
+    /// Restricts a new link to the classes that [can spend a budget's reserve](gannet_core::TransferClass::can_spend_reserve).
+    pub fn restrict_to_reserve(&mut self, id: LinkId) {
+        self.update_link(id, |link, shared| {
+            link.offerer.is_reserved = true;
+            shared.scheduler.restrict_to_reserve(id);
+        });
     }
 
     /// Returns whether blocks that follow received operations of `repository` are not durable yet.
@@ -282,8 +295,13 @@ impl Engine {
         self.update_link(id, |link, _| link.should_pause_peer = is_paused);
     }
 
-    /// Picks up the wants and complete roots that others have written to storage.
+    /// Picks up the wants, complete roots and classes that others have written to storage.
     pub fn refresh(&mut self, repository: RepositoryId) {
+        if self.shared.mode == PartyKind::Device {
+            for id in Vec::from_iter(self.links.keys().copied()) {
+                self.update_link(id, |link, _| link.offerer.mark_classes_stale(repository));
+            }
+        }
         self.shared.scheduler.restart_wants(repository);
         self.announce_change(repository, true, None);
     }
@@ -400,6 +418,16 @@ impl Engine {
         self.shared.scheduler.writer.is_idle()
     }
 
+    /// Returns the number of finished writes.
+    pub fn get_finished_write_count(&self) -> u64 {
+        self.shared.scheduler.writer.get_finished_count()
+    }
+
+    /// Returns the [`Self::get_finished_write_count`] at which everything received so far is written.
+    pub fn get_target_write_count(&self) -> u64 {
+        self.shared.scheduler.writer.get_target_count()
+    }
+
     /// Returns whether closing a link now would delay no transfer.
     pub fn is_finished(&self, id: LinkId) -> bool {
         (self.links.get(&id))
@@ -409,6 +437,13 @@ impl Engine {
     /// Returns whether a link is finished and all results are durable.
     pub fn is_settled(&self, id: LinkId) -> bool {
         self.is_flushed() && self.is_finished(id)
+    }
+
+    /// Returns whether a link has sent, and this replica has fetched, all content of the classes 0 to 2. The
+    /// results may not be durable yet.
+    pub fn has_transferred_work(&self, id: LinkId) -> bool {
+        (self.links.get(&id))
+            .is_some_and(|link| link.has_sent_work() && self.shared.scheduler.has_fetched_work(id))
     }
 
     /// Returns when a link last sent or received a message, or `None` unless it waits for its peer.
@@ -428,6 +463,7 @@ impl Engine {
             over_quota_repositories: link.offerer.list_over_quota_repositories(),
             storage_error: link.storage_error.clone(),
             has_reported_loss: link.has_reported_loss,
+            awaits_budget: link.offerer.awaits_budget(),
             ..LinkReport::default()
         };
         self.shared.scheduler.fill_report(id, &mut report);
@@ -554,7 +590,7 @@ impl Engine {
         let link = self
             .links
             .get_mut(&id)
-            .filter(|link| link.offerer.has_queued() && !link.is_planning())?;
+            .filter(|link| link.offerer.has_message() && !link.is_planning())?;
         if self.shared.mode == PartyKind::Relay || link.kind != LinkKind::Relay {
             return link.offerer.poll_message(|_, _| false);
         }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId,
+    BlockId, MAX_DOCUMENT_BYTES, PeerKey, RepositoryId, TransferClass,
     block::{BlockLink, MAX_MANIFEST_CHILDREN, VerifiedBlock},
     transfer::{
         BlockStorage, BlockStorageError, PartialBlock, Quota, RELEASED_TREE_BYTES, RemoteRecord,
@@ -20,7 +20,8 @@ use super::{
     BlockKey, LinkId, PartyKind,
     limits::MAX_MESSAGE_ENTRIES,
     message::{Holding, Message, OfferResult, compute_root_digest},
-    plan::{Plan, SizedIds},
+    offers::Offer,
+    plan::{Plan, SizedIds, count_own_bytes},
     writer::WriteResult,
 };
 
@@ -72,13 +73,14 @@ pub(super) enum LinkCompletion {
     Answer(Message),
     /// The answer to a query about this repository.
     Queried(RepositoryId, Message),
-    /// With whether a stream listed the offers.
-    Classified(OfferResults, bool),
+    Examined(OfferResults, OfferTerms),
     Listed(Vec<OfferPage>),
     Planned(Plan),
     /// The missing bases of a root.
     Hints(BlockKey, SizedIds),
-    Rebuilt(RepositoryId, Vec<Root>),
+    Rebuilt(RepositoryId, Vec<Offer>),
+    /// The current classes of roots that were listed earlier.
+    Reclassified(RepositoryId, Vec<Offer>),
     /// The blocks of the oldest unread requests, and the first failure if a read failed.
     Read(Vec<Option<Bytes>>, Option<BlockStorageError>),
 }
@@ -111,9 +113,17 @@ pub(super) struct OfferResults {
     pub revision: Option<StoreRevision>,
 }
 
+/// How a peer has offered roots.
+#[derive(Clone, Copy)]
+pub(super) struct OfferTerms {
+    pub class: Option<TransferClass>,
+    /// Whether a stream listed them, with the bytes that they add to their bases.
+    pub is_listed: bool,
+}
+
 pub(super) struct OfferPage {
     pub repository: RepositoryId,
-    pub roots: Vec<Root>,
+    pub offers: Vec<Offer>,
     pub sequence: u64,
     pub is_last: bool,
 }
@@ -194,7 +204,7 @@ pub(super) fn answer_short_offer(
 }
 
 /// Decides which offered roots to fetch, and answers for the others.
-pub(super) fn classify_offers(
+pub(super) fn examine_offers(
     context: JobContext<'_>,
     mode: PartyKind,
     repository: RepositoryId,
@@ -256,24 +266,68 @@ pub(super) fn classify_offers(
     Ok(offer_results)
 }
 
+/// Returns the offers of `roots`, each given with its size, in their current classes.
+pub(super) fn classify_offers(
+    storage: &dyn BlockStorage,
+    repository: RepositoryId,
+    roots: SizedIds,
+) -> Result<Vec<Offer>, BlockStorageError> {
+    // The offer of a released root transfers nothing, so it needs no class.
+    let (released, roots): (Vec<_>, Vec<_>) =
+        (roots.into_iter()).partition(|(_, bytes)| *bytes == RELEASED_TREE_BYTES);
+    let mut offers = Vec::from_iter(released.into_iter().map(|(id, _)| Offer::for_probe(id)));
+    if roots.is_empty() {
+        return Ok(offers);
+    }
+    let ids = Vec::from_iter(roots.iter().map(|(id, _)| *id));
+    for ((id, bytes), mut class) in roots
+        .into_iter()
+        .zip(storage.classify_roots(&repository, &ids)?)
+    {
+        if class == Some(TransferClass::Document)
+            && bytes > MAX_DOCUMENT_BYTES
+            && let Some(block) = read_verified(storage, &repository, &id)?
+        {
+            class = class.map(|class| get_stated_class(class, count_own_bytes(&block)));
+        }
+        offers.push(Offer { id, bytes, class });
+    }
+    Ok(offers)
+}
+
+/// Returns the class to state for a root of `class` that adds `new_bytes` to its base. Its receiver refines it further.
+pub(super) fn get_stated_class(class: TransferClass, new_bytes: u64) -> TransferClass {
+    class.max(class.refine(new_bytes))
+}
+
+/// Returns the id and size of each of `roots`.
+pub(super) fn list_sized_ids(roots: Vec<Root>) -> SizedIds {
+    Vec::from_iter(roots.into_iter().map(|root| (root.id, root.tree_bytes)))
+}
+
 /// Lists about `limit` roots to offer. Repositories that it does not reach get no page.
+/// Each cursor has whether its repository is only probed.
 pub(super) fn list_offers(
     storage: &dyn BlockStorage,
     remote: &PeerKey,
-    cursors: &[(RepositoryId, u64)],
+    cursors: &[(RepositoryId, u64, bool)],
     mut limit: usize,
 ) -> Result<Vec<OfferPage>, BlockStorageError> {
     let mut pages = Vec::new();
-    for &(repository, after_sequence) in cursors {
+    for &(repository, after_sequence, is_probed) in cursors {
         if limit == 0 {
             break;
         }
         let (roots, sequence) =
             storage.list_unacknowledged(remote, &repository, after_sequence, limit)?;
         limit -= roots.len();
+        let offers = match is_probed {
+            true => Vec::from_iter(roots.iter().map(|root| Offer::for_probe(root.id))),
+            false => classify_offers(storage, repository, list_sized_ids(roots))?,
+        };
         pages.push(OfferPage {
             repository,
-            roots,
+            offers,
             sequence,
             is_last: limit > 0,
         });

@@ -23,6 +23,9 @@ pub const MAX_ACTIVE_ROOTS: usize = 131_072;
 /// The most missing blocks in memory. A root that needs more is deferred. Above a quarter of this,
 /// each root opens one manifest at a time.
 pub const MAX_MISSING_BLOCKS: usize = 524_288;
+/// The window of requests until the transport has had time to find the link's rate. A request costs the
+/// holder nothing until the socket takes its answer, so a window that is too large is cheap.
+pub const INITIAL_WINDOW_BYTES: u64 = 2 << 20;
 /// The most bytes requested from one source and not received yet.
 pub const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// Above this many received bytes that wait for a write, reading from sources pauses.

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, RepositoryId, RepositoryPrefix,
+    BlockId, RepositoryId, RepositoryPrefix, TransferClass,
     block::{MAX_BLOCK_BYTES, MAX_TREE_BYTES},
     codec::{DecodeError, Reader, Writer},
     transfer::{LossTag, RootCursor, RootPrefix, StoreRevision},
@@ -19,6 +19,7 @@ const CHAIN_KIND: u64 = OPTIONAL | 1;
 const PAUSE_KIND: u64 = OPTIONAL | 2;
 const ARRIVAL_KIND: u64 = OPTIONAL | 3;
 const BARRIER_KIND: u64 = OPTIONAL | 8;
+const RECLASSIFY_KIND: u64 = OPTIONAL | 9;
 const SHORT_OFFER_KIND: u64 = 24;
 const SHORT_RECEIPT_KIND: u64 = 25;
 
@@ -57,6 +58,14 @@ pub enum Message {
     Offer {
         repository: RepositoryId,
         roots: Vec<(BlockId, u64)>,
+        /// Absent from a relay and from release 0.4.0.
+        class: Option<TransferClass>,
+    },
+    /// Moves offered roots to `class`. Without one it withdraws their offers, which are still answered.
+    Reclassify {
+        repository: RepositoryId,
+        roots: Vec<BlockId>,
+        class: Option<TransferClass>,
     },
     /// Answers offers. `revision` is present if `offer_result` is [`OfferResult::Held`].
     Receipt {
@@ -108,8 +117,6 @@ pub enum Message {
         version_count: usize,
         revision: Option<StoreRevision>,
     },
-    /// A message of release 0.2.0 that needs no answer.
-    Obsolete,
     /// Asks for `Chain`.
     ChainQuery {
         repository: RepositoryId,
@@ -142,6 +149,8 @@ pub struct StreamHeader {
     pub revision: Option<StoreRevision>,
     /// The current roots that need requests, each with the bytes that the receiver probably lacks.
     pub listed: Vec<(BlockId, u64)>,
+    /// The class of each of `listed`. It is empty from a relay and from release 0.4.0.
+    pub classes: Vec<TransferClass>,
 }
 
 /// What a replica holds under one id.
@@ -216,6 +225,7 @@ impl Message {
         matches!(
             self,
             Self::Offer { .. }
+                | Self::Reclassify { .. }
                 | Self::Data { .. }
                 | Self::Absent
                 | Self::Stream(_)
@@ -263,9 +273,25 @@ impl Message {
                 output.write_list(holdings, |output, holding| output.write_u8(*holding as u8));
             }
             Self::Changed { repository } => write_head(&mut output, 6, repository),
-            Self::Offer { repository, roots } => {
+            Self::Offer {
+                repository,
+                roots,
+                class,
+            } => {
                 write_head(&mut output, 7, repository);
                 output.write_list(roots, write_sized_id);
+                output.extend(class.map(encode_class));
+            }
+            Self::Reclassify {
+                repository,
+                roots,
+                class,
+            } => {
+                write_head(&mut output, RECLASSIFY_KIND, repository);
+                output.write_list(roots, write_id);
+                output.write_option(class.as_ref(), |output, class| {
+                    output.write_u8(encode_class(*class))
+                });
             }
             Self::Receipt {
                 repository,
@@ -332,7 +358,6 @@ impl Message {
                 output.write_raw(piece);
             }
             Self::Absent => output.write_u8(12),
-            Self::Obsolete => output.write_u8(14),
             Self::Announce(prefix) => {
                 output.write_u8(15);
                 output.write_raw(prefix);
@@ -348,6 +373,7 @@ impl Message {
                 output.write_varint(header.payload_bytes as u64);
                 output.write_option(header.revision.as_ref(), write_revision);
                 output.write_list(&header.listed, write_sized_id);
+                output.extend(header.classes.iter().copied().map(encode_class));
             }
             Self::StreamData { piece } => {
                 output.write_u8(17);
@@ -420,6 +446,12 @@ impl Message {
             7 => Self::Offer {
                 repository: read_repository(reader)?,
                 roots: read_entries(reader, read_sized_id)?,
+                class: read_trailing_classes(reader, 1)?.pop(),
+            },
+            RECLASSIFY_KIND => Self::Reclassify {
+                repository: read_repository(reader)?,
+                roots: read_entries(reader, read_id)?,
+                class: reader.read_option("class", read_class)?,
             },
             8 => Self::Receipt {
                 repository: read_repository(reader)?,
@@ -460,25 +492,9 @@ impl Message {
                 piece: reader.read_raw(reader.len())?,
             },
             12 => Self::Absent,
-            // Release 0.2.0 offers roots in kind 13, and sends their blocks unasked in kind 14.
-            13 => {
-                let repository = read_repository(reader)?;
-                reader.read_varint()?;
-                reader.read_option("revision", read_revision)?;
-                let roots = read_entries(reader, read_sized_id)?;
-                Self::Offer { repository, roots }
-            }
-            14 => Self::Obsolete,
             15 => Self::Announce(reader.read_array()?),
             BARRIER_KIND => Self::Barrier(reader.read_array()?),
-            16 => Self::Stream(StreamHeader {
-                repository: read_repository(reader)?,
-                announcement_count: reader.read_varint()?,
-                is_offer: reader.read_bool("offer flag")?,
-                payload_bytes: read_length(reader, "stream length", MAX_STREAM_BYTES)?,
-                revision: reader.read_option("revision", read_revision)?,
-                listed: reader.read_list("entry count", MAX_MESSAGE_ENTRIES, read_sized_id)?,
-            }),
+            16 => Self::Stream(read_stream_header(reader)?),
             17 => Self::StreamData {
                 piece: reader.read_raw(reader.len().max(1))?,
             },
@@ -512,6 +528,41 @@ pub fn compute_root_digest(ids: &[BlockId]) -> [u8; 32] {
 fn write_head(output: &mut Vec<u8>, kind: u64, repository: &RepositoryId) {
     output.write_varint(kind);
     output.write_raw(&repository.0);
+}
+
+fn read_stream_header(reader: &mut Reader) -> Result<StreamHeader, DecodeError> {
+    let mut header = StreamHeader {
+        repository: read_repository(reader)?,
+        announcement_count: reader.read_varint()?,
+        is_offer: reader.read_bool("offer flag")?,
+        payload_bytes: read_length(reader, "stream length", MAX_STREAM_BYTES)?,
+        revision: reader.read_option("revision", read_revision)?,
+        listed: reader.read_list("entry count", MAX_MESSAGE_ENTRIES, read_sized_id)?,
+        classes: Vec::new(),
+    };
+    header.classes = read_trailing_classes(reader, header.listed.len())?;
+    Ok(header)
+}
+
+/// Returns the number of `class`, or 6 for a superseded version.
+fn encode_class(class: TransferClass) -> u8 {
+    class.get_number() + u8::from(class == TransferClass::Superseded)
+}
+
+/// Reads a class. An unknown one is the default.
+fn read_class(reader: &mut Reader) -> Result<TransferClass, DecodeError> {
+    let [code] = reader.read_array()?;
+    let known = (TransferClass::ALL.into_iter()).find(|class| encode_class(*class) == code);
+    Ok(known.unwrap_or_default())
+}
+
+/// Reads `count` classes, or none if the message ends before the last.
+fn read_trailing_classes(
+    reader: &mut Reader,
+    count: usize,
+) -> Result<Vec<TransferClass>, DecodeError> {
+    let count = if reader.len() < count { 0 } else { count };
+    (0..count).map(|_| read_class(reader)).collect()
 }
 
 fn write_sized_id(output: &mut Vec<u8>, (id, bytes): &(BlockId, u64)) {

@@ -22,9 +22,9 @@ use gannet_core::{
 
 pub use engine::Engine;
 pub use job::{Job, JobContext, Outcome};
-pub use link::ClassifyRoots;
+pub use link::SelectNewRoots;
 pub use message::OfferResult;
-pub use plan::{NewRoots, StreamBudget};
+pub use plan::StreamBudget;
 
 type BlockKey = (RepositoryId, BlockId);
 
@@ -80,6 +80,9 @@ pub enum LinkError {
     /// The peer has more unanswered entries than the protocol allows.
     #[error("peer has more than {limit} unanswered {entries}")]
     TooManyOutstanding { entries: &'static str, limit: usize },
+    /// An offered file was put on hold, and the peer has no other way to stop its requests.
+    #[error("an offered file was put on hold, which ends a connection to release 0.4.0")]
+    OfferWithdrawn,
     /// Local storage failed to answer for this connection.
     #[error("block storage failed: {0}")]
     Storage(#[from] BlockStorageError),
@@ -104,6 +107,8 @@ pub struct LinkReport {
     pub over_quota_repositories: Vec<gannet_core::RepositoryId>,
     /// The latest failure of local storage while this connection was open.
     pub storage_error: Option<BlockStorageError>,
+    /// Whether content waits because it cannot spend the reserve of the daily budget.
+    pub awaits_budget: bool,
     /// Whether the peer has expired acknowledgements.
     pub has_reported_loss: bool,
 }

@@ -6,13 +6,16 @@
 use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
-    BlockId, RepositoryId,
+    BlockId, RepositoryId, TransferClass,
     block::{BlockLink, MAX_TREE_BYTES, VerifiedBlock},
     codec::Writer,
     transfer::{BlockStorage, BlockStorageError, RootState, StoreRevision, read_verified},
 };
 
-use super::limits::{MAX_LISTED_ROOTS, MAX_VERSION_BYTES};
+use super::{
+    job::get_stated_class,
+    limits::{INITIAL_WINDOW_BYTES, MAX_LISTED_ROOTS, MAX_VERSION_BYTES},
+};
 
 /// The most blocks, and about the most bytes, that one plan or chain listing reads.
 const MAX_READ_COUNT: usize = 8192;
@@ -22,6 +25,8 @@ const MAX_CHAIN_LENGTH: usize = u8::MAX as usize;
 /// A shorter run of new deltas costs less to send than to test for being superseded by a skip delta.
 const MIN_TESTED_CHAIN_LENGTH: usize = 8;
 const LENGTH_PREFIX_BYTES: usize = 3;
+/// Nothing overtakes a stream, so the classes above 2 get only this much of its payload.
+const MAX_MEDIA_BYTES: usize = MAX_VERSION_BYTES;
 
 /// Block ids, each with a length in bytes.
 pub(super) type SizedIds = Vec<(BlockId, u64)>;
@@ -35,15 +40,6 @@ pub struct StreamBudget {
     pub includes_superseded: bool,
 }
 
-/// The roots that sent operations are the first to name.
-#[derive(Clone, Debug, Default)]
-pub struct NewRoots {
-    /// The roots, oldest first.
-    pub ids: Vec<BlockId>,
-    /// Those of `ids` that the sender knows to be no current version.
-    pub superseded: HashSet<BlockId>,
-}
-
 /// One stream.
 #[derive(Default)]
 pub(super) struct Plan {
@@ -53,6 +49,8 @@ pub(super) struct Plan {
     pub versions: Vec<Option<(BlockId, u64)>>,
     /// The current roots that need requests, each with the bytes that the receiver probably lacks.
     pub listed: SizedIds,
+    /// The class of each of `listed`.
+    pub classes: Vec<TransferClass>,
     /// Covers all these roots.
     pub revision: Option<StoreRevision>,
     /// Whether a version is stored here only as a base, so that no revision may vouch for its root.
@@ -67,7 +65,7 @@ struct Chain {
     blocks: Vec<VerifiedBlock>,
     /// The length of `blocks` and of their subtrees.
     new_bytes: u64,
-    is_superseded: bool,
+    class: TransferClass,
 }
 
 /// Reads each block once, within [`MAX_READ_COUNT`] and [`MAX_READ_BYTES`].
@@ -78,42 +76,65 @@ struct BoundedReader<'a> {
     read_bytes: usize,
 }
 
-/// Plans the stream of `roots`: current files first, the smallest first, and each base before its delta.
+/// Plans the stream of `ids`, which are oldest first: by class, the smallest first, and each base before its delta.
+/// With `is_reserved`, only the reserve of a daily budget is left.
 pub(super) fn plan_stream(
     storage: &dyn BlockStorage,
     repository: RepositoryId,
-    roots: &NewRoots,
+    ids: &[BlockId],
     budget: StreamBudget,
+    is_reserved: bool,
 ) -> Result<Plan, BlockStorageError> {
     let (mut plan, mut complete, mut seen) = (Plan::default(), Vec::new(), HashSet::new());
-    let states = storage.get_root_states(&repository, &roots.ids)?;
-    for (&id, state) in roots.ids.iter().zip(states) {
+    for (&id, state) in ids.iter().zip(storage.get_root_states(&repository, ids)?) {
         match state {
             _ if !seen.insert(id) => {}
             RootState::Complete => complete.push(id),
             _ => plan.incomplete.push(id),
         }
     }
+    if complete.is_empty() {
+        return Ok(plan);
+    }
+    let classes = storage.classify_roots(&repository, &complete)?;
+    let roots = (complete.into_iter().zip(classes)).filter_map(|(id, class)| Some((id, class?)));
     let mut reader = BoundedReader::new(storage, repository);
-    let mut chains = reader.list_chains(&complete, &seen, &roots.superseded)?;
+    let mut chains = reader.list_chains(roots.collect(), &seen)?;
     // The sort is stable, so a superseded chain stays behind the newer one that it may rest on.
-    chains.sort_by_key(|chain| match chain.is_superseded {
-        true => (true, 0),
-        false => (false, chain.new_bytes),
+    chains.sort_by_key(|chain| match chain.class {
+        class @ TransferClass::Superseded => (class, 0),
+        class => (class.refine(chain.new_bytes), chain.new_bytes),
     });
+    let (mut max_payload_bytes, mut listed_bytes) = (budget.byte_count, 0);
     for chain in chains {
+        let is_superseded = chain.class == TransferClass::Superseded;
         // The requested blocks of a current version would wait behind superseded ones.
-        if chain.is_superseded && !(budget.includes_superseded && plan.listed.is_empty()) {
+        if is_superseded && !(budget.includes_superseded && plan.listed.is_empty()) {
             break;
+        }
+        if is_reserved && !chain.class.refine(chain.new_bytes).can_spend_reserve() {
+            continue;
+        }
+        // Later roots are requested while the first window of requests is answered, which costs no round trip.
+        let is_in_first_window = listed_bytes < INITIAL_WINDOW_BYTES;
+        if !chain.class.is_work() && !is_superseded {
+            if !is_in_first_window {
+                break;
+            }
+            max_payload_bytes = max_payload_bytes.min(plan.payload.len() + MAX_MEDIA_BYTES);
         }
         let (mut is_whole, mut unsent_bytes) = (reader.has_known_base(&chain)?, chain.new_bytes);
         for root in chain.blocks.iter().rev() {
-            let free_bytes = budget.byte_count.saturating_sub(plan.payload.len());
+            let free_bytes = max_payload_bytes.saturating_sub(plan.payload.len());
             let free_bytes = free_bytes.min(MAX_VERSION_BYTES);
             let mut blocks = reader.read_version(root, free_bytes)?;
             is_whole &= !blocks.is_empty();
             // With the manifest, the receiver requests the data blocks a round trip earlier.
-            if blocks.is_empty() && !chain.is_superseded && count_cost(root) <= free_bytes {
+            if blocks.is_empty()
+                && !is_superseded
+                && is_in_first_window
+                && count_cost(root) <= free_bytes
+            {
                 blocks.push(root.clone());
             }
             let sent_bytes = append_version(&mut plan.payload, &blocks);
@@ -122,10 +143,11 @@ pub(super) fn plan_stream(
                 (plan.versions).push(is_whole.then_some((root.get_id(), sent_bytes)));
             }
         }
-        if !is_whole && !chain.is_superseded && plan.listed.len() < MAX_LISTED_ROOTS {
-            let id = chain.blocks[0].get_id();
-            plan.listed
-                .push((id, unsent_bytes.clamp(1, MAX_TREE_BYTES)));
+        if !is_whole && !is_superseded && plan.listed.len() < MAX_LISTED_ROOTS {
+            let bytes = unsent_bytes.clamp(1, MAX_TREE_BYTES);
+            plan.listed.push((chain.blocks[0].get_id(), bytes));
+            plan.classes.push(get_stated_class(chain.class, bytes));
+            listed_bytes = bytes.saturating_add(listed_bytes);
         }
     }
     let bases = plan
@@ -179,12 +201,14 @@ impl<'a> BoundedReader<'a> {
     /// Divides the `complete` roots, which are oldest first, into chains of `new` blocks, newest first.
     fn list_chains(
         &mut self,
-        complete: &[BlockId],
+        mut complete: Vec<(BlockId, TransferClass)>,
         new: &HashSet<BlockId>,
-        superseded: &HashSet<BlockId>,
     ) -> Result<Vec<Chain>, BlockStorageError> {
         let (mut chains, mut visited) = (Vec::new(), HashSet::new());
-        for &id in complete.iter().rev() {
+        // The reads are bounded, so they go to the sooner classes.
+        complete.reverse();
+        complete.sort_by_key(|(_, class)| *class);
+        for (id, class) in complete {
             let is_first = visited.insert(id);
             let root = is_first.then(|| self.read_block(id)).transpose()?;
             let Some(root) = root.flatten() else {
@@ -206,7 +230,11 @@ impl<'a> BoundedReader<'a> {
             chains.push(Chain {
                 new_bytes: lengths.fold(0, u64::saturating_add),
                 blocks,
-                is_superseded: has_met_newer || superseded.contains(&id),
+                class: if has_met_newer {
+                    TransferClass::Superseded
+                } else {
+                    class
+                },
             });
         }
         Ok(chains)
@@ -265,7 +293,7 @@ fn list_subtrees(block: &VerifiedBlock) -> Vec<BlockLink> {
 }
 
 /// Returns the length of `block` and its subtrees, without its base.
-fn count_own_bytes(block: &VerifiedBlock) -> u64 {
+pub(super) fn count_own_bytes(block: &VerifiedBlock) -> u64 {
     let links = list_subtrees(block);
     block.as_bytes().len() as u64 + links.iter().map(|link| link.tree_bytes).sum::<u64>()
 }

@@ -79,6 +79,11 @@ impl Server {
         }
     }
 
+    /// Answers every request but the oldest with `Absent`.
+    pub fn cancel_waiting_requests(&mut self) {
+        (self.requests.iter_mut().skip(1)).for_each(|request| request.is_cancelled = true);
+    }
+
     pub fn is_idle(&self) -> bool {
         self.requests.is_empty()
     }

@@ -70,6 +70,7 @@ fn undelivered_offers_take_a_bounded_share_of_a_relay() {
         let mut inputs = vec![Message::Offer {
             repository: REPOSITORY,
             roots: roots.collect(),
+            class: None,
         }];
         while let Some(input) = inputs.pop() {
             engine.handle_message(link, input).unwrap();
@@ -137,6 +138,7 @@ fn questions_from_a_peer_that_reads_no_answers_are_bounded() {
         Message::Offer {
             repository,
             roots: vec![(id, 1); MAX_MESSAGE_ENTRIES],
+            class: None,
         },
         Message::Request {
             repository,

@@ -5,6 +5,7 @@
 mod access;
 mod bans;
 mod checker;
+mod classes;
 mod custody;
 mod fetching;
 mod random;

@@ -333,6 +333,7 @@ fn false_chain_and_false_stream_store_nothing_and_do_not_stop_the_fetch() {
         payload_bytes: payload.len(),
         revision: None,
         listed: Vec::new(),
+        classes: Vec::new(),
     };
     let bases = vec![(BlockId([9; 32]), 100), (unrelated.root, 100)];
     for message in [

@@ -220,7 +220,10 @@ impl Replica {
                 .unwrap()
         });
         for want in target_store.list_wants(&repository, None, 10_000).unwrap() {
-            let Some(root) = source_store.measure_root(&repository, want.id).unwrap() else {
+            let Some(root) = source_store
+                .measure_root(&repository, want.root.id)
+                .unwrap()
+            else {
                 continue;
             };
             let mut ids = gannet_store::ReachableBlocks::default();

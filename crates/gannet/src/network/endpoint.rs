@@ -1,20 +1,19 @@
 //! A device as a network node.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId, forward_block_storage,
+    BlockId, PeerKey, RepositoryId, TransferClass, forward_block_storage,
     transfer::{BlockStorage, BlockStorageError, Quota, Root},
 };
 use gannet_node::{
     blocks::BlockService,
     driver::{Node, PartyKind},
 };
-use gannet_sync::session::MAX_SENT_ROOTS;
 use gannet_transport::Identity;
 
-use crate::{Device, Result};
+use crate::{Device, Repository, Result};
 
 /// Opens the device's block store in the first storage job, so that its fsync does not delay the first packet.
 struct LazyBlockStorage(Device);
@@ -37,6 +36,21 @@ impl BlockStorage for LazyBlockStorage {
         id: &BlockId,
     ) -> Result<Option<Bytes>, BlockStorageError> {
         self.get_store()?.read_block(repository, id)
+    }
+
+    /// A repository whose tree cannot be read still sends its content, unless the user may have put it on hold.
+    fn classify_roots(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<Option<TransferClass>>, BlockStorageError> {
+        let repository = Repository::new(self.0.clone(), *repository);
+        let files = repository.manage_files();
+        Ok(files.classify_roots(ids).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot classify content");
+            let may_send = files.get_priorities().is_ok_and(|rules| !rules.has_hold());
+            vec![may_send.then(TransferClass::default); ids.len()]
+        }))
     }
 
     /// A failure only leaves the content not held, so it does not end the connection.
@@ -75,9 +89,6 @@ pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Node> {
         let storage = Arc::new(LazyBlockStorage(device.clone()));
         return Ok(node.with_acknowledgement_checks(BlockService::new(storage, PartyKind::Device)));
     }
-    let reader = device.clone();
-    let node =
-        node.with_current_roots(move |id, position| list_current_roots(&reader, id, position));
     let selector = device.clone();
     let node = node.with_streams(move |id| {
         let repository = selector.get_repository(id).ok().flatten();
@@ -110,20 +121,4 @@ fn update_tree(device: &Device, id: &RepositoryId) -> Result<()> {
         }
         _ => Ok(()),
     }
-}
-
-/// Returns the roots of the files that changed after `position`, unless there are too many to list quickly.
-fn list_current_roots(
-    device: &Device,
-    id: &RepositoryId,
-    position: u64,
-) -> Option<HashSet<BlockId>> {
-    let tree = device.get_repository(id).ok()??.get_tree().ok()?;
-    let mut entries = tree.iter_block_files_after(position).ok()?;
-    let roots = entries
-        .by_ref()
-        .take(MAX_SENT_ROOTS)
-        .map(|entry| entry.ok()?.content.get_root())
-        .collect();
-    entries.next().map_or(roots, |_| None)
 }

@@ -55,6 +55,8 @@ pub enum LiveEvent {
     Pushed,
     /// The missing operations are verified, durable and in the tree.
     Synced,
+    /// The same as [`Self::Complete`], which it precedes, for the [classes](gannet_core::TransferClass) 0 to 2.
+    WorkComplete,
     /// The relay holds this device's content, and the selected files are checked out.
     Complete,
     /// The remotes can do no more, and this problem of the repository has kept
@@ -101,6 +103,8 @@ pub(super) struct Engine {
     pub outstanding_work: Mutex<OutstandingWork>,
     /// Signalled when that needs an earlier retry.
     pub problems_changed: Notify,
+    /// Signalled when [`LiveEvent::WorkComplete`] may have become due.
+    pub work_changed: Notify,
     /// The history of each repository when its operations were last announced.
     announced_cursors: Mutex<HashMap<RepositoryId, Cursor>>,
     /// Whether a connection has started since the trees were last updated.
@@ -138,6 +142,7 @@ impl Engine {
             results_changed: Notify::new(),
             outstanding_work: Mutex::default(),
             problems_changed: Notify::new(),
+            work_changed: Notify::new(),
             announced_cursors: Mutex::default(),
             has_new_connection: false.into(),
             repositories,
@@ -366,6 +371,7 @@ impl SyncDelegate for Engine {
             return;
         }
         self.results_changed.notify_one();
+        self.work_changed.notify_one();
         for id in self.workers.list_repositories_with_lost_bases() {
             if self.has_exchanged_live(&id) {
                 let request = Request {
@@ -421,6 +427,7 @@ impl SyncDelegate for Engine {
         if !self.workers.has_failed_tree() {
             self.observer.handle_event(LiveEvent::Synced);
         }
+        self.work_changed.notify_one();
     }
 
     fn handle_exchanges_ended(&self) {

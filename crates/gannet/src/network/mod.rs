@@ -16,6 +16,7 @@ mod report;
 mod sync;
 mod task;
 mod traffic;
+mod work;
 mod workers;
 
 use std::{io, path::PathBuf};

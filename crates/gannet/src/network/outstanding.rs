@@ -54,6 +54,8 @@ pub(super) struct OutstandingWork {
     reported: Problems,
     /// Whether a sync or a report has not been followed by [`LiveEvent::Complete`].
     is_complete_due: bool,
+    /// Whether a sync has not been followed by [`LiveEvent::WorkComplete`].
+    pub is_work_event_due: bool,
     /// While a sync awaits its last event, since when no connection has lasted from one retry to the next.
     interruption_time: Option<Instant>,
     /// Whether that was reported. New connections that end as early are not reported again.
@@ -71,7 +73,7 @@ pub(super) struct OutstandingWork {
 impl OutstandingWork {
     /// Records that an exchange of all repositories has ended.
     pub fn record_sync(&mut self) {
-        self.is_complete_due = true;
+        (self.is_complete_due, self.is_work_event_due) = (true, true);
         self.reported.clear();
     }
 
@@ -169,6 +171,9 @@ impl Engine {
             self.problems_changed.notify_one();
         }
         for event in events {
+            if event == LiveEvent::Complete {
+                self.emit_work_event();
+            }
             self.observer.handle_event(event);
             if event == LiveEvent::Complete {
                 self.workers.drop_rebuilt_blocks();
@@ -401,7 +406,7 @@ impl Repository {
             if !plan.repositories.contains(&id) || status.kind == Some(PartyKind::Device) {
                 continue;
             }
-            is_over_budget |= status.is_over_budget;
+            is_over_budget |= status.is_over_budget || status.get_block_report().awaits_budget;
             match (status.state, status.has_synced(&id)) {
                 (ConnectionState::Connected, true) => relays.push(plan.url.pin),
                 (ConnectionState::Connected, false) => kinds.push(ProblemKind::RemoteRefused),

@@ -373,7 +373,7 @@ impl SyncReport {
                     is_warning,
                 );
             }
-            if outcome.status.is_over_budget
+            if (outcome.status.is_over_budget || outcome.blocks.awaits_budget)
                 && outcome.error.is_none()
                 && !outcome
                     .plan

@@ -318,6 +318,7 @@ impl SyncReport {
             outcome.is_complete_relay_of(&id)
                 && !outcome.plan.operations_only.contains(&id)
                 && !outcome.status.is_over_budget
+                && !outcome.blocks.awaits_budget
         }) else {
             return false;
         };

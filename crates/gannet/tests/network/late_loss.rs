@@ -35,7 +35,7 @@ impl BlockStorage for ScriptedStorage {
         read_partial_blocks(repository: &RepositoryId, ids: &[BlockId]) -> Vec<(BlockId, transfer::PartialBlock)>;
         get_root_states(repository: &RepositoryId, ids: &[BlockId]) -> Vec<transfer::RootState>;
         find_complete_roots(repository: &RepositoryId, prefixes: &[transfer::RootPrefix]) -> Vec<Option<BlockId>>;
-        list_wants(repository: &RepositoryId, after: Option<(u64, BlockId)>, limit: usize) -> Vec<transfer::Want>;
+        list_wants(repository: &RepositoryId, after: Option<transfer::WantKey>, limit: usize) -> Vec<transfer::Want>;
         sum_wants(repository: &RepositoryId) -> u64;
         list_unacknowledged(remote: &PeerKey, repository: &RepositoryId, after: u64, limit: usize) -> (Vec<transfer::Root>, u64);
         get_usage(repository: &RepositoryId) -> transfer::Usage;

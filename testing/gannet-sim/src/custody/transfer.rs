@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId, forward_block_storage,
+    BlockId, PeerKey, RepositoryId, TransferClass, forward_block_storage,
     transfer::{BlockStorage, BlockStorageError, Quota, Root, measure_stored_tree},
 };
 use gannet_memory::MemoryStorage;
@@ -32,7 +32,14 @@ pub(super) struct Party<'a> {
     pub is_lying: bool,
 }
 
-struct PartyStorage<'a>(Party<'a>, &'a Catalog);
+struct PartyStorage<'a>(Party<'a>, &'a Catalog, Marks);
+
+/// Decides the class of each root, and which roots are on hold.
+#[derive(Clone, Copy)]
+struct Marks {
+    salt: u8,
+    has_holds: bool,
+}
 
 struct End<'a> {
     storage: PartyStorage<'a>,
@@ -85,7 +92,14 @@ pub(super) fn transfer_blocks(
         let link = engine.attach(peer, kind);
         engine.grant(link, catalog.repository);
         End {
-            storage: PartyStorage(party, catalog),
+            storage: PartyStorage(
+                party,
+                catalog,
+                Marks {
+                    salt: rng.random(),
+                    has_holds: mode == PartyKind::Device && rng.random_ratio(1, 4),
+                },
+            ),
             engine,
             link,
             inbox: VecDeque::new(),
@@ -102,7 +116,21 @@ pub(super) fn transfer_blocks(
             .iter()
             .all(|end| end.inbox.is_empty() && end.engine.is_settled(end.link))
         {
-            return Ok(true);
+            // The holds of a connection that is not cut end before it does.
+            match ends.iter_mut().find(|end| end.storage.2.has_holds) {
+                None => return Ok(true),
+                Some(_) if is_cut => return Ok(false),
+                Some(end) => end.change_marks(Marks {
+                    has_holds: false,
+                    ..end.storage.2
+                }),
+            }
+        }
+        if ends[0].storage.2.has_holds && rng.random_ratio(1, 50) {
+            ends[0].change_marks(Marks {
+                salt: rng.random(),
+                has_holds: true,
+            });
         }
         ends.rotate_left(rng.random_range(0..2));
         let message = ends[0]
@@ -119,6 +147,11 @@ pub(super) fn transfer_blocks(
 }
 
 impl End<'_> {
+    fn change_marks(&mut self, marks: Marks) {
+        self.storage.2 = marks;
+        self.engine.refresh(self.storage.1.repository);
+    }
+
     /// Runs a job, reports one, or receives or sends a message. Returns the message for the other end.
     fn run_event(&mut self, rng: &mut Rng) -> Result<Option<Message>, LinkError> {
         let is_lying = self.storage.0.is_lying;
@@ -136,7 +169,9 @@ impl End<'_> {
                 self.engine.handle_outcome(self.outcomes.swap_remove(index));
             }
             2 => match self.inbox.pop_front() {
-                Some(Message::Offer { repository, roots }) if is_lying => {
+                Some(Message::Offer {
+                    repository, roots, ..
+                }) if is_lying => {
                     return Ok(Some(Message::Receipt {
                         repository,
                         offer_result: OfferResult::Held,
@@ -182,13 +217,27 @@ impl BlockStorage for PartyStorage<'_> {
         Quota::default()
     }
 
+    fn classify_roots(
+        &self,
+        _repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<Option<TransferClass>>, BlockStorageError> {
+        let Marks { salt, has_holds } = self.2;
+        let classify_root = |id: &BlockId| {
+            let number = usize::from(id.0[0] ^ salt);
+            let class = TransferClass::ALL[number % TransferClass::ALL.len()];
+            (!has_holds || number < 128).then_some(class)
+        };
+        Ok(ids.iter().map(classify_root).collect())
+    }
+
     fn rebuild_roots(
         &self,
         _remote: &gannet_core::PeerKey,
         repository: &RepositoryId,
         ids: &[BlockId],
     ) -> Result<Vec<Root>, BlockStorageError> {
-        let Self(party, catalog) = self;
+        let Self(party, catalog, _) = self;
         (ids.iter())
             .filter(|id| {
                 party.working_roots.contains(id) && catalog.rebuild_content(party.storage, **id)

@@ -6,6 +6,7 @@ mod idle;
 mod metered;
 mod mirror;
 mod narrow;
+mod order;
 
 use std::{fs, net::IpAddr, process::Command, time::Duration};
 

@@ -462,6 +462,9 @@ impl Client<'_> {
         if !can_follow {
             self.link.iter().for_each(|link| link.disable_streams());
         }
+        if !(hello.capabilities).contains(super::Capabilities::CLASSES) {
+            self.link.iter().for_each(|link| link.disable_classes());
+        }
         if (hello.capabilities).contains(super::Capabilities::SHORT_OFFERS) {
             (self.link.iter().chain(&self.check_link)).for_each(|link| link.enable_short_offers());
         }
@@ -508,6 +511,9 @@ impl Client<'_> {
                 PartyKind::Device => LinkKind::Device,
             };
             let link = Arc::new(service.attach(lane, peer_kind));
+            if self.context.status.borrow().is_in_reserve {
+                link.restrict_to_reserve();
+            }
             self.runner.set_link(link.clone());
             self.link = Some(link);
         } else if self.is_device_at_relay()

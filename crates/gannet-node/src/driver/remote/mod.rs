@@ -308,9 +308,12 @@ impl RemoteContext {
     }
 
     pub(super) async fn wait_for_budget_change(&self) {
-        let is_over_budget = self.status.borrow().is_over_budget;
+        let state = {
+            let status = self.status.borrow();
+            (status.is_over_budget, status.is_in_reserve)
+        };
         match self.get_meter() {
-            Some(meter) => meter.wait_for_budget_change(is_over_budget).await,
+            Some(meter) => meter.wait_for_budget_change(state).await,
             None => std::future::pending().await,
         }
     }
@@ -448,7 +451,7 @@ impl RemoteContext {
                 status.attempt_count += 1;
                 status.pending.clone_from(&self.plan.repositories);
                 status.background.clear();
-                status.is_over_budget = meter.is_budget_exhausted();
+                (status.is_over_budget, status.is_in_reserve) = meter.get_budget_state();
             });
             let round_trip = dialer.get_probe_round_trip().unwrap_or_default();
             let can_follow = !self.status.borrow().lacks_follow;

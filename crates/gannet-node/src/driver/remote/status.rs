@@ -43,6 +43,8 @@ pub struct ConnectionStatus {
     pub is_waiting: bool,
     /// Whether the current or last connection transfers no blocks, because the daily budget is used up.
     pub is_over_budget: bool,
+    /// Whether only the reserve of that budget was left then, so that the connection transfers no media.
+    pub is_in_reserve: bool,
     /// The repositories whose local operations the remote has acknowledged.
     pub pushed: BTreeSet<RepositoryId>,
     /// The repositories for which the remote has lost the cursor, because it was restored or wiped.
@@ -79,7 +81,7 @@ impl ConnectionStatus {
 
     /// Returns whether a commit or a pending exchange delays the end of a sync. `background` does not,
     /// so that others' continuous changes do not starve it.
-    pub(in crate::driver) fn has_awaited_exchange(&self) -> bool {
+    pub fn has_awaited_exchange(&self) -> bool {
         !self.committed.is_empty() || !self.pending.is_subset(&self.background)
     }
 

@@ -5,26 +5,26 @@ mod receiving;
 mod streams;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     time::Duration,
 };
 
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId,
+    BlockId, PeerKey, RepositoryId, TransferClass,
     transfer::{BlockStorageError, RemoteRecord, StoreRevision},
 };
 
 use super::{
-    LinkError, LinkId, LinkKind, OfferResult, PartyKind,
+    BlockKey, LinkError, LinkId, LinkKind, OfferResult, PartyKind,
     job::{self, Job, LinkCompletion},
     limits::MAX_MESSAGE_ENTRIES,
     message::Message,
-    offers::{self, Offerer},
+    offers::Offerer,
     scheduler::Scheduler,
     server::Server,
 };
 
-pub use streams::ClassifyRoots;
+pub use streams::SelectNewRoots;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -60,6 +60,8 @@ pub(super) struct Link {
     pub sent_balance: balance::SentBalance,
     pub received_balance: balance::ReceivedBalance,
     streams: streams::Streams,
+    /// The content of each `Reclassify` that arrived before its offer was accepted.
+    early_classes: HashMap<BlockKey, Option<TransferClass>>,
     /// Acknowledgements that arrived before the stored revision was checked.
     unchecked_acknowledgements: Vec<(RepositoryId, Vec<BlockId>, Option<StoreRevision>)>,
     /// Offers are not listed until the writer has finished this many writes, which drop expired acknowledgements.
@@ -99,10 +101,11 @@ impl Link {
             interests: BTreeSet::new(),
             outbox: VecDeque::new(),
             server: Server::default(),
-            offerer: Offerer::new(shared.mode == PartyKind::Device && kind == LinkKind::Relay),
+            offerer: Offerer::new(shared.mode),
             sent_balance: Default::default(),
             received_balance: Default::default(),
             streams: Default::default(),
+            early_classes: HashMap::new(),
             unchecked_acknowledgements: Vec::new(),
             awaited_write_count: 0,
             revision: None,
@@ -230,7 +233,14 @@ impl Link {
         match &message {
             Message::Holdings { holdings, .. } => self.unanswered_query_count -= holdings.len(),
             Message::ShortReceipt { is_held, .. } => self.unanswered_offer_count -= is_held.len(),
-            Message::Receipt { roots, .. } => self.unanswered_offer_count -= roots.len(),
+            Message::Receipt {
+                repository, roots, ..
+            } => {
+                self.unanswered_offer_count -= roots.len();
+                for id in roots {
+                    self.early_classes.remove(&(*repository, *id));
+                }
+            }
             _ => {}
         }
         Some(message)
@@ -239,6 +249,9 @@ impl Link {
     /// Starts the plan, read and listing jobs that are due.
     pub fn start_jobs(&mut self, shared: &mut Shared) {
         self.start_plan(shared);
+        if self.offerer.poll_interruption() {
+            self.server.cancel_waiting_requests();
+        }
         if let Some((keys, byte_budget)) = self.server.poll_read() {
             self.start_job(shared, move |context| {
                 Ok(job::read_blocks(context.storage, &keys, byte_budget))
@@ -248,15 +261,26 @@ impl Link {
             let peer = self.peer;
             self.start_job(shared, move |context| {
                 let roots = context.storage.rebuild_roots(&peer, &repository, &ids)?;
-                Ok(LinkCompletion::Rebuilt(repository, roots))
+                let offers =
+                    job::classify_offers(context.storage, repository, job::list_sized_ids(roots))?;
+                Ok(LinkCompletion::Rebuilt(repository, offers))
+            });
+        }
+        // A running plan may have read the classes from before the change.
+        if !self.is_planning()
+            && let Some((repository, roots)) = self.offerer.poll_reclassification()
+        {
+            self.start_job(shared, move |context| {
+                let offers = job::classify_offers(context.storage, repository, roots)?;
+                Ok(LinkCompletion::Reclassified(repository, offers))
             });
         }
         if !self.awaits_write(shared)
             && let Some(cursors) = self.offerer.poll_listing()
         {
-            let peer = self.peer;
+            let (peer, limit) = (self.peer, self.offerer.get_page_length());
             self.start_job(shared, move |context| {
-                job::list_offers(context.storage, &peer, &cursors, offers::PAGE_LENGTH)
+                job::list_offers(context.storage, &peer, &cursors, limit)
                     .map(LinkCompletion::Listed)
             });
         }
@@ -284,6 +308,11 @@ impl Link {
             && self.offerer.is_idle()
     }
 
+    /// Returns whether the peer has acknowledged every root of the classes 0 to 2 that this link may offer.
+    pub fn has_sent_work(&self) -> bool {
+        self.phase == Phase::Ready && !self.is_planning() && self.offerer.has_sent_work()
+    }
+
     /// Returns whether the peer must answer or read before the link can become idle.
     pub fn awaits_peer(&self) -> bool {
         self.phase == Phase::Checking
@@ -309,8 +338,12 @@ impl Link {
                 }
                 self.outbox.push_back(answer);
             }
-            Ok(LinkCompletion::Classified(offer_results, is_listed)) => {
-                self.handle_offer_results(offer_results, is_listed, shared)
+            Ok(LinkCompletion::Examined(offer_results, terms)) => {
+                self.handle_offer_results(offer_results, terms, shared)
+            }
+            Ok(LinkCompletion::Reclassified(repository, offers)) => {
+                let result = self.offerer.handle_reclassified(repository, offers);
+                self.error = self.error.take().or(result.err());
             }
             Ok(LinkCompletion::Planned(plan)) => self.handle_plan(plan),
             Ok(LinkCompletion::Hints(key, bases)) => shared.scheduler.handle_hints(key, bases),

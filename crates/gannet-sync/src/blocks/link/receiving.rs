@@ -1,14 +1,16 @@
 //! Handles the messages of a peer.
 
+use std::collections::BTreeMap;
+
 use gannet_core::{
-    BlockId, RepositoryId,
+    BlockId, RepositoryId, TransferClass,
     transfer::{LossTag, StoreRevision, TransferUpdate, compute_loss_tag},
 };
 
 use super::{Link, Phase, Shared};
 use crate::blocks::{
-    LinkError, LinkKind, OfferResult, PartyKind,
-    job::{self, LinkCompletion, OfferResults},
+    BlockKey, LinkError, LinkKind, OfferResult, PartyKind,
+    job::{self, LinkCompletion, OfferResults, OfferTerms},
     limits::{MAX_CHAIN_LOOKUPS, MAX_INTERESTS, MAX_OUTSTANDING_OFFERS, MAX_OUTSTANDING_QUERIES},
     message::{Holding, Message},
     offers::INITIAL_WINDOW,
@@ -86,8 +88,25 @@ impl Link {
                     self.offerer.retry_ungranted(repository);
                 }
             }
-            Message::Offer { repository, roots } => {
-                self.handle_offers(repository, roots, false, shared)?
+            Message::Offer {
+                repository,
+                roots,
+                class,
+            } => {
+                let terms = OfferTerms {
+                    class,
+                    is_listed: false,
+                };
+                self.handle_offers(repository, roots, terms, shared)?
+            }
+            Message::Reclassify {
+                repository,
+                roots,
+                class,
+            } => {
+                for id in roots {
+                    self.reclassify_offer((repository, id), class, shared);
+                }
             }
             Message::Receipt {
                 repository,
@@ -186,7 +205,18 @@ impl Link {
             }
             Message::Stream(header) => {
                 if header.is_offer {
-                    self.handle_offers(header.repository, header.listed.clone(), true, shared)?;
+                    let mut groups = BTreeMap::<_, Vec<_>>::new();
+                    for (index, root) in header.listed.iter().enumerate() {
+                        let class = header.classes.get(index).copied();
+                        groups.entry(class).or_default().push(*root);
+                    }
+                    for (class, roots) in groups {
+                        let terms = OfferTerms {
+                            class,
+                            is_listed: true,
+                        };
+                        self.handle_offers(header.repository, roots, terms, shared)?;
+                    }
                 }
                 shared.scheduler.start_stream(self.id, header)?;
             }
@@ -204,7 +234,6 @@ impl Link {
                 version_count,
                 revision,
             } => self.handle_stream_receipt(version_count, revision, shared)?,
-            Message::Obsolete => {}
             Message::ChainQuery { repository, root } => {
                 self.handle_chain_query(repository, root, shared)
             }
@@ -328,12 +357,25 @@ impl Link {
         Ok(())
     }
 
-    /// Takes the roots of an `Offer`, or with `is_listed`, those that a stream lists.
+    fn reclassify_offer(
+        &mut self,
+        key: BlockKey,
+        class: Option<TransferClass>,
+        shared: &mut Shared,
+    ) {
+        if !shared.scheduler.reclassify_offer(self.id, key, class)
+            && self.early_classes.len() < MAX_OUTSTANDING_OFFERS
+        {
+            self.early_classes.insert(key, class);
+        }
+    }
+
+    /// Takes the roots of an `Offer`, or those that a stream lists.
     fn handle_offers(
         &mut self,
         repository: RepositoryId,
         roots: SizedIds,
-        is_listed: bool,
+        terms: OfferTerms,
         shared: &mut Shared,
     ) -> Result<(), LinkError> {
         self.count_offers(roots.len())?;
@@ -346,8 +388,8 @@ impl Link {
         }
         let mode = shared.mode;
         self.start_job(shared, move |context| {
-            job::classify_offers(context, mode, repository, roots)
-                .map(|offer_results| LinkCompletion::Classified(offer_results, is_listed))
+            job::examine_offers(context, mode, repository, roots)
+                .map(|offer_results| LinkCompletion::Examined(offer_results, terms))
         });
         Ok(())
     }
@@ -377,7 +419,7 @@ impl Link {
     pub(super) fn handle_offer_results(
         &mut self,
         offer_results: OfferResults,
-        is_listed: bool,
+        terms: OfferTerms,
         shared: &mut Shared,
     ) {
         let OfferResults {
@@ -391,10 +433,11 @@ impl Link {
             self.send_receipts(repository, offer_result, revision, &roots);
         }
         let accepted = self.refuse_ungranted(repository, accepted);
-        if !accepted.is_empty() {
-            shared
-                .scheduler
-                .accept_offers(self.id, repository, accepted, is_listed);
+        (shared.scheduler).accept_offers(self.id, repository, &accepted, terms);
+        for (id, _) in accepted {
+            if let Some(class) = self.early_classes.remove(&(repository, id)) {
+                (shared.scheduler).reclassify_offer(self.id, (repository, id), class);
+            }
         }
     }
 

@@ -6,11 +6,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use gannet_core::{BlockId, RepositoryId, transfer::StoreRevision};
+use gannet_core::{BlockId, RepositoryId, TransferClass, transfer::StoreRevision};
 
 use super::{Link, Shared};
 use crate::blocks::{
-    LinkError, LinkKind, NewRoots, OfferResult, PartyKind, StreamBudget,
+    LinkError, LinkKind, OfferResult, PartyKind, StreamBudget,
     job::{Job, LinkCompletion},
     limits::{MAX_LATE_ROOTS, MAX_STREAM_BYTES, STREAM_PIECE_BYTES},
     message::{Message, StreamHeader},
@@ -20,8 +20,8 @@ use crate::blocks::{
 /// The next stream is planned once fewer messages than this are unsent.
 const PLAN_AHEAD_COUNT: usize = 16;
 
-/// Drops the roots that older operations name, and finds the superseded ones. It may block.
-pub type ClassifyRoots = Box<dyn FnOnce(Vec<BlockId>) -> NewRoots + Send>;
+/// Drops the roots that older operations name. It may block.
+pub type SelectNewRoots = Box<dyn FnOnce(Vec<BlockId>) -> Vec<BlockId> + Send>;
 
 /// The outgoing streams of one connection.
 #[derive(Default)]
@@ -47,7 +47,7 @@ struct UnsentRoots {
     /// Those that were incomplete at an earlier plan.
     late: Vec<BlockId>,
     /// Those of each announcement that no stream has answered.
-    announced: Vec<(Vec<BlockId>, ClassifyRoots)>,
+    announced: Vec<(Vec<BlockId>, SelectNewRoots)>,
     budget: StreamBudget,
 }
 
@@ -58,7 +58,7 @@ impl Link {
         repository: RepositoryId,
         ids: Vec<BlockId>,
         budget: StreamBudget,
-        classify: ClassifyRoots,
+        select_new: SelectNewRoots,
     ) {
         if self.streams.is_disabled {
             return;
@@ -67,7 +67,7 @@ impl Link {
             self.streams.repositories.insert(repository);
         }
         let roots = self.streams.unsent_roots.entry(repository).or_default();
-        roots.announced.push((ids, classify));
+        roots.announced.push((ids, select_new));
         roots.budget = StreamBudget {
             byte_count: budget.byte_count.min(MAX_STREAM_BYTES),
             ..budget
@@ -89,7 +89,7 @@ impl Link {
         {
             (self.outbox).push_back(Message::Barrier(repository.get_prefix()));
             let roots = self.streams.unsent_roots.entry(repository).or_default();
-            (roots.announced).push((Vec::new(), Box::new(|_| NewRoots::default())));
+            (roots.announced).push((Vec::new(), Box::new(|ids| ids)));
             self.retry_stream(repository);
         }
     }
@@ -146,21 +146,16 @@ impl Link {
                 ids.retain(|id| !self.offerer.is_outstanding(repository, *id));
             }
             (streams.late_repositories).extend(late.first().map(|_| repository));
-            let budget = roots.budget;
+            let (budget, is_reserved) = (roots.budget, self.offerer.is_reserved);
             streams.planning = Some((repository, announced.len() as u64));
             self.running_job_count += 1;
             let job = Job::for_link(self.id, move |context| {
-                let mut roots = NewRoots {
-                    ids: late,
-                    ..NewRoots::default()
-                };
-                for (ids, classify) in announced {
-                    let NewRoots { ids, superseded } = classify(ids);
-                    roots.ids.extend(ids);
-                    roots.superseded.extend(superseded);
+                let mut roots = late;
+                for (ids, select_new) in announced {
+                    roots.extend(select_new(ids));
                 }
                 // The transfer by requests meets the same storage error, and reports it.
-                let plan = plan_stream(context.storage, repository, &roots, budget);
+                let plan = plan_stream(context.storage, repository, &roots, budget, is_reserved);
                 let mut plan = plan.unwrap_or_default();
                 if has_revision && !plan.versions.is_empty() && !plan.has_unrecorded_base {
                     plan.revision = context.storage.issue_revision().ok();
@@ -181,12 +176,27 @@ impl Link {
         self.keep_incomplete_roots(repository, &mut plan);
         let is_offer = self.makes_offers();
         if is_offer {
-            let mut add_offer = |&(id, bytes): &_| self.offerer.add_streamed(repository, id, bytes);
-            plan.listed.retain(&mut add_offer);
+            for (root, class) in take(&mut plan.listed)
+                .into_iter()
+                .zip(take(&mut plan.classes))
+            {
+                if self.offerer.add_streamed(repository, root, class) {
+                    plan.listed
+                        .push((root.0, self.offerer.get_stated_bytes(root.1, class)));
+                    plan.classes.push(class);
+                }
+            }
+            let mut add_offer = |root: &_| {
+                self.offerer
+                    .add_streamed(repository, *root, TransferClass::Edit)
+            };
             let versions = plan.versions.iter();
             let keys =
                 versions.map(|root| root.filter(&mut add_offer).map(|root| (repository, root.0)));
             self.streams.unanswered.extend(keys);
+        }
+        if !(is_offer && self.offerer.states_classes()) {
+            plan.classes.clear();
         }
         if announcement_count == 0 && plan.payload.is_empty() && plan.listed.is_empty() {
             return;
@@ -201,6 +211,7 @@ impl Link {
                 payload_bytes: payload.len(),
                 revision: plan.revision,
                 listed: plan.listed,
+                classes: plan.classes,
             }));
         let pieces = payload.chunks(STREAM_PIECE_BYTES);
         let pieces = pieces.map(|piece| payload.slice_ref(piece));

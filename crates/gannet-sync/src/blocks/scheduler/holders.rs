@@ -2,11 +2,12 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use gannet_core::{BlockId, PeerKey, RepositoryId};
+use gannet_core::{BlockId, PeerKey, RepositoryId, TransferClass};
 
 use super::{BlockKey, Holder, HolderState, QueryEntry, Root, RootIndex, Scheduler};
 use crate::blocks::{
     LinkError, LinkId, OfferResult, PartyKind,
+    job::OfferTerms,
     limits::{MAX_ACTIVE_ROOTS, MAX_OUTSTANDING_OFFERS, MAX_OUTSTANDING_QUERIES},
     message::{Holding, Message},
 };
@@ -18,22 +19,25 @@ const MIN_REQUERY_RATE: u64 = 500;
 const MIN_REQUERY_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Scheduler {
-    /// Fetches the roots that `link` offered, in a stream if `is_listed`.
+    /// Fetches the roots that `link` offered.
     pub fn accept_offers(
         &mut self,
         link: LinkId,
         repository: RepositoryId,
-        offers: Vec<(BlockId, u64)>,
-        is_listed: bool,
+        offers: &[(BlockId, u64)],
+        terms: OfferTerms,
     ) {
-        for (id, bytes) in offers {
+        for &(id, bytes) in offers {
             if self.roots.len() >= MAX_ACTIVE_ROOTS || self.is_over_share(link) {
                 self.refusals
                     .push((link, repository, OfferResult::Deferred, id));
                 continue;
             }
-            let index = self.activate_root(repository, id, bytes, Some(link));
-            if is_listed {
+            let index = self.activate_root(repository, id, bytes, terms.class, Some(link));
+            if let Some(class) = terms.class {
+                self.set_offered_class(index, class);
+            }
+            if terms.is_listed {
                 self.get_root(index).new_bytes = Some(bytes);
             }
             let holder = self.get_holder(link, index);
@@ -46,15 +50,42 @@ impl Scheduler {
         }
     }
 
+    /// Moves the offer of the root `key` by `link` to `class`, or without one, ends it. Returns whether there is such an offer.
+    pub fn reclassify_offer(
+        &mut self,
+        link: LinkId,
+        key: BlockKey,
+        class: Option<TransferClass>,
+    ) -> bool {
+        let Some(index) = self.find_root(&key).filter(|index| {
+            (self.roots[index].find_holder(link)).is_some_and(|holder| holder.awaits_receipt)
+        }) else {
+            return false;
+        };
+        match class {
+            Some(class) => self.set_offered_class(index, class),
+            None => {
+                self.release_root_flights(link, index);
+                self.remove_holder(link, index, OfferResult::Deferred);
+            }
+        }
+        true
+    }
+
+    /// Cancels the requests of `link` for blocks that a root lacks.
+    fn release_root_flights(&mut self, link: LinkId, index: RootIndex) {
+        self.release_flights(link, |scheduler, key| {
+            let waiters = &scheduler.blocks[key].waiters;
+            waiters.iter().any(|(other, _)| *other == index)
+        });
+    }
+
     /// Cancels the requests for a root on each link whose peer has offered it on a newer one.
     fn release_replaced_links(&mut self, index: RootIndex) {
         let root = &self.roots[&index];
         let links = root.holders.iter().map(|holder| holder.link);
         for link in Vec::from_iter(links.filter(|link| self.is_replaced(root, *link))) {
-            self.release_flights(link, |scheduler, key| {
-                let waiters = &scheduler.blocks[key].waiters;
-                waiters.iter().any(|(other, _)| *other == index)
-            });
+            self.release_root_flights(link, index);
         }
     }
 
@@ -80,7 +111,11 @@ impl Scheduler {
         }
         let (mut entries, mut query_repository, mut presumed) = (Vec::new(), None, Vec::new());
         while entries.len() < QUERY_LENGTH
-            && let Some(&entry) = source.unsent_queries.front()
+            && let Some(queue) = source
+                .unsent_queries
+                .iter_mut()
+                .find(|queue| !queue.is_empty())
+            && let Some(&entry) = queue.front()
         {
             if let Some(root) = self
                 .roots
@@ -101,7 +136,7 @@ impl Scheduler {
                     presumed.push(entry.root);
                 }
             }
-            source.unsent_queries.pop_front();
+            queue.pop_front();
         }
         let repository = query_repository?;
         let ids = entries.iter().map(|entry| entry.id).collect();
@@ -139,6 +174,7 @@ impl Scheduler {
             }
             self.apply_holding(link, entry, holding);
         }
+        self.wake_fallbacks(repository);
         Ok((repository, complete))
     }
 
@@ -221,7 +257,8 @@ impl Scheduler {
     /// Returns whether `link` may get requests for a root, apart from a wait for its next probe.
     pub(super) fn may_supply(&self, root: &Root, link: LinkId) -> bool {
         let source = &self.sources[&link];
-        if self.awaits_stream(root, link)
+        if self.is_postponed(root, link)
+            || self.awaits_stream(root, link)
             || self.is_uplink_withheld(root, link)
             || self.is_replaced(root, link)
             || (source.ban_state.is_banned(self.now) && !self.is_sole_holder(root, link))
@@ -249,6 +286,9 @@ impl Scheduler {
         {
             return false;
         }
+        if self.is_postponed(root, link) {
+            return holder.pending_count > 0;
+        }
         holder.pending_count > 0
             || holder.state == HolderState::Complete
             // A block that another source is fetching may be a manifest of blocks that this one holds.
@@ -257,7 +297,7 @@ impl Scheduler {
                     || !holder.candidates.is_empty()
                     || root.holders.iter().any(|other| {
                         let source = &self.sources[&other.link];
-                        let has_work = source.is_waiting() || !source.ready.is_empty() || !source.unsent_queries.is_empty();
+                        let has_work = source.is_waiting() || !source.ready.is_empty() || source.has_unsent_queries();
                         other.state != HolderState::Absent && source.is_healthy(self.now) && has_work
                     })))
     }
@@ -296,9 +336,9 @@ impl Scheduler {
 
     fn queue_query(&mut self, link: LinkId, entry: QueryEntry) {
         self.get_holder(link, entry.root).pending_count += 1;
-        let now = self.now;
+        let (now, is_work) = (self.now, self.roots[&entry.root].get_class().is_work());
         let source = self.get_source(link);
-        source.unsent_queries.push_back(entry);
+        source.unsent_queries[usize::from(!is_work)].push_back(entry);
         source.woken_at.get_or_insert(now);
         self.woken.insert(link);
     }
@@ -407,7 +447,11 @@ impl Scheduler {
 impl super::Source {
     /// Returns whether a `Changed` message waits and no earlier query does.
     pub(super) fn can_requery(&self) -> bool {
-        !self.changed.is_empty() && self.queries.is_empty() && self.unsent_queries.is_empty()
+        !self.changed.is_empty() && self.queries.is_empty() && !self.has_unsent_queries()
+    }
+
+    fn has_unsent_queries(&self) -> bool {
+        self.unsent_queries.iter().any(|queue| !queue.is_empty())
     }
 
     /// Returns whether an answer is due from the source.

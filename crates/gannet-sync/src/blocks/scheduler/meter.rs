@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use crate::blocks::limits::{MAX_PIECE_BYTES, MAX_WINDOW_BYTES, MIN_PIECE_BYTES};
+use crate::blocks::limits::{
+    INITIAL_WINDOW_BYTES, MAX_PIECE_BYTES, MAX_WINDOW_BYTES, MIN_PIECE_BYTES,
+};
 
-/// The window until the transport has had time to find the link's rate. A request costs the
-/// holder nothing until the socket takes its answer, so a window that is too large is cheap.
-const INITIAL_WINDOW_BYTES: u64 = 2 << 20;
+/// How long the window is at least [`INITIAL_WINDOW_BYTES`].
 const INITIAL_PERIOD: Duration = Duration::from_secs(5);
 const MIN_WINDOW_BYTES: u64 = 128 << 10;
 /// What the window covers beyond three round trips, for the holder's reads.

@@ -7,6 +7,7 @@ mod ban;
 mod chains;
 mod holders;
 mod meter;
+mod priority;
 mod progress;
 mod quota;
 mod requests;
@@ -22,12 +23,12 @@ use std::{
 };
 
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId,
+    BlockId, PeerKey, RepositoryId, TransferClass,
     block::BlockLink,
     transfer::{Ban, PartialBlock},
 };
 
-use self::{ban::BanState, meter::Meter, wants::WantPass};
+use self::{ban::BanState, meter::Meter, priority::Priority, wants::WantPass};
 use super::{
     BlockKey, LinkId, LinkReport, OfferResult, PartyKind, Progress, UplinkEvent,
     job::Job,
@@ -37,15 +38,6 @@ use super::{
 /// Names an active root. Values are never reused, so queues may keep stale ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct RootIndex(u64);
-
-/// The order in which a source takes roots: small before large, then current before superseded, then rare before common.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Priority {
-    size_class: u32,
-    may_be_superseded: bool,
-    holder_count: usize,
-    bytes: u64,
-}
 
 /// Fetches the active roots from all sources.
 pub(super) struct Scheduler {
@@ -88,6 +80,8 @@ struct Repository {
     /// The sources that are queried for every root.
     sources: BTreeSet<LinkId>,
     pass: WantPass,
+    /// The roots that have had a successor. Some may be stale.
+    fallbacks: BTreeSet<RootIndex>,
 }
 
 /// A root that is being fetched.
@@ -101,6 +95,14 @@ struct Root {
     held_bytes: u64,
     /// The bytes that it adds to its base, if a stream listed it.
     new_bytes: Option<u64>,
+    /// The class of its want, or else of its latest offer.
+    class: Option<TransferClass>,
+    /// See [`gannet_core::transfer::WantedRoot::successor`].
+    successor: Option<BlockId>,
+    /// Whether a part of a data block has arrived for it, now or before a cut.
+    has_started: bool,
+    /// Whether it lacks a delta base, whose tree length says nothing about the missing bytes.
+    lacks_delta: bool,
     permit: sharing::UplinkPermit,
     /// Whether a data block of it has been found missing, and has passed the quota.
     has_missed_leaf: bool,
@@ -165,6 +167,10 @@ struct Source {
     peer: PeerKey,
     is_relay: bool,
     is_neighbor: bool,
+    /// Whether only the reserve of its daily budget is left.
+    is_reserved: bool,
+    /// The bytes requested since it last served the latest class that is ready.
+    overtaking_bytes: u64,
     ban_state: BanState,
     meter: Meter,
     streams: streams::IncomingStreams,
@@ -184,7 +190,8 @@ struct Source {
     /// Since when the link has had something to send that its socket has not taken.
     woken_at: Option<Duration>,
     is_blocked: bool,
-    unsent_queries: VecDeque<QueryEntry>,
+    /// The queries for the classes 0 to 2, and those for the others.
+    unsent_queries: [VecDeque<QueryEntry>; 2],
     queries: BTreeMap<u64, (RepositoryId, Vec<QueryEntry>)>,
     query_entry_count: usize,
     next_query_number: u64,
@@ -199,7 +206,13 @@ struct Flight {
     key: BlockKey,
     offset: usize,
     estimated_bytes: u64,
+    /// The root that it was made for, and the class that a request must precede to preempt it.
+    root: RootIndex,
+    class: TransferClass,
+    /// Whether its answer is discarded.
     is_cancelled: bool,
+    /// Whether its source was asked to end it early. What still arrives is kept.
+    is_preempted: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -279,10 +292,10 @@ impl Scheduler {
         self.restart_wants(repository);
     }
 
-    /// Queries `link` for the active roots of `repository`, smallest first.
+    /// Queries `link` for the active roots of `repository`, in order of priority.
     fn query_active_roots(&mut self, link: LinkId, repository: RepositoryId) {
         let mut indexes = Vec::from_iter(self.repositories[&repository].roots.values().copied());
-        indexes.sort_by_key(|index| self.roots[index].bytes);
+        indexes.sort_by_cached_key(|index| self.roots[index].get_priority());
         for index in indexes {
             self.query_root(link, index);
         }
@@ -296,18 +309,25 @@ impl Scheduler {
             entry.sources.remove(&link);
         }
         for index in self.list_source_roots(link, repository) {
-            self.answer_offer(link, index, OfferResult::NotGranted);
-            self.get_source(link).roots.remove(&(repository, index));
-            let root = self.get_root(index);
-            root.holders.retain(|holder| holder.link != link);
-            if root.holders.is_empty() {
-                self.remove_root(index, OfferResult::Deferred);
-            } else {
-                self.wake_root(index);
-                self.skip_if_unavailable(index);
-            }
+            self.remove_holder(link, index, OfferResult::NotGranted);
         }
         self.prune_repository(repository);
+    }
+
+    /// Stops using `link` for a root, and answers its offer with `offer_result`. Its requests must be released.
+    fn remove_holder(&mut self, link: LinkId, index: RootIndex, offer_result: OfferResult) {
+        self.answer_offer(link, index, offer_result);
+        let root = self.get_root(index);
+        root.holders.retain(|holder| holder.link != link);
+        let (repository, has_holders) = (root.repository, !root.holders.is_empty());
+        self.get_source(link).roots.remove(&(repository, index));
+        if has_holders {
+            self.wake_root(index);
+            self.wake_fallbacks(repository);
+            self.skip_if_unavailable(index);
+        } else {
+            self.remove_root(index, OfferResult::Deferred);
+        }
     }
 
     /// Returns whether `link` has fetching to do or to wait for.
@@ -363,6 +383,9 @@ impl Scheduler {
         report.received_bytes = source.received_bytes;
         report.corrupt_block_count = source.ban_state.corrupt_block_count;
         report.is_banned = source.ban_state.is_banned(self.now);
+        report.awaits_budget |= source.is_reserved
+            && (source.roots.iter())
+                .any(|(_, index)| self.is_over_budget(&self.roots[index], link));
     }
 
     fn get_source(&mut self, link: LinkId) -> &mut Source {
@@ -437,22 +460,6 @@ impl Root {
 
     fn find_holder_mut(&mut self, link: LinkId) -> Option<&mut Holder> {
         self.holders.iter_mut().find(|holder| holder.link == link)
-    }
-
-    fn get_priority(&self) -> Priority {
-        let bytes = self.new_bytes.unwrap_or(self.bytes);
-        Priority {
-            // Class 0 is everything below 1 MiB, and each further class is 4 times as large.
-            size_class: (bytes >> 18).max(1).ilog2() / 2,
-            may_be_superseded: self.pass_number.is_none() && self.new_bytes.is_none(),
-            holder_count: self
-                .holders
-                .iter()
-                .filter(|holder| holder.state == HolderState::Complete)
-                .count()
-                .max(1),
-            bytes,
-        }
     }
 
     /// Returns the number of partial holders of a block.

@@ -28,7 +28,7 @@ impl Scheduler {
             remaining_download_bytes: sum_roots(&Root::get_missing_bytes),
             download: Flow {
                 transferred_bytes: sources.clone().map(|source| source.received_bytes).sum(),
-                remaining_bytes: sum_roots(&Root::estimate_available_bytes)
+                remaining_bytes: sum_roots(&|root| self.estimate_available_bytes(root))
                     .saturating_sub(partial_bytes)
                     .max(streamed_bytes),
                 ..Flow::default()
@@ -60,6 +60,18 @@ impl Scheduler {
         )
     }
 
+    /// Returns the missing bytes of `root` that a connected source can supply.
+    fn estimate_available_bytes(&self, root: &Root) -> u64 {
+        let available = root.holders.iter().map(|holder| match holder.state {
+            _ if self.is_postponed(root, holder.link) => 0,
+            HolderState::Absent => 0,
+            HolderState::Partial => (root.get_missing_bytes() / root.missing.len().max(1) as u64)
+                .saturating_mul(holder.blocks.len() as u64),
+            _ => root.get_missing_bytes(),
+        });
+        available.max().unwrap_or(0)
+    }
+
     /// Returns the bytes that have arrived of the blocks that `source` is sending.
     fn sum_partial_bytes(&self, source: &Source) -> u64 {
         let flights = source.flights.iter().filter(|flight| !flight.is_cancelled);
@@ -70,17 +82,6 @@ impl Scheduler {
 impl Root {
     fn get_missing_bytes(&self) -> u64 {
         (self.bytes.max(self.subtree_bytes)).saturating_sub(self.held_bytes)
-    }
-
-    /// Returns the missing bytes that a connected source can supply.
-    fn estimate_available_bytes(&self) -> u64 {
-        let available = self.holders.iter().map(|holder| match holder.state {
-            HolderState::Absent => 0,
-            HolderState::Partial => (self.get_missing_bytes() / self.missing.len().max(1) as u64)
-                .saturating_mul(holder.blocks.len() as u64),
-            _ => self.get_missing_bytes(),
-        });
-        available.max().unwrap_or(0)
     }
 }
 

@@ -1,9 +1,15 @@
 //! Assigns blocks to sources, assembles and verifies the answers, and reassigns slow requests.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock, transfer::PartialBlock};
+use gannet_core::{
+    BlockId, RepositoryId, TransferClass, block::VerifiedBlock, transfer::PartialBlock,
+};
 
 use super::{BlockKey, Flight, HolderState, RootIndex, Scheduler, meter::estimate_duration};
 use crate::blocks::{
@@ -52,22 +58,21 @@ impl Scheduler {
         // Refill a quarter of the window at a time, so that requests share messages.
         let is_full = source.flight_bytes > window_bytes / 4 * 3
             || source.flights.len() > request_limit / 4 * 3;
-        if source.ready.is_empty()
-            || is_full
-            || source.meter.is_stalled()
-            || now < source.paused_until
-        {
+        if source.ready.is_empty() || source.meter.is_stalled() || now < source.paused_until {
             return None;
         }
         let (piece_bytes, was_waiting) = (source.meter.get_piece_bytes(), source.is_waiting());
-        let count_limit = (request_limit - source.flights.len()).min(MAX_MESSAGE_ENTRIES);
+        let count_limit =
+            (request_limit.saturating_sub(source.flights.len())).min(MAX_MESSAGE_ENTRIES);
         let (mut blocks, mut repository) = (Vec::new(), None);
-        while blocks.len() < count_limit
-            && self.sources[&link].flight_bytes < window_bytes
-            && let Some(key) = self.select_block(link, repository)
-        {
+        while blocks.len() < count_limit {
+            let has_room = !is_full && self.sources[&link].flight_bytes < window_bytes;
+            let Some((index, key, class)) = self.select_block(link, repository, has_room) else {
+                break;
+            };
             repository = Some(key.0);
-            blocks.push((key.1, self.assign_block(link, key)));
+            self.preempt_flights(link, class);
+            blocks.push((key.1, self.assign_block(link, index, key, class)));
         }
         let repository = repository?;
         if !was_waiting {
@@ -101,8 +106,9 @@ impl Scheduler {
             return Err(unexpected);
         }
         flight.offset += piece.len();
-        let (key, is_cancelled, is_last) = (
+        let (key, index, is_cancelled, is_last) = (
             flight.key,
+            flight.root,
             flight.is_cancelled,
             piece.len() == remaining_bytes,
         );
@@ -115,6 +121,11 @@ impl Scheduler {
         if is_cancelled {
             self.totals.wasted_bytes += piece.len() as u64;
             return Ok(());
+        }
+        if self.blocks[&key].has_exact_length()
+            && let Some(root) = self.roots.get_mut(&index)
+        {
+            root.has_started |= root.class != Some(TransferClass::Superseded);
         }
         let block = self.get_block(&key);
         if is_last && block.partial.is_none() {
@@ -140,7 +151,13 @@ impl Scheduler {
         let flight = self
             .pop_flight(link)
             .ok_or(LinkError::UnexpectedMessage { message: "Absent" })?;
-        if !flight.is_cancelled && self.drop_hints(&flight.key) {
+        if !flight.is_cancelled && flight.is_preempted {
+            self.save_partial(&flight.key);
+            match flight.offset {
+                0 => self.requeue_block_with(&flight.key, VecDeque::push_back),
+                _ => self.requeue_block(&flight.key),
+            }
+        } else if !flight.is_cancelled && self.drop_hints(&flight.key) {
             self.handle_absent_block(link, &flight.key);
             self.requeue_block(&flight.key);
         }
@@ -285,31 +302,69 @@ impl Scheduler {
         }
     }
 
-    /// Takes the best block for `link`, unless it is in another repository than `repository`.
-    fn select_block(&mut self, link: LinkId, repository: Option<RepositoryId>) -> Option<BlockKey> {
+    /// Has `link` end its requests of later classes than `class`, since it answers in order. They stay live
+    /// until their `Absent`, so nothing that is in flight is lost.
+    fn preempt_flights(&mut self, link: LinkId, class: TransferClass) {
+        if self.sources[&link].get_last_class() <= class {
+            return;
+        }
+        let source = self
+            .sources
+            .get_mut(&link)
+            .expect("the caller has used this source");
+        for (number, flight) in (source.first_request_number..).zip(&mut source.flights) {
+            if flight.is_cancelled || flight.is_preempted || flight.class <= class {
+                continue;
+            }
+            // A root's class rises as its missing bytes fall.
+            let waiters = self.blocks[&flight.key].waiters.iter();
+            let classes = waiters.map(|(index, _)| self.roots[index].get_class());
+            flight.class = classes.fold(flight.class, Ord::min);
+            if flight.class > class {
+                flight.is_preempted = true;
+                source.flight_bytes -= std::mem::take(&mut flight.estimated_bytes);
+                source.unsent_cancels.push(number);
+            }
+        }
+    }
+
+    /// Takes the best block for `link`, with its root and class, unless it is in another repository than
+    /// `repository`. Without `has_room` in the window, it takes only one that preempts a request.
+    fn select_block(
+        &mut self,
+        link: LinkId,
+        repository: Option<RepositoryId>,
+        has_room: bool,
+    ) -> Option<(RootIndex, BlockKey, TransferClass)> {
         loop {
-            let &(priority, index) = self.sources[&link].ready.first()?;
-            let root = self
-                .roots
-                .get(&index)
-                .filter(|root| self.may_supply(root, link));
+            let source = &self.sources[&link];
+            let &(first, _) = source.ready.first()?;
+            if !has_room && first.class >= source.get_last_class() {
+                return None;
+            }
+            let entry @ (priority, index) = source.select_ready_root(has_room)?;
+            let root = (self.roots.get(&index)).filter(|root| self.may_supply(root, link));
             let Some((current_priority, root_repository)) =
                 root.map(|root| (root.get_priority(), root.repository))
             else {
-                self.get_source(link).ready.pop_first();
+                self.get_source(link).ready.remove(&entry);
                 self.request_permit(link, index);
                 continue;
             };
             if current_priority != priority {
                 let ready = &mut self.get_source(link).ready;
-                ready.pop_first();
+                ready.remove(&entry);
                 ready.insert((current_priority, index));
             } else if repository.is_some_and(|repository| repository != root_repository) {
                 return None;
             } else if let Some(id) = self.take_candidate(link, index) {
-                return Some((root_repository, id));
+                let key = (root_repository, id);
+                let bytes = self.blocks[&key].estimated_bytes;
+                self.get_source(link)
+                    .count_overtaking(priority.class, bytes);
+                return Some((index, key, first.class));
             } else {
-                self.get_source(link).ready.pop_first();
+                self.get_source(link).ready.remove(&entry);
             }
         }
     }
@@ -374,7 +429,13 @@ impl Scheduler {
     }
 
     /// Adds a request to the pipeline of `link`, and returns its offset.
-    fn assign_block(&mut self, link: LinkId, key: BlockKey) -> usize {
+    fn assign_block(
+        &mut self,
+        link: LinkId,
+        root: RootIndex,
+        key: BlockKey,
+        class: TransferClass,
+    ) -> usize {
         self.query_chain_if_due(link, &key);
         let peer = self.sources[&link].peer;
         let block = self.get_block(&key);
@@ -405,7 +466,10 @@ impl Scheduler {
             key,
             offset,
             estimated_bytes,
+            root,
+            class,
             is_cancelled: false,
+            is_preempted: false,
         });
         offset
     }

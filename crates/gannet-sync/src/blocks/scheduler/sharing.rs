@@ -75,7 +75,9 @@ impl Scheduler {
     /// Asks for the permit of a root if nothing else keeps the relay `link` from supplying it.
     pub(super) fn request_permit(&mut self, link: LinkId, index: RootIndex) {
         let needs_permit = |root: &Root| {
-            root.permit == UplinkPermit::Unrequested && !self.may_neighbor_supply(root)
+            root.permit == UplinkPermit::Unrequested
+                && !self.may_neighbor_supply(root)
+                && !self.is_postponed(root, link)
         };
         if self.is_shared_uplink(link)
             && let Some(root) = self.roots.get(&index).filter(|root| needs_permit(root))

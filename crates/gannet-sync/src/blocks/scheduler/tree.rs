@@ -1,9 +1,9 @@
 //! Walks the manifests of each active root to find its missing blocks.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use gannet_core::{
-    BlockId, RepositoryId,
+    BlockId, RepositoryId, TransferClass,
     block::{BlockLink, MAX_BLOCK_BYTES, VerifiedBlock},
     transfer::PartialBlock,
 };
@@ -32,6 +32,7 @@ impl Scheduler {
         repository: RepositoryId,
         id: BlockId,
         bytes: u64,
+        class: Option<TransferClass>,
         offerer: Option<LinkId>,
     ) -> RootIndex {
         let entry = self.repositories.entry(repository).or_default();
@@ -51,6 +52,7 @@ impl Scheduler {
             repository,
             id,
             bytes,
+            class,
             new_bytes: self.find_new_bytes(&(repository, id)),
             uninspected: vec![BlockLink::for_root(id, bytes)],
             open_manifest_count: 1,
@@ -103,6 +105,7 @@ impl Scheduler {
         self.inspectable.remove(&(root.bytes, index));
         if let Some(entry) = self.repositories.get_mut(&repository) {
             entry.roots.remove(&root.id);
+            entry.fallbacks.remove(&index);
         }
         self.schedule_want_listing(repository);
         self.prune_repository(repository);
@@ -205,11 +208,20 @@ impl Scheduler {
 
     /// Makes an unassigned block a candidate again, ahead of the others.
     pub(super) fn requeue_block(&mut self, key: &BlockKey) {
+        self.requeue_block_with(key, VecDeque::push_front);
+    }
+
+    /// Like [`Self::requeue_block`], at the end of each queue that `push` chooses.
+    pub(super) fn requeue_block_with(
+        &mut self,
+        key: &BlockKey,
+        push: fn(&mut VecDeque<BlockId>, BlockId),
+    ) {
         let block = self.get_block(key);
         block.assignee = None;
         for (index, _) in block.waiters.clone() {
             let root = self.get_root(index);
-            root.queue.push_front(key.1);
+            push(&mut root.queue, key.1);
             for holder in root
                 .holders
                 .iter_mut()
@@ -258,6 +270,8 @@ impl Scheduler {
         self.drop_hint(index, &(self.roots[&index].repository, link.id));
         let root = self.get_root(index);
         root.has_missed_leaf |= link.is_leaf();
+        root.has_started |= partial.is_some();
+        root.lacks_delta |= link.is_delta();
         let (is_new, key) = (root.missing.insert(link.id), (root.repository, link.id));
         if !is_new && link.is_leaf() {
             root.resolve_link(link, Vec::new());
@@ -350,6 +364,7 @@ impl Root {
             return;
         }
         self.open_manifest_count -= 1;
+        self.lacks_delta &= !link.is_delta();
         if link.id == self.id {
             let lengths = children.iter().map(|child| child.tree_bytes);
             self.subtree_bytes = lengths.fold(0, u64::saturating_add);

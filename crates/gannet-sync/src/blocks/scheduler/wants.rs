@@ -1,6 +1,6 @@
 //! Activates stored wants a page at a time, so that memory does not grow with their number.
 
-use gannet_core::{BlockId, RepositoryId};
+use gannet_core::{RepositoryId, transfer::WantKey};
 
 use super::{HolderState, RootIndex, Scheduler};
 use crate::blocks::{
@@ -13,16 +13,17 @@ const PAGE_LENGTH: usize = 2048;
 /// The next page is read while a repository has fewer active roots than this.
 const ACTIVE_ROOT_TARGET: usize = 4 * PAGE_LENGTH;
 
-/// The progress of one pass over a repository's wants, smallest first.
+/// The progress of one pass over a repository's wants, by class and then by size.
 #[derive(Default)]
 pub(super) struct WantPass {
     number: u64,
-    after: Option<(u64, BlockId)>,
+    after: Option<WantKey>,
     is_finished: bool,
     /// Whether a page that is being read belongs to this pass.
     is_listing: bool,
     /// Roots that no connected source holds and that were dropped to make room.
     pub skipped_count: usize,
+    has_skipped_work: bool,
     pub unlisted_bytes: u64,
 }
 
@@ -44,6 +45,7 @@ impl Scheduler {
         let Some(entry) = self.repositories.get_mut(&repository) else {
             return;
         };
+        entry.pass.has_skipped_work = true;
         (
             entry.pass.is_finished,
             entry.pass.is_listing,
@@ -67,27 +69,40 @@ impl Scheduler {
             let page_bytes = page
                 .wants
                 .iter()
-                .map(|want| want.bytes)
+                .map(|want| want.root.bytes)
                 .fold(0, u64::saturating_add);
             pass.unlisted_bytes = page
                 .total_bytes
                 .unwrap_or(pass.unlisted_bytes)
                 .saturating_sub(page_bytes);
-            pass.after = page.wants.last().map(|want| (want.bytes, want.id));
+            pass.after = page.wants.last().map(|want| want.root.get_key());
             pass.is_finished = page.wants.len() < PAGE_LENGTH;
             let (pass_number, is_finished) = (pass.number, pass.is_finished);
             for want in page.wants {
-                let index = self.activate_root(repository, want.id, want.bytes, None);
+                let root = want.root;
+                let index =
+                    self.activate_root(repository, root.id, root.bytes, Some(root.class), None);
+                self.set_successor(index, root.successor);
+                self.set_class(index, root.class);
                 self.get_root(index).pass_number = Some(pass_number);
                 for peer in want.holders {
                     self.note_known_holder(index, peer);
                 }
             }
+            self.wake_fallbacks(repository);
             if is_finished {
                 self.drop_unwanted_roots(repository, pass_number);
             }
         }
         self.schedule_want_listing(repository);
+    }
+
+    /// Returns whether every want of `repository` in the classes 0 to 2 has been activated.
+    pub(super) fn has_listed_work(&self, repository: &RepositoryId) -> bool {
+        self.repositories.get(repository).is_none_or(|entry| {
+            let has_passed_work = entry.pass.after.is_some_and(|(class, ..)| !class.is_work());
+            (entry.pass.is_finished || has_passed_work) && !entry.pass.has_skipped_work
+        })
     }
 
     pub(super) fn schedule_want_listing(&mut self, repository: RepositoryId) {
@@ -145,6 +160,7 @@ impl Scheduler {
             self.remove_root(index, OfferResult::Deferred);
         } else if entry.roots.len() > ACTIVE_ROOT_TARGET / 2 && !entry.pass.is_finished {
             entry.pass.skipped_count += 1;
+            entry.pass.has_skipped_work |= root.get_class().is_work();
             self.remove_root(index, OfferResult::Deferred);
         }
     }

@@ -236,9 +236,9 @@ impl World {
                         .owed
                         .extend(blocks.iter().map(|(_, offset)| (*repository, *offset)));
                 }
-                Message::Offer { repository, roots }
-                    if self.nodes[receiver.node].behavior == Behavior::AcknowledgesFalsely =>
-                {
+                Message::Offer {
+                    repository, roots, ..
+                } if self.nodes[receiver.node].behavior == Behavior::AcknowledgesFalsely => {
                     let receipt = Message::Receipt {
                         repository: *repository,
                         offer_result: OfferResult::Held,

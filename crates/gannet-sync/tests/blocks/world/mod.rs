@@ -9,13 +9,13 @@ use std::{
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId,
-    transfer::{Ban, BlockStorage},
+    BlockId, PeerKey, RepositoryId, TransferClass,
+    transfer::{Ban, BlockStorage, WantedRoot},
 };
 use gannet_memory::MemoryStorage;
 use gannet_sync::blocks::{
-    Engine, Job, LinkId, LinkKind, LinkReport, NewRoots, Outcome, PartyKind, Progress,
-    StreamBudget, message::Message,
+    Engine, Job, LinkId, LinkKind, LinkReport, Outcome, PartyKind, Progress, StreamBudget,
+    message::Message,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -193,6 +193,40 @@ impl World {
         self.update(node, |engine| engine.refresh(file.repository));
     }
 
+    /// Wants `file` in `class`, as a fallback if it has a `successor`.
+    pub fn replace_want(
+        &mut self,
+        node: usize,
+        file: &File,
+        class: TransferClass,
+        successor: Option<&File>,
+    ) {
+        let root = WantedRoot {
+            id: file.root,
+            bytes: file.bytes,
+            class,
+            successor: successor.map(|file| file.root),
+        };
+        self.nodes[node].storage.replace_want(file.repository, root);
+        self.update(node, |engine| engine.refresh(file.repository));
+    }
+
+    /// Sets the class in which `node` sends `file`. `None` puts it on hold.
+    pub fn set_class(&mut self, node: usize, file: &File, class: Option<TransferClass>) {
+        (self.nodes[node].storage).set_class(file.repository, file.root, class);
+        self.update(node, |engine| engine.refresh(file.repository));
+    }
+
+    /// Does what the initiator does when only the reserve of its budget is left.
+    pub fn restrict_to_reserve(&mut self, connection: usize) {
+        self.update_end(connection, 0, Engine::restrict_to_reserve);
+    }
+
+    pub fn has_transferred_work(&self, connection: usize) -> bool {
+        let end = &self.connections[connection].ends[0];
+        (self.nodes[end.node].engine).has_transferred_work(end.link.unwrap())
+    }
+
     pub fn lose_block(&mut self, node: usize, repository: RepositoryId, id: BlockId) {
         self.nodes[node].storage.lose_block(repository, id);
         self.update(node, Engine::check_damage);
@@ -304,12 +338,8 @@ impl World {
             ends[0].granted.insert(repository);
         }
         self.send_operations(connection, side, repository, ids.clone());
-        let classify = Box::new(|ids| NewRoots {
-            ids,
-            ..NewRoots::default()
-        });
         self.update_end(connection, side, |engine, link| {
-            engine.stream_roots(link, repository, ids, budget, classify)
+            engine.stream_roots(link, repository, ids, budget, Box::new(|ids| ids))
         });
     }
 

@@ -28,6 +28,7 @@ impl Shared {
             never = self.engine.follow_arrivals() => never,
             () = self.engine.remotes.wait_until_finished(&*self.engine) => {}
             never = self.engine.retry_outstanding_work() => never,
+            never = self.engine.report_finished_work() => never,
             never = self.follow_commits() => never,
             never = self.clone().follow_members() => never,
             never = self.follow_results() => never,

@@ -1,17 +1,21 @@
 //! The offering side of one connection: offers the roots that the remote has not acknowledged.
 
+mod sets;
+
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use gannet_core::{
-    BlockId, RepositoryId,
-    transfer::{RELEASED_TREE_BYTES, Root, get_root_prefix},
+    BlockId, RepositoryId, TransferClass,
+    transfer::{RELEASED_TREE_BYTES, get_root_prefix},
 };
 
+pub(super) use self::sets::Offer;
+use self::sets::{OfferQueue, SentOffers};
 use super::{
-    OfferResult,
+    LinkError, OfferResult, PartyKind,
     job::OfferPage,
     limits::{MAX_MESSAGE_ENTRIES, MAX_OUTSTANDING_OFFERS, RETRY_INTERVAL},
     message::{Message, compute_root_digest},
@@ -20,21 +24,17 @@ use super::{
 
 /// Limits the delay between retries of refused offers to 16 minutes.
 const MAX_RETRY_DOUBLINGS: u32 = 5;
-/// The offers sent before the first receipt. Each answered root allows one more, so that on a thin
-/// link offers never take more than a small share of the bytes.
+/// The offers of one class that are sent before the first receipt. Each answered root allows one more, so that
+/// on a thin link offers never take more than a small share of the bytes.
 pub(super) const INITIAL_WINDOW: usize = 256;
-/// The roots that one job lists.
-pub(super) const PAGE_LENGTH: usize = 2048;
-/// The roots that a device lists ahead of its offers to a relay, so that it knows the size of the upload.
-const MAX_MEASURED_ROOTS: usize = 131_072;
+/// The same for media, whose roots are large, and whose offers would delay the blocks of sooner classes.
+const INITIAL_MEDIA_WINDOW: usize = 32;
+/// The roots that a relay lists in one job, and ahead of its offers.
+const RELAY_PAGE_LENGTH: usize = 2048;
+/// The same for a device, which orders its whole upload by class and knows its size.
+const DEVICE_PAGE_LENGTH: usize = 131_072;
 /// A `ShortOffer` of fewer roots would save too little for the round trip that it may add.
 const MIN_SHORT_OFFER_ROOTS: usize = 4;
-
-struct Offer {
-    repository: RepositoryId,
-    id: BlockId,
-    bytes: u64,
-}
 
 /// The offers to one remote.
 #[derive(Default)]
@@ -45,10 +45,22 @@ pub(super) struct Offerer {
     unlisted: BTreeSet<RepositoryId>,
     /// The repositories of the running job whose cursor has not been reset since it started.
     listing: Option<BTreeSet<RepositoryId>>,
-    queue: VecDeque<Offer>,
+    queue: OfferQueue,
+    /// The roots that are on hold or cannot spend the budget's reserve.
+    withheld: BTreeMap<(RepositoryId, BlockId), Offer>,
     /// Offers that wait for their outcome on another connection.
-    parked: Vec<Offer>,
-    outstanding: BTreeMap<(RepositoryId, BlockId), u64>,
+    parked: Vec<(RepositoryId, Offer)>,
+    outstanding: SentOffers,
+    /// The repositories whose classes may have changed, and whether a job is reading those of one.
+    stale_classes: BTreeSet<RepositoryId>,
+    is_reclassifying: bool,
+    unsent_reclassifications: VecDeque<Message>,
+    /// Whether the remote orders roots by size alone, and cannot take a withdrawal.
+    pub ignores_classes: bool,
+    /// Whether such a remote had work to request at the last [`Self::poll_interruption`].
+    had_work: bool,
+    /// Whether only the reserve of the daily budget is left.
+    pub is_reserved: bool,
     answered_count: usize,
     /// By number, the roots of each unanswered `ShortOffer`, which are in `outstanding` too.
     short_offers: BTreeMap<u64, (RepositoryId, SizedIds)>,
@@ -74,14 +86,54 @@ pub(super) struct Offerer {
     /// The released roots that the remote needs and that no rebuild job has taken yet.
     needed: BTreeMap<RepositoryId, Vec<BlockId>>,
     is_rebuilding: bool,
-    is_measured: bool,
+    is_device: bool,
 }
 
 impl Offerer {
-    pub fn new(is_measured: bool) -> Self {
+    pub fn new(mode: PartyKind) -> Self {
         Self {
-            is_measured,
+            is_device: mode == PartyKind::Device,
             ..Self::default()
+        }
+    }
+
+    /// Returns whether offers carry classes. A relay knows none.
+    pub fn states_classes(&self) -> bool {
+        self.is_device
+    }
+
+    /// Returns the size to state for a root of `bytes` in `class`. A remote that ignores classes takes the
+    /// smallest root first, so work is stated as smaller than the media that it has been offered.
+    pub fn get_stated_bytes(&self, bytes: u64, class: TransferClass) -> u64 {
+        match self.ignores_classes
+            && class.is_work()
+            && self.outstanding.has_class(|other| !other.is_work())
+        {
+            true => bytes.isqrt(),
+            false => bytes,
+        }
+    }
+
+    /// Returns whether the requests of a remote that ignores classes must be refused, because work that has just
+    /// been offered would wait behind them. That remote then defers those roots, and they are offered again.
+    pub fn poll_interruption(&mut self) -> bool {
+        // A version that a stream carries whole counts as `Edit`, and needs no request.
+        let has_work =
+            (self.outstanding).has_class(|class| class.is_work() && class != TransferClass::Edit);
+        let is_due = self.ignores_classes
+            && !std::mem::replace(&mut self.had_work, has_work)
+            && has_work
+            && self.outstanding.has_class(|class| !class.is_work());
+        if is_due {
+            self.outstanding.interrupt_media();
+        }
+        is_due
+    }
+
+    pub fn get_page_length(&self) -> usize {
+        match self.is_device {
+            true => DEVICE_PAGE_LENGTH,
+            false => RELAY_PAGE_LENGTH,
         }
     }
 
@@ -121,14 +173,26 @@ impl Offerer {
     }
 
     /// Records a root that a stream offers. Returns `false` if it is already offered, or too many are.
-    pub fn add_streamed(&mut self, repository: RepositoryId, id: BlockId, bytes: u64) -> bool {
+    pub fn add_streamed(
+        &mut self,
+        repository: RepositoryId,
+        (id, bytes): (BlockId, u64),
+        class: TransferClass,
+    ) -> bool {
         if self.is_outstanding(repository, id) || self.outstanding.len() >= MAX_OUTSTANDING_OFFERS {
             return false;
         }
         if self.streamed.len() > 2 * MAX_OUTSTANDING_OFFERS {
             self.forget_answered_streams();
         }
-        self.outstanding.insert((repository, id), bytes);
+        self.outstanding.insert(
+            repository,
+            Offer {
+                id,
+                bytes,
+                class: Some(class),
+            },
+        );
         self.streamed.insert((repository, id));
         true
     }
@@ -194,16 +258,11 @@ impl Offerer {
     }
 
     /// Returns the cursors of the next listing job.
-    pub fn poll_listing(&mut self) -> Option<Vec<(RepositoryId, u64)>> {
-        let max_queued_count = if self.is_measured {
-            MAX_MEASURED_ROOTS
-        } else {
-            PAGE_LENGTH
-        };
+    pub fn poll_listing(&mut self) -> Option<Vec<(RepositoryId, u64, bool)>> {
         if self.listing.is_some()
             || self.is_deferred
             || self.unlisted.is_subset(&self.paused)
-            || self.queue.len() + self.parked.len() >= max_queued_count
+            || self.queue.len() + self.parked.len() >= self.get_page_length()
         {
             return None;
         }
@@ -211,7 +270,13 @@ impl Offerer {
             BTreeSet::from_iter(self.unlisted.extract_if(.., |id| !self.paused.contains(id)));
         let cursors = repositories
             .iter()
-            .map(|repository| (*repository, self.cursors[repository]))
+            .map(|repository| {
+                (
+                    *repository,
+                    self.cursors[repository],
+                    self.is_probed(*repository),
+                )
+            })
             .collect();
         self.listing = Some(repositories);
         Some(cursors)
@@ -221,7 +286,7 @@ impl Offerer {
         let mut listing = self.listing.take().unwrap_or_default();
         for OfferPage {
             repository,
-            roots,
+            offers,
             sequence,
             is_last,
         } in pages
@@ -233,7 +298,7 @@ impl Offerer {
                 listing.remove(&repository);
             }
             self.cursors.insert(repository, sequence);
-            self.queue_offers(repository, roots);
+            self.queue_offers(repository, offers);
         }
         self.unlisted.append(&mut listing);
     }
@@ -245,64 +310,189 @@ impl Offerer {
         next
     }
 
-    /// Offers the `roots` that a rebuild job has completed.
-    pub fn handle_rebuilt(&mut self, repository: RepositoryId, roots: Vec<Root>) {
+    /// Offers the roots that a rebuild job has completed.
+    pub fn handle_rebuilt(&mut self, repository: RepositoryId, offers: Vec<Offer>) {
         self.is_rebuilding = false;
         if self.cursors.contains_key(&repository) {
-            self.queue_offers(repository, roots);
+            self.queue_offers(repository, offers);
         }
     }
 
-    fn queue_offers(&mut self, repository: RepositoryId, mut roots: Vec<Root>) {
-        roots.sort_by_key(|root| root.tree_bytes);
-        let is_probed = self.is_probed(repository);
-        self.queue.extend(roots.into_iter().map(|root| Offer {
-            repository,
-            id: root.id,
-            // A probe adds nothing to the size of the upload.
-            bytes: if is_probed { 0 } else { root.tree_bytes },
-        }));
+    /// Notes that the classes of the roots of `repository` may have changed.
+    pub fn mark_classes_stale(&mut self, repository: RepositoryId) {
+        self.stale_classes.insert(repository);
     }
 
-    /// Returns the next `Offer`. Roots for which `is_parked` holds wait for the next timeout.
+    /// Returns the roots whose classes the next job reads again.
+    pub fn poll_reclassification(&mut self) -> Option<(RepositoryId, SizedIds)> {
+        if self.is_reclassifying || self.is_rebuilding || self.listing.is_some() {
+            return None;
+        }
+        while let Some(repository) = self.stale_classes.pop_first() {
+            let offers =
+                (self.iter_unsent().chain(self.outstanding.iter())).filter(|(other, offer)| {
+                    *other == repository && offer.bytes != RELEASED_TREE_BYTES
+                });
+            let roots = Vec::from_iter(offers.map(|(_, offer)| (offer.id, offer.bytes)));
+            if !roots.is_empty() {
+                self.is_reclassifying = true;
+                return Some((repository, roots));
+            }
+        }
+        None
+    }
+
+    /// Moves each of `offers` that is still unanswered to its class, and tells the remote of those that it has.
+    pub fn handle_reclassified(
+        &mut self,
+        repository: RepositoryId,
+        offers: Vec<Offer>,
+    ) -> Result<(), LinkError> {
+        self.is_reclassifying = false;
+        self.unpark_offers();
+        let mut changes = BTreeMap::<_, Vec<_>>::new();
+        for offer in offers {
+            let key = (repository, offer.id);
+            if let Some(unsent) = self
+                .queue
+                .remove(&key)
+                .or_else(|| self.withheld.remove(&key))
+            {
+                self.queue_offers(
+                    repository,
+                    [Offer {
+                        class: offer.class,
+                        ..unsent
+                    }],
+                );
+            }
+            let class = offer.class.filter(|_| self.may_offer(&offer));
+            if self.outstanding.set_class(&key, class) {
+                changes.entry(class).or_default().push(offer.id);
+            }
+        }
+        if self.ignores_classes {
+            return match changes.contains_key(&None) {
+                true => Err(LinkError::OfferWithdrawn),
+                false => Ok(()),
+            };
+        }
+        for (class, roots) in changes {
+            let messages = roots
+                .chunks(MAX_MESSAGE_ENTRIES)
+                .map(|roots| Message::Reclassify {
+                    repository,
+                    roots: roots.to_vec(),
+                    class,
+                });
+            self.unsent_reclassifications.extend(messages);
+        }
+        Ok(())
+    }
+
+    fn may_offer(&self, offer: &Offer) -> bool {
+        (offer.class).is_some_and(|class| !self.is_reserved || class.can_spend_reserve())
+    }
+
+    fn queue_offers(&mut self, repository: RepositoryId, offers: impl IntoIterator<Item = Offer>) {
+        for offer in offers {
+            match self.may_offer(&offer) {
+                true => self.queue.insert(repository, offer),
+                false => _ = self.withheld.insert((repository, offer.id), offer),
+            }
+        }
+    }
+
+    fn unpark_offers(&mut self) {
+        for (repository, offer) in std::mem::take(&mut self.parked) {
+            self.queue.insert(repository, offer);
+        }
+    }
+
+    fn iter_unsent(&self) -> impl Iterator<Item = (RepositoryId, Offer)> {
+        let withheld = self.withheld.iter().map(|(key, offer)| (key.0, *offer));
+        (self.queue.iter().chain(withheld)).chain(self.parked.iter().copied())
+    }
+
+    /// Returns whether another root of `class` may be offered. Each class has its own window, so none waits for a later one.
+    fn has_window(&self, class: TransferClass) -> bool {
+        let initial_window = match class {
+            TransferClass::Preview | TransferClass::Media | TransferClass::Last => {
+                INITIAL_MEDIA_WINDOW
+            }
+            _ => INITIAL_WINDOW,
+        };
+        // A remote that ignores classes would let a small root of this class overtake a sooner class.
+        let is_overtaking = self.ignores_classes
+            && !class.can_spend_reserve()
+            && self.outstanding.has_class(|other| other < class);
+        self.outstanding.count_class(class) < initial_window + self.answered_count
+            && self.outstanding.len() < MAX_OUTSTANDING_OFFERS - INITIAL_WINDOW * class as usize
+            && !is_overtaking
+    }
+
+    /// Returns the next `Reclassify` or `Offer`. Roots for which `is_parked` holds wait for the next timeout.
     pub fn poll_message(
         &mut self,
         is_parked: impl Fn(RepositoryId, BlockId) -> bool,
     ) -> Option<Message> {
+        if let Some(message) = self.unsent_reclassifications.pop_front() {
+            return Some(message);
+        }
+        TransferClass::ALL
+            .into_iter()
+            .find_map(|class| self.poll_offer(class, &is_parked))
+    }
+
+    fn poll_offer(
+        &mut self,
+        class: TransferClass,
+        is_parked: &impl Fn(RepositoryId, BlockId) -> bool,
+    ) -> Option<Message> {
         let (mut roots, mut message_repository) = (Vec::new(), None);
-        let window = (INITIAL_WINDOW + self.answered_count).min(MAX_OUTSTANDING_OFFERS);
-        while self.outstanding.len() < window && roots.len() < MAX_MESSAGE_ENTRIES {
-            let is_next = |offer: &mut Offer| {
-                message_repository.is_none_or(|other| other == offer.repository)
-            };
-            let Some(offer) = self.queue.pop_front_if(is_next) else {
-                break;
-            };
-            if self.streamed.remove(&(offer.repository, offer.id)) {
+        while self.has_window(class)
+            && roots.len() < MAX_MESSAGE_ENTRIES
+            && let Some((repository, offer)) = self.queue.pop_first(class, message_repository)
+        {
+            if self.streamed.remove(&(repository, offer.id))
+                || self.is_outstanding(repository, offer.id)
+            {
                 continue;
             }
-            if !self.is_probed(offer.repository) && is_parked(offer.repository, offer.id) {
-                self.parked.push(offer);
-            } else if let Entry::Vacant(entry) =
-                self.outstanding.entry((offer.repository, offer.id))
-            {
-                entry.insert(offer.bytes);
-                message_repository = Some(offer.repository);
-                roots.push((offer.id, offer.bytes));
+            if !self.is_probed(repository) && is_parked(repository, offer.id) {
+                self.parked.push((repository, offer));
+            } else {
+                self.outstanding.insert(repository, offer);
+                message_repository = Some(repository);
+                roots.push((offer.id, self.get_stated_bytes(offer.bytes, class)));
             }
         }
         message_repository.map(|repository| match self.is_probed(repository) {
             true => self.create_short_offer(repository, roots),
-            false => Message::Offer { repository, roots },
+            false => self.create_offer(repository, roots, class),
         })
+    }
+
+    fn create_offer(
+        &self,
+        repository: RepositoryId,
+        roots: SizedIds,
+        class: TransferClass,
+    ) -> Message {
+        let class = self.states_classes().then_some(class);
+        Message::Offer {
+            repository,
+            roots,
+            class,
+        }
     }
 
     /// Turns `offer` into a `ShortOffer` if that is possible and saves bytes.
     pub fn shorten_offer(&mut self, offer: Message) -> Message {
         match offer {
-            Message::Offer { repository, roots }
-                if self.can_shorten && roots.len() >= MIN_SHORT_OFFER_ROOTS =>
-            {
+            Message::Offer {
+                repository, roots, ..
+            } if self.can_shorten && roots.len() >= MIN_SHORT_OFFER_ROOTS => {
                 self.create_short_offer(repository, roots)
             }
             offer => offer,
@@ -328,8 +518,17 @@ impl Offerer {
         is_held: &[bool],
     ) -> Vec<Message> {
         if !self.is_probed(repository) {
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for root in roots {
+                let key = (repository, root.0);
+                match self.outstanding.get(&key).and_then(|offer| offer.class) {
+                    Some(class) => groups.entry(class).or_default().push(root),
+                    None => self.finish_withdrawal(key),
+                }
+            }
+            let groups = groups.into_iter();
             return Vec::from_iter(
-                (!roots.is_empty()).then_some(Message::Offer { repository, roots }),
+                groups.map(|(class, roots)| self.create_offer(repository, roots, class)),
             );
         }
         // The digest differed. Bisection isolates the root whose prefix collides.
@@ -372,10 +571,22 @@ impl Offerer {
         roots: &[BlockId],
         now: Duration,
     ) -> bool {
+        let mut roots = roots.to_vec();
+        if offer_result == OfferResult::Deferred {
+            for id in Vec::from_iter(
+                roots.extract_if(.., |id| self.outstanding.is_withdrawn(&(repository, *id))),
+            ) {
+                self.finish_withdrawal((repository, id));
+            }
+            if roots.is_empty() {
+                return true;
+            }
+        }
         // `Needed` for a complete root would have it offered again without end.
         let is_probed = self.is_probed(repository);
-        let is_valid = |bytes| {
-            offer_result != OfferResult::Needed || (bytes == RELEASED_TREE_BYTES && !is_probed)
+        let is_valid = |offer: Offer| {
+            offer_result != OfferResult::Needed
+                || (offer.bytes == RELEASED_TREE_BYTES && !is_probed)
         };
         if !(roots.iter()).all(|id| {
             self.outstanding
@@ -409,6 +620,13 @@ impl Offerer {
         true
     }
 
+    /// Takes back the withdrawn offer `key`, whose hold may have ended since.
+    fn finish_withdrawal(&mut self, key: (RepositoryId, BlockId)) {
+        self.streamed.remove(&key);
+        let offer = self.outstanding.remove(&key);
+        self.queue_offers(key.0, offer);
+    }
+
     /// Drops the roots of `repository` that are not probed yet.
     pub fn stop_probing(&mut self, repository: RepositoryId) {
         if self.is_probed(repository) {
@@ -416,13 +634,35 @@ impl Offerer {
         }
     }
 
-    pub fn has_queued(&self) -> bool {
-        !self.queue.is_empty()
+    /// Returns whether [`Self::poll_message`] may return a message.
+    pub fn has_message(&self) -> bool {
+        !self.queue.is_empty() || !self.unsent_reclassifications.is_empty()
+    }
+
+    /// Returns whether every root of the classes 0 to 2 is listed and acknowledged.
+    pub fn has_sent_work(&self) -> bool {
+        let is_work = |offer: &Offer| offer.class.is_some_and(TransferClass::is_work);
+        self.listing.is_none()
+            && self.unlisted.is_empty()
+            && self.refusals.is_empty()
+            && self.needed.is_empty()
+            && !self.is_rebuilding
+            && !self.outstanding.has_class(TransferClass::is_work)
+            && self
+                .queue
+                .get_first_class()
+                .is_none_or(|class| !class.is_work())
+            && !self.parked.iter().any(|(_, offer)| is_work(offer))
+    }
+
+    /// Returns whether a root is not offered because it cannot spend the budget's reserve.
+    pub fn awaits_budget(&self) -> bool {
+        self.withheld.values().any(|offer| offer.class.is_some())
     }
 
     /// Returns whether a receipt is due.
     pub fn has_outstanding(&self) -> bool {
-        !self.outstanding.is_empty()
+        self.outstanding.len() > 0
     }
 
     pub fn has_parked(&self) -> bool {
@@ -434,7 +674,7 @@ impl Offerer {
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
-        self.queue.extend(self.parked.drain(..));
+        self.unpark_offers();
         if self.postponed_until.take_if(|time| *time <= now).is_some() {
             for repository in std::mem::take(&mut self.postponed) {
                 self.mark_changed(repository);
@@ -449,7 +689,7 @@ impl Offerer {
     }
 
     pub fn is_outstanding(&self, repository: RepositoryId, id: BlockId) -> bool {
-        self.outstanding.contains_key(&(repository, id))
+        self.outstanding.get(&(repository, id)).is_some()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -478,24 +718,18 @@ impl Offerer {
 
     /// Returns the size of the roots that wait to be offered, and of those that wait for a receipt.
     pub fn sum_offered_bytes(&self) -> (u64, u64) {
-        let queued = self
-            .queue
-            .iter()
-            .chain(&self.parked)
-            .filter(|offer| !self.streamed.contains(&(offer.repository, offer.id)))
-            .map(|offer| offer.bytes);
+        let queued = (self.queue.iter().chain(self.parked.iter().copied()))
+            .filter(|(repository, offer)| !self.streamed.contains(&(*repository, offer.id)));
+        let add_bytes = |sum: u64, (_, offer): (_, Offer)| sum.saturating_add(offer.bytes);
         (
-            queued.fold(0, u64::saturating_add),
-            self.outstanding
-                .values()
-                .copied()
-                .fold(0, u64::saturating_add),
+            queued.fold(0, add_bytes),
+            self.outstanding.iter().fold(0, add_bytes),
         )
     }
 
     fn forget_answered_streams(&mut self) {
         self.streamed
-            .retain(|key| self.outstanding.contains_key(key));
+            .retain(|key| self.outstanding.get(key).is_some());
     }
 
     fn is_ungranted(&self, repository: RepositoryId) -> bool {
@@ -508,7 +742,8 @@ impl Offerer {
         if let Some(listing) = &mut self.listing {
             listing.remove(&repository);
         }
-        self.queue.retain(|offer| offer.repository != repository);
-        self.parked.retain(|offer| offer.repository != repository);
+        self.queue.remove_repository(repository);
+        self.withheld.retain(|key, _| key.0 != repository);
+        self.parked.retain(|(other, _)| *other != repository);
     }
 }

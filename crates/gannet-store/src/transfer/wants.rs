@@ -1,0 +1,214 @@
+//! The roots to fetch, in the order of their classes.
+
+use std::collections::{HashMap, HashSet};
+
+use gannet_core::{
+    BlockId, RepositoryId, TransferClass,
+    block::MAX_TREE_BYTES,
+    transfer::{WantKey, WantedRoot},
+};
+use rusqlite::{Connection, Row};
+
+use super::{roots::contains_root, withdrawn::get_withdrawal};
+use crate::{BlockStore, StoreError, blocks::index::get_repository_number};
+
+/// Adds `class`, an index of [`TransferClass::ALL`], and [`WantedRoot::successor`] to `wants`.
+pub(crate) const CLASS_UPGRADE: &str = "
+    CREATE TABLE classified_wants (
+        repository INTEGER NOT NULL, id BLOB NOT NULL, bytes INTEGER NOT NULL, is_repair INTEGER NOT NULL,
+        class INTEGER NOT NULL, successor BLOB, PRIMARY KEY (repository, class, bytes, id)) WITHOUT ROWID;
+    INSERT INTO classified_wants SELECT *, 3, NULL FROM wants;
+    DROP TABLE wants;
+    ALTER TABLE classified_wants RENAME TO wants;
+    CREATE UNIQUE INDEX wants_by_id ON wants (repository, id);
+    CREATE INDEX wants_by_successor ON wants (repository, successor) WHERE successor IS NOT NULL;
+";
+
+impl BlockStore {
+    /// Wants each of `roots`, given with its size, that is not complete, and drops every other want
+    /// except those for damaged content. It writes only if something changes.
+    pub fn set_wants(
+        &self,
+        repository: &RepositoryId,
+        roots: &[(BlockId, u64)],
+    ) -> Result<(), StoreError> {
+        let roots = roots.iter().map(|&(id, bytes)| WantedRoot::new(id, bytes));
+        self.update_wants(repository, &Vec::from_iter(roots), || true)
+    }
+
+    /// Like [`Self::set_wants`], but leaves the stored wants as they are unless `is_current`, which is called after
+    /// they are read. Another process may have added them from a later state than that of `roots`.
+    /// A root that is listed twice takes its lesser class, and is a fallback only if both are.
+    pub fn update_wants(
+        &self,
+        repository: &RepositoryId,
+        roots: &[WantedRoot],
+        is_current: impl FnOnce() -> bool,
+    ) -> Result<(), StoreError> {
+        self.reconcile_repository(repository)?;
+        let mut expected = HashMap::<_, &WantedRoot>::new();
+        for root in roots {
+            let entry = expected.entry(root.id).or_insert(root);
+            if (root.successor.is_some(), root.class) < (entry.successor.is_some(), entry.class) {
+                *entry = root;
+            }
+        }
+        let (mut added, mut changed, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
+        self.read_repository(repository, |connection, number| {
+            let mut select = connection.prepare_cached(
+                "SELECT id, bytes, class, successor, is_repair > 0 FROM wants WHERE repository = ?1",
+            )?;
+            for row in select.query_map([number], |row| Ok((read_want(row)?, row.get(4)?)))? {
+                let (stored, is_repair): (_, bool) = row?;
+                match expected.remove(&stored.id) {
+                    Some(root) if (root.class, root.successor) == (stored.class, stored.successor) => {}
+                    Some(root) if is_repair && root.successor.is_some() => {}
+                    Some(root) => changed.push(root),
+                    None => dropped.extend((!is_repair).then_some(stored.id)),
+                }
+            }
+            for (id, root) in &expected {
+                if !contains_root(connection, number, id)?
+                    && get_withdrawal(connection, number, id)?.is_none_or(|root| !root.is_approved)
+                {
+                    added.push(*root);
+                }
+            }
+            Ok(())
+        })?;
+        if dropped.len() + changed.len() > 0 && !is_current() {
+            (dropped, changed) = Default::default();
+        }
+        if added.is_empty() && changed.is_empty() && dropped.is_empty() {
+            return Ok(());
+        }
+        self.get_index().write_recomputable(|connection| {
+            let number = get_repository_number(connection, repository)?;
+            for id in &dropped {
+                delete_want(connection, number, id)?;
+            }
+            let mut update = connection.prepare_cached(
+                "UPDATE wants SET class = ?3, successor = ?4 WHERE repository = ?1 AND id = ?2",
+            )?;
+            for root in &changed {
+                let successor = root.successor.map(|id| id.0);
+                update.execute((number, &root.id.0, root.class as u8, successor))?;
+            }
+            (added.iter()).try_for_each(|root| insert_want(connection, number, root))
+        })
+    }
+
+    /// Returns the roots of `repository` that are wanted, but not as damaged content.
+    pub fn list_wanted_ids(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<HashSet<BlockId>, StoreError> {
+        self.read_repository(repository, |connection, number| {
+            Ok(connection
+                .prepare_cached("SELECT id FROM wants WHERE repository = ?1 AND NOT is_repair")?
+                .query_map([number], |row| row.get(0).map(BlockId))?
+                .collect::<Result<_, _>>()?)
+        })
+    }
+}
+
+pub(super) fn list_wants(
+    connection: &Connection,
+    repository: i64,
+    after: Option<WantKey>,
+    limit: usize,
+) -> Result<Vec<WantedRoot>, StoreError> {
+    let (class, bytes, id) = after.map_or((-1, 0, BlockId::ZERO), |(class, bytes, id)| {
+        (class as i8, bytes, id)
+    });
+    let mut select = connection.prepare_cached(
+        "SELECT id, bytes, class, successor FROM wants
+         WHERE repository = ?1 AND (class, bytes, id) > (?2, ?3, ?4) ORDER BY class, bytes, id",
+    )?;
+    let rows = select.query_map((repository, class, bytes, id.0), read_want)?;
+    Ok(rows.take(limit).collect::<Result<_, _>>()?)
+}
+
+pub(super) fn contains_want(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+) -> Result<bool, StoreError> {
+    Ok(connection
+        .prepare_cached("SELECT 1 FROM wants WHERE repository = ?1 AND id = ?2")?
+        .exists((repository, &id.0))?)
+}
+
+/// Wants the root `id` as damaged content. An existing want keeps its size and its class.
+pub(super) fn request_repair(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+    bytes: u64,
+) -> Result<(), StoreError> {
+    insert_want(connection, repository, &WantedRoot::new(*id, bytes))?;
+    connection
+        .prepare_cached(
+            "UPDATE wants SET is_repair = 1, successor = NULL WHERE repository = ?1 AND id = ?2",
+        )?
+        .execute((repository, &id.0))?;
+    Ok(())
+}
+
+/// Returns whether `id` was wanted.
+pub(super) fn delete_want(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+) -> Result<bool, StoreError> {
+    let mut delete =
+        connection.prepare_cached("DELETE FROM wants WHERE repository = ?1 AND id = ?2")?;
+    Ok(delete.execute((repository, &id.0))? > 0)
+}
+
+/// Deletes the want of the complete root `id`, and those of the versions that only stood in for it.
+pub(super) fn finish_want(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+) -> Result<(), StoreError> {
+    let mut ids = Vec::from_iter(delete_want(connection, repository, id)?.then_some(id.0));
+    while let Some(successor) = ids.pop() {
+        let mut delete = connection.prepare_cached(
+            "DELETE FROM wants INDEXED BY wants_by_successor WHERE repository = ?1 AND successor = ?2 RETURNING id",
+        )?;
+        for id in delete.query_map((repository, successor), |row| row.get(0))? {
+            ids.push(id?);
+        }
+    }
+    Ok(())
+}
+
+fn insert_want(
+    connection: &Connection,
+    repository: i64,
+    root: &WantedRoot,
+) -> Result<(), StoreError> {
+    let (bytes, successor) = (root.bytes.min(MAX_TREE_BYTES), root.successor);
+    connection
+        .prepare_cached("INSERT OR IGNORE INTO wants VALUES (?1, ?2, ?3, 0, ?4, ?5)")?
+        .execute((
+            repository,
+            &root.id.0,
+            bytes,
+            root.class as u8,
+            successor.map(|id| id.0),
+        ))?;
+    Ok(())
+}
+
+/// Reads the columns `id, bytes, class, successor`.
+fn read_want(row: &Row) -> rusqlite::Result<WantedRoot> {
+    let class = TransferClass::ALL.get(row.get::<_, usize>(2)?);
+    Ok(WantedRoot {
+        id: BlockId(row.get(0)?),
+        bytes: row.get(1)?,
+        class: class.copied().unwrap_or_default(),
+        successor: row.get::<_, Option<_>>(3)?.map(BlockId),
+    })
+}

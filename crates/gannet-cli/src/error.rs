@@ -287,6 +287,9 @@ pub fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
         Model(RecoveryKeyIsDeviceKey) => "create one with `gannet --home OFFLINE_DIR id`",
         Invitation(InvitationError::Malformed) => "copy the whole link again",
         Invitation(InvitationError::NoRemote { .. }) => "add a relay with `gannet remote add URL`",
+        Invitation(InvitationError::OtherInvitee { .. }) => {
+            "pass the link on; --force uses it up, and gives this device its name and role"
+        }
         Invitation(InvitationError::Closed) => "ask for a new one from `gannet invite create`",
         Organization(OrganizationError::NotUnique { .. }) => {
             "run `gannet organization create`, or choose one with --organization NAME"

@@ -29,19 +29,18 @@ export async function runFetchingAction(name, repository, parameters) {
 }
 
 /**
- * Runs an action, and repeats it after each question of the daemon that the user confirms. Returns whether it ran.
- * @param {keyof Actions} name @param {CallParameters} parameters @returns {Promise<boolean>}
+ * Runs an action, and repeats it after each question of the daemon that the user confirms. Returns null if it did not run.
+ * @template {keyof Actions} Name
+ * @param {Name} name @param {CallParameters} parameters @returns {Promise<{result: Actions[Name]} | null>}
  */
 export async function runConfirmedAction(name, parameters) {
   try {
-    await runAction(name, parameters);
-    return true;
+    return { result: await runAction(name, parameters) };
   } catch (error) {
     const { cause, message } = /** @type {Error} */ (error);
     if (cause !== QUESTION_STATUS) throw error;
     const { text, label, flag } = JSON.parse(message);
-    return (
-      (await askConfirmation(formatCause(text), label)) && runConfirmedAction(name, { ...parameters, [flag]: true })
-    );
+    const isConfirmed = await askConfirmation(formatCause(text), label);
+    return isConfirmed ? runConfirmedAction(name, { ...parameters, [flag]: true }) : null;
   }
 }

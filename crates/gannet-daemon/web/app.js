@@ -15,7 +15,7 @@ import { useLayoutEffect, useRef, useState } from "./vendor/hooks.js";
 import { Fragment, h, render } from "./vendor/preact.js";
 import { summarizeDevice } from "./verdict.js";
 
-/** @type {[string, string, import("preact").FunctionComponent<ScreenProperties>][]} */
+/** @type {[string, string, import("preact").FunctionComponent<ScreenProperties & {status: DeviceStatus}>][]} */
 const REPOSITORY_SCREENS = [
   ["status", "Status", RepositoryStatus],
   ["files", "Files", Files],
@@ -104,7 +104,7 @@ function CurrentScreen({ status, route }) {
         ),
       ),
     ),
-    h(component, { repository, route }),
+    h(component, { repository, route, status }),
   );
 }
 

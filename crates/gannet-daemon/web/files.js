@@ -112,7 +112,7 @@ function DeletedFiles({ repository, route, parameters }) {
     h(
       "ul",
       null,
-      value.entries.map(({ path, is_directory, file_count }) =>
+      value.entries.map(({ path, is_directory, is_absent, file_count }) =>
         h(
           Row,
           {
@@ -128,7 +128,7 @@ function DeletedFiles({ repository, route, parameters }) {
           h(ActionButton, {
             label: "Restore deleted files",
             subject: path,
-            question: `Bring back ${path} (${formatCount(file_count, "file")}) on every device?`,
+            question: `Bring back ${path} (${is_directory && is_absent ? "as it was before its deletion" : formatCount(file_count, "file")}) on every device?`,
             task: () => restoreFiles(repository, { path, all_deleted: true }),
           }),
         ),
@@ -146,9 +146,10 @@ function PathControls({ repository, path, state }) {
     const plan = await runAction("evict", { ...parameters, dry_run: true });
     if (plan.file_count === 0 && plan.blocked_count > 0)
       return `Nothing can be freed now.${describeBlockedFiles(plan)}`;
-    const remark = plan.trust_relay
-      ? "The relay may then have the only copy: if its disk is lost, so is the content."
-      : "They stay in the repository, and “Keep here” brings them back.";
+    const remark =
+      plan.trust_relay || plan.relay_only_count > 0
+        ? "The relay may then have the only copy: if its disk is lost, so is the content."
+        : "They stay in the repository, and “Keep here” brings them back.";
     if (
       !(await askConfirmation(
         `Remove ${subject} (${formatCount(plan.file_count, "file")}) from this device? ${remark}${describeBlockedFiles(plan)}`,
@@ -176,6 +177,8 @@ function PathControls({ repository, path, state }) {
 /** @param {ListedFile} file */
 function describeFile(file) {
   const { size, author, modified, state } = file;
+  if (file.is_uncommitted)
+    return `Changed here, and that change is only on this device · Others have the version by ${author}, ${formatTime(modified)}`;
   return [
     formatSize(size),
     `${author}, ${formatTime(modified)}`,
@@ -191,6 +194,7 @@ function describeCopies({ author, author_device, is_here, is_with_author, is_una
   if (names.length > 0) return `Held by ${[...names, ...(is_with_author ? [authorDevice] : [])].join(", ")}`;
   // A file of up to 4 KiB is inside its operation, which stays when the file is freed.
   if (!is_with_author && is_here && state === "not_selected") return "Not sent yet; “Keep here” brings it back";
+  if (!is_with_author && is_unasked) return "No device is known to have it; no relay was asked";
   if (!is_with_author) return is_here ? "Only on this device" : "No copy is known";
   if (is_here) return `Also on ${authorDevice}`;
   return is_unasked ? `On ${authorDevice}; no relay was asked` : `Only on ${authorDevice}`;

@@ -1,6 +1,8 @@
 // Text for the user. Names come from other devices, so they only ever become text nodes.
 
 const INVISIBLE_CHARACTERS = /(?!\t)[\p{Cc}\u2028-\u202e\u2066-\u2069]/gu;
+/** @type {Record<string, string>} The letters and apostrophes that have no decomposition. */
+const ASCII_FORMS = { ø: "o", ł: "l", ß: "ss", æ: "ae", œ: "oe", đ: "d", ð: "d", þ: "th", ı: "i", "’": "'", "‘": "'" };
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 /**
@@ -27,7 +29,13 @@ export function formatCause(text) {
  * @param {string} text @param {string} search
  */
 export function matchesSearch(text, search) {
-  const [folded, words] = [text, search].map((part) => part.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase());
+  const [folded, words] = [text, search].map((part) =>
+    part
+      .normalize("NFKD")
+      .replace(/\p{M}/gu, "")
+      .toLowerCase()
+      .replace(/[^ -~]/g, (character) => ASCII_FORMS[character] ?? character),
+  );
   return words.split(/\s+/).every((word) => folded.includes(word));
 }
 

@@ -7,6 +7,8 @@ import { escapeText, formatCause, formatCount, formatSize, formatTime } from "./
 import { ChangedRows } from "./rows.js";
 import { Fragment, h } from "./vendor/preact.js";
 
+const KEPT_VERSION_REMARK = "The current version stays in the history.";
+
 /** @param {ScreenProperties} properties */
 export function HistoryScreen({ repository, route }) {
   const parameters = getListParameters({ repository, route });
@@ -27,11 +29,17 @@ export function HistoryScreen({ repository, route }) {
  * @param {Repository} repository @param {CallParameters} parameters
  */
 export async function restoreFiles(repository, parameters) {
-  const { file_count, remarks, remark_count } = await runFetchingAction("restore", repository, parameters);
+  const { file_count, remarks, remark_count, earlier_count } = await runFetchingAction(
+    "restore",
+    repository,
+    parameters,
+  );
   if (file_count === 0 && remark_count === 0)
     return "Nothing changed: that content is already in the repository, perhaps under another name.";
   if (remark_count > remarks.length)
     remarks.push(`${formatCount(remark_count - remarks.length, "more file is", "more files are")} not restored either`);
+  if (earlier_count > 0)
+    remarks.push(`${formatCount(earlier_count, "file was", "files were")} deleted earlier: see “Deleted files”`);
   return `${[`Restored ${formatCount(file_count, "file")}`, ...remarks.map(formatCause)].join(". ")}.`;
 }
 
@@ -69,22 +77,41 @@ function OperationCard({ repository, operation }) {
     h(
       "ul",
       null,
-      changes.map(({ path, size, has_rows }) => [
+      changes.map(({ path, size, has_rows, is_concurrent, is_erased, replaces_merge }) => [
         h(
           Row,
-          { key: path, title: path, detail: size === null ? "Deleted" : formatSize(size) },
+          { key: path, title: path, detail: describeVersion(size, is_concurrent, is_erased) },
           size !== null &&
+            !is_erased &&
             h(ActionButton, {
               label: "Restore this version",
               subject: path,
-              question: `Make ${path} as it was on ${time}, on every device? The current version stays in the history.`,
+              question: `Make ${path} as it was on ${time}, on every device? ${is_concurrent ? "This version lacks the edits that others made at the same time. " : ""}${KEPT_VERSION_REMARK}`,
               task: () => restoreFiles(repository, { path, at: id }),
             }),
         ),
-        has_rows && h(ChangedRows, { key: `${path}/rows`, repository, path, operation: id }),
+        has_rows && !is_erased && h(ChangedRows, { key: `${path}/rows`, repository, path, operation: id }),
+        replaces_merge &&
+          h(
+            Row,
+            { key: `${path}/merge`, title: path, detail: "Before this change: the concurrent versions together" },
+            h(ActionButton, {
+              label: "Restore the merged version",
+              subject: path,
+              question: `Make ${path} as it was before the change of ${time}, with everyone's edits, on every device? ${KEPT_VERSION_REMARK}`,
+              task: () => restoreFiles(repository, { path, at: `${id}^` }),
+            }),
+          ),
       ]),
       change_count > changes.length &&
         h(Row, { title: `and ${formatCount(change_count - changes.length, "more file")}` }),
     ),
   );
+}
+
+/** @param {number | null} size @param {boolean} isConcurrent @param {boolean} isErased */
+function describeVersion(size, isConcurrent, isErased) {
+  if (size === null) return "Deleted";
+  const remarks = [isConcurrent && "without the concurrent edits of others", isErased && "its content was erased"];
+  return [formatSize(size), ...remarks.filter(Boolean)].join(" · ");
 }

@@ -5,7 +5,7 @@ import { runAction, useQuery } from "./api.js";
 import { ActionButton, Placeholder, Row } from "./controls.js";
 import { formatAmounts, formatCount, formatName, formatScreenRoute } from "./format.js";
 import { h } from "./vendor/preact.js";
-import { hasProblem, isRemoved, isUnsent } from "./verdict.js";
+import { findBlocker, hasProblem, isRemoved, isUnsent } from "./verdict.js";
 
 const MAX_NAMED_FILE_COUNT = 5;
 /** @type {Record<string, string>} By kind of problem, the work that no sync sends. */
@@ -17,12 +17,12 @@ const UNSYNCED_WORK = {
   skipped: "Nobody else gets the files that are skipped",
 };
 
-/** @param {{repository: Repository}} properties */
-export function LeaveRepository({ repository }) {
+/** @param {{repository: Repository, status: DeviceStatus}} properties */
+export function LeaveRepository({ repository, status }) {
   const parameters = { repository: repository.repository_id };
   const { value, error } = useQuery("departure", parameters, repository.revision);
   if (!value && !error) return h(Placeholder, null);
-  const risks = listRisks(repository, value);
+  const risks = listRisks(status, repository, value);
   const leaveRepository = async () => {
     // A repository that cannot be read cannot be checked either. A forced departure deletes no content.
     const is_forced = !value || isRemoved(repository) || repository.problems.some(isUnsent);
@@ -59,14 +59,18 @@ export function LeaveRepository({ repository }) {
 
 /**
  * Returns what leaving would lose, each with the control that prevents it.
- * @param {Repository} repository @param {Queries["departure"] | undefined} departure
+ * @param {DeviceStatus} status @param {Repository} repository @param {Queries["departure"] | undefined} departure
  */
-function listRisks(repository, departure) {
+function listRisks(status, repository, departure) {
   const isMember = !isRemoved(repository);
   const sendWork = async () => {
     if (hasProblem(repository, "paused"))
       await runAction("pause", { repository: repository.repository_id, is_paused: false });
     await runAction("sync");
+    return findBlocker(status, {
+      ...repository,
+      problems: repository.problems.filter(({ kind }) => kind !== "paused"),
+    });
   };
   /** @type {{text: string, control: Children}[]} */
   const risks = repository.problems.filter(isUnsent).map((problem) => ({
@@ -80,15 +84,26 @@ function listRisks(repository, departure) {
     });
   }
   if (!departure || !isMember) return risks;
-  const absentCount = repository.files_not_selected + repository.files_pending;
-  if (!departure.has_other_member && absentCount > 0) {
-    risks.push({
-      text: `This device is the only member, so nobody can read the ${formatCount(absentCount, "file")} that only the relay has.`,
-      control: h(ActionButton, {
-        label: "Download everything first",
-        task: () => runAction("pin", { repository: repository.repository_id }),
-      }),
-    });
+  if (departure.absent_count > 0) {
+    const files = formatCount(departure.absent_count, "file");
+    const needsDownload = repository.files_not_selected + repository.files_pending > 0;
+    const hasDirectory = repository.working_directory && !hasProblem(repository, "working_directory_missing");
+    risks.unshift(
+      hasDirectory && needsDownload
+        ? {
+            text: `This device is the only member, so nobody can read the ${files} that only the relay has.`,
+            control: h(ActionButton, {
+              label: "Download everything first",
+              task: () => runAction("pin", { repository: repository.repository_id }),
+            }),
+          }
+        : {
+            text: `This device is the only member, so you lose ${hasDirectory ? `the ${files} missing from its directory` : `all its files (${files}) unless you restore its directory first`}.`,
+            control:
+              hasDirectory &&
+              h("a", { class: "button", href: formatScreenRoute(repository, "status") }, "See the cause"),
+          },
+    );
   }
   if (departure.has_other_member && !departure.has_other_admin && repository.role === "admin") {
     risks.push({

@@ -188,7 +188,8 @@ function describeMember(repository, member) {
   return [
     is_removed ? removal : is_this_device && isRemoved(repository) ? "removed, as the relay reports" : role,
     joined_at !== null && `joined ${formatTime(joined_at)}`,
-    !is_this_device && (active_at === null ? inactivity : `last active ${formatTime(active_at)}`),
+    !is_this_device &&
+      (active_at === null ? inactivity : `last active ${formatTime(active_at)}, or up to 7 days later`),
     key.slice(0, 12),
   ]
     .filter(Boolean)

@@ -16,6 +16,7 @@ import { restoreFiles } from "./history.js";
 import { findRemedy } from "./remedies.js";
 import { useState } from "./vendor/hooks.js";
 import { Fragment, h } from "./vendor/preact.js";
+import { isRemoved } from "./verdict.js";
 
 /** @param {ScreenProperties} properties */
 export function RepositoryStatus({ repository }) {
@@ -131,6 +132,13 @@ function Remedy({ repository, problem }) {
       repository.excluding_keys.length > 0 &&
       repository.role === "admin" &&
       h(KeepExcludedWork, { repository }),
+    problem.kind === "excluded_by_removal" &&
+      !isRemoved(repository) &&
+      h(ActionButton, {
+        label: "Leave it out",
+        question: "Stop showing this work here? It stays out of the files, and the history keeps it.",
+        task: () => runAction("dismiss-excluded-work", parameters),
+      }),
     problem.kind === "mass_deletion" && [
       h(ActionButton, { label: "Bring them back", task: () => restoreFiles(repository, {}) }),
       h(ActionButton, {

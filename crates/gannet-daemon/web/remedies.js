@@ -12,7 +12,7 @@ const REMEDIES = {
     canRetry: true,
   },
   working_directory_missing: {
-    advice: "Connect its drive, or say where it is now. Nothing was deleted elsewhere.",
+    advice: "Connect its drive, say where it is now, or restore it. Nothing was deleted elsewhere.",
     link: ["settings", "Locate or leave"],
   },
   removed: {
@@ -65,7 +65,10 @@ const REMEDIES = {
     advice: "Such files are not synced. Rename or remove them, or list them in a file named .gannetignore.",
     canRetry: true,
   },
-  excluded_by_removal: { link: ["history", "Restore from the history"] },
+  excluded_by_removal: {
+    advice: "If the device was stolen, leave its work out.",
+    link: ["history", "Restore from the history"],
+  },
   cannot_supply: {
     advice: "A device that has them must connect to the relay. Then try again.",
     link: ["files", "See the holders"],

@@ -1,5 +1,6 @@
 // A repository's relays, limits, pause and working directory.
 
+import { runConfirmedAction } from "./actions.js";
 import { runAction, useQuery } from "./api.js";
 import { ActionButton, DirectoryField, Field, Form, Placeholder } from "./controls.js";
 import { escapeText } from "./format.js";
@@ -15,8 +16,8 @@ const LIMITS = /** @type {const} */ ([
 ]);
 const UNITS = ["B", "KB", "MB", "GB", "TB"];
 
-/** @param {ScreenProperties} properties */
-export function Settings({ repository }) {
+/** @param {ScreenProperties & {status: DeviceStatus}} properties */
+export function Settings({ repository, status }) {
   const parameters = { repository: repository.repository_id };
   const { value, error } = useQuery("remotes", parameters, repository.revision);
   const isPaused = hasProblem(repository, "paused");
@@ -32,6 +33,27 @@ export function Settings({ repository }) {
           Form,
           { label: "Use this directory", task: (fields) => runAction("relocate", { ...parameters, ...fields }) },
           h(DirectoryField, { label: "Where it is now", start: repository.working_directory ?? "" }),
+        ),
+      ),
+    (hasProblem(repository, "working_directory_missing") || !repository.working_directory) &&
+      h(
+        "section",
+        null,
+        h("h2", null, "Restore the directory"),
+        h("p", null, "If it was deleted, Gannet writes the recorded files again. Nothing is deleted elsewhere."),
+        h(
+          Form,
+          {
+            label: "Restore the directory",
+            task: ({ new_directory }) =>
+              runConfirmedAction("recreate-directory", { ...parameters, directory: new_directory }),
+          },
+          h(Field, {
+            label: "A new or empty directory",
+            name: "new_directory",
+            required: true,
+            defaultValue: repository.working_directory ?? "",
+          }),
         ),
       ),
     h(
@@ -72,7 +94,7 @@ export function Settings({ repository }) {
         h(RelayField, { isRequired: true }),
       ),
     ),
-    h(LeaveRepository, { repository }),
+    h(LeaveRepository, { repository, status }),
   );
 }
 
@@ -93,15 +115,23 @@ export function RelayField({ isRequired }) {
  */
 function parseLimit(text, { label, unitBytes }) {
   if (text.trim() === "") return "";
-  // A lowercase "b" means bits, and the comma of "1,500" may be a decimal mark or not.
+  // A lowercase "b" means bits, and the separator of "1,500" or "1.500" may be a decimal mark or not.
   const [, number = "", unit] =
-    /^(?![1-9]\d{0,2},\d{3}(?!\d))(\d*[.,]?\d+)\s*(?:([kKMGT]?B)(?:\/s)?)?$/.exec(text.trim()) ?? [];
+    /^(?![1-9]\d{0,2}[.,]\d{3}(?!\d))(\d*[.,]?\d+)\s*(?:([kKMGT]?B)(?:\/s)?)?$/.exec(text.trim()) ?? [];
   const factor = unit ? 1000 ** UNITS.indexOf(unit.toUpperCase()) : unitBytes;
   const byteCount = Math.round(Number(number.replace(",", ".")) * factor);
   if (byteCount > 0 && Number.isSafeInteger(byteCount)) return byteCount;
   throw new Error(
     `Nothing was saved: “${text}” is not valid for “${label}”. Type a positive number such as 1.5 or 1500, optionally with kB, MB or GB, or nothing for no limit.`,
   );
+}
+
+/**
+ * Returns text that `parseLimit` reads as `byteCount`. It adds a digit to three decimals, which would be ambiguous.
+ * @param {number | null} byteCount @param {number} unitBytes
+ */
+function formatLimit(byteCount, unitBytes) {
+  return byteCount ? String(byteCount / unitBytes).replace(/\.\d{3}$/, "$&0") : "";
 }
 
 /** @param {{repository: Repository, remote: Remote}} properties */
@@ -146,7 +176,7 @@ function RemoteSettings({ repository, remote }) {
             name,
             inputMode: "decimal",
             placeholder: "No limit",
-            value: String(edits[name] ?? ((remote[name] ?? 0) / unitBytes || "")),
+            value: String(edits[name] ?? formatLimit(remote[name], unitBytes)),
             onInput: (event) => addEdit(name, event.currentTarget.value),
           }),
         ),

@@ -1,7 +1,7 @@
 // Creates a repository, or joins one from an invitation.
 
 import { runConfirmedAction } from "./actions.js";
-import { runAction, useQuery } from "./api.js";
+import { useQuery } from "./api.js";
 import { DirectoryField, Field, Form, Placeholder, showMessage } from "./controls.js";
 import { RelayField } from "./settings.js";
 import { useState } from "./vendor/hooks.js";
@@ -118,7 +118,9 @@ function DeviceNameField({ name }) {
 
 /** @param {"join" | "recover"} action @param {Record<string, string>} fields */
 async function joinRepositories(action, fields) {
-  const { member_name } = await runAction(action, fields);
+  const outcome = await runConfirmedAction(action, fields);
+  if (!outcome) return;
+  const { member_name } = outcome.result;
   // A change of screen clears the message.
   if (member_name && member_name !== fields.member_name)
     addEventListener(

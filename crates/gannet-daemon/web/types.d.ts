@@ -82,6 +82,7 @@ interface ListedFile {
   is_unasked?: boolean;
   state: "complete" | "not_selected" | "waiting";
   checkout_problem: string | null;
+  is_uncommitted: boolean;
   holders: { name: string; is_relay: boolean }[];
 }
 interface Listing extends Paged {
@@ -92,6 +93,7 @@ interface Eviction {
   file_count: number;
   freed_bytes: number;
   trust_relay: boolean;
+  relay_only_count: number;
   blocked_count: number;
   blocked_files: { path: string; reason: string }[];
 }
@@ -101,7 +103,14 @@ interface Operation {
   time: number;
   message: string;
   is_revoked: boolean;
-  changes: { path: string; size: number | null; has_rows: boolean }[];
+  changes: {
+    path: string;
+    size: number | null;
+    has_rows: boolean;
+    is_concurrent: boolean;
+    is_erased: boolean;
+    replaces_merge: boolean;
+  }[];
   change_count: number;
   deleted_count: number;
   deleted_path: string;
@@ -175,8 +184,8 @@ interface Queries {
   "changed-rows": RowDifference | null;
   conflict: { versions: Version[]; digest: string; row_conflicts: RowConflict[] };
   conflicts: Paged & { conflicts: { path: string; part_count: number; authors: string[]; was_deleted: boolean }[] };
-  deleted: Paged & { entries: { path: string; is_directory: boolean; file_count: number }[] };
-  departure: { has_other_member: boolean; has_other_admin: boolean };
+  deleted: Paged & { entries: { path: string; is_directory: boolean; is_absent: boolean; file_count: number }[] };
+  departure: { has_other_member: boolean; has_other_admin: boolean; absent_count: number };
   directories: { parent: string | null; children: { name: string; path: string }[] };
   files: Listing;
   history: Paged & { operations: Operation[] };
@@ -195,6 +204,7 @@ interface Actions {
   "approve-purges": null;
   "confirm-deletion": null;
   create: { repository_id: string };
+  "dismiss-excluded-work": null;
   "dismiss-notices": null;
   evict: Eviction;
   invite: Invitation;
@@ -204,6 +214,7 @@ interface Actions {
   pause: null;
   pin: null;
   recover: Actions["join"];
+  "recreate-directory": null;
   relocate: null;
   "remove-member": {
     repositories: string[];
@@ -215,7 +226,7 @@ interface Actions {
   };
   "remove-remote": null;
   resolve: RowConflict[] | null;
-  restore: { file_count: number; remarks: string[]; remark_count: number };
+  restore: { file_count: number; remarks: string[]; remark_count: number; earlier_count: number };
   "revoke-invitation": null;
   "set-limits": null;
   "set-role": { lowered_devices: string[]; unraised_devices: string[]; invitations: string[] };

@@ -124,7 +124,7 @@ function describeUnsentWork(status, unsent, isOffline) {
  * Returns why staying online does not send the work in `repository`, if it does not.
  * @param {DeviceStatus} status @param {Repository} repository
  */
-function findBlocker({ traffic }, repository) {
+export function findBlocker({ traffic }, repository) {
   if (isRemoved(repository)) return "Work in a repository that removed this device is not sent.";
   if (hasProblem(repository, "read_only")) return "The changes of a reader are not sent.";
   if (hasProblem(repository, "paused")) return "Sync is paused. Resume it to send your work.";

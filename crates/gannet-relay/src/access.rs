@@ -57,6 +57,11 @@ impl Authorizer for TokenAuthorizer {
         )
     }
 
+    /// An idle daemon sends no request that could be refused, so it must connect again to learn of a new rule.
+    fn wait_for_settings_change(&self, key: PeerKey) -> impl Future<Output = ()> + Send {
+        self.administration.wait_for_rule_change(key)
+    }
+
     fn handle_mirror_events(&self, events: &[ResponderEvent]) {
         self.catch_up.handle_mirror_events(events);
     }

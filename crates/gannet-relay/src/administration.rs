@@ -1,7 +1,7 @@
 //! What an operator can ask of a running relay: usage, blocking a key and dropping a repository.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -14,6 +14,7 @@ use gannet_store::{
 };
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::{RelayError, quota::Accounting};
 
@@ -91,6 +92,8 @@ pub(crate) struct Administration {
     /// Locked while the rules are changed and written.
     rules_path: Mutex<PathBuf>,
     directory: PathBuf,
+    /// By key, how often a rule that concerns it has changed.
+    change_counts: watch::Sender<HashMap<PeerKey, u64>>,
 }
 
 impl Administration {
@@ -117,6 +120,7 @@ impl Administration {
             rules: RwLock::new(rules),
             rules_path: Mutex::new(path),
             directory: directory.to_owned(),
+            change_counts: watch::Sender::default(),
         })
     }
 
@@ -142,6 +146,21 @@ impl Administration {
                 && dropped_repositories.contains(&repository.to_string()))
     }
 
+    /// Returns a future that completes once a rule has changed for `key` or for one of its repositories.
+    pub fn wait_for_rule_change(&self, key: PeerKey) -> impl Future<Output = ()> + Send + use<> {
+        let mut receiver = self.change_counts.subscribe();
+        let known_count = receiver.borrow().get(&key).copied();
+        async move {
+            let _ = (receiver.wait_for(|counts| counts.get(&key).copied() != known_count)).await;
+        }
+    }
+
+    fn announce_rule_change<'a>(&self, keys: impl IntoIterator<Item = &'a PeerKey>) {
+        self.change_counts.send_modify(|counts| {
+            (keys.into_iter()).for_each(|key| *counts.entry(*key).or_default() += 1);
+        });
+    }
+
     pub fn handle_request(&self, request: OperatorRequest) -> Result<OperatorReport, RelayError> {
         match request {
             OperatorRequest::Usage { .. } => self.execute_request(request),
@@ -160,11 +179,11 @@ impl Administration {
                     repositories.push(self.measure_repository(id)?);
                 }
             }
-            OperatorRequest::BlockKey { key, is_blocked } => self.set_rule(
-                |rules| &mut rules.blocked_keys,
-                key.parse::<PeerKey>()?.to_string(),
-                is_blocked,
-            )?,
+            OperatorRequest::BlockKey { key, is_blocked } => {
+                let key: PeerKey = key.parse()?;
+                self.set_rule(|rules| &mut rules.blocked_keys, key.to_string(), is_blocked)?;
+                self.announce_rule_change([&key]);
+            }
             OperatorRequest::DropRepository {
                 repository,
                 is_dropped,
@@ -176,10 +195,21 @@ impl Administration {
                     id.to_string(),
                     is_dropped,
                 )?;
+                if !is_dropped {
+                    self.accounting.blocks.accept_repository(&id)?;
+                }
+                let state = self
+                    .accounting
+                    .store
+                    .get_state(&id)
+                    .map_err(StoreError::from)?;
+                let grants = state.iter().flat_map(|state| {
+                    (state.get_membership().get_ranking().iter())
+                        .filter_map(|id| state.get_grant(id))
+                });
+                self.announce_rule_change(grants.map(|grant| &grant.key.signing));
                 if is_dropped {
                     self.delete_content(&id)?;
-                } else {
-                    self.accounting.blocks.accept_repository(&id)?;
                 }
             }
         }

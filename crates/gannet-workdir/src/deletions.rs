@@ -1,5 +1,6 @@
 //! Tells the user of many received deletions, and undoes them.
 
+mod last_deletion;
 mod last_versions;
 pub(crate) mod undo;
 
@@ -14,7 +15,7 @@ use gannet_core::{Locator, ReleaseCoverage};
 use gannet_local::Tree;
 use gannet_model::{TreePath, VersionRef};
 
-pub use self::undo::UnrestoredFile;
+pub use self::{last_deletion::LastDeletion, undo::UnrestoredFile};
 use super::{
     Notice, RestoreReport, Workdir,
     plan::PlannedTask,

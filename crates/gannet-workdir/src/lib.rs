@@ -88,6 +88,7 @@ pub use self::{
         split_side_file_path,
     },
     deletion_burst::HeldDeletion,
+    deletions::LastDeletion,
     error::{Result, WorkdirError},
     evict::{EvictOptions, EvictReport},
     ignore::{IGNORE_FILE_NAME, LOCAL_IGNORE_FILE_NAME},

@@ -100,12 +100,12 @@ impl Selection {
     }
 
     /// Returns whether the last rule that matches `path` pins it, or `None` if none matches.
-    pub(super) fn apply_rules(&self, path: &str) -> Option<bool> {
+    pub fn apply_rules(&self, path: &str) -> Option<bool> {
         find_last_rule(&self.matcher, path).map(|index| self.stored.rules[index].is_pinned)
     }
 
     /// Returns a selection whose one rule pins `pattern`.
-    pub(super) fn from_pattern(pattern: &str) -> Result<Self> {
+    pub fn from_pattern(pattern: &str) -> Result<Self> {
         Self::compile(StoredSelection {
             rules: vec![SelectionRule {
                 pattern: pattern.into(),

@@ -63,7 +63,8 @@ pub use gannet_model::{
     MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_PATH_DEPTH, MAX_PAYLOAD_BYTES,
     MAX_SUPERSEDED_VERSIONS, MIN_ID_PREFIX_DIGITS, Member, PathError, PathViolation, Payload,
     PayloadError, RemovalOptions, RemovalPlan, STATE_DIRECTORY_NAME, SecretKey, Transaction,
-    TreePath, VersionRef, WrittenOperation, custody, derive_changes, keys, member,
+    TreePath, VersionRef, WrittenOperation, custody, derive_changes, keyring::check_name, keys,
+    member,
 };
 pub use gannet_store::{StoreError, filesystem::LockedFile, format_causes};
 pub use gannet_transport::url::RemoteUrl;

@@ -73,6 +73,7 @@ impl Repository {
         self.manage_files().verify_state_files()?;
         self.manage_releases().verify_state_files()?;
         self.verify_notice_cursors()?;
+        self.read_dismissals()?;
         self.verify_lowered_grants()?;
         self.verify_asked_position()?;
         self.verify_redemption_receipts()?;

@@ -31,7 +31,7 @@ pub struct LogArguments {
 pub struct LsArguments {
     /// Only this file or directory [default: the whole repository]
     pub path: Option<String>,
-    /// List the files as of this operation id or id prefix
+    /// List the files as of this operation id or id prefix; `ID^` is just before it
     #[arg(long, value_name = "OPERATION")]
     pub at: Option<String>,
 }
@@ -40,7 +40,7 @@ pub struct LsArguments {
 pub struct CatArguments {
     /// The file to print
     pub path: String,
-    /// Print the file as of this operation id or id prefix
+    /// Print the file as of this operation id or id prefix; `ID^` is just before it
     #[arg(long, value_name = "OPERATION")]
     pub at: Option<String>,
 }
@@ -49,7 +49,7 @@ pub struct CatArguments {
 pub struct DiffArguments {
     /// Only this file or directory
     pub path: Option<String>,
-    /// Compare with the files as of this operation id or id prefix
+    /// Compare with the files as of this operation id or id prefix; `ID^` is just before it
     #[arg(long, value_name = "OPERATION")]
     pub at: Option<String>,
 }
@@ -58,7 +58,7 @@ pub struct DiffArguments {
 pub struct RestoreArguments {
     /// The file or directory to restore; `.` is everything below the current directory
     pub path: String,
-    /// The operation id or id prefix, from `gannet log` [default: only bring back deleted files]
+    /// The operation id or id prefix, from `gannet log`; `ID^` is just before it [default: only bring back deleted files]
     #[arg(long, value_name = "OPERATION")]
     pub at: Option<String>,
     /// Only bring back the files that this operation or a later one deleted

@@ -72,6 +72,9 @@ pub struct JoinArguments {
     /// Use this relay or peer instead of those in the invitation
     #[arg(long, value_name = "URL")]
     pub remote: Option<String>,
+    /// Use it although this device is a member under another name, or gains nothing by it
+    #[arg(long)]
+    pub force: bool,
     #[command(flatten)]
     pub transfer: TransferArguments,
 }

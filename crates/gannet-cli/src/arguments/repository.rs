@@ -63,6 +63,8 @@ pub enum MemberCommand {
     },
     /// List members and removed devices
     List,
+    /// Stop reporting, on this device, the work that removals exclude now; it stays in the history
+    Dismiss,
 }
 
 #[derive(Debug, Args)]

@@ -97,6 +97,7 @@ pub fn join_repositories(context: &mut Context, arguments: JoinArguments) -> Res
         device_name: (arguments.member_name.clone())
             .or_else(|| env::var("USER").ok())
             .unwrap_or_default(),
+        accepts_other_invitee: arguments.force,
         ..build_options(
             context,
             &arguments.destination,
@@ -167,11 +168,11 @@ fn build_options(
         parent_directory: (!destination.bare)
             .then(|| context.resolve_directory(destination.into.as_deref()))
             .transpose()?,
-        device_name: String::new(),
         sync: SyncOptions {
             only_remote: url.as_ref().map(RemoteConfig::new),
             ..sync::build_options(transfer)
         },
+        ..JoinOptions::default()
     })
 }
 

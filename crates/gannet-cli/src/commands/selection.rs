@@ -43,15 +43,31 @@ pub fn unpin_files(context: &mut Context, pattern: &str) -> Result<()> {
 pub fn evict_files(context: &mut Context, arguments: &EvictArguments) -> Result<()> {
     let target = context.get_target()?;
     let options = build_options(&arguments.eviction);
-    let report = target
-        .repository
-        .manage_files()
-        .evict(
-            target.open_workdir()?.as_ref(),
-            &resolve_pattern(&target, &arguments.selection.pattern)?,
-            &options,
-        )
+    let (workdir, pattern) = (
+        target.open_workdir()?,
+        resolve_pattern(&target, &arguments.selection.pattern)?,
+    );
+    let matcher = gannet::workdir::Selection::from_pattern(&pattern)?;
+    let mut last_paths =
+        target
+            .repository
+            .list_last_device_copies(workdir.as_ref(), None, |path| {
+                matcher.apply_rules(path).is_some()
+            })?;
+    let report = (target.repository.manage_files())
+        .evict(workdir.as_ref(), &pattern, &options)
         .map_err(|error| explain_refusal("nothing was evicted", error.into()))?;
+    report
+        .blocked
+        .iter()
+        .for_each(|file| _ = last_paths.remove(&file.path));
+    // With --trust-relay the user has accepted that.
+    if !last_paths.is_empty() && !options.trust_relay {
+        context.ui.print_warnings([format!(
+            "no other device is known to have {} of these, so a relay may have the only copy; `gannet pin` keeps them here",
+            format_count(last_paths.len(), "file")
+        )].into_iter());
+    }
     print_eviction(context.ui, &report, &options)
 }
 

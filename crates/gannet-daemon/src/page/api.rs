@@ -10,7 +10,8 @@ use hyper::{Method, StatusCode};
 use serde_json::Value;
 
 use super::{
-    conflicts, errors::describe_error, files, members, purges, report::Reporter, settings, setup,
+    conflicts, errors::describe_error, files, history, members, purges, report::Reporter, settings,
+    setup,
 };
 use crate::Services;
 
@@ -114,14 +115,14 @@ impl Api {
 
 fn run_query(resource: &str, call: &Call) -> ApiResult {
     match resource {
-        "changed-rows" => files::list_changed_rows(call),
+        "changed-rows" => history::list_changed_rows(call),
         "conflict" => conflicts::compare_versions(call),
         "conflicts" => conflicts::list_conflicts(call),
         "deleted" => files::list_deleted_files(call),
         "departure" => settings::describe_departure(call),
         "directories" => setup::list_local_directories(call),
         "files" => files::list_files(call),
-        "history" => files::list_history(call),
+        "history" => history::list_history(call),
         "members" => members::list_members(call),
         "remotes" => settings::list_remotes(call),
         "setup" => setup::get_defaults(call),
@@ -136,6 +137,7 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "approve-purges" => purges::approve_purges(call),
         "confirm-deletion" => files::confirm_deletion(call),
         "create" => setup::create_repository(call),
+        "dismiss-excluded-work" => members::dismiss_excluded_work(call),
         "dismiss-notices" => files::dismiss_notices(call),
         "evict" => files::evict_files(call),
         "invite" => members::create_invitation(call),
@@ -145,11 +147,12 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "pause" => settings::set_paused(call),
         "pin" => files::pin_files(call),
         "recover" => setup::recover_repositories(call),
+        "recreate-directory" => settings::recreate_directory(call),
         "relocate" => settings::relocate_directory(call),
         "remove-member" => members::remove_member(call),
         "remove-remote" => settings::remove_remote(call),
         "resolve" => conflicts::resolve_conflict(call),
-        "restore" => files::restore_files(call),
+        "restore" => history::restore_files(call),
         "revoke-invitation" => members::revoke_invitation(call),
         "set-limits" => settings::set_limits(call),
         "set-role" => members::set_role(call),

@@ -66,13 +66,14 @@ pub(super) fn list_conflicts(call: &Call) -> ApiResult {
 }
 
 /// Returns each version of `path`, with what keeping only it drops, and its difference from the first if both are text.
+/// `digest` identifies the versions, and ends with a digit for each that says whether it is still downloading.
 pub(super) fn compare_versions(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
     let versions = list_versions(&repository, &call.parse("path")?)?;
     let workdir = Workdir::open_configured(&repository).unwrap_or_default();
     let mut authors = repository.manage_members().create_author_index()?;
     let texts = Vec::from_iter(versions.iter().map(|parts| read_text(&repository, parts)));
-    let mut descriptions = Vec::new();
+    let (mut descriptions, mut waiting_flags) = (Vec::new(), String::new());
     for (index, (parts, text)) in versions.iter().zip(&texts).enumerate() {
         let mut dropped = Vec::new();
         for other in (0..versions.len()).filter(|other| *other != index) {
@@ -92,6 +93,11 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
                 .manage_files()
                 .get_file_states(parts, workdir.as_ref())?,
         );
+        waiting_flags.push(if states.contains(&FileState::Waiting) {
+            '1'
+        } else {
+            '0'
+        });
         descriptions.push(json!({
             "path": entry.path.as_str(),
             "author": authors.get_name(entry)?,
@@ -109,7 +115,7 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
         .manage_files()
         .describe_conflict(&repository.get_tree()?, &call.parse("path")?)?;
     Ok(
-        json!({"versions": descriptions, "digest": compute_digest(&versions), "row_conflicts": details.rows}),
+        json!({"versions": descriptions, "digest": compute_digest(&versions) + &waiting_flags, "row_conflicts": details.rows}),
     )
 }
 
@@ -131,12 +137,37 @@ pub(super) fn read_image(call: &Call) -> ApiResult<(&'static str, Vec<u8>)> {
 pub(super) fn resolve_conflict(call: &Call) -> ApiResult {
     let (repository, path) = (call.get_repository()?, call.parse("path")?);
     let versions = list_versions(&repository, &path)?;
-    if compute_digest(&versions) != call.get_text("digest") {
+    let Some(waiting_flags) = call
+        .get_text("digest")
+        .strip_prefix(&compute_digest(&versions))
+    else {
         return Err(ApiError::Refused(format!(
             "The versions of {path:?} have changed. Compare them again."
         )));
-    }
+    };
     let workdir = Workdir::open_configured(&repository)?;
+    // The library refuses to drop a version while it is downloading, but not once it has arrived unseen.
+    for (parts, _) in versions
+        .iter()
+        .zip(waiting_flags.chars())
+        .filter(|(_, flag)| *flag == '1')
+    {
+        let states = repository
+            .manage_files()
+            .get_file_states(parts, workdir.as_ref())?;
+        if call.get_text("method").is_empty()
+            && parts[0].path.as_str() != call.get_text("kept_path")
+            && !states.contains(&FileState::Waiting)
+        {
+            let author = repository
+                .manage_members()
+                .create_author_index()?
+                .get_name(&parts[0])?;
+            return Err(ApiError::Refused(format!(
+                "The version by {author} has only just arrived, so nothing was dropped. Compare the versions, and choose again."
+            )));
+        }
+    }
     let report = match call.get_text("method") {
         "merge" => match repository.manage_files().merge_compared_conflict(
             workdir.as_ref(),

@@ -39,9 +39,18 @@ pub(super) fn check_directory(call: &Call, directory: &Path) -> ApiResult<()> {
             root.display()
         )));
     }
+    confirm_creation(
+        call,
+        directory,
+        "does not exist. Create it, and start with no files?",
+    )
+}
+
+/// Asks `question`, which follows the name of `directory`, unless that exists.
+pub(super) fn confirm_creation(call: &Call, directory: &Path, question: &str) -> ApiResult<()> {
     if !directory.exists() && !call.has_flag("creates_directory") {
         return Err(ApiError::Question {
-            text: format!("{name} does not exist. Create it, and start with no files?"),
+            text: format!("{} {question}", directory.display()),
             label: "Create the directory",
             flag: "creates_directory".into(),
         });
@@ -78,23 +87,34 @@ pub(super) fn check_location(directory: &Path) -> ApiResult<()> {
     Ok(result.map_err(Error::from_io("write", directory))?)
 }
 
-/// Creates the repository of `options` in `directory`. It is registered, and its files are read, only after its
-/// relay has accepted it, so a refusal or a stop of the daemon leaves nothing.
+/// Creates the repository of `options`, and has its relay accept it. It is not registered yet, so a refusal or a stop
+/// of the daemon leaves nothing.
 pub(super) fn create_checked_repository(
     call: &Call,
     options: &InitOptions,
-    directory: &Path,
 ) -> ApiResult<Repository> {
     let repository = call.device.create_unregistered_repository(options)?;
     check_relay(call, &repository, &options.remotes)?;
-    Workdir::create(&repository, directory)?;
+    Ok(repository)
+}
+
+/// Registers `repository`, with `directory` as its working directory.
+pub(super) fn register_repository(
+    repository: &Repository,
+    options: &InitOptions,
+    directory: &Path,
+) -> ApiResult<()> {
+    Workdir::create(repository, directory)?;
     let config = RepositoryConfig {
         name: options.name.clone(),
         working_directory: Some(directory.to_owned()),
         remotes: options.remotes.clone(),
         ..RepositoryConfig::default()
     };
-    Ok(call.device.join_repository(repository.get_id(), config)?)
+    repository
+        .get_device()
+        .join_repository(repository.get_id(), config)?;
+    Ok(())
 }
 
 fn check_relay(call: &Call, repository: &Repository, remotes: &[RemoteConfig]) -> ApiResult<()> {

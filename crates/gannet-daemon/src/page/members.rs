@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::api::{ApiError, ApiResult, Call};
 use super::errors::NOT_MEMBER_MESSAGE;
-use super::setup::read_recovery_secret;
+use super::recovery_key::read_recovery_secret;
 
 pub(super) fn list_members(call: &Call) -> ApiResult {
     let (repository, own_key) = (call.get_repository()?, call.device.get_key()?);
@@ -240,6 +240,13 @@ pub(super) fn acknowledge_members(call: &Call) -> ApiResult {
     call.get_repository()?
         .manage_members()
         .acknowledge_members(true)?;
+    Ok(Value::Null)
+}
+
+pub(super) fn dismiss_excluded_work(call: &Call) -> ApiResult {
+    call.get_repository()?
+        .manage_members()
+        .dismiss_excluded_work()?;
     Ok(Value::Null)
 }
 

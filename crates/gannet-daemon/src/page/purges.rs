@@ -5,8 +5,6 @@ use serde_json::Value;
 
 use super::api::{ApiError, ApiResult, Call};
 
-const MAX_NAMED_PATHS: usize = 5;
-
 /// Erases the content of the pending purges, after a question that names them.
 pub(super) fn approve_purges(call: &Call) -> ApiResult {
     let repository = call.get_repository()?;
@@ -39,11 +37,7 @@ fn describe_purges(repository: &Repository, purges: &[PendingRelease]) -> ApiRes
         String::new(),
     );
     for purge in purges {
-        let mut paths =
-            Vec::from_iter((purge.paths.iter().take(MAX_NAMED_PATHS)).map(ToString::to_string));
-        if let count @ 1.. = purge.paths.len() - paths.len() {
-            paths.push(format!("and {count} more"));
-        }
+        let paths = Vec::from_iter(purge.paths.iter().map(ToString::to_string));
         let count = purge.totals.version_count;
         text += &format!(
             "{} purged {count} {} of {}. ",

@@ -1,14 +1,17 @@
 //! A repository's remotes, limits, pause and working directory.
 
-use std::{num::NonZeroU64, path::Path};
+use std::{fs, num::NonZeroU64, path::Path};
 
 use gannet::{
-    Error, RemoteUrl,
+    Error, RemoteUrl, Repository,
     workdir::{EvictOptions, Workdir, WorkdirError},
 };
 use serde_json::{Value, json};
 
-use super::api::{ApiError, ApiResult, Call};
+use super::{
+    api::{ApiError, ApiResult, Call},
+    creation::{check_location, confirm_creation},
+};
 
 pub(super) fn list_remotes(call: &Call) -> ApiResult {
     let remotes = call
@@ -107,7 +110,31 @@ pub(super) fn relocate_directory(call: &Call) -> ApiResult {
     Ok(Value::Null)
 }
 
-/// Returns whether another device would remain in the repository after this one leaves, and another admin.
+/// Makes the absent or empty `directory` the working directory, in place of a missing one. The daemon then writes the files.
+pub(super) fn recreate_directory(call: &Call) -> ApiResult {
+    let (repository, directory) = (call.get_repository()?, super::setup::parse_directory(call)?);
+    if let Ok(Some(workdir)) = Workdir::open_configured(&repository) {
+        return Err(ApiError::Refused(format!(
+            "The directory {} is back.",
+            workdir.get_root().display()
+        )));
+    }
+    if fs::read_dir(&directory).is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(ApiError::Refused(format!(
+            "{} is not empty. Choose a new or empty directory.",
+            directory.display()
+        )));
+    }
+    check_location(&directory)?;
+    let question =
+        "does not exist. If it is on a removable drive, cancel and connect the drive. Create it?";
+    confirm_creation(call, directory.parent().unwrap_or(&directory), question)?;
+    Workdir::create(&repository, &directory)?;
+    relocate_directory(call)
+}
+
+/// Returns whether another device would remain in the repository after this one leaves, and another admin. If none would,
+/// it also counts the files that are not in the working directory.
 pub(super) fn describe_departure(call: &Call) -> ApiResult {
     let (mut others, own_key) = (
         call.get_repository()?.list_members()?,
@@ -119,7 +146,26 @@ pub(super) fn describe_departure(call: &Call) -> ApiResult {
     let has_admin = others
         .iter()
         .any(|member| member.role == gannet::Role::Admin);
-    Ok(json!({"has_other_member": !others.is_empty(), "has_other_admin": has_admin}))
+    let absent_count = match others.is_empty() {
+        true => count_absent_files(&call.get_repository()?)?,
+        false => 0,
+    };
+    Ok(
+        json!({"has_other_member": !others.is_empty(), "has_other_admin": has_admin, "absent_count": absent_count}),
+    )
+}
+
+fn count_absent_files(repository: &Repository) -> ApiResult<usize> {
+    let (workdir, mut count) = (Workdir::open_configured(repository).unwrap_or_default(), 0);
+    for entry in repository.get_tree()?.iter_files(None)? {
+        let path = entry?.path;
+        count += usize::from(
+            workdir
+                .as_ref()
+                .is_none_or(|workdir| !workdir.get_root().join(path.as_str()).is_file()),
+        );
+    }
+    Ok(count)
 }
 
 /// Leaves the repository. If work exists only here it asks, unless `is_forced` is set.

@@ -8,7 +8,7 @@ use std::{
 
 use gannet::{
     Error, InitOptions, RemoteConfig,
-    invitation::{self, JoinOptions},
+    invitation::{self, InvitationError, JoinOptions},
     network::{SyncOptions, SyncProblem},
     status::to_sort_key,
 };
@@ -16,8 +16,12 @@ use serde_json::json;
 
 use super::{
     api::{ApiError, ApiResult, Call},
-    creation::{check_directory, check_location, create_checked_repository},
+    creation::{
+        check_directory, check_location, confirm_creation, create_checked_repository,
+        register_repository,
+    },
     errors::describe_sync_problem,
+    recovery_key::{RecoveryKey, read_recovery_secret},
 };
 
 const MAX_LISTED_DIRECTORIES: usize = 500;
@@ -71,7 +75,8 @@ pub(super) fn create_repository(call: &Call) -> ApiResult {
         Some(url) => Some(RemoteConfig::new(&url)),
         None => list_known_relays(call)?.remove(call.get_text("known_relay")),
     };
-    name_device(call)?;
+    let device_name = parse_device_name(call)?;
+    let recovery_key = RecoveryKey::prepare(call, &directory)?;
     let options = InitOptions {
         name: directory
             .file_name()
@@ -79,11 +84,17 @@ pub(super) fn create_repository(call: &Call) -> ApiResult {
             .display()
             .to_string(),
         device_name: call.get_text("member_name").to_owned(),
-        recovery_key: create_recovery_key(call, &directory)?,
+        recovery_key: recovery_key.get_key(),
         working_directory: None,
         remotes: Vec::from_iter(remote),
     };
-    let repository = create_checked_repository(call, &options, &directory)?;
+    let repository = create_checked_repository(call, &options)?;
+    // Nothing is written before the relay has accepted the repository, so a refusal leaves nothing.
+    recovery_key.store()?;
+    if let Some(name) = device_name {
+        call.device.set_name(&name)?;
+    }
+    register_repository(&repository, &options, &directory)?;
     Ok(json!({"repository_id": repository.get_id().to_string()}))
 }
 
@@ -109,56 +120,11 @@ pub(super) fn recover_repositories(call: &Call) -> ApiResult {
     }
 }
 
-pub(super) fn read_recovery_secret(call: &Call) -> ApiResult<gannet::DeviceSecret> {
-    let directory = parse_path(call, "recovery_directory")?;
-    Ok(gannet::read_secret_file(
-        &directory.join(gannet::KEY_FILE_NAME),
-    )?)
-}
-
-/// Returns the key in `recovery_directory`, which it creates if there is none, or else the key `recovery_key`.
-fn create_recovery_key(
-    call: &Call,
-    working_directory: &Path,
-) -> ApiResult<Option<gannet::DeviceKey>> {
-    if call.get_text("recovery_directory").is_empty() {
-        return call.parse_optional("recovery_key");
-    }
-    let directory = parse_path(call, "recovery_directory")?;
-    let ancestor = directory
-        .ancestors()
-        .find(|path| path.exists())
-        .unwrap_or(&directory);
-    if directory.starts_with(working_directory)
-        || gannet::workdir::Workdir::find_root(ancestor)?.is_some()
-    {
-        return Err(ApiError::Refused(format!(
-            "{} is synced, and the recovery key must stay private. Choose a directory on a removable drive.",
-            directory.display()
-        )));
-    }
-    if let Some(parent) = directory.parent().filter(|parent| !parent.exists())
-        && !call.has_flag("creates_recovery_directory")
-    {
-        return Err(ApiError::Question {
-            text: format!(
-                "{} does not exist. If it is on a removable drive, cancel, connect the drive and check the name. Create it in {}?",
-                parent.display(),
-                ancestor.display()
-            ),
-            label: "Create the directories",
-            flag: "creates_recovery_directory".into(),
-        });
-    }
-    Ok(Some(gannet::Device::open(directory)?.get_key()?))
-}
-
-fn name_device(call: &Call) -> ApiResult<()> {
+/// Returns the parameter `device_name` if it changes the name of this device.
+fn parse_device_name(call: &Call) -> ApiResult<Option<String>> {
     let name = call.get_text("device_name");
-    if !name.is_empty() && name != call.device.get_name()? {
-        call.device.set_name(name)?;
-    }
-    Ok(())
+    gannet::check_name(name).map_err(Error::from)?;
+    Ok((!name.is_empty() && name != call.device.get_name()?).then(|| name.to_owned()))
 }
 
 fn run_join(
@@ -167,8 +133,13 @@ fn run_join(
 ) -> ApiResult {
     let directory = parse_directory(call)?;
     check_location(&directory)?;
-    name_device(call)?;
+    let question =
+        "does not exist. If it is on a removable drive, cancel and connect the drive. Create it?";
+    confirm_creation(call, &directory, question)?;
     let options = JoinOptions {
+        new_device_name: parse_device_name(call)?,
+        accepts_other_invitee: call.has_flag("accepts_other_invitee"),
+        fetches_content_later: true,
         parent_directory: Some(directory),
         device_name: call.get_text("member_name").to_owned(),
         sync: SyncOptions {
@@ -176,15 +147,7 @@ fn run_join(
             ..SyncOptions::default()
         },
     };
-    let earlier = call.device.get_registry().load()?;
     let report = join(&options)?;
-    for repository in report
-        .repositories
-        .iter()
-        .filter(|repository| !earlier.contains_key(&repository.get_id()))
-    {
-        repository.manage_files().set_content_deferred(false)?;
-    }
     crate::request_sync(call.device)?;
     match report.sync.problems.iter().find(|problem| {
         !matches!(
@@ -192,7 +155,35 @@ fn run_join(
             SyncProblem::FilesPending { .. } | SyncProblem::FilesWithoutSpace { .. }
         )
     }) {
-        Some(problem) => Err(ApiError::Refused(describe_sync_problem(problem))),
+        Some(SyncProblem::Local {
+            source: Error::Invitation(InvitationError::OtherInvitee { name, role }),
+            ..
+        }) => {
+            let invitee = if name.is_empty() {
+                "a new member"
+            } else {
+                name
+            };
+            Err(ApiError::Question {
+                text: format!(
+                    "You are already a member, and this link invites {invitee} as {role}. If you use it, it stops working for anyone else, and this device gets its name and role."
+                ),
+                label: "Use it anyway",
+                flag: "accepts_other_invitee".into(),
+            })
+        }
+        Some(problem) => Err(ApiError::Refused(match report.repositories.len() {
+            0 => describe_sync_problem(problem),
+            count => format!(
+                "This device has joined {count} {}, but the join is not complete. {} Repeat it to continue.",
+                if count == 1 {
+                    "repository"
+                } else {
+                    "repositories"
+                },
+                describe_sync_problem(problem)
+            ),
+        })),
         None => {
             let own_key = call.device.get_key()?.signing;
             let members = report
@@ -216,7 +207,7 @@ pub(super) fn parse_directory(call: &Call) -> ApiResult<PathBuf> {
     parse_path(call, "directory")
 }
 
-fn parse_path(call: &Call, name: &str) -> ApiResult<PathBuf> {
+pub(super) fn parse_path(call: &Call, name: &str) -> ApiResult<PathBuf> {
     let path = Path::new(call.get_text(name));
     let path = (path.strip_prefix("~").ok().zip(env::home_dir()))
         .map_or_else(|| path.to_owned(), |(rest, home)| home.join(rest));

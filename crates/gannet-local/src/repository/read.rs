@@ -23,7 +23,9 @@ use gannet_model::{
 use gannet_workdir_rules::VersionGraph;
 
 use super::LocalRepository;
-use crate::{CONFLICT_MARKER, FileEntry, Result, Tree, TreeCursor, tree::TreeIndex};
+use crate::{
+    CONFLICT_MARKER, FileEntry, Result, Tree, TreeCursor, tree::PastState, tree::TreeIndex,
+};
 
 /// The decrypted operations that a repository handle keeps. Files of one commit are mostly read in order.
 const MAX_RECENT_PAYLOADS: usize = 16;
@@ -71,6 +73,11 @@ impl LocalRepository {
     ///
     /// With `prefix`, only the files at or below it are meaningful, which is cheaper.
     pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
+        self.get_past_tree(PastState::After(operation), prefix)
+    }
+
+    /// Like [`Self::get_tree_at`], for any `past` state.
+    pub fn get_past_tree(&self, past: PastState, prefix: Option<&TreePath>) -> Result<Tree> {
         let (tree, history, state) = (self.get_tree()?, self.get_history()?, self.get_state()?);
         // A conflict copy derives from another path.
         let mut prefix = prefix.filter(|path| !path.contains(CONFLICT_MARKER));
@@ -80,7 +87,7 @@ impl LocalRepository {
         {
             prefix = None;
         }
-        self.use_keyring(|keyring| tree.rewind(history, &state, keyring, operation, prefix))
+        self.use_keyring(|keyring| tree.rewind_to(history, &state, keyring, past, prefix))
     }
 
     /// Returns [`Tree::load_version_graph`] of `tree`, which is of this repository.

@@ -32,6 +32,7 @@ pub use self::{
     diff::FileDifference,
     entry::{Conflict, FileEntry, TreeCursor},
     layout::{BaseSource, HeldFile},
+    past::PastState,
 };
 pub use self::{conflict::format_conflict_path, entry::compute_view_token, index::reset_index};
 use gannet_model::{ContentRef, FileSet, Keyring, TreePath};

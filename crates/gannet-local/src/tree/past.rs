@@ -1,6 +1,6 @@
 //! Earlier states of paths, from the positions at which each path was changed.
 
-use gannet_core::{History, Locator, OperationId, RepositoryState};
+use gannet_core::{History, Locator, OperationId, Point, RepositoryState};
 use gannet_model::{
     Keyring, TreePath,
     history::{Ancestry, Effectiveness, OperationView, list_entries_at, read_segments_at},
@@ -15,26 +15,62 @@ use super::{
 };
 use crate::Result;
 
+/// An earlier tree, named by an operation.
+#[derive(Clone, Copy, Debug)]
+pub enum PastState<'a> {
+    /// That of the operation and its ancestors.
+    After(&'a Locator),
+    /// That of its ancestors alone. No single operation stands for it if they have several heads.
+    Before(&'a Locator),
+}
+
+impl<'a> PastState<'a> {
+    /// Returns the operation that names it.
+    pub fn get_operation(self) -> &'a Locator {
+        let (Self::After(operation) | Self::Before(operation)) = self;
+        operation
+    }
+}
+
 impl Tree {
-    /// Returns the tree of `operation` and its ancestors. `self` must reflect that operation.
-    ///
-    /// With `prefix`, only the paths at or below it are rewound. It reads only the segments that change
-    /// a path which a later or concurrent operation also changes. The operations of the log of
-    /// `operation` count even if they are revoked, so that their content can be read.
+    /// Returns the tree of `operation` and its ancestors, as [`Self::rewind_to`] does.
     pub fn rewind(
-        mut self,
+        self,
         history: &dyn History,
         state: &RepositoryState,
         keyring: &mut Keyring,
         operation: &Locator,
         prefix: Option<&TreePath>,
     ) -> Result<Self> {
+        self.rewind_to(history, state, keyring, PastState::After(operation), prefix)
+    }
+
+    /// Returns the tree of `past`. `self` must reflect its operation.
+    ///
+    /// With `prefix`, only the paths at or below it are rewound. It reads only the segments that change
+    /// a path which a later or concurrent operation also changes. The operations of the log of
+    /// that operation count even if they are revoked, so that their content can be read.
+    pub fn rewind_to(
+        mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        keyring: &mut Keyring,
+        past: PastState,
+        prefix: Option<&TreePath>,
+    ) -> Result<Self> {
+        let (operation, is_before) = (past.get_operation(), matches!(past, PastState::Before(_)));
         let effectiveness = Effectiveness::new(state);
         let ancestry = Ancestry::find(history, state, operation)?;
-        let unchanged_position = match effectiveness.contains(ancestry.point) {
+        let mut unchanged_position = match effectiveness.contains(ancestry.point) {
             true => ancestry.complete_position,
             false => 0,
         };
+        if is_before {
+            let Point { branch, sequence } = ancestry.point;
+            let entry = history.find_entry(&state.get_repository(), branch, sequence)?;
+            unchanged_position =
+                unchanged_position.min(entry.map_or(0, |entry| entry.position - 1));
+        }
         let (mut delta, mut positions) = (ChangeBuffer::default(), Vec::new());
         for item in
             self.scan(prefix.map_or(Filter::ChangedAfter(unchanged_position), Filter::Within))?
@@ -51,6 +87,9 @@ impl Tree {
             let (entry, segment) = segment?;
             let count = ancestry.coverage.count_covered(&entry) as usize;
             for ancestor in OperationView::iter_segment(&entry, &segment).take(count) {
+                if is_before && ancestor.get_point() == ancestry.point {
+                    break;
+                }
                 if let Some(Ok(mut payload)) = ancestor.decrypt(history, state, keyring)? {
                     let is_effective = ancestor.get_locator().log == operation.log
                         || effectiveness.contains(ancestor.get_point());

@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use gannet_core::Locator;
 use gannet_local::{
-    BaseSource, FileEntry, HeldFile, LocalError, LogOptions, Tree, tree::compute_view_token,
+    BaseSource, FileEntry, HeldFile, LocalError, LogOptions, Tree,
+    tree::{PastState, compute_view_token},
 };
 use gannet_merge::Lineage;
 use gannet_model::{Base, ContentRef, LogEvent, MIN_ID_PREFIX_DIGITS, TreePath, VersionRef};
@@ -76,9 +77,37 @@ impl FileManager<'_> {
         Ok(views)
     }
 
+    /// Returns how many of `versions` of `path` are files, and not deletions.
+    pub fn count_file_versions(
+        &self,
+        tree: &Tree,
+        path: &TreePath,
+        versions: &[VersionRef],
+    ) -> Result<usize> {
+        let mut count = 0;
+        for version in versions {
+            count += usize::from(self.repository.find_version(tree, path, version)?.is_some());
+        }
+        Ok(count)
+    }
+
+    /// Returns whether a purge or a retention policy has erased `content` on this device.
+    pub fn is_content_erased(&self, content: &ContentRef) -> Result<bool> {
+        let store = self.repository.get_device().get_block_store()?;
+        let withdrawals =
+            store.get_withdrawals(&self.repository.get_id(), content.get_root().as_slice())?;
+        Ok(withdrawals.iter().any(Option::is_some)
+            && !self.repository.is_content_complete(content)?)
+    }
+
     /// Like [`Self::get_tree_at`] for the operation whose id starts with `digits`. If `prefix` is a
-    /// merged file, they may also be those of its [`FileEntry::version`].
+    /// merged file, they may also be those of its [`FileEntry::version`]. With a `^` after them, it is the tree just before
+    /// that operation.
     pub fn find_tree_at(&self, digits: &str, prefix: Option<&TreePath>) -> Result<Tree> {
+        if let Some(digits) = digits.strip_suffix('^') {
+            let operation = self.repository.find_operation(digits)?;
+            return self.get_past_tree(PastState::Before(&operation), prefix);
+        }
         match (self.repository.find_operation(digits), prefix) {
             (Ok(operation), _) => self.get_tree_at(&operation, prefix),
             (Err(error), Some(path)) => self.find_view_tree(path, digits)?.ok_or(error.into()),
@@ -115,7 +144,12 @@ impl FileManager<'_> {
     /// A view whose inputs are absent is listed with the size of one member, and reading it fails.
     /// With `prefix`, only the files at or below it are meaningful, which is cheaper.
     pub fn get_tree_at(&self, operation: &Locator, prefix: Option<&TreePath>) -> Result<Tree> {
-        let mut tree = self.repository.get_tree_at(operation, prefix)?;
+        self.get_past_tree(PastState::After(operation), prefix)
+    }
+
+    fn get_past_tree(&self, past: PastState, prefix: Option<&TreePath>) -> Result<Tree> {
+        let operation = past.get_operation();
+        let mut tree = self.repository.get_past_tree(past, prefix)?;
         let mut concurrent = tree.list_concurrent_versions()?;
         concurrent.retain(|entries| {
             prefix.is_none_or(|prefix| entries[0].path.is_within(prefix))
@@ -127,9 +161,7 @@ impl FileManager<'_> {
         let setting_path = TreePath::new_unchecked(MERGE_FILE_NAME);
         let setting = MergeSetting::load(
             self.repository,
-            &self
-                .repository
-                .get_tree_at(operation, Some(&setting_path))?,
+            &self.repository.get_past_tree(past, Some(&setting_path))?,
         )?;
         let mut views = HashMap::new();
         for entries in concurrent {

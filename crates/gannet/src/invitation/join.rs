@@ -13,7 +13,7 @@ use gannet_node::driver::RepositoryError;
 use gannet_sync::session::{ExchangeError, Refusal};
 use gannet_transport::url::RemoteUrl;
 
-use super::{Invitation, InvitationError, Target};
+use super::{Invitation, InvitationError, Target, invitee::check_invitee};
 use crate::{
     Device, DeviceSecret, Error, LocalError, ModelError, RemoteConfig, Repository, Result,
     member::{find_sponsor, iter_grants, list_redemptions},
@@ -28,6 +28,12 @@ pub struct JoinOptions {
     pub parent_directory: Option<PathBuf>,
     /// The name under which members see this device, unless the inviter chose one or linked it.
     pub device_name: String,
+    /// The argument of [`Device::set_name`], which is called only once the device is about to be admitted.
+    pub new_device_name: Option<String>,
+    /// Whether it uses an invitation that [`InvitationError::OtherInvitee`] would refuse.
+    pub accepts_other_invitee: bool,
+    /// Whether the `no_content` of `sync` applies to this call only, so that a daemon fetches the content.
+    pub fetches_content_later: bool,
     /// The settings of the transfers. The timeout covers all of them.
     pub sync: SyncOptions,
 }
@@ -60,11 +66,30 @@ pub fn join(
     on_event: EventCallback,
 ) -> Result<JoinReport> {
     check_name(&options.device_name)?;
-    if let Some(parent) = &options.parent_directory {
+    (options.new_device_name.as_deref()).map_or(Ok(()), check_name)?;
+    let parent = options.parent_directory.as_deref();
+    let ancestors = parent.into_iter().flat_map(Path::ancestors);
+    let absent_paths = Vec::from_iter(ancestors.take_while(|path| !path.exists()));
+    // A directory that cannot be created must fail before the invitation is used up.
+    if let Some(parent) = parent {
         fs::create_dir_all(parent).map_err(Error::from_io("create", parent))?;
     }
+    let result = redeem_and_clone(device, invitation, options, on_event);
+    if !(result.as_ref()).is_ok_and(|report| !report.repositories.is_empty()) {
+        // Only an empty directory is removed.
+        drop(absent_paths.iter().try_for_each(fs::remove_dir));
+    }
+    result
+}
+
+fn redeem_and_clone(
+    device: &Device,
+    invitation: &Invitation,
+    options: &JoinOptions,
+    on_event: EventCallback,
+) -> Result<JoinReport> {
     let (secret, mut joiner) = (invitation.get_secret(), Joiner::new(device, options));
-    let mut targets = joiner.redeem_all(&secret, vec![invitation.first.clone()])?;
+    let mut targets = joiner.redeem_all(invitation, vec![invitation.first.clone()])?;
     if !targets.is_empty() {
         let first = Repository::new(device.clone(), invitation.first.repository);
         let state = first.get_state()?;
@@ -82,7 +107,7 @@ pub fn join(
         let mut seen = BTreeSet::from([first.get_id()]);
         others.retain(|target| seen.insert(target.repository));
         joiner.follow_moves(&secret, &invitation.first, &mut others)?;
-        targets.extend(joiner.redeem_all(&secret, others)?);
+        targets.extend(joiner.redeem_all(invitation, others)?);
         // An admin may have withdrawn some repositories from an invitation that still works.
         let SyncReport {
             problems, warnings, ..
@@ -173,7 +198,8 @@ impl<'a> Joiner<'a> {
                             .get_shared_name()?
                             .filter(|name| check_name(name).is_ok())
                             .unwrap_or_default();
-                        config.defers_content = self.options.sync.no_content;
+                        config.defers_content =
+                            self.options.sync.no_content && !self.options.fetches_content_later;
                         let parent = self
                             .options
                             .parent_directory
@@ -257,8 +283,9 @@ impl<'a> Joiner<'a> {
         Ok(())
     }
 
-    /// Returns those of `targets` in which this device has redeemed the invitation `secret`.
-    fn redeem_all(&mut self, secret: &DeviceSecret, targets: Vec<Target>) -> Result<Vec<Target>> {
+    /// Returns those of `targets` in which this device has redeemed `invitation`.
+    fn redeem_all(&mut self, invitation: &Invitation, targets: Vec<Target>) -> Result<Vec<Target>> {
+        let secret = &invitation.get_secret();
         let (own_key, mut redeemed, mut remaining) =
             (self.device.get_key()?, Vec::new(), Vec::new());
         for target in targets {
@@ -282,7 +309,7 @@ impl<'a> Joiner<'a> {
             .filter(|target| synced.contains(&target.repository))
         {
             match self.redeem(
-                secret,
+                invitation,
                 &Repository::new(self.device.clone(), target.repository),
             ) {
                 Ok(()) => redeemed.push(target),
@@ -295,12 +322,18 @@ impl<'a> Joiner<'a> {
         Ok(redeemed)
     }
 
-    fn redeem(&self, secret: &DeviceSecret, repository: &Repository) -> Result<()> {
+    fn redeem(&self, invitation: &Invitation, repository: &Repository) -> Result<()> {
+        let secret = &invitation.get_secret();
         let (state, own_key) = (repository.get_state()?, self.device.get_key()?);
         let grant = find_invitation(&state, secret).ok_or(InvitationError::NotSynced)?;
         if find_sponsor(&state, grant).is_some_and(|sponsor| sponsor.key == own_key) {
             return Err(InvitationError::OwnInvitation.into());
         }
+        if repository.get_id() == invitation.first.repository && !self.options.accepts_other_invitee
+        {
+            check_invitee(repository, invitation, grant)?;
+        }
+        self.rename_device()?;
         let is_link = grant.invitation.is_some_and(|terms| terms.is_link);
         let name = if is_link {
             ""
@@ -332,6 +365,14 @@ impl<'a> Joiner<'a> {
             }
             Ok(())
         })?)
+    }
+
+    /// Applies [`JoinOptions::new_device_name`].
+    pub fn rename_device(&self) -> Result<()> {
+        match &self.options.new_device_name {
+            Some(name) if *name != self.device.get_name()? => self.device.set_name(name),
+            _ => Ok(()),
+        }
     }
 
     /// Replaces each problem that is a remote's refusal of a key, and returns the repositories concerned.

@@ -3,6 +3,7 @@
 //! An invitation is a grant to a fresh key whose secret is in a link. `docs/members.md` describes it.
 
 mod discovery;
+mod invitee;
 mod join;
 pub(crate) mod link;
 mod own_devices;
@@ -118,6 +119,12 @@ pub enum InvitationError {
     /// The joining device created the invitation.
     #[error("this device created the invitation; it is for another device")]
     OwnInvitation,
+    /// The joining device is already a member, and the invitation names another person or adds no access.
+    #[error(
+        "this device is already a member, and the invitation is for {}, as {role}",
+        if name.is_empty() { "a new member".to_owned() } else { format!("{name:?}") }
+    )]
+    OtherInvitee { name: String, role: Role },
 }
 
 impl Device {

@@ -26,6 +26,9 @@ pub fn recover(
         urls: vec![url.to_remote_url()],
     }));
     let (synced, mut recovered) = (joiner.pull_all(secret, &targets)?, Vec::new());
+    if !synced.is_empty() {
+        joiner.rename_device()?;
+    }
     let (own_key, own_name) = (device.get_key()?, device.get_name()?);
     for target in targets {
         let repository = Repository::new(device.clone(), target.repository);

@@ -1,13 +1,13 @@
 //! One directory as a file manager shows it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
 
 use super::{FileLocation, ProblemKind};
 use crate::{
     FileEntry, Repository, Result, Tree, TreePath,
-    workdir::{FileState, Workdir},
+    workdir::{FileState, Scope, Workdir},
 };
 
 /// Selects the entries of [`Repository::list_directory`].
@@ -58,6 +58,8 @@ pub struct ListedFile {
     pub state: FileState,
     /// What keeps its current version out of the working directory, if it is selected.
     pub checkout_problem: Option<ProblemKind>,
+    /// Whether the working file has an edit, or was deleted, since the version that the other fields describe.
+    pub is_uncommitted: bool,
     /// Its modification time, in Unix seconds.
     pub modified: i64,
 }
@@ -71,6 +73,8 @@ pub struct DeletedEntry {
     pub is_directory: bool,
     /// The number of deleted files.
     pub file_count: u64,
+    /// Whether no file is at or below `path` now.
+    pub is_absent: bool,
 }
 
 /// The folded words of [`ListingOptions::search`].
@@ -169,8 +173,16 @@ impl Repository {
         );
         let checkout_problems =
             self.find_checkout_problems(&tree, workdir, entries.iter().zip(&states))?;
+        drop(tree);
+        let mut uncommitted_paths = HashSet::new();
+        if let Some(workdir) = workdir.filter(|_| !entries.is_empty()) {
+            let scope = Scope::from_paths(entries.iter().map(|entry| entry.path.as_str()));
+            let changes = workdir.list_changes(&scope)?.changes;
+            uncommitted_paths.extend(changes.into_iter().map(|change| change.path));
+        }
         let files = entries.into_iter().zip(states).map(|(entry, state)| {
             Ok(ListedFile {
+                is_uncommitted: uncommitted_paths.contains(&entry.path),
                 checkout_problem: checkout_problems.get(entry.path.as_str()).copied(),
                 modified: entry.get_modification_time(),
                 location: locate_file(entry)?,
@@ -209,18 +221,18 @@ impl Repository {
                 path,
                 is_directory,
                 file_count,
+                is_absent: false,
             },
         ));
         entries.sort_by_cached_key(|entry| (!entry.is_directory, to_sort_key(&entry.path)));
         let entry_count = entries.len();
-        Ok((
-            entries
-                .into_iter()
-                .skip(options.offset)
-                .take(options.limit)
-                .collect(),
-            entry_count,
-        ))
+        let mut entries =
+            Vec::from_iter(entries.into_iter().skip(options.offset).take(options.limit));
+        for entry in &mut entries {
+            let path = TreePath::new_unchecked(entry.path.as_str());
+            entry.is_absent = tree.iter_files(Some(&path))?.next().is_none();
+        }
+        Ok((entries, entry_count))
     }
 
     /// Returns [`ListedFile::checkout_problem`] of `files`, by path.
@@ -265,21 +277,39 @@ impl Search {
     }
 }
 
-/// Returns `text` in lowercase and without accents, in whichever normal form it is.
+/// Returns `text` in lowercase and without accents, in whichever normal form it is. Latin letters and punctuation that
+/// have no decomposition, such as `ø`, `ß` and `’`, become ASCII too.
 fn fold_text(text: &str) -> String {
     use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
-    match text.is_ascii() {
-        true => text.to_ascii_lowercase(),
-        false => text
-            .nfkd()
-            .filter(|character| !is_combining_mark(*character))
-            .flat_map(char::to_lowercase)
-            .collect(),
+    if text.is_ascii() {
+        return text.to_ascii_lowercase();
     }
+    let mut folded = String::with_capacity(text.len());
+    for character in text
+        .nfkd()
+        .filter(|character| !is_combining_mark(*character))
+    {
+        let is_latin_or_punctuation =
+            matches!(character, '\u{c0}'..='\u{2ff}' | '\u{1e9e}' | '\u{2010}'..='\u{201f}');
+        match deunicode::deunicode_char(character).filter(|_| is_latin_or_punctuation) {
+            Some(ascii) => folded.push_str(&ascii.to_ascii_lowercase()),
+            None => folded.extend(character.to_lowercase()),
+        }
+    }
+    folded
 }
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn search_matches_letters_without_a_decomposition() {
+        let name = "Røst/Łeba’s Straße – Ærø 鳥.csv";
+        for words in ["rost", "RØST", "leba's", "strasse", "STRAẞE", "aero", "鳥"] {
+            assert!(super::Search::new(words).is_match(name), "{words}");
+        }
+        assert!(!super::Search::new("niao").is_match(name));
+    }
+
     #[test]
     fn names_sort_by_letter_and_numeric_value() {
         let names = ["2", "10", "a", "a0", "a2b", "A010", "Éider", "fulmar", "Z"];

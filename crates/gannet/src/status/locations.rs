@@ -1,6 +1,6 @@
 //! The known holders of each file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use gannet_core::{MemberState, PeerKey};
 use serde::Serialize;
@@ -74,6 +74,31 @@ impl Repository {
         tree.for_each_file(prefix, |entry| visit(locate_file(entry)?))
     }
 
+    /// Returns the files at or below `prefix`, with a path that `is_included`, whose blocks are here and on no
+    /// other device that is known. Freeing them leaves at most a relay's copy.
+    pub fn list_last_device_copies(
+        &self,
+        workdir: Option<&Workdir>,
+        prefix: Option<&TreePath>,
+        is_included: impl Fn(&TreePath) -> bool,
+    ) -> Result<HashSet<TreePath>> {
+        let (tree, mut locate_file, mut paths) = (
+            self.get_tree()?,
+            self.create_locator(workdir)?,
+            HashSet::new(),
+        );
+        for entry in tree.iter_files(prefix)? {
+            let entry = entry?;
+            if entry.size > crate::MAX_INLINE_BYTES as u64 && is_included(&entry.path) {
+                let location = locate_file(entry)?;
+                let has_other_device = location.is_with_author
+                    || location.holders.iter().any(|holder| !holder.is_relay);
+                paths.extend((location.is_here && !has_other_device).then_some(location.path));
+            }
+        }
+        Ok(paths)
+    }
+
     /// Returns a function that locates the files of any tree that was read before this call.
     pub(super) fn create_locator(
         &self,
@@ -122,7 +147,9 @@ impl Repository {
                 author_device: (devices.get(&author).filter(|_| is_with_author))
                     .map(|device| device.name.clone())
                     .unwrap_or_default(),
+                // An author offers its own files, whatever it selects.
                 is_unasked: !is_here
+                    && author != authors.get_own_key()
                     && !holders.iter().any(|holder| holder.is_relay)
                     && !is_asked(&entry),
                 holders,

@@ -13,6 +13,9 @@ impl Repository {
         let (state, mut authors) = (self.get_state()?, self.local.create_author_index()?);
         let mut excluded = self.list_excluded_changes(tree)?;
         let mut removed_keys = self.local.list_unreadable_exclusions()?;
+        let dismissals = self.read_dismissals()?;
+        excluded.retain(|change| !dismissals.contains_change(change));
+        removed_keys.retain(|key| !dismissals.contains_unreadable_work(key));
         let has_unreadable = !removed_keys.is_empty();
         if has_unreadable || !excluded.is_empty() {
             status.add_operations(ProblemKind::ExcludedByRemoval, status.operations_revoked);

@@ -52,6 +52,17 @@ pub fn run_member_command(context: &mut Context, arguments: MemberArguments) -> 
         }
         MemberCommand::Role { key, role } => set_role(context.ui, &repository, &key, role.into()),
         MemberCommand::List => list_members(context, &repository),
+        MemberCommand::Dismiss => {
+            let file_count = repository.manage_members().dismiss_excluded_work()?;
+            Ok(context
+                .ui
+                .print_result(json!({"file_count": file_count}), |ui| {
+                    ui.print_line(format_args!(
+                        "Dismissed the excluded changes to {}",
+                        format_count(file_count, "file")
+                    ))
+                })?)
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Granting and revoking access.
 
 mod activity;
+mod dismissals;
 mod excluded_revocations;
 mod inquiry;
 mod maintenance;

@@ -167,8 +167,15 @@ pub struct HostArguments {
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
     pub relays: Vec<SocketAddr>,
     /// Time 0 in seconds since the Unix epoch: the same on every host, and after the slowest setup
-    #[arg(long, value_name = "SECONDS")]
-    pub start_time: u32,
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        required_unless_present = "start_time_file"
+    )]
+    pub start_time: Option<u32>,
+    /// Instead, wait after setup until this file has that number and a newline
+    #[arg(long, value_name = "FILE", conflicts_with = "start_time")]
+    pub start_time_file: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -200,6 +207,9 @@ pub struct MergeArguments {
     /// The record.json of every host
     #[arg(required = true, value_name = "FILE")]
     pub records: Vec<PathBuf>,
+    /// Report on the rest if up to this many hosts have no record, or one from before their verification
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub max_lost_hosts: usize,
     /// Count only samples that were in progress at or after this time
     #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
     pub from: f64,

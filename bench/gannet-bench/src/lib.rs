@@ -7,6 +7,7 @@
 pub mod device;
 pub mod documents;
 pub mod history;
+pub mod media;
 pub mod plan;
 pub mod random;
 pub mod report;

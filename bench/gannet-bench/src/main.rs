@@ -15,7 +15,7 @@ use gannet_bench::{
     history::HistoryShape,
     plan::Plan,
     report::{DeviceTraffic, PooledReport, Record, render_plot},
-    run::{RemoteOptions, RunOptions, relay::create_relay_command, run_workload},
+    run::{RemoteOptions, RunOptions, StartTime, relay::create_relay_command, run_workload},
     saturation::{SaturationOptions, SaturationRecord, saturate_relays},
     setup::{Layout, SetupInput, Share, create_fleet, create_relay_identity},
     shapes::{ShapeOptions, measure_shapes},
@@ -68,6 +68,7 @@ fn run_on_one_host(global: &Arguments, arguments: &RunArguments) -> Result<usize
     let options = RunOptions {
         gannet_path: find_gannet(global)?,
         layout: Layout::create(&arguments.workload.directory)?,
+        overrides: arguments.workload.overrides.clone(),
         cache_directory: arguments.cache.clone(),
         force_proxy: arguments.force_proxy,
         skip_baseline: arguments.skip_baseline,
@@ -77,7 +78,7 @@ fn run_on_one_host(global: &Arguments, arguments: &RunArguments) -> Result<usize
             .map(|count| (count, arguments.release)),
         remote: None,
     };
-    let violation_count = run_and_report(global, &plan, &options, &arguments.workload)?;
+    let violation_count = run_and_report(global, &plan, &options)?;
     if violation_count == 0 && !arguments.keep_data {
         remove_directory(&options.layout.get_data_directory())?;
     }
@@ -112,29 +113,19 @@ fn run_host(global: &Arguments, arguments: &RunHostArguments) -> Result<usize> {
             true => Layout::resume(&host.workload.directory)?,
             false => Layout::create(&host.workload.directory)?,
         },
+        overrides: host.workload.overrides.clone(),
         cache_directory: None,
         force_proxy: arguments.force_proxy,
         skip_baseline: arguments.skip_baseline,
         stop_after_files: false,
         extra_blocks: None,
     };
-    run_and_report(global, &plan, &options, &host.workload)
+    run_and_report(global, &plan, &options)
 }
 
-fn run_and_report(
-    global: &Arguments,
-    plan: &Plan,
-    options: &RunOptions,
-    arguments: &WorkloadArguments,
-) -> Result<usize> {
-    let record = Record {
-        overrides: arguments.overrides.clone(),
-        ..run_workload(plan, options)?
-    };
-    fs::write(
-        options.layout.get_result_path("record.json"),
-        serde_json::to_vec(&record)?,
-    )?;
+fn run_and_report(global: &Arguments, plan: &Plan, options: &RunOptions) -> Result<usize> {
+    let record = run_workload(plan, options)?;
+    record.write_file(&options.layout.get_result_path("record.json"))?;
     report_record(
         global,
         plan,
@@ -144,18 +135,23 @@ fn run_and_report(
 }
 
 fn merge_records(global: &Arguments, arguments: &MergeArguments) -> Result<usize> {
-    let mut record = Record::merge(read_records(&arguments.records)?)?;
+    let mut record = Record::merge(read_records(&arguments.records)?, arguments.max_lost_hosts)?;
+    let plan = Plan::new(record.workload.clone());
+    record.evaluate_samples(&plan)?;
     if let Some(path) = &arguments.output {
-        fs::write(path, serde_json::to_vec(&record)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        record.write_file(path)?;
     }
+    let is_selected = |start_s: f64, end_s: Option<f64>| {
+        end_s.is_none_or(|end_s| end_s >= arguments.from)
+            && arguments.until.is_none_or(|until_s| start_s < until_s)
+    };
     let sample_count = record.samples.len();
-    record.samples.retain(|sample| {
-        sample.end_s.is_none_or(|end_s| end_s >= arguments.from)
-            && arguments
-                .until
-                .is_none_or(|until_s| sample.start_s < until_s)
-    });
+    record
+        .samples
+        .retain(|sample| is_selected(sample.start_s, sample.end_s));
+    record
+        .media_samples
+        .retain(|sample| is_selected(sample.start_s, sample.end_s));
     if record.samples.len() < sample_count {
         // Links count bytes for the whole run, which cannot be set against a part of its samples.
         for entry in &mut record.traffic {
@@ -165,12 +161,7 @@ fn merge_records(global: &Arguments, arguments: &MergeArguments) -> Result<usize
             };
         }
     }
-    report_record(
-        global,
-        &Plan::new(record.workload.clone()),
-        &record,
-        arguments.plot.as_deref(),
-    )
+    report_record(global, &plan, &record, arguments.plot.as_deref())
 }
 
 fn pool_records(global: &Arguments, paths: &[PathBuf]) -> Result<usize> {
@@ -336,8 +327,12 @@ fn create_host_share(host: &HostArguments, has_mirrors: bool) -> Result<Share> {
     })
 }
 
-fn convert_start_time(host: &HostArguments) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_secs(host.start_time.into())
+fn convert_start_time(host: &HostArguments) -> StartTime {
+    let seconds = host.start_time.unwrap_or_default().into();
+    match &host.start_time_file {
+        Some(path) => StartTime::File(path.clone()),
+        None => StartTime::Fixed(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)),
+    }
 }
 
 fn find_gannet(global: &Arguments) -> Result<PathBuf> {

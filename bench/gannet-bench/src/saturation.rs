@@ -18,6 +18,7 @@ use crate::{
     history::HistoryShape,
     plan::Plan,
     report::statistics::{Distribution, round_figure},
+    run::StartTime,
     setup::{
         Fleet, Layout, SetupInput, Share, create_fleet, create_relay_identity, draw_offline_commits,
     },
@@ -36,7 +37,7 @@ pub struct SaturationOptions {
     /// The address of each relay.
     pub relay_addresses: Vec<SocketAddr>,
     /// When the load starts, on all hosts.
-    pub start_time: SystemTime,
+    pub start_time: StartTime,
     /// The initial period that is not counted.
     pub warmup_duration: Duration,
     /// The counted period.
@@ -112,6 +113,8 @@ pub fn saturate_relays(plan: &Plan, options: &SaturationOptions) -> Result<Satur
         let memberships = plan.get_site(index).memberships.iter().zip(&image.authors);
         let remotes = memberships.map(|(membership, author)| RepositoryRemotes {
             document_directory: None,
+            is_selecting_media: false,
+            checkout_directory: None,
             repository: author.get_repository(),
             relays: vec![urls[share.select_relay(membership.repository_index)].clone()],
             is_relay_operations_only: true,
@@ -134,6 +137,7 @@ pub fn saturate_relays(plan: &Plan, options: &SaturationOptions) -> Result<Satur
     std::thread::sleep(
         options
             .start_time
+            .wait_for_time()
             .duration_since(SystemTime::now())
             .unwrap_or_default(),
     );

@@ -348,6 +348,51 @@ fn daemons_on_a_lan_finish_their_document_changes() {
     assert!(group["work_p99_ms"].as_f64().unwrap() >= group["sync_p99_ms"].as_f64().unwrap());
 }
 
+const MEDIA_ARGUMENTS: &str = "--skip-baseline --set device_skew=0 --set document_count=1 --set dataset_editor_count=3
+    --set document_bytes=[20000,40000] --set edit_count=3 --set media_count=2 --set media_bytes=[50000,200000]
+    --set recording_fraction=0.3 --set recording_bytes=[300000,300000] --set media_fetch_fraction=0.5
+    --set has_working_directories=true";
+
+#[test]
+fn media_and_a_shared_dataset_reach_their_members_over_several_windows() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = format!(
+        "run small.toml --directory run {MEDIA_ARGUMENTS} --set device_mode=daemon --set run_duration_s=15
+        --set online_s=[6,6] --set offline_s=[1,1] --set flush_delay_ms=1 --set link_profile=cell_jitter"
+    );
+    // Verification requires every selected file and every editor's rows on every device.
+    let group = &run_bench(directory.path(), &arguments, 0)["groups"][0];
+    let count_samples = |name: &str| group[name].as_u64().unwrap();
+    assert!(count_samples("media_sample_count") + count_samples("media_truncated_count") >= 4);
+    assert!(count_samples("patch_bytes") > 0);
+    let record = std::fs::read(directory.path().join("run/record.json")).unwrap();
+    let record: Value = serde_json::from_slice(&record).unwrap();
+    let states = record["final_states"].as_array().unwrap().iter();
+    let media_counts =
+        states.filter_map(|state| Some(state["directory"]["media_indexes"].as_array()?.len()));
+    // 4 devices save 2 files in each of 3 rounds, and at least one of each file's 3 members selects it.
+    assert!(media_counts.sum::<usize>() > 24);
+}
+
+#[test]
+fn damaged_media_and_checkouts_are_violations() {
+    let directory = tempfile::tempdir().unwrap();
+    let gannet_path = Path::new(BENCH_PATH).with_file_name("gannet");
+    // Each device's working directories are compared after its `gannet verify`.
+    let script = format!(
+        "#!/bin/sh\n[ \"$3\" = verify ] || exec {gannet_path:?} \"$@\"
+        cd \"$2/../../documents/${{2##*/}}\"
+        for f in */media/* */0000000000000000/000; do printf 12345678 | dd of=\"$f\" conv=notrunc status=none; done; true"
+    );
+    let script_path = directory.path().join("gannet");
+    std::fs::write(&script_path, script).unwrap();
+    std::fs::set_permissions(&script_path, PermissionsExt::from_mode(0o755)).unwrap();
+    let arguments = format!("run small.toml --directory run {MEDIA_ARGUMENTS} --gannet gannet");
+    let report = run_bench(directory.path(), &arguments, 1);
+    assert_violation(&report, "was visible with wrong content");
+    assert_violation(&report, "are correct, expected");
+}
+
 #[test]
 fn a_document_with_other_content_is_a_violation() {
     let directory = tempfile::tempdir().unwrap();

@@ -165,11 +165,26 @@ impl Emulator {
     /// Like [`Emulator::add_link`], with `profile`: see [`Link::with_profile`](crate::Link::with_profile).
     /// The byte proxy treats every profile as `steady`.
     pub fn add_profiled_link(&self, parameters: LinkParameters, profile: LinkProfile) -> LinkId {
+        self.add_seeded_link(parameters, profile, None)
+    }
+
+    /// Like [`Emulator::add_profiled_link`]. With a `seed`, `Link::with_profile` can recreate the link elsewhere.
+    pub fn add_seeded_link(
+        &self,
+        parameters: LinkParameters,
+        profile: LinkProfile,
+        seed: Option<u64>,
+    ) -> LinkId {
         let profile = match self.backend {
             Backend::Packets { .. } => profile,
             Backend::Proxy { .. } => LinkProfile::default(),
         };
-        self.topology.add_link(parameters, profile)
+        self.topology.add_link(parameters, profile, seed)
+    }
+
+    /// Returns time 0 of the links' profiles, or `None` for the byte proxy.
+    pub fn get_profile_origin(&self) -> Option<Instant> {
+        matches!(self.backend, Backend::Packets { .. }).then_some(self.topology.start_time)
     }
 
     /// See [`Link::compute_transfer_time`](crate::Link::compute_transfer_time). `start` may be past or future.

@@ -58,10 +58,15 @@ impl Topology {
         self.start_time.elapsed()
     }
 
-    pub fn add_link(&self, parameters: LinkParameters, profile: LinkProfile) -> LinkId {
+    pub fn add_link(
+        &self,
+        parameters: LinkParameters,
+        profile: LinkProfile,
+        seed: Option<u64>,
+    ) -> LinkId {
         let mut links = self.links.write();
         let index = links.len() as u32;
-        let seed = self.seed.rotate_left(32) ^ u64::from(index);
+        let seed = seed.unwrap_or(self.seed.rotate_left(32) ^ u64::from(index));
         links.push(Mutex::new(Link::with_profile(parameters, profile, seed)));
         LinkId(index)
     }

@@ -5,14 +5,17 @@ use std::{
     path::PathBuf,
     process::{Command, Stdio},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
-use super::SyncEvent;
-use crate::system::process::{Process, Usage};
+use super::{SyncEvent, TimeAccount};
+use crate::system::{
+    process::{Process, Usage},
+    slow_disk::SlowDisk,
+};
 
 /// How often the resident set size of a running command is read.
 const USAGE_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -30,13 +33,15 @@ pub struct Gannet {
     pub attachment: Attachment,
 }
 
-/// How a device's processes reach the network. The default is the generator's namespace, with no proxy.
+/// How a device's processes reach the network and the disk. The default is the generator's namespace, with no proxy or delay.
 #[derive(Clone, Debug, Default)]
 pub struct Attachment {
     /// Its host in a site's local network.
     pub host: Option<Arc<gannet_link::Host>>,
     /// The site's HTTP proxy.
     pub proxy_address: Option<std::net::SocketAddr>,
+    /// Its disk, if that has slow flushes.
+    pub slow_disk: Option<SlowDisk>,
 }
 
 /// A command that has been started.
@@ -70,7 +75,17 @@ impl Gannet {
                 .proxy_address
                 .map(|address| ("HTTPS_PROXY", format!("http://{address}"))),
         );
+        if let Some(disk) = &self.attachment.slow_disk {
+            disk.attach(&mut command);
+        }
         command
+    }
+
+    /// Returns the same without a slow disk, for the commands that are not timed.
+    pub fn remove_flush_delay(&self) -> Self {
+        let mut gannet = self.clone();
+        gannet.attachment.slow_disk = None;
+        gannet
     }
 
     /// Starts `command` on the device's cores and host.
@@ -215,6 +230,22 @@ fn read_events(stderr: impl Read, on_event: impl Fn(SyncEvent)) -> io::Result<St
     Ok(error_text)
 }
 
+/// Returns the event of a daemon's `time_shares` line, or of that field of the result of a sync that has just ended.
+pub(super) fn parse_account(object: &serde_json::Value) -> Option<SyncEvent> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().ok()?;
+    Some(SyncEvent::Account(TimeAccount {
+        sync_id: object["start_unix_time_us"]
+            .as_u64()
+            .unwrap_or(now.as_micros() as u64),
+        age: now.saturating_sub(
+            object["unix_time_us"]
+                .as_u64()
+                .map_or(now, Duration::from_micros),
+        ),
+        time_ms: serde_json::from_value(object["time_ms"].clone()).ok()?,
+    }))
+}
+
 /// Passes the event of `line` to `on_event`, and returns whether the line is an event.
 pub(super) fn dispatch_event(line: &str, on_event: impl Fn(SyncEvent)) -> bool {
     let object: serde_json::Value = serde_json::from_str(line).unwrap_or_default();
@@ -222,6 +253,7 @@ pub(super) fn dispatch_event(line: &str, on_event: impl Fn(SyncEvent)) -> bool {
         Some("pushed") => on_event(SyncEvent::Pushed),
         Some("synced") => on_event(SyncEvent::Synced),
         Some("complete") => on_event(SyncEvent::Ended(None)),
+        Some("time_shares") => parse_account(&object).into_iter().for_each(on_event),
         Some(name) => on_event(SyncEvent::Stage(name.to_owned())),
         None => return false,
     }

@@ -29,6 +29,7 @@ impl Daemon {
         let Attachment {
             host,
             proxy_address,
+            ..
         } = &gannet.attachment;
         let mut command = gannet.create_command(match (host, proxy_address) {
             (Some(_), None) => &["daemon", "--events", "--listen", "0.0.0.0:0"],

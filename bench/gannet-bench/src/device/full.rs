@@ -21,10 +21,11 @@ use parking_lot::Mutex;
 
 use super::{
     Attachment, Environment, EventSink, FleetDevice, Gannet, RepositoryRemotes, SyncEvent,
-    SyncRequest, daemon::Daemon, holder::HolderServer,
+    SyncRequest, command::parse_account, daemon::Daemon, holder::HolderServer,
 };
 use crate::{
     history::RepositoryLedger,
+    plan::MEDIA_DIRECTORY,
     run::Run,
     setup::{DeviceImage, OfflineCommits},
     system::{
@@ -105,6 +106,7 @@ impl FullDevice {
     fn run_command(&self, command: &str, repository: &RepositoryId) -> Result<Option<String>> {
         let command = self
             .gannet
+            .remove_flush_delay()
             .start_command(&[command, "--repository", &repository.to_string()], &[])?;
         Ok(command
             .wait_for_result(&mut std::io::sink(), |_| {})?
@@ -149,7 +151,8 @@ impl FleetDevice for FullDevice {
             let working_directory = entry
                 .is_fetched
                 .then(|| self.environment.layout.get_working_directory(self.index))
-                .or(entry.document_directory.clone());
+                .or(entry.document_directory.clone())
+                .or(entry.checkout_directory.clone());
             let relays = entry.relays.iter().map(|url| RemoteConfig {
                 operations_only: entry.is_relay_operations_only,
                 ..RemoteConfig::new(url)
@@ -174,7 +177,14 @@ impl FleetDevice for FullDevice {
             if let Some(directory) = working_directory {
                 remove_directory(&directory)?;
                 std::fs::create_dir_all(&directory)?;
-                Workdir::create(&repository, &directory)?;
+                let workdir = Workdir::create(&repository, &directory)?;
+                if entry.checkout_directory.is_some() {
+                    workdir.checkout(None)?.check()?;
+                } else if entry.document_directory.is_some() && !entry.is_selecting_media {
+                    repository
+                        .manage_files()
+                        .unpin(&format!("/{MEDIA_DIRECTORY}/"))?;
+                }
             } else if entry.has_files {
                 repository.manage_files().unpin("*")?;
             }
@@ -209,50 +219,72 @@ impl FleetDevice for FullDevice {
                 run.get_ledger(run.plan.get_site(self.index).memberships[offset].repository_index);
             let (author, store) = (&mut self.authors[offset], device.as_local().get_store()?);
             let segments = ledger.commit_payloads(self.index, author, store, numbers)?;
-            store
-                .append(author.get_repository(), segments)?
-                .rejection
-                .map_or(Ok(()), Err)?;
-            complete_commit(&device, author)?;
+            // Unlike the store's `append`, this notifies a daemon.
+            register_repository(&device, author.get_repository())?
+                .as_local()
+                .append_segments(segments)?;
+            let repository = complete_commit(&device, author)?;
+            // A user's commit starts from the working directory, so the next sync has none of it to write.
+            if self.remotes[offset].checkout_directory.is_some() {
+                let workdir = Workdir::open_configured(&repository)?;
+                workdir
+                    .context("the working directory is not configured")?
+                    .checkout(None)?;
+            }
         }
         Ok(())
     }
 
-    fn commit_document(&self, run: &Run, document_index: usize) -> Result<Option<BlockId>> {
-        let ledger = run.get_ledger(run.plan.documents[document_index].repository_index);
-        let (id, name) = (
-            ledger.get_archive().get_repository(),
-            run.plan.get_document_name(document_index),
-        );
+    fn commit_files(
+        &self,
+        run: &Run,
+        repository_index: usize,
+        names: &[String],
+    ) -> Result<Vec<Option<BlockId>>> {
+        let ledger = run.get_ledger(repository_index);
+        let id = ledger.get_archive().get_repository();
         // A child that another thread is starting has a copy of the file's descriptor, which defers the commit.
         let start = Instant::now();
         while let Some(error) = self.run_command("commit", &id)? {
             anyhow::ensure!(
                 start.elapsed() < COMMIT_TIMEOUT,
-                "device {} cannot commit {name}: {error}",
+                "device {} cannot commit {names:?}: {error}",
                 self.index
             );
         }
         let device = self.open_device()?;
         let store = device.as_local().get_store()?;
         record_foreign_operations(ledger, store, &*store.get_state_or_empty(&id)?)?;
-        let entry = register_repository(&device, id)?
-            .get_tree()?
-            .get_file(&TreePath::new(&name)?)?;
-        Ok(entry
-            .with_context(|| format!("{name} was not committed"))?
-            .content
-            .get_root())
+        let tree = register_repository(&device, id)?.get_tree()?;
+        let get_root = |name: &String| {
+            let entry = tree.get_file(&TreePath::new(name)?)?;
+            Ok(entry
+                .with_context(|| format!("{name} was not committed"))?
+                .content
+                .get_root())
+        };
+        names.iter().map(get_root).collect()
     }
 
-    fn sync_documents(&self) -> Result<Option<String>> {
-        let mut entries = self
-            .remotes
-            .iter()
-            .filter(|entry| entry.document_directory.is_some());
-        entries.try_fold(None, |error, entry| {
-            Ok(self.run_command("sync", &entry.repository)?.or(error))
-        })
+    fn is_acknowledged(&self, repository: &RepositoryId, root: &BlockId) -> Result<bool> {
+        let device = self.open_device()?;
+        let holders = device
+            .as_local()
+            .get_block_store()?
+            .list_holders(repository, root)?;
+        let mut relays = self.remotes.iter().flat_map(|entry| &entry.relays);
+        Ok(relays.any(|url| holders.contains(&url.pin)))
+    }
+
+    fn sync_directories(&self) -> Result<Vec<(RepositoryId, String)>> {
+        let mut errors = Vec::new();
+        for entry in &self.remotes {
+            if entry.document_directory.is_some() || entry.checkout_directory.is_some() {
+                let error = self.run_command("sync", &entry.repository)?;
+                errors.extend(error.map(|error| (entry.repository, error)));
+            }
+        }
+        Ok(errors)
     }
 
     fn start_sync(&mut self, request: SyncRequest, events: EventSink) -> Result<()> {
@@ -274,12 +306,25 @@ impl FleetDevice for FullDevice {
             &timeout,
         ];
         arguments.extend(request.is_operations_only.then_some("--no-content"));
-        let command = self.gannet.start_command(&arguments, &[])?;
+        // Only verification leaves out content.
+        let command = match request.is_operations_only {
+            true => self
+                .gannet
+                .remove_flush_delay()
+                .start_command(&arguments, &[])?,
+            false => self.gannet.start_command(&arguments, &[])?,
+        };
         self.sync_process = Some(command.get_process());
         let environment = self.environment.clone();
         std::thread::spawn(move || {
-            let error = match command.wait_for_result(&mut std::io::sink(), &*events) {
+            let mut output = Vec::new();
+            let error = match command.wait_for_result(&mut output, &*events) {
                 Ok(result) => {
+                    let object: serde_json::Value =
+                        serde_json::from_slice(&output).unwrap_or_default();
+                    parse_account(&object["time_shares"])
+                        .into_iter()
+                        .for_each(&*events);
                     environment.usage.lock().add_usage(result.usage);
                     result.describe_error()
                 }
@@ -338,14 +383,17 @@ impl FleetDevice for FullDevice {
         if self.authors.is_empty() {
             return Ok(None);
         }
-        let command = self.gannet.start_command(&["verify"], &[])?;
+        let command = self
+            .gannet
+            .remove_flush_delay()
+            .start_command(&["verify"], &[])?;
         Ok(command
             .wait_for_result(&mut std::io::sink(), |_| {})?
             .describe_error())
     }
 
     fn hash_export(&self, repository: &RepositoryId) -> Result<Option<String>> {
-        let hash = self.gannet.hash_output(&[
+        let hash = self.gannet.remove_flush_delay().hash_output(&[
             "export-history",
             "--repository",
             &repository.to_string(),
@@ -377,17 +425,17 @@ pub fn write_image(home: &Path, image: &DeviceImage, writes: Vec<Write>) -> Resu
     image
         .authors
         .iter()
-        .try_for_each(|author| complete_commit(&device, author))
+        .try_for_each(|author| complete_commit(&device, author).map(drop))
 }
 
 /// Leaves the home as its own commit would: with the author's log recorded and the tree up to date.
-fn complete_commit(device: &Device, author: &Author) -> Result<()> {
+fn complete_commit(device: &Device, author: &Author) -> Result<Repository> {
     let repository = register_repository(device, author.get_repository())?;
     repository
         .as_local()
         .set_last_written(author.get_last_written())?;
     repository.get_tree()?;
-    Ok(())
+    Ok(repository)
 }
 
 /// Adds to `ledger` the operations of `state` that another process wrote.

@@ -25,15 +25,17 @@ pub use simulated::SimulatedDevice;
 
 use self::holder::ServedBlocks;
 use crate::{
-    report::SourceTraffic,
+    report::{SourceTraffic, TimeTotals},
     run::Run,
     setup::{Layout, OfflineCommits},
     system::{cores::CoreAssignment, process::Usage},
 };
 
 /// What a device reports during a sync.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum SyncEvent {
+    /// It has accounted for its time.
+    Account(TimeAccount),
     /// It has reached a stage that ends no measured time. The value is the event's name.
     Stage(String),
     /// Its own operations are acknowledged as durable.
@@ -42,6 +44,17 @@ pub enum SyncEvent {
     Synced,
     /// The sync is over, with an error unless operations and content are complete.
     Ended(Option<String>),
+}
+
+/// Where the time of a sync has gone since its start.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TimeAccount {
+    /// Differs from that of the sync before.
+    pub sync_id: u64,
+    /// How long ago the accounted time ended.
+    pub age: Duration,
+    /// The time by cause.
+    pub time_ms: TimeTotals,
 }
 
 /// Receives the events of one sync, on any thread.
@@ -73,6 +86,10 @@ pub struct RepositoryRemotes {
     pub is_fetched: bool,
     /// A full device's working directory, if it is a document repository.
     pub document_directory: Option<PathBuf>,
+    /// Whether the device fetches the others' media there.
+    pub is_selecting_media: bool,
+    /// A full device's working directory, if it is a weighted repository that is checked out.
+    pub checkout_directory: Option<PathBuf>,
 }
 
 /// What the generator can do to a device.
@@ -89,14 +106,24 @@ pub trait FleetDevice: Send {
     /// Commits operations, and records them in the ledgers before anyone can see them.
     fn commit_operations(&mut self, run: &Run, commits: &OfflineCommits) -> Result<()>;
 
-    /// Commits the saved document `document_index`, records the operations in its ledger, and returns its root.
-    fn commit_document(&self, _run: &Run, document_index: usize) -> Result<Option<BlockId>> {
-        anyhow::bail!("the editor of document {document_index} has no working directory")
+    /// Commits the saved files `names`, records the operations in their ledger, and returns each file's root.
+    fn commit_files(
+        &self,
+        _run: &Run,
+        repository_index: usize,
+        _names: &[String],
+    ) -> Result<Vec<Option<BlockId>>> {
+        anyhow::bail!("the device has no working directory of repository {repository_index}")
     }
 
-    /// Syncs each working directory that has documents, and returns the last error.
-    fn sync_documents(&self) -> Result<Option<String>> {
-        Ok(None)
+    /// Returns whether the device has stored a relay's acknowledgement of `root`.
+    fn is_acknowledged(&self, _repository: &RepositoryId, _root: &BlockId) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Syncs the working directories of documents and of weighted repositories, and returns the errors.
+    fn sync_directories(&self) -> Result<Vec<(RepositoryId, String)>> {
+        Ok(Vec::new())
     }
 
     /// Starts a sync of all repositories on new connections. No other sync is running.

@@ -1,6 +1,7 @@
 //! Seeded documents as researchers keep them, and the edits that they make.
 
 mod database;
+mod dataset;
 mod rows;
 
 use std::{
@@ -12,8 +13,8 @@ use std::{
 use anyhow::Result;
 use rand::RngExt;
 
-pub use self::database::read_edit_count;
 use self::rows::{Observation, generate_note};
+pub use self::{database::read_edit_count, dataset::DatasetPart};
 use crate::random::Stream;
 
 /// The compression level of the patch in a work floor.
@@ -28,6 +29,8 @@ pub enum DocumentKind {
     Markdown,
     /// Survey rows in an indexed SQLite database in WAL mode.
     Database,
+    /// One editor's part of a CSV file. Each of its edits appends rows.
+    Dataset(DatasetPart),
 }
 
 /// One save.
@@ -43,7 +46,7 @@ impl DocumentKind {
     /// Returns the file name extension.
     pub fn get_extension(self) -> &'static str {
         match self {
-            Self::Csv => "csv",
+            Self::Csv | Self::Dataset(_) => "csv",
             Self::Markdown => "md",
             Self::Database => "sqlite",
         }
@@ -52,7 +55,7 @@ impl DocumentKind {
     /// Writes a new document of about `byte_count` bytes to `path`.
     pub fn create_document(self, path: &Path, byte_count: u64, stream: &mut Stream) -> Result<()> {
         let header = match self {
-            Self::Csv => Observation::CSV_HEADER,
+            Self::Csv | Self::Dataset(_) => Observation::CSV_HEADER,
             Self::Markdown => "# Field notes",
             Self::Database => return database::create_database(path, byte_count, stream),
         };
@@ -72,8 +75,11 @@ impl DocumentKind {
 
     /// Applies `edit` to the document at `path`, in place.
     pub fn edit_document(self, path: &Path, edit: DocumentEdit, stream: &mut Stream) -> Result<()> {
-        if self == Self::Database {
-            return database::edit_database(path, edit, stream);
+        let (DocumentEdit::AddRows(row_count) | DocumentEdit::ChangeRows(row_count)) = edit;
+        match self {
+            Self::Database => return database::edit_database(path, edit, stream),
+            Self::Dataset(part) => return part.append_rows(path, row_count, stream),
+            Self::Csv | Self::Markdown => {}
         }
         let mut lines: Vec<String> = fs::read_to_string(path)?.lines().map(Into::into).collect();
         match edit {
@@ -96,6 +102,7 @@ impl DocumentKind {
     pub fn hash_document(self, path: &Path) -> Result<blake3::Hash> {
         match self {
             Self::Database => database::hash_rows(path),
+            Self::Dataset(part) => part.hash_rows(path),
             _ => Ok(blake3::Hasher::new()
                 .update_reader(fs::File::open(path)?)?
                 .finalize()),

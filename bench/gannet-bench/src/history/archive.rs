@@ -1,6 +1,7 @@
 //! The index of one repository's history at time 0, shared by all simulated devices.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use gannet_core::{
@@ -31,8 +32,8 @@ pub(super) struct SegmentRecord {
     pub entry: SegmentEntry,
     /// The segment. Without bodies if they are regenerated.
     pub segment: Segment,
-    /// The index of its first operation among the repository's history operations.
-    first_operation_index: u64,
+    /// The indexes of its operations among the repository's history operations.
+    pub payload_numbers: Range<u64>,
     /// The floor bytes of its branch up to and including this segment.
     pub branch_floor_bytes: u64,
 }
@@ -73,9 +74,8 @@ impl Archive {
     /// Returns the segment at `position`, which must exist.
     pub(super) fn read_segment(&self, position: u64) -> Result<Segment, StorageError> {
         let SegmentRecord {
-            entry,
             segment,
-            first_operation_index,
+            payload_numbers,
             ..
         } = &self.records[position as usize - 1];
         if !segment.bodies.is_empty() {
@@ -86,7 +86,7 @@ impl Archive {
             segment.origin,
             segment.dependencies.clone(),
         );
-        for number in (*first_operation_index..).take(entry.get_operation_count() as usize) {
+        for number in payload_numbers.clone() {
             let body = self
                 .payloads
                 .encrypt_changes(&builder, self.payloads.create_changes(number));
@@ -180,7 +180,7 @@ impl SegmentSink for Archive {
         self.records.push(SegmentRecord {
             entry,
             segment,
-            first_operation_index,
+            payload_numbers: first_operation_index..self.operation_count,
             branch_floor_bytes,
         });
         Ok(())

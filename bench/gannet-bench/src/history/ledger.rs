@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use gannet::Author;
+use gannet::{Author, Change};
 use gannet_core::{
     Body, BranchIndex, HashedSegment, History, Locator, OperationId, Origin, RepositoryState,
     VerifiedSegment,
@@ -46,7 +46,8 @@ struct LiveOperation {
     /// The previous operation of its log, if that is live too.
     previous_index: Option<u32>,
     dependencies: Vec<Locator>,
-    floor_bytes: u64,
+    origin: Origin,
+    body: Body,
     author_index: Option<usize>,
     /// Whether its author was restored from a backup that lacks it.
     is_discarded: bool,
@@ -116,7 +117,8 @@ impl RepositoryLedger {
                 live.operations.push(LiveOperation {
                     previous_index,
                     dependencies: operation.dependencies.to_vec(),
-                    floor_bytes: compute_floor_bytes(operation.body),
+                    origin: operation.origin,
+                    body: operation.body.clone(),
                     author_index,
                     is_discarded: false,
                 });
@@ -226,8 +228,33 @@ impl RepositoryLedger {
             + set
                 .live_indexes
                 .iter()
-                .map(|&index| live.operations[index as usize].floor_bytes)
+                .map(|&index| compute_floor_bytes(&live.operations[index as usize].body))
                 .sum::<u64>()
+    }
+
+    /// Returns the changes of the generated operations of `set`, each of which adds a file.
+    pub fn list_changes(&self, set: &OperationSet) -> anyhow::Result<Vec<Change>> {
+        let payloads = self.archive.get_payloads();
+        let mut changes = Vec::new();
+        for &(branch, start, end) in &set.segment_ranges {
+            let records =
+                (start..end).filter_map(|ordinal| self.archive.get_branch_record(branch, ordinal));
+            let numbers = records.flat_map(|record| record.payload_numbers.clone());
+            changes.extend(numbers.flat_map(|number| payloads.create_changes(number)));
+        }
+        let live = self.live.read();
+        for &index in &set.live_indexes {
+            let LiveOperation { origin, body, .. } = &live.operations[index as usize];
+            if let Body::Changes(body) = body {
+                changes.extend(
+                    payloads
+                        .get_epoch_key()
+                        .decrypt_payload(origin, body)?
+                        .changes,
+                );
+            }
+        }
+        Ok(changes)
     }
 
     fn is_held(&self, live: &LiveOperations, holdings: &Holdings, locator: &Locator) -> bool {

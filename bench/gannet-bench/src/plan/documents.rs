@@ -1,17 +1,21 @@
 //! The documents of each site: their repository, size, editor and edits.
 
+use std::collections::BTreeSet;
+
 use rand::RngExt;
 
-use super::{Plan, RepositoryPlan, add_member};
+use super::{Plan, RepositoryPlan, add_member, media::draw_media};
 use crate::{
-    documents::{DocumentEdit, DocumentKind},
-    random::{Stream, WeightedSampler, compute_zipf_weights, derive_stream, draw_range},
+    documents::{DatasetPart, DocumentEdit, DocumentKind},
+    random::{
+        Stream, WeightedSampler, compute_zipf_weights, derive_stream, draw_range, shuffle_items,
+    },
 };
 
 /// The other sites that are members of a site's document repository.
 const OTHER_SITE_COUNT: usize = 2;
 
-/// One document.
+/// One document, or one editor's part of a dataset.
 #[derive(Debug, PartialEq)]
 pub struct DocumentPlan {
     /// Index of its repository.
@@ -28,9 +32,30 @@ impl Plan {
     /// Returns the file name of the document `document_index`.
     pub fn get_document_name(&self, document_index: usize) -> String {
         format!(
-            "document{document_index}.{}",
+            "document{}.{}",
+            self.get_creating_document(document_index),
             self.documents[document_index].kind.get_extension()
         )
+    }
+
+    /// Returns the index of the document whose editor creates the file of `document_index`.
+    pub fn get_creating_document(&self, document_index: usize) -> usize {
+        match self.documents[document_index].kind {
+            DocumentKind::Dataset(part) => document_index - part.editor_offset,
+            _ => document_index,
+        }
+    }
+
+    /// Returns the version of a document after each round of its editor's saves.
+    pub fn list_round_versions(&self, document_index: usize) -> Vec<usize> {
+        let editor_index = self.documents[document_index].editor_index;
+        let rounds = 0..self.get_site(editor_index).count_rounds(&self.workload);
+        let versions = rounds.scan(0, |version, round| {
+            let saves = self.draw_saves(editor_index, round).into_iter();
+            *version += saves.filter(|&index| index == document_index).count();
+            Some(*version)
+        });
+        versions.collect()
     }
 
     /// Returns the indexes of the documents in the repositories of the device `device_index`.
@@ -65,13 +90,15 @@ impl Plan {
         path: &std::path::Path,
     ) -> anyhow::Result<()> {
         let document = &self.documents[document_index];
-        let stream = &mut derive_stream(self.workload.seed, "version", &[document_index, version]);
+        let create_stream = |index| derive_stream(self.workload.seed, "version", &[index, version]);
         if version == 0 {
+            let stream = &mut create_stream(self.get_creating_document(document_index));
             return document
                 .kind
                 .create_document(path, document.byte_count, stream);
         }
         let group = &self.workload.groups[self.devices[document.editor_index].group_index];
+        let stream = &mut create_stream(document_index);
         let row_count = draw_range(stream, group.edit_row_count) as usize;
         let edit = match stream.random_ratio(2, 3) {
             true => DocumentEdit::AddRows(row_count),
@@ -81,11 +108,11 @@ impl Plan {
     }
 }
 
-/// Adds a repository with documents for each site that has them and a full device to edit them.
+/// Adds a repository for each site that has documents or media, and a full device to save them.
 pub(super) fn draw_documents(plan: &mut Plan) {
     let has_documents = |&index: &usize| {
         let group = &plan.workload.groups[plan.sites[index].group_index];
-        group.document_count > 0 && group.is_connecting()
+        group.has_documents() && group.is_connecting()
     };
     let site_indexes: Vec<usize> = (0..plan.sites.len()).filter(has_documents).collect();
     for &site_index in &site_indexes {
@@ -105,18 +132,26 @@ pub(super) fn draw_documents(plan: &mut Plan) {
                 byte_count: draw_range(&mut stream, group.document_bytes),
             });
         }
-        let documents = first_index..plan.documents.len();
-        if documents.is_empty() {
+        if !site
+            .devices
+            .clone()
+            .any(|index| plan.devices[index].is_full)
+        {
             continue;
         }
-        plan.repositories.push(RepositoryPlan {
-            documents,
-            ..RepositoryPlan::default()
-        });
-        let mut members = std::collections::BTreeSet::from([site_index]);
+        let mut members = BTreeSet::from([site_index]);
         while members.len() < site_indexes.len().min(1 + OTHER_SITE_COUNT) {
             members.insert(site_indexes[stream.random_range(0..site_indexes.len())]);
         }
+        let first_media_index = plan.media.len();
+        draw_dataset(plan, site_index, repository_index, &members);
+        draw_media(plan, site_index, repository_index);
+        plan.repositories.push(RepositoryPlan {
+            is_for_documents: true,
+            documents: first_index..plan.documents.len(),
+            media: first_media_index..plan.media.len(),
+            ..RepositoryPlan::default()
+        });
         for index in members {
             add_member(
                 &mut plan.sites,
@@ -125,6 +160,39 @@ pub(super) fn draw_documents(plan: &mut Plan) {
                 repository_index,
             );
         }
+    }
+}
+
+/// Adds the dataset of the site `site_index`, whose editors are full devices of the `member_sites`.
+fn draw_dataset(
+    plan: &mut Plan,
+    site_index: usize,
+    repository_index: usize,
+    member_sites: &BTreeSet<usize>,
+) {
+    let group = &plan.workload.groups[plan.sites[site_index].group_index];
+    let mut stream = derive_stream(plan.workload.seed, "dataset", &[site_index]);
+    let members = member_sites
+        .iter()
+        .flat_map(|&index| plan.sites[index].devices.clone());
+    let mut editors = shuffle_items(
+        &mut stream,
+        members
+            .filter(|&index| plan.devices[index].is_full)
+            .collect(),
+    );
+    editors.truncate(group.dataset_editor_count as usize);
+    let byte_count = draw_range(&mut stream, group.document_bytes);
+    for (editor_offset, &editor_index) in editors.iter().enumerate() {
+        plan.documents.push(DocumentPlan {
+            repository_index,
+            editor_index,
+            kind: DocumentKind::Dataset(DatasetPart {
+                editor_offset,
+                editor_count: editors.len(),
+            }),
+            byte_count,
+        });
     }
 }
 

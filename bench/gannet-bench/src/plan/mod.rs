@@ -4,17 +4,22 @@
 
 mod documents;
 mod history;
+mod media;
 mod schedule;
 
-use std::ops;
+use std::{ops, time::Duration};
+
+use gannet_link::{LinkParameters, LinkProfile};
+use rand::RngExt;
 
 pub use documents::DocumentPlan;
 pub use history::Batch;
+pub use media::{MEDIA_DIRECTORY, MediaPlan};
 pub use schedule::{PlannedFault, Window};
 
 use crate::{
     random::{WeightedSampler, compute_zipf_weights, derive_stream, draw_range, shuffle_items},
-    workload::{DeviceMode, FilePlacement, Workload},
+    workload::{DeviceMode, FilePlacement, Workload, round_bandwidth},
 };
 
 /// Everything that is drawn before setup.
@@ -34,6 +39,8 @@ pub struct Plan {
     pub files: Vec<FilePlan>,
     /// All documents, in site order.
     pub documents: Vec<DocumentPlan>,
+    /// All media files, in site order.
+    pub media: Vec<MediaPlan>,
     /// The workload's faults with their targets, in file order.
     pub faults: Vec<PlannedFault>,
 }
@@ -51,6 +58,10 @@ pub struct DevicePlan {
     pub activity: f64,
     /// Operations that it commits before time 0 and after each window.
     pub offline_operation_count: usize,
+    /// Whether it fetches the others' media.
+    pub is_selecting_media: bool,
+    /// Whether its flushes take its group's `flush_delay_ms`.
+    pub has_slow_disk: bool,
 }
 
 /// Devices that share a link, a window schedule and a repository set.
@@ -73,6 +84,8 @@ pub struct SiteMembership {
     pub repository_index: usize,
     /// Length of the prefix of the repository's history that the site holds.
     pub held_operation_count: u64,
+    /// Whether it is a weighted repository that the site's full devices check out.
+    pub is_checked_out: bool,
 }
 
 /// One repository.
@@ -84,8 +97,12 @@ pub struct RepositoryPlan {
     pub batches: Vec<Batch>,
     /// The group whose files it holds, if it is a file repository.
     pub file_group_index: Option<usize>,
+    /// Whether it is a site's document repository.
+    pub is_for_documents: bool,
     /// The indexes of its documents.
     pub documents: ops::Range<usize>,
+    /// The indexes of its media files.
+    pub media: ops::Range<usize>,
 }
 
 /// One file.
@@ -117,6 +134,7 @@ impl Plan {
             repositories: Vec::new(),
             files: Vec::new(),
             documents: Vec::new(),
+            media: Vec::new(),
             faults: Vec::new(),
         };
         plan.repositories
@@ -125,6 +143,7 @@ impl Plan {
             plan.add_group(group_index, &sampler);
         }
         history::draw_history(&mut plan, &sampler);
+        plan.select_checkouts();
         for group_index in 0..plan.workload.groups.len() {
             plan.add_files(group_index);
         }
@@ -136,6 +155,25 @@ impl Plan {
     /// Returns the site of the device `device_index`.
     pub fn get_site(&self, device_index: usize) -> &SitePlan {
         &self.sites[self.devices[device_index].site_index]
+    }
+
+    /// Returns the parameters, the profile and the seed of the link of the site `site_index`.
+    pub fn describe_link(&self, site_index: usize) -> (LinkParameters, LinkProfile, u64) {
+        let group = &self.workload.groups[self.sites[site_index].group_index];
+        let parameters = LinkParameters::for_site(
+            Duration::from_secs_f64(group.rtt_ms / 1000.0),
+            group.bandwidth_kbit_s.map(round_bandwidth),
+            group.loss_fraction,
+        );
+        let profile = group
+            .link_profile
+            .parse()
+            .expect("validation has checked the name");
+        (
+            parameters,
+            profile,
+            derive_stream(self.workload.seed, "link", &[site_index]).random(),
+        )
     }
 
     /// Returns whether the device `device_index` belongs to a group that goes online.
@@ -207,6 +245,12 @@ impl Plan {
         let mean_weight = weights.iter().sum::<f64>() / device_count as f64;
         let weights = shuffle_items(&mut stream, weights);
         let full_ranks = shuffle_items(&mut stream, (0..device_count as u64).collect());
+        let [selecting_flags, slow_disk_flags] =
+            [group.media_fetch_fraction, group.flush_delay_fraction].map(|fraction| {
+                let selected_count = (fraction * device_count as f64).round() as usize;
+                let flags = (0..device_count).map(|rank| rank < selected_count);
+                shuffle_items(&mut stream, flags.collect())
+            });
 
         for first_device in devices.clone().step_by(group.site_size as usize) {
             let site_index = self.sites.len();
@@ -218,10 +262,13 @@ impl Plan {
             for offset in site_devices.clone().map(|index| index - devices.start) {
                 let activity = weights[offset] / mean_weight;
                 let operation_count = (group.offline_operation_count * activity).round() as usize;
+                let is_full = full_ranks[offset] < group.full_device_count;
                 self.devices.push(DevicePlan {
                     group_index,
                     site_index,
-                    is_full: full_ranks[offset] < group.full_device_count,
+                    is_full,
+                    is_selecting_media: is_full && selecting_flags[offset],
+                    has_slow_disk: is_full && slow_disk_flags[offset] && group.flush_delay_ms > 0.0,
                     activity,
                     offline_operation_count: if repository_indexes.is_empty() {
                         0
@@ -246,6 +293,23 @@ impl Plan {
             }
         }
         self.group_devices.push(devices);
+    }
+
+    /// Marks the repositories that each site checks out: the smallest first, up to its limit.
+    fn select_checkouts(&mut self) {
+        let count_files =
+            |entry: &SiteMembership| self.repositories[entry.repository_index].count_operations();
+        for site in &mut self.sites {
+            let group = &self.workload.groups[site.group_index];
+            let mut memberships = Vec::from_iter(&mut site.memberships);
+            memberships.sort_by_key(|entry| count_files(entry));
+            let mut file_count = 0;
+            for entry in memberships {
+                file_count += count_files(entry);
+                entry.is_checked_out =
+                    group.has_working_directories && file_count <= group.max_checkout_file_count;
+            }
+        }
     }
 
     fn add_files(&mut self, group_index: usize) {
@@ -283,6 +347,13 @@ impl Plan {
 }
 
 impl SitePlan {
+    /// Returns the number of rounds of saves: one before time 0, and one after each window that closes in the run.
+    pub fn count_rounds(&self, workload: &Workload) -> usize {
+        1 + self
+            .windows
+            .partition_point(|window| window.end_s < workload.run_duration_s)
+    }
+
     /// Returns the length of the history prefix that the site holds of a repository; 0 if it is no member.
     pub fn get_held_count(&self, repository_index: usize) -> u64 {
         self.memberships
@@ -301,6 +372,7 @@ fn add_member(
     sites[site_index].memberships.push(SiteMembership {
         repository_index,
         held_operation_count: 0,
+        is_checked_out: false,
     });
 }
 

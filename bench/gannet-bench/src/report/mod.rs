@@ -1,23 +1,36 @@
 //! What a run records, and the report that is derived from one or several hosts' records.
 
 mod convergence;
+mod evaluation;
 mod files;
+mod floor;
+mod media;
+mod patches;
 mod plot;
 mod pool;
 mod samples;
 pub mod statistics;
 mod text;
+mod time_shares;
+mod timeline;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use convergence::FinalState;
+pub use convergence::{FinalDirectory, FinalState};
 pub use files::{FileReport, FileTransfer, SourceTraffic};
+pub use media::{MediaSample, MediaSummary};
+pub use patches::PatchSizes;
 pub use plot::render_plot;
 pub use pool::PooledReport;
-pub use samples::{DeviceTraffic, DocumentChange, GroupReport, Sample, Summary, assign_floors};
+pub use samples::{DeviceTraffic, DocumentChange, GroupReport, Sample, Summary};
+pub use timeline::{Item, OnlinePeriod, Save, TimeTotals, Timeline, add_totals};
 
 use crate::{plan::Plan, workload::Workload};
 
@@ -28,6 +41,7 @@ const MAX_VALID_BASELINE_LATE_FRACTION: f64 = 0.05;
 
 /// Everything that one host measured. It is saved as `record.json`.
 #[derive(Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
 pub struct Record {
     /// The workload after overrides.
     pub workload: Workload,
@@ -51,6 +65,20 @@ pub struct Record {
     pub sync_errors: BTreeMap<String, u64>,
     /// The samples.
     pub samples: Vec<Sample>,
+    /// The media samples.
+    pub media_samples: Vec<MediaSample>,
+    /// The observations of each device.
+    pub timelines: Vec<Timeline>,
+    /// The patches of documents that were measured.
+    pub patch_sizes: PatchSizes,
+    /// Whether the host has finished its verification.
+    pub is_verified: bool,
+    /// Whether it combines the records of a run's hosts.
+    pub is_merged: bool,
+    /// The hosts that gave no record.
+    pub lost_host_indexes: Vec<usize>,
+    /// The hosts whose record was written before their verification.
+    pub unverified_host_indexes: Vec<usize>,
     /// The traffic of each device.
     pub traffic: Vec<DeviceTraffic>,
     /// The uploads and fetches of files.
@@ -109,6 +137,8 @@ pub struct Report {
     pub scale: f64,
     pub overrides: Vec<String>,
     pub host_count: usize,
+    pub lost_host_indexes: Vec<usize>,
+    pub unverified_host_indexes: Vec<usize>,
     pub full_device_count: usize,
     pub simulated_device_count: usize,
     pub not_enforced: BTreeSet<String>,
@@ -127,21 +157,75 @@ pub struct Report {
 }
 
 impl Record {
-    /// Combines the records of all hosts of one run.
-    pub fn merge(mut records: Vec<Self>) -> Result<Self> {
+    /// Writes the record to `path`, which has the old record or the new one at any time.
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        let partial_path = path.with_extension("partial");
+        fs::write(&partial_path, serde_json::to_vec(self)?)
+            .and_then(|()| fs::rename(partial_path, path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Measures the patches between any two saves that a relay held or a device uploaded, so that `merge` need not.
+    pub fn measure_saved_patches(&mut self, plan: &Plan) -> Result<()> {
+        let mut keys = Vec::new();
+        for timeline in self.timelines.iter().filter(|_| self.host_count > 1) {
+            let mut versions = BTreeMap::<usize, Vec<usize>>::new();
+            for save in timeline
+                .saves
+                .iter()
+                .filter(|save| save.window_index < timeline.periods.len())
+            {
+                if let Item::Version(index, version) = save.item {
+                    let earlier = versions.entry(index).or_insert(vec![0]);
+                    keys.extend(
+                        earlier
+                            .iter()
+                            .map(|&old_version| (index, old_version, version)),
+                    );
+                    earlier.push(version);
+                }
+            }
+        }
+        self.patch_sizes.measure_patches(plan, keys.into_iter())
+    }
+
+    /// Combines the records of the hosts of one run. Up to `max_lost_count` hosts may have none, or no verified one.
+    pub fn merge(mut records: Vec<Self>, max_lost_count: usize) -> Result<Self> {
         records.sort_by_key(|record| record.host_index);
         let host_indexes: Vec<usize> = records.iter().map(|record| record.host_index).collect();
+        let unverified = records
+            .iter()
+            .filter(|record| !record.is_verified && record.final_states.is_empty());
+        let unverified_host_indexes: Vec<usize> =
+            unverified.map(|record| record.host_index).collect();
         let mut records = records.into_iter();
         let mut merged = records.next().context("no record was given")?;
+        if merged.is_merged && host_indexes.len() == 1 {
+            return Ok(merged);
+        }
+        merged.is_merged = true;
+        merged.lost_host_indexes = (0..merged.host_count)
+            .filter(|index| !host_indexes.contains(index))
+            .collect();
+        merged.unverified_host_indexes = unverified_host_indexes;
         ensure!(
-            host_indexes.iter().copied().eq(0..merged.host_count),
-            "expected one record from each of {} hosts, got those of hosts {host_indexes:?}",
+            host_indexes.len() + merged.lost_host_indexes.len() == merged.host_count,
+            "expected at most one record from each of {} hosts, got those of hosts {host_indexes:?}",
             merged.host_count,
+        );
+        ensure!(
+            merged.lost_host_indexes.len() + merged.unverified_host_indexes.len() <= max_lost_count,
+            "expected one record from each of {} hosts, but hosts {:?} have none and hosts {:?} were not verified; \
+             raise --max-lost-hosts to report on the rest",
+            merged.host_count,
+            merged.lost_host_indexes,
+            merged.unverified_host_indexes,
         );
         for record in records {
             ensure!(
                 record.workload == merged.workload,
-                "hosts 0 and {} ran different workloads",
+                "hosts {} and {} ran different workloads",
+                merged.host_index,
                 record.host_index
             );
             merged.conditions.include_host(&record.conditions);
@@ -154,6 +238,8 @@ impl Record {
                 *merged.sync_errors.entry(message).or_default() += count;
             }
             merged.samples.extend(record.samples);
+            merged.timelines.extend(record.timelines);
+            merged.patch_sizes.add_sizes(record.patch_sizes);
             merged.traffic.extend(record.traffic);
             merged.file_transfers.extend(record.file_transfers);
             merged.sources.extend(record.sources);
@@ -164,7 +250,12 @@ impl Record {
 
     /// Summarizes the record, which must follow `plan`, and compares the final histories.
     pub fn create_report(&self, plan: &Plan) -> Report {
-        let divergences = convergence::compare_histories(&self.final_states);
+        let mut divergences = convergence::compare_histories(&self.final_states);
+        divergences.extend(convergence::check_directories(
+            plan,
+            &self.final_states,
+            &self.timelines,
+        ));
         let full_device_count = self
             .traffic
             .iter()
@@ -175,13 +266,15 @@ impl Record {
             scale: self.workload.scale,
             overrides: self.overrides.clone(),
             host_count: self.host_count,
+            lost_host_indexes: self.lost_host_indexes.clone(),
+            unverified_host_indexes: self.unverified_host_indexes.clone(),
             full_device_count,
             simulated_device_count: self.traffic.len() - full_device_count,
             not_enforced: self.not_enforced.clone(),
             are_timings_valid: self.conditions.are_timings_valid(),
             conditions: self.conditions.clone(),
             relay: self.relay.clone(),
-            groups: samples::summarize_groups(plan, &self.samples, &self.traffic),
+            groups: samples::summarize_groups(plan, self),
             files: files::summarize_transfers(plan, &self.file_transfers),
             sources: self.sources.clone(),
             sync_errors: self.sync_errors.clone(),

@@ -8,7 +8,8 @@ use std::{
 use serde::Serialize;
 
 use super::{
-    DeviceTraffic, Record, Sample, Summary, samples::summarize_samples, text::write_work_table,
+    DeviceTraffic, MediaSample, Record, Sample, Summary, samples::summarize_samples,
+    text::write_work_table,
 };
 use crate::plan::Plan;
 
@@ -35,7 +36,8 @@ pub struct RunFigures {
 impl PooledReport {
     /// Pools `records`, each of which is a whole run.
     pub fn new(records: &[Record]) -> Self {
-        let mut groups = BTreeMap::<&str, (Vec<&Sample>, Vec<&DeviceTraffic>)>::new();
+        let mut groups =
+            BTreeMap::<&str, (Vec<&Sample>, Vec<&DeviceTraffic>, Vec<&MediaSample>)>::new();
         let mut runs = Vec::new();
         for record in records {
             let plan = Plan::new(record.workload.clone());
@@ -58,6 +60,13 @@ impl PooledReport {
                     .1
                     .push(traffic);
             }
+            for sample in &record.media_samples {
+                groups
+                    .entry(get_name(sample.device_index))
+                    .or_default()
+                    .2
+                    .push(sample);
+            }
             let report = record.create_report(&plan);
             runs.push(RunFigures {
                 seed: report.seed,
@@ -67,9 +76,14 @@ impl PooledReport {
                 violations: report.violations,
             });
         }
-        let groups = groups.into_iter().map(|(name, (samples, traffic))| {
-            (name.to_owned(), summarize_samples(samples, traffic))
-        });
+        let groups = groups
+            .into_iter()
+            .map(|(name, (samples, traffic, media_samples))| {
+                (
+                    name.to_owned(),
+                    summarize_samples(samples, media_samples, traffic),
+                )
+            });
         Self {
             groups: groups.collect(),
             runs,

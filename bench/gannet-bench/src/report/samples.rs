@@ -4,7 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::statistics::{Distribution, MIN_P99_SAMPLE_COUNT, compute_fraction};
+use super::{
+    MediaSample, MediaSummary, Record, TimeTotals,
+    media::summarize_media,
+    patches::PatchKey,
+    statistics::{Distribution, MIN_P99_SAMPLE_COUNT, compute_fraction},
+    time_shares::compute_typical_shares,
+};
 use crate::plan::Plan;
 
 /// The storm target: sync time is at most this multiple of the baseline, and work time of its floor, plus [`TARGET_SLACK_MS`].
@@ -32,12 +38,24 @@ pub struct Sample {
     pub start_s: f64,
     /// Length of that window.
     pub window_length_s: f64,
+    /// When its operations had moved and were checked out.
+    pub operations_end_s: Option<f64>,
     /// When the sample finished.
     pub end_s: Option<f64>,
     /// Online time until the upload set was acknowledged.
     pub push_ms: Option<f64>,
     /// Online time until the sync was complete.
     pub sync_ms: Option<f64>,
+    /// Online time until the files of the download set were in their working directories, if it has any.
+    pub checkout_ms: Option<f64>,
+    /// The number of those files.
+    pub checkout_file_count: usize,
+    /// Whether the device's previous sample was still waiting for a document, so that this one does not count.
+    pub is_overlapping: bool,
+    /// The media that had to cross the site's link when the window opened.
+    pub site_media_bytes: u64,
+    /// Its work time by cause.
+    pub time_ms: TimeTotals,
     /// Whether it finished before its first window closed.
     pub is_in_first_window: bool,
     /// Whether it is unfinished because the end of the run truncated its first window.
@@ -64,7 +82,7 @@ pub struct Sample {
     pub document_changes: Vec<DocumentChange>,
     /// Online time until the last event of each name that the device printed before the sample finished.
     pub stages: BTreeMap<String, f64>,
-    /// The size of the patches of the uploads, and of the files that its work time includes.
+    /// The size of the patches of the uploads.
     pub upload_patch_bytes: u64,
     /// The same of the downloads, without those that an earlier device of a site with a LAN also has.
     pub download_patch_bytes: u64,
@@ -85,6 +103,12 @@ pub struct DocumentChange {
     pub elapsed_ms: Option<f64>,
 }
 
+impl DocumentChange {
+    pub(super) fn get_patch_key(&self) -> PatchKey {
+        (self.document_index, self.old_version, self.new_version)
+    }
+}
+
 /// What one device transferred in the measured phase.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct DeviceTraffic {
@@ -95,7 +119,7 @@ pub struct DeviceTraffic {
     /// The part of `wire_bytes` that went up.
     #[serde(default)]
     pub upload_wire_bytes: u64,
-    /// Bytes of the files that it finished uploading or fetching; they are in no floor.
+    /// Bytes of the files and media that it finished uploading or fetching; they are in no work floor.
     pub file_bytes: u64,
 }
 
@@ -158,40 +182,19 @@ pub struct Summary {
     pub file_bytes: u64,
     pub upload_wire_bytes: u64,
     pub upload_floor_bytes: u64,
+    pub time_shares: TimeTotals,
+    #[serde(flatten)]
+    pub media: MediaSummary,
 }
 
-/// Sets the site totals and the floors of `samples`.
-pub fn assign_floors(plan: &Plan, samples: &mut [Sample]) {
-    let get_window = |sample: &Sample| {
-        (
-            plan.devices[sample.device_index].site_index,
-            sample.window_index,
-        )
-    };
-    samples.sort_by_key(|sample| (get_window(sample), sample.device_index));
-    for samples in samples.chunk_by_mut(|left, right| get_window(left) == get_window(right)) {
-        let group = &plan.workload.groups[samples[0].group_index];
-        let sum_bytes = |get_bytes: fn(&Sample) -> u64| samples.iter().map(get_bytes).sum::<u64>();
-        let upload_bytes = sum_bytes(|sample| sample.upload_bytes);
-        let download_bytes = sum_bytes(|sample| sample.download_bytes);
-        let site_upload_bytes = upload_bytes + sum_bytes(|sample| sample.upload_patch_bytes);
-        let site_download_bytes = download_bytes + sum_bytes(|sample| sample.download_patch_bytes);
-        for sample in samples {
-            sample.site_upload_bytes = site_upload_bytes;
-            sample.site_download_bytes = site_download_bytes;
-            sample.floor_ms = group.compute_floor_s(upload_bytes, download_bytes) * 1000.0;
-            sample.work_floor_ms =
-                group.compute_floor_s(site_upload_bytes, site_download_bytes) * 1000.0;
-        }
-    }
-}
-
-/// Summarizes `samples` and `traffic` for each connecting group of `plan`.
-pub fn summarize_groups(
-    plan: &Plan,
-    samples: &[Sample],
-    traffic: &[DeviceTraffic],
-) -> Vec<GroupReport> {
+/// Summarizes `record` for each connecting group of `plan`.
+pub fn summarize_groups(plan: &Plan, record: &Record) -> Vec<GroupReport> {
+    let Record {
+        samples,
+        media_samples,
+        traffic,
+        ..
+    } = record;
     let groups = plan.workload.groups.iter().enumerate();
     groups
         .filter(|(_, group)| group.is_connecting())
@@ -203,6 +206,10 @@ pub fn summarize_groups(
                 };
                 summarize_samples(
                     samples
+                        .iter()
+                        .filter(|sample| is_selected(sample.device_index))
+                        .collect(),
+                    media_samples
                         .iter()
                         .filter(|sample| is_selected(sample.device_index))
                         .collect(),
@@ -224,9 +231,11 @@ pub fn summarize_groups(
 }
 
 pub(super) fn summarize_samples(
-    all_samples: Vec<&Sample>,
+    mut all_samples: Vec<&Sample>,
+    media_samples: Vec<&MediaSample>,
     traffic: Vec<&DeviceTraffic>,
 ) -> Summary {
+    all_samples.retain(|sample| !sample.is_overlapping);
     let samples: Vec<&Sample> = all_samples
         .iter()
         .copied()
@@ -256,7 +265,7 @@ pub(super) fn summarize_samples(
         truncated_count: all_samples.len() - samples.len(),
         unfinished_count: samples
             .iter()
-            .filter(|sample| sample.sync_ms.is_none())
+            .filter(|sample| sample.work_ms.is_none())
             .count(),
         is_p99_maximum: samples.len() < MIN_P99_SAMPLE_COUNT,
         first_window_fraction: compute_fraction(
@@ -313,6 +322,8 @@ pub(super) fn summarize_samples(
         upload_wire_bytes: traffic.iter().map(|entry| entry.upload_wire_bytes).sum(),
         upload_floor_bytes: all_samples.iter().map(|sample| sample.upload_bytes).sum(),
         file_bytes: traffic.iter().map(|entry| entry.file_bytes).sum(),
+        time_shares: compute_typical_shares(&samples),
+        media: summarize_media(&media_samples),
     }
 }
 
@@ -343,6 +354,7 @@ impl Sample {
         let observed = [
             ("pushed", self.push_ms),
             ("synced", self.sync_ms),
+            ("files_visible", self.checkout_ms),
             ("documents_held", find_last_ms(true)),
             ("documents_visible", find_last_ms(false)),
         ];
@@ -386,13 +398,14 @@ mod tests {
             is_truncated: true,
             ..Sample::default()
         };
-        let summary = summarize_samples(vec![&finished, &truncated], Vec::new());
+        let summary = summarize_samples(vec![&finished, &truncated], Vec::new(), Vec::new());
         assert_eq!((summary.sample_count, summary.truncated_count), (1, 1));
         assert_eq!(summary.floor_ratio_p99, Some(3.0));
         assert_eq!(summary.baseline_ratio_p99, Some(1.5));
         assert_eq!(summary.stream_limit_ms, Some(350.0));
 
-        let summary = summarize_samples(vec![&finished, &Sample::default()], Vec::new());
+        let summary =
+            summarize_samples(vec![&finished, &Sample::default()], Vec::new(), Vec::new());
         assert_eq!(
             (summary.sync_p50_ms, summary.sync_max_ms),
             (Some(300.0), None)

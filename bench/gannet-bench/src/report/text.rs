@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, Summary};
+use super::{Report, Summary, TimeTotals};
 
 const COLUMN_TITLES: [&str; 12] = [
     "samples",
@@ -31,6 +31,20 @@ const WORK_COLUMN_TITLES: [&str; 11] = [
     "wire/floor",
     "start p99",
     "TCP limit",
+];
+
+const MEDIA_COLUMN_TITLES: [&str; 11] = [
+    "samples",
+    "truncated",
+    "infinite",
+    "floor p50",
+    "p50",
+    "p90",
+    "p99",
+    "/floor 50",
+    "/floor 90",
+    "/floor 99",
+    "1st win",
 ];
 
 impl Display for Report {
@@ -67,7 +81,8 @@ impl Display for Report {
             .iter()
             .filter_map(|group| Some((&group.name, group.full.as_ref()?)));
         let groups = groups.filter(|(_, summary)| {
-            summary.patch_bytes > 0 || summary.first_packet_p99_ms.is_some()
+            summary.patch_bytes + summary.media.media_sample_count as u64 > 0
+                || summary.first_packet_p99_ms.is_some()
         });
         write_work_table(formatter, &Vec::from_iter(groups))?;
         for files in &self.files {
@@ -125,6 +140,17 @@ impl Display for Report {
             conditions.late_packet_fraction * 100.0,
             conditions.baseline_late_packet_fraction * 100.0,
         )?;
+        for (title, indexes) in [
+            ("lost", &self.lost_host_indexes),
+            ("not verified", &self.unverified_host_indexes),
+        ] {
+            if !indexes.is_empty() {
+                writeln!(
+                    formatter,
+                    "hosts {title}: {indexes:?}; their document repositories' working directories were not compared"
+                )?;
+            }
+        }
         for item in &self.not_enforced {
             writeln!(formatter, "not enforced: {item}")?;
         }
@@ -174,11 +200,79 @@ pub(super) fn write_work_table(
             name.escape_debug(),
             Vec::from_iter(cells).join(", ")
         )?;
+        write_shares(
+            formatter,
+            &format!("{} work time, fastest 90%", name.escape_debug()),
+            &summary.time_shares,
+        )?;
     }
-    Ok(())
+    write_media_table(formatter, groups)
 }
 
-fn write_row(
+fn write_media_table(formatter: &mut Formatter<'_>, groups: &[(&String, &Summary)]) -> fmt::Result {
+    let groups = groups
+        .iter()
+        .map(|(name, summary)| (name.escape_debug().to_string(), &summary.media));
+    let groups = Vec::from_iter(
+        groups.filter(|(_, media)| media.media_sample_count + media.media_truncated_count > 0),
+    );
+    if !groups.is_empty() {
+        write_row(
+            formatter,
+            "media time",
+            MEDIA_COLUMN_TITLES.map(String::from),
+        )?;
+    }
+    for (name, media) in &groups {
+        let counts = [
+            media.media_sample_count,
+            media.media_truncated_count,
+            media.media_unfinished_count,
+        ];
+        let times = [
+            media.media_floor_p50_ms,
+            media.media_p50_ms,
+            media.media_p90_ms,
+            media.media_p99_ms,
+        ];
+        let ratios = [
+            media.media_floor_ratio_p50,
+            media.media_floor_ratio_p90,
+            media.media_floor_ratio_p99,
+            media.media_first_window_fraction,
+        ];
+        let cells = (counts.iter().map(usize::to_string))
+            .chain(times.map(|time_ms| format_value(time_ms, 0)))
+            .chain(ratios.map(|ratio| format_value(ratio, 2)));
+        write_row(formatter, name, cells)?;
+    }
+    groups.iter().try_for_each(|(name, media)| {
+        write_shares(
+            formatter,
+            &format!("{name} media time"),
+            &media.media_time_shares,
+        )
+    })
+}
+
+/// Writes the shares of at least 0.5%, the largest first.
+pub(super) fn write_shares(
+    formatter: &mut Formatter<'_>,
+    title: &str,
+    shares: &TimeTotals,
+) -> fmt::Result {
+    let mut shares = Vec::from_iter(shares.iter().filter(|(_, share)| **share >= 0.005));
+    shares.sort_by(|left, right| right.1.total_cmp(left.1));
+    let cells = shares
+        .iter()
+        .map(|(cause, share)| format!("{} {:.0}%", cause.escape_debug(), **share * 100.0));
+    match shares.is_empty() {
+        true => Ok(()),
+        false => writeln!(formatter, "{title}: {}", Vec::from_iter(cells).join(", ")),
+    }
+}
+
+pub(super) fn write_row(
     formatter: &mut Formatter<'_>,
     title: &str,
     cells: impl IntoIterator<Item = String>,
@@ -234,6 +328,6 @@ fn format_wire_ratio(summary: &Summary) -> String {
     format_value((summary.wire_bytes > 0).then_some(ratio), 2)
 }
 
-fn format_value(value: Option<f64>, decimal_count: usize) -> String {
+pub(super) fn format_value(value: Option<f64>, decimal_count: usize) -> String {
     value.map_or("-".to_owned(), |value| format!("{value:.decimal_count$}"))
 }

@@ -6,6 +6,7 @@ use std::{
         Arc, OnceLock,
         mpsc::{self, Receiver},
     },
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -28,6 +29,7 @@ use crate::{
     system::{
         cores::{CoreAssignment, DEVICE_CORE_COUNT},
         gateway::Gateway,
+        slow_disk::SlowDisk,
     },
     workload::{FaultKind, FilePlacement, Firewall},
 };
@@ -107,7 +109,7 @@ pub fn create_sites(
                 true => Box::new(FullDevice::new(
                     environment.clone(),
                     image,
-                    network.get_attachment(members.len()),
+                    network.get_attachment(members.len(), create_slow_disk(run, device_index)?),
                     plan.is_daemon(device_index),
                     is_corruptible(run, device_index),
                 )),
@@ -139,7 +141,7 @@ pub fn create_sites(
                     },
                 ));
             }
-            members.push(Member::new(device_index, device));
+            members.push(Member::new(run, device_index, device));
         }
         add_lan_routes(run, &lan_members)?;
         network.set_online(run, false, false);
@@ -201,8 +203,18 @@ pub fn list_deviations(run: &Run, cores: &CoreAssignment, record: &Record) -> Ve
             "site_lan for a full device, unless it and its neighbor are daemons",
         );
         add_if(
-            !is_full && group.document_count > 0,
-            "documents on simulated devices: they receive only the operations",
+            !is_full && group.has_documents(),
+            "documents and media on simulated devices: they receive only the operations",
+        );
+        let mut memberships = plan.get_site(index).memberships.iter();
+        add_if(
+            is_full
+                && group.has_working_directories
+                && memberships.any(|entry| {
+                    !entry.is_checked_out
+                        && !plan.repositories[entry.repository_index].is_for_documents
+                }),
+            "has_working_directories beyond max_checkout_file_count, and for a group's file repository",
         );
         add_if(
             !is_full && group.firewall == Firewall::HttpsProxy,
@@ -276,6 +288,13 @@ fn add_lan_routes(run: &Run, members: &[(Endpoint, Arc<OnceLock<Vec<RemoteUrl>>>
     Ok(())
 }
 
+fn create_slow_disk(run: &Run, device_index: usize) -> Result<Option<SlowDisk>> {
+    let device = &run.plan.devices[device_index];
+    let delay_s = run.plan.workload.groups[device.group_index].flush_delay_ms / 1000.0;
+    let create_disk = || SlowDisk::new(Duration::from_secs_f64(delay_s));
+    Ok(device.has_slow_disk.then(create_disk).transpose()?)
+}
+
 fn is_corruptible(run: &Run, device_index: usize) -> bool {
     run.plan.faults.iter().any(|planned| {
         planned.fault.kind == FaultKind::PeerCorrupt && planned.targets.contains(&device_index)
@@ -308,6 +327,10 @@ fn list_remotes(
             .and_then(|index| holders.get(&index))
             .into_iter()
             .flatten();
+        let directory = run
+            .options
+            .layout
+            .get_document_directory(device_index, repository_index);
         remotes.push(RepositoryRemotes {
             repository: run
                 .get_ledger(repository_index)
@@ -327,13 +350,12 @@ fn list_remotes(
                 .collect::<Result<_>>()?,
             is_fetched,
             has_files: placement.is_some(),
-            document_directory: (!plan.repositories[repository_index].documents.is_empty()).then(
-                || {
-                    run.options
-                        .layout
-                        .get_document_directory(device_index, repository_index)
-                },
-            ),
+            document_directory: plan.repositories[repository_index]
+                .is_for_documents
+                .then(|| directory.clone()),
+            is_selecting_media: plan.devices[device_index].is_selecting_media
+                || plan.repositories[repository_index].media.is_empty(),
+            checkout_directory: membership.is_checked_out.then_some(directory),
         });
     }
     Ok(remotes)

@@ -135,7 +135,10 @@ pub async fn measure_baselines(
 fn create_path(run: &Run, cores: &[usize], site_index: usize, port: u16) -> Result<TransferPath> {
     let site = &run.plan.sites[site_index];
     let group = &run.plan.workload.groups[site.group_index];
-    let (network, link) = (&run.network, run.network.add_site_link(group));
+    let (network, link) = (
+        &run.network,
+        run.network.add_site_link(run.plan, site_index, true),
+    );
     let has_full_device = site
         .devices
         .clone()

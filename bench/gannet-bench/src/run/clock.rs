@@ -23,6 +23,16 @@ impl Clock {
             .as_secs_f64()
     }
 
+    /// Like [`Clock::convert_to_seconds`], but negative before time 0.
+    pub fn convert_to_signed_seconds(&self, time: Instant) -> f64 {
+        self.convert_to_seconds(time)
+            - self
+                .origin
+                .wait()
+                .saturating_duration_since(time)
+                .as_secs_f64()
+    }
+
     /// Returns the seconds since time 0.
     pub fn read_seconds(&self) -> f64 {
         self.convert_to_seconds(Instant::now())

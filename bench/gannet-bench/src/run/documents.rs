@@ -1,48 +1,33 @@
-//! The versions of every document, and which of them the relay and each working directory have.
+//! The versions of every document, and which of them each working directory has.
 
 use std::{
     collections::{BTreeSet, HashMap},
     os::unix::fs::MetadataExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use anyhow::{Result, ensure};
-use gannet_core::BlockId;
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
 use super::{Run, member::Member};
 use crate::{
     documents::{DocumentKind, read_edit_count},
-    history::OperationSet,
     plan::Plan,
-    report::DocumentChange,
 };
 
 /// The pause before a device asks again for documents that another host has not uploaded yet.
 const DISTRIBUTION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
-/// The committed versions of each document.
-pub struct DocumentLedger(Vec<RwLock<Vec<DocumentVersion>>>);
-
-/// One save of a document.
-pub struct DocumentVersion {
-    /// The hash of its bytes or rows.
-    pub hash: blake3::Hash,
-    /// Its top block, unless its content is in its operation.
-    pub root: Option<BlockId>,
-    /// The operations that commit it.
-    pub operations: OperationSet,
-}
+/// The hash of the bytes or rows of each version of each document.
+pub struct DocumentLedger(Vec<RwLock<Vec<blake3::Hash>>>);
 
 /// The document versions in one device's working directories.
 #[derive(Default)]
 pub struct VisibleDocuments {
     /// The version in each file, with the inode and change time at which it was read.
     files: HashMap<usize, ((u64, i64, i64), usize)>,
-    /// With a relay on another host, each document's version when the device last reported complete work.
-    reported_versions: HashMap<usize, usize>,
 }
 
 impl DocumentLedger {
@@ -56,26 +41,18 @@ impl DocumentLedger {
         self.0[document_index].read().len()
     }
 
-    /// Appends the next version of the document `document_index`.
-    pub fn record_version(&self, document_index: usize, version: DocumentVersion) {
-        self.0[document_index].write().push(version);
-    }
-
-    /// Returns whether the relay has the operations and every block of `version`.
-    pub fn is_held(&self, run: &Run, document_index: usize, version: usize) -> Result<bool> {
-        let version = &self.0[document_index].read()[version];
-        let repository_index = run.plan.documents[document_index].repository_index;
-        run.relay.holds_version(run, repository_index, version)
-    }
-
-    /// Returns the newest version that the relay holds, or 0 if it holds none.
-    fn find_held_version(&self, run: &Run, document_index: usize) -> Result<usize> {
-        for version in (1..self.count_versions(document_index)).rev() {
-            if self.is_held(run, document_index, version)? {
-                return Ok(version);
-            }
-        }
-        Ok(0)
+    /// Turns the file at `path` into the next version of the document `document_index`, and returns that version.
+    pub fn write_next_version(
+        &self,
+        plan: &Plan,
+        document_index: usize,
+        path: &Path,
+    ) -> Result<usize> {
+        let version = self.count_versions(document_index);
+        plan.write_version(document_index, version, path)?;
+        let hash = plan.documents[document_index].kind.hash_document(path)?;
+        self.0[document_index].write().push(hash);
+        Ok(version)
     }
 
     /// Returns the version that a device's file has. Any other content is a violation.
@@ -85,7 +62,7 @@ impl DocumentLedger {
         let versions = self.0[document_index].read();
         let position = versions
             .iter()
-            .rposition(|version| hash.as_ref().is_ok_and(|hash| *hash == version.hash));
+            .rposition(|version| hash.as_ref().is_ok_and(|hash| hash == version));
         position.unwrap_or_else(|| {
             run.violations.add(format!(
                 "{} is no version that was saved: {hash:?}",
@@ -97,82 +74,9 @@ impl DocumentLedger {
 }
 
 impl VisibleDocuments {
-    /// Returns what the device `device_index` must upload and download to match the relay.
-    pub fn list_changes(&mut self, run: &Run, device_index: usize) -> Result<Vec<DocumentChange>> {
-        let mut changes = Vec::new();
-        for document_index in list_visible_documents(run, device_index) {
-            let held_version = run.documents.find_held_version(run, document_index)?;
-            let is_upload = run.plan.documents[document_index].editor_index == device_index;
-            let (old_version, new_version) = match is_upload {
-                true => (
-                    held_version,
-                    run.documents.count_versions(document_index) - 1,
-                ),
-                false => (
-                    self.read_version(run, device_index, document_index),
-                    held_version,
-                ),
-            };
-            if old_version < new_version {
-                changes.push(DocumentChange {
-                    document_index,
-                    is_upload,
-                    old_version,
-                    new_version,
-                    elapsed_ms: None,
-                });
-            }
-        }
-        Ok(changes)
-    }
-
-    /// Returns what has changed since the last call. A device on another host than the relay has just
-    /// reported, after `elapsed_ms`, that all of it is held and visible.
-    pub fn take_reported_changes(
-        &mut self,
-        run: &Run,
-        device_index: usize,
-        elapsed_ms: f64,
-    ) -> Vec<DocumentChange> {
-        let changes = list_visible_documents(run, device_index).map(|document_index| {
-            let new_version = self.read_version(run, device_index, document_index);
-            DocumentChange {
-                document_index,
-                is_upload: run.plan.documents[document_index].editor_index == device_index,
-                old_version: self
-                    .reported_versions
-                    .insert(document_index, new_version)
-                    .unwrap_or(0),
-                new_version,
-                elapsed_ms: Some(elapsed_ms),
-            }
-        });
-        changes
-            .filter(|change| change.old_version < change.new_version)
-            .collect()
-    }
-
-    /// Returns whether the relay holds the upload, or the device shows the download, that `change` describes.
-    pub fn is_complete(
-        &mut self,
-        run: &Run,
-        device_index: usize,
-        change: &DocumentChange,
-    ) -> Result<bool> {
-        match change.is_upload {
-            true => run
-                .documents
-                .is_held(run, change.document_index, change.new_version),
-            false => {
-                Ok(self.read_version(run, device_index, change.document_index)
-                    >= change.new_version)
-            }
-        }
-    }
-
     /// Returns the version in a file. Reading rows would delay the device, so a database is identified by its
     /// header, and [`check_document`] compares its rows later.
-    fn read_version(&mut self, run: &Run, device_index: usize, document_index: usize) -> usize {
+    pub fn read_version(&mut self, run: &Run, device_index: usize, document_index: usize) -> usize {
         let path = get_document_path(run, device_index, document_index);
         let stamp = path
             .metadata()
@@ -223,113 +127,126 @@ pub fn check_document(
     }
 }
 
-/// Creates every document, gives it to the relay and all members, and makes the edits that precede time 0.
+/// Creates every document, gives it to the relay and all members, and makes the saves that precede time 0.
 pub fn distribute_documents(run: &Run, members: &mut [&mut Member]) -> Result<()> {
-    let needed = members
-        .iter()
-        .flat_map(|member| list_visible_documents(run, member.index));
-    let foreign: BTreeSet<usize> = needed
-        .filter(|&index| !is_edited_here(run, index))
+    let needed: BTreeSet<usize> = (members.iter())
+        .flat_map(|member| list_visible_documents(run, member.index))
         .collect();
-    foreign
+    needed
         .into_par_iter()
         .try_for_each(|index| regenerate_versions(run, index))?;
     if run.options.layout.is_resumed() {
         return Ok(());
     }
     for_each_member(members, |member| {
-        let documents = run.plan.list_documents(member.index);
-        let own: Vec<usize> = documents
-            .filter(|&index| run.plan.documents[index].editor_index == member.index)
-            .collect();
+        let is_created = |&index: &usize| {
+            run.plan.documents[index].editor_index == member.index
+                && run.plan.get_creating_document(index) == index
+        };
+        let own = Vec::from_iter(run.plan.list_documents(member.index).filter(is_created));
         member.save_documents(run, &own)
     })?;
     push_documents(members)?;
-    for_each_member(members, |member| {
-        let is_present = |index| get_document_path(run, member.index, index).exists();
-        loop {
-            let error = member.device.sync_documents()?;
-            if list_visible_documents(run, member.index).all(is_present) {
-                return Ok(());
+    if run.has_other_hosts() {
+        eprintln!("setup: documents pushed");
+    }
+    receive_documents(run, members)?;
+    for_each_member(members, |member| member.save_round(run, 0))
+}
+
+/// Syncs until every member has every document. Once time 0 is known, the editors on other hosts have half of
+/// the time until then. A document that has not arrived by then is left out, since its host may be lost.
+fn receive_documents(run: &Run, members: &mut [&mut Member]) -> Result<()> {
+    let (mut deadline, mut is_first_attempt) = (None, true);
+    loop {
+        for_each_member(members, |member| {
+            if is_first_attempt || !member.tracker.timeline.absent_documents.is_empty() {
+                let errors = member.device.sync_directories()?;
+                let documents = list_visible_documents(run, member.index);
+                let absent = Vec::from_iter(
+                    documents
+                        .filter(|&index| !get_document_path(run, member.index, index).exists()),
+                );
+                ensure!(
+                    absent.is_empty() || run.has_other_hosts(),
+                    "device {} lacks a document at time 0: {errors:?}",
+                    member.index
+                );
+                member.tracker.timeline.absent_documents = absent;
             }
-            // The editors on other hosts have until time 0.
-            let can_wait = run
-                .options
-                .remote
-                .as_ref()
-                .is_some_and(|remote| SystemTime::now() < remote.start_time);
-            ensure!(
-                can_wait,
-                "device {} lacks a document at time 0: {error:?}",
-                member.index
+            Ok(())
+        })?;
+        is_first_attempt = false;
+        let now = SystemTime::now();
+        let start_time = run
+            .options
+            .remote
+            .as_ref()
+            .and_then(|remote| remote.start_time.read_time());
+        deadline = deadline
+            .or(start_time.map(|time| now + time.duration_since(now).unwrap_or_default() / 2));
+        let absent_count: usize = members
+            .iter()
+            .map(|member| member.tracker.timeline.absent_documents.len())
+            .sum();
+        if absent_count == 0 {
+            return Ok(());
+        }
+        if deadline.is_some_and(|deadline| now >= deadline) {
+            eprintln!(
+                "warning: {absent_count} documents of other hosts have not arrived, and are left out"
             );
-            std::thread::sleep(DISTRIBUTION_RETRY_DELAY);
+            return Ok(());
         }
-    })?;
-    for_each_member(members, |member| {
-        member.save_documents(run, &run.plan.draw_saves(member.index, 0))
-    })
+        std::thread::sleep(DISTRIBUTION_RETRY_DELAY);
+    }
 }
 
-/// Syncs the document repositories once. Content that its editor has not uploaded yet stays pending.
+/// Syncs the working directories once. Content that its editor has not uploaded yet stays pending.
 pub fn push_documents(members: &mut [&mut Member]) -> Result<()> {
-    for_each_member(members, |member| member.device.sync_documents().map(drop))
+    for_each_member(members, |member| member.device.sync_directories().map(drop))
 }
 
-/// Syncs the document repositories after all pushes, and checks that every device shows every newest version.
-/// Of an editor on another host, only the saves before time 0 are known; `merge` compares those files.
-pub fn check_final_documents(run: &Run, members: &mut [&mut Member]) -> Result<()> {
-    for_each_member(members, |member| {
-        if let Some(error) = member.device.sync_documents()? {
-            run.violations.add(format!(
-                "device {} cannot sync its documents: {error}",
-                member.index
-            ));
-        }
-        for index in list_visible_documents(run, member.index) {
-            let expected_version = if is_edited_here(run, index) {
-                run.documents.count_versions(index) - 1
-            } else {
-                let saves = run
-                    .plan
-                    .draw_saves(run.plan.documents[index].editor_index, 0);
-                saves.iter().filter(|&&saved| saved == index).count()
-            };
-            check_document(run, member.index, index, expected_version);
-        }
-        Ok(())
-    })
-}
-
-/// Returns the version of each document of a repository in a device's working directory.
-pub fn list_versions(run: &Run, device_index: usize, repository_index: usize) -> Vec<usize> {
-    let documents = list_visible_documents(run, device_index);
-    documents
-        .filter(|&index| run.plan.documents[index].repository_index == repository_index)
-        .map(|index| run.documents.identify_version(run, device_index, index))
+/// Returns the version of each document of a repository in a device's working directory, or `None` if it is absent.
+pub fn list_final_versions(
+    run: &Run,
+    device_index: usize,
+    repository_index: usize,
+) -> Vec<Option<usize>> {
+    let read_version = |index| {
+        let path = get_document_path(run, device_index, index);
+        let is_expected = !run.has_other_hosts() || path.exists();
+        is_expected.then(|| run.documents.identify_version(run, device_index, index))
+    };
+    run.plan.repositories[repository_index]
+        .documents
+        .clone()
+        .map(read_version)
         .collect()
 }
 
-/// Records every version that an editor on another host may save.
+/// Records the versions that this process does not write: all that an editor on another host may save, and the
+/// first one of a dataset that another editor creates.
 fn regenerate_versions(run: &Run, document_index: usize) -> Result<()> {
-    let (plan, document) = (run.plan, &run.plan.documents[document_index]);
-    let rounds = 0..=plan.get_site(document.editor_index).windows.len();
-    let saves = rounds.flat_map(|round| plan.draw_saves(document.editor_index, round));
-    let path = run
-        .options
-        .layout
-        .get_data_directory()
-        .join(plan.get_document_name(document_index));
-    for version in 0..=saves.filter(|&index| index == document_index).count() {
-        plan.write_version(document_index, version, &path)?;
-        let version = DocumentVersion {
-            hash: document.kind.hash_document(&path)?,
-            root: None,
-            operations: OperationSet::default(),
-        };
-        run.documents.record_version(document_index, version);
+    let version_count = match is_edited_here(run, document_index) {
+        true => usize::from(run.plan.get_creating_document(document_index) != document_index),
+        false => {
+            1 + run
+                .plan
+                .list_round_versions(document_index)
+                .last()
+                .unwrap_or(&0)
+        }
+    };
+    let directory = tempfile::tempdir()?;
+    for _ in 0..version_count {
+        run.documents.write_next_version(
+            run.plan,
+            document_index,
+            &directory.path().join("document"),
+        )?;
     }
-    Ok(std::fs::remove_file(path)?)
+    Ok(())
 }
 
 /// Returns whether this process saves the versions of the document.

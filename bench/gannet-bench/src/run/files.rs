@@ -82,9 +82,7 @@ impl FileWatcher {
     }
 
     /// Completes the uploads of a device whose sync ended without error at `time_s`, and the fetches of a simulated one.
-    /// Returns the size of the uploads that were not complete before.
-    pub fn record_complete_sync(&self, run: &Run, device_index: usize, time_s: f64) -> u64 {
-        let mut uploaded_bytes = 0;
+    pub fn record_complete_sync(&self, run: &Run, device_index: usize, time_s: f64) {
         for transfer in self
             .transfers
             .lock()
@@ -92,14 +90,10 @@ impl FileWatcher {
             .into_iter()
             .flatten()
         {
-            if transfer.is_upload && transfer.elapsed_s.is_none() {
-                uploaded_bytes += run.plan.files[transfer.file_index].byte_count;
-            }
             if transfer.is_upload || !run.plan.devices[device_index].is_full {
                 complete_transfer(run, transfer, time_s);
             }
         }
-        uploaded_bytes
     }
 
     /// Checks each file that has appeared in a full device's working directory.
@@ -179,7 +173,7 @@ fn complete_transfer(run: &Run, transfer: &mut FileTransfer, time_s: f64) {
 }
 
 /// Returns a violation if the file at `path` does not hash to `digest`. A restore may have removed it.
-fn check_digest(path: &Path, digest: &[u8; 32]) -> Option<String> {
+pub(super) fn check_digest(path: &Path, digest: &[u8; 32]) -> Option<String> {
     let file = File::open(path).ok()?;
     let is_correct = blake3::Hasher::new()
         .update_reader(file)

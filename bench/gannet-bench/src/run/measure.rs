@@ -74,9 +74,10 @@ pub fn measure_sites(
             .values()
             .for_each(|sender| drop(sender.send(SiteMessage::Stop)));
         for thread in threads {
-            let (samples, traffic) = thread.join().expect("a site does not panic")?;
+            let (samples, traffic, timelines) = thread.join().expect("a site does not panic")?;
             record.samples.extend(samples);
             record.traffic.extend(traffic);
+            record.timelines.extend(timelines);
         }
         record.conditions.max_window_lateness_ms = run.clock.get_max_lateness_ms();
         result
@@ -95,7 +96,11 @@ fn compute_origin(run: &Run) -> Instant {
     let Some(remote) = &run.options.remote else {
         return Instant::now();
     };
-    match remote.start_time.duration_since(SystemTime::now()) {
+    match remote
+        .start_time
+        .wait_for_time()
+        .duration_since(SystemTime::now())
+    {
         Ok(remaining) => Instant::now() + remaining,
         Err(error) => {
             eprintln!(

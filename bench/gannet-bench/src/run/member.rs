@@ -1,22 +1,23 @@
 //! One connecting device as the generator sees it: its samples, and the checks of what it reports.
 
 use std::{
+    collections::BTreeMap,
+    path::PathBuf,
     sync::{Arc, mpsc},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::Result;
 
 use super::{
-    Run,
-    documents::{DocumentVersion, VisibleDocuments, check_document, get_document_path},
-    site_floor::CountedOperations,
+    Run, checkouts, documents::get_document_path, media::save_media, observer::SavedContent,
+    site_floor::CountedOperations, tracker::Tracker,
 };
 use crate::{
     device::{FleetDevice, SyncEvent, SyncRequest},
     history::{Holdings, OperationSet},
     plan::Window,
-    report::{DocumentChange, Sample},
+    report::{Item, Sample},
     setup::draw_offline_commits,
 };
 
@@ -36,12 +37,11 @@ pub struct Member {
     corruption_count: usize,
     /// How many sets of offline operations it has committed; the first is part of setup.
     commit_round: usize,
-    documents: VisibleDocuments,
-    /// The downloads that were seen to complete in this window. Their content is compared when it closes.
-    unchecked_changes: Vec<DocumentChange>,
+    /// Its documents, media and timeline.
+    pub tracker: Tracker,
 }
 
-/// A sample that has not finished.
+/// A sample whose operations have not all moved, or are not checked out.
 struct OpenSample {
     record: Sample,
     /// One set for each of the device's repositories.
@@ -49,17 +49,15 @@ struct OpenSample {
     download_sets: Vec<OperationSet>,
     /// The relay's disturbance marker at the start; `None` if a fault may explain an incomplete sync.
     marker: Option<u64>,
-    /// The online time of the windows that have closed.
-    online_time: Duration,
-    online_since: Option<Instant>,
-    closed_window_count: usize,
-    /// Whether the document changes are unknown until the device reports complete work.
-    awaits_report: bool,
+    /// What the device held at the start.
+    initial_holdings: Vec<Holdings>,
+    /// After the sync, the files of its operations that have not been seen in their working directories.
+    absent_paths: Vec<PathBuf>,
 }
 
 impl Member {
     /// Wraps a device in its state at time 0.
-    pub fn new(index: usize, device: Box<dyn FleetDevice>) -> Self {
+    pub fn new(run: &Run, index: usize, device: Box<dyn FleetDevice>) -> Self {
         Self {
             index,
             device,
@@ -70,8 +68,7 @@ impl Member {
             down_count: 0,
             corruption_count: 0,
             commit_round: 1,
-            documents: VisibleDocuments::default(),
-            unchecked_changes: Vec::new(),
+            tracker: Tracker::new(run, index),
         }
     }
 
@@ -123,15 +120,8 @@ impl Member {
         }
         self.observe_holdings(run)?;
         let device = &run.plan.devices[self.index];
-        let is_observed = !run.has_other_hosts();
-        let changes = if is_observed {
-            self.documents.list_changes(run, self.index)?
-        } else {
-            Vec::new()
-        };
         let mut sample = OpenSample {
             record: Sample {
-                document_changes: changes,
                 device_index: self.index,
                 group_index: device.group_index,
                 is_full: device.is_full,
@@ -143,10 +133,8 @@ impl Member {
             upload_sets: Vec::new(),
             download_sets: Vec::new(),
             marker: run.relay.get_marker(),
-            online_time: Duration::ZERO,
-            online_since: None,
-            closed_window_count: 0,
-            awaits_report: !is_observed && run.plan.list_documents(self.index).next().is_some(),
+            initial_holdings: self.holdings.clone(),
+            absent_paths: Vec::new(),
         };
         for (offset, membership) in run.plan.get_site(self.index).memberships.iter().enumerate() {
             let ledger = run.get_ledger(membership.repository_index);
@@ -161,29 +149,9 @@ impl Member {
         Ok(())
     }
 
-    /// Starts counting online time.
-    pub fn start_online_time(&mut self, now: Instant) {
-        if let Some(sample) = &mut self.sample {
-            sample.online_since = Some(now);
-        }
-    }
-
-    /// Stops counting online time.
-    pub fn stop_online_time(&mut self, now: Instant) {
-        if let Some(sample) = &mut self.sample {
-            sample.online_time = sample.compute_online_time(now);
-            sample.online_since = None;
-            sample.closed_window_count += 1;
-        }
-    }
-
-    /// Returns the unfinished sample at the end of the run, when the window `open_window_index` is open.
-    pub fn abandon_sample(&mut self, open_window_index: Option<usize>) -> Option<Sample> {
-        let record = self.sample.take()?.record;
-        Some(Sample {
-            is_truncated: open_window_index == Some(record.window_index),
-            ..record
-        })
+    /// Returns the unfinished sample at the end of the run.
+    pub fn abandon_sample(&mut self) -> Option<Sample> {
+        Some(self.sample.take()?.record)
     }
 
     /// Starts a sync, unless the device is down. `on_event` also receives the sync's number.
@@ -214,7 +182,7 @@ impl Member {
         let (sender, receiver) = mpsc::channel();
         self.start_sync(request, move |_, event| {
             let error = match event {
-                SyncEvent::Pushed | SyncEvent::Stage(_) => return,
+                SyncEvent::Pushed | SyncEvent::Stage(_) | SyncEvent::Account(_) => return,
                 SyncEvent::Synced => None,
                 SyncEvent::Ended(error) => error,
             };
@@ -243,27 +211,15 @@ impl Member {
         if sync_number != self.sync_number {
             return Ok(None);
         }
+        let time_s = run.clock.convert_to_seconds(time);
         match event {
-            SyncEvent::Stage(name) => {
-                if let Some(sample) = self
-                    .sample
-                    .as_mut()
-                    .filter(|sample| sample.online_since.is_some())
-                {
-                    let elapsed_ms = sample.compute_online_ms(time);
-                    // These stages start a sync. Any other ends when its last repository passes it.
-                    let is_start = matches!(name.as_str(), "link_detected" | "first_answer");
-                    let stage_ms = sample.record.stages.entry(name).or_insert(elapsed_ms);
-                    if !is_start {
-                        *stage_ms = elapsed_ms;
-                    }
-                }
-            }
-            SyncEvent::Pushed => self.check_push(run, time, false)?,
+            SyncEvent::Account(account) => self.tracker.record_account(run, account, time),
+            SyncEvent::Stage(name) => self.tracker.timeline.stages.push((name, time_s)),
+            SyncEvent::Pushed => self.check_push(run, time_s, false)?,
             SyncEvent::Synced => {
-                self.check_push(run, time, true)?;
-                self.check_sync(run, time, counted)?;
-                return Ok(self.take_finished_sample(run, time));
+                self.check_push(run, time_s, true)?;
+                self.check_sync(run, time_s, counted)?;
+                return Ok(self.take_finished_sample(time_s));
             }
             SyncEvent::Ended(Some(error)) => {
                 self.is_syncing = false;
@@ -271,112 +227,130 @@ impl Member {
             }
             SyncEvent::Ended(None) => {
                 self.is_syncing = false;
-                let time_s = run.clock.convert_to_seconds(time);
-                let uploaded_bytes = run.files.record_complete_sync(run, self.index, time_s);
-                if let Some(sample) = self.sample.as_mut().filter(|sample| sample.awaits_report) {
-                    sample.record.document_changes = self.documents.take_reported_changes(
-                        run,
-                        self.index,
-                        sample.compute_online_ms(time),
-                    );
-                    // The report came only after these files were held too.
-                    sample.record.upload_patch_bytes += uploaded_bytes;
-                    sample.awaits_report = false;
-                }
-                return Ok(self.take_finished_sample(run, time));
+                run.files.record_complete_sync(run, self.index, time_s);
             }
         }
         Ok(None)
     }
 
-    /// Returns whether the open sample has document changes to observe.
-    pub fn needs_polling(&self) -> bool {
-        let mut changes = self
-            .sample
-            .iter()
-            .flat_map(|sample| &sample.record.document_changes);
-        changes.any(|change| change.elapsed_ms.is_none())
+    /// Returns whether a sample may be waiting for a file.
+    pub fn needs_polling(&self, run: &Run) -> bool {
+        self.tracker.needs_polling(run)
+            || self
+                .sample
+                .iter()
+                .any(|sample| !sample.absent_paths.is_empty())
     }
 
-    /// Starts a daemon's online time at its site's first packet, unless it has started.
-    pub fn record_first_packet(&mut self, run: &Run, time: Instant) {
-        if let Some(sample) = self
+    /// Observes the working directories and the uploads, and returns the sample if that finishes it.
+    pub fn poll_files(&mut self, run: &Run) -> Result<Option<Sample>> {
+        self.tracker.poll_items(run, &*self.device)?;
+        let Some(sample) = self
             .sample
             .as_mut()
-            .filter(|_| run.plan.is_daemon(self.index))
-        {
-            sample.online_since.get_or_insert(time);
-            let delay_s = run.clock.convert_to_seconds(time) - sample.record.start_s;
-            sample
-                .record
-                .first_packet_ms
-                .get_or_insert(delay_s * 1000.0);
-        }
-    }
-
-    /// Observes the documents, and returns the sample if it is finished.
-    /// What the relay holds counts as acknowledged half a round trip later.
-    pub fn poll_documents(&mut self, run: &Run) -> Result<Option<Sample>> {
-        let Some(sample) = &mut self.sample else {
+            .filter(|sample| !sample.absent_paths.is_empty())
+        else {
             return Ok(None);
         };
-        let return_delay = Duration::from_secs_f64(
-            run.plan.workload.groups[sample.record.group_index].rtt_ms / 2000.0,
-        );
-        for index in 0..sample.record.document_changes.len() {
-            let change = sample.record.document_changes[index];
-            if change.elapsed_ms.is_none()
-                && self.documents.is_complete(run, self.index, &change)?
-            {
-                let time = Instant::now() + return_delay * change.is_upload.into();
-                sample.record.document_changes[index].elapsed_ms =
-                    Some(sample.compute_online_ms(time));
-                self.unchecked_changes
-                    .extend((!change.is_upload).then_some(change));
-            }
+        while sample.absent_paths.pop_if(|path| path.exists()).is_some() {}
+        let time_s = run.clock.read_seconds();
+        if sample.absent_paths.is_empty() {
+            sample.record.checkout_ms = Some(
+                self.tracker
+                    .timeline
+                    .compute_online_ms(sample.record.window_index, time_s),
+            );
         }
-        Ok(self.take_finished_sample(run, Instant::now()))
+        Ok(self.take_finished_sample(time_s))
     }
 
     /// Saves and commits the next version of each of `document_indexes`, in order.
     pub fn save_documents(&mut self, run: &Run, document_indexes: &[usize]) -> Result<()> {
-        let memberships = &run.plan.get_site(self.index).memberships;
+        let mut newest = BTreeMap::new();
         for &index in document_indexes {
-            let (document, path) = (
-                &run.plan.documents[index],
-                get_document_path(run, self.index, index),
-            );
-            let offset = memberships
-                .partition_point(|entry| entry.repository_index < document.repository_index);
-            run.relay
-                .observe_before_sync(run, document.repository_index)?;
-            let before = self.observe_holdings(run)?[offset].clone();
-            run.plan
-                .write_version(index, run.documents.count_versions(index), &path)?;
-            let hash = document.kind.hash_document(&path)?;
-            let root = self.device.commit_document(run, index)?;
-            let operations = self.observe_holdings(run)?[offset].subtract(&before);
-            run.documents.record_version(
-                index,
-                DocumentVersion {
-                    hash,
-                    root,
-                    operations,
+            if self.tracker.timeline.absent_documents.contains(&index) {
+                continue;
+            }
+            let (repository_index, mut version) = (run.plan.documents[index].repository_index, 0);
+            let path = get_document_path(run, self.index, index);
+            let contents = self.commit_files(
+                run,
+                repository_index,
+                &[run.plan.get_document_name(index)],
+                || {
+                    version = run.documents.write_next_version(run.plan, index, &path)?;
+                    Ok(())
                 },
-            );
+            )?;
+            newest.insert(index, (version, repository_index, contents));
+        }
+        for (index, (version, repository_index, mut contents)) in newest {
+            if version > 0 {
+                self.tracker.record_save(
+                    Item::Version(index, version),
+                    repository_index,
+                    contents.remove(0),
+                );
+            }
         }
         Ok(())
     }
 
-    /// Commits the next set of offline operations and document edits, unless the device is down.
+    /// Makes the document edits of `round`, and then saves its media in one commit.
+    pub fn save_round(&mut self, run: &Run, round: usize) -> Result<()> {
+        let plan = run.plan;
+        self.save_documents(run, &plan.draw_saves(self.index, round))?;
+        let is_due = |&index: &usize| {
+            plan.media[index].author_index == self.index && plan.media[index].round == round
+        };
+        let indexes = Vec::from_iter(plan.list_media(self.index).filter(is_due));
+        let Some(repository_index) = indexes
+            .first()
+            .map(|&index| plan.media[index].repository_index)
+        else {
+            return Ok(());
+        };
+        let names = Vec::from_iter(indexes.iter().map(|&index| plan.get_media_name(index)));
+        let write_files = || indexes.iter().try_for_each(|&index| save_media(run, index));
+        for (&index, content) in
+            indexes
+                .iter()
+                .zip(self.commit_files(run, repository_index, &names, write_files)?)
+        {
+            self.tracker
+                .record_save(Item::Media(index), repository_index, content);
+        }
+        Ok(())
+    }
+
+    /// Commits the files `names`, which `write_files` writes.
+    fn commit_files(
+        &mut self,
+        run: &Run,
+        repository_index: usize,
+        names: &[String],
+        write_files: impl FnOnce() -> Result<()>,
+    ) -> Result<Vec<SavedContent>> {
+        let memberships = &run.plan.get_site(self.index).memberships;
+        let offset = memberships.partition_point(|entry| entry.repository_index < repository_index);
+        run.relay.observe_before_sync(run, repository_index)?;
+        let before = self.observe_holdings(run)?[offset].clone();
+        write_files()?;
+        let roots = self.device.commit_files(run, repository_index, names)?;
+        let operations = self.observe_holdings(run)?[offset].subtract(&before);
+        Ok(Vec::from_iter(roots.into_iter().map(|root| SavedContent {
+            root,
+            operations: operations.clone(),
+        })))
+    }
+
+    /// Commits the next set of offline operations, document edits and media, unless the device is down.
     pub fn commit_offline_operations(&mut self, run: &Run) -> Result<()> {
         if self.down_count > 0 {
             return Ok(());
         }
-        for change in self.unchecked_changes.drain(..) {
-            check_document(run, self.index, change.document_index, change.new_version);
-        }
-        self.save_documents(run, &run.plan.draw_saves(self.index, self.commit_round))?;
+        self.tracker.check_arrivals(run)?;
+        self.save_round(run, self.commit_round)?;
         self.commit_round += 1;
         self.device.commit_operations(
             run,
@@ -426,7 +400,7 @@ impl Member {
 
     /// Ends the push time if the relay holds the upload set. Until `is_synced`, a device vouches only
     /// for its own operations, so the absence of others is no violation.
-    fn check_push(&mut self, run: &Run, time: Instant, is_synced: bool) -> Result<()> {
+    fn check_push(&mut self, run: &Run, time_s: f64, is_synced: bool) -> Result<()> {
         let Some(sample) = self
             .sample
             .as_mut()
@@ -453,7 +427,11 @@ impl Member {
                 return Ok(());
             }
         }
-        sample.record.push_ms = Some(sample.compute_online_ms(time));
+        sample.record.push_ms = Some(
+            self.tracker
+                .timeline
+                .compute_online_ms(sample.record.window_index, time_s),
+        );
         Ok(())
     }
 
@@ -461,7 +439,7 @@ impl Member {
     fn check_sync(
         &mut self,
         run: &Run,
-        time: Instant,
+        time_s: f64,
         counted: &mut [CountedOperations],
     ) -> Result<()> {
         self.observe_holdings(run)?;
@@ -485,9 +463,9 @@ impl Member {
         let Some(push_ms) = sample.record.push_ms else {
             return Ok(());
         };
+        let memberships = &run.plan.get_site(self.index).memberships;
         if run.relay.is_remote() {
             // What a remote relay held is known only from what arrived.
-            let memberships = &run.plan.get_site(self.index).memberships;
             for ((entry, own), counted) in memberships.iter().zip(&self.holdings).zip(counted) {
                 let (index, arrivals) = (entry.repository_index, counted.add_arrivals(own));
                 sample.record.download_bytes += run.get_ledger(index).sum_floor_bytes(&arrivals);
@@ -495,43 +473,38 @@ impl Member {
                     .confirm_acknowledgement(run, index, &arrivals, true)?;
             }
         }
-        sample.record.sync_ms = Some(sample.compute_online_ms(time).max(push_ms));
-        sample.record.is_in_first_window = sample.closed_window_count == 0;
+        for (offset, entry) in memberships.iter().enumerate() {
+            if entry.is_checked_out && sample.record.is_full {
+                let set = match run.relay.is_remote() {
+                    true => &self.holdings[offset].subtract(&sample.initial_holdings[offset]),
+                    false => &sample.download_sets[offset],
+                };
+                sample.absent_paths.extend(checkouts::list_paths(
+                    run,
+                    self.index,
+                    entry.repository_index,
+                    set,
+                )?);
+            }
+        }
+        sample.record.checkout_file_count = sample.absent_paths.len();
+        let (timeline, window_index) = (&self.tracker.timeline, sample.record.window_index);
+        sample.record.sync_ms = Some(
+            timeline
+                .compute_online_ms(window_index, time_s)
+                .max(push_ms),
+        );
+        sample.record.is_in_first_window = timeline.periods[window_index].end_s.is_none();
         Ok(())
     }
 
-    fn take_finished_sample(&mut self, run: &Run, time: Instant) -> Option<Sample> {
-        let sample = self.sample.as_ref()?;
-        let work_ms = sample.record.sync_ms?.max(sample.get_documents_ms()?);
-        let sample = self.sample.take()?;
+    fn take_finished_sample(&mut self, time_s: f64) -> Option<Sample> {
+        let sample = self
+            .sample
+            .take_if(|sample| sample.record.sync_ms.is_some() && sample.absent_paths.is_empty())?;
         Some(Sample {
-            work_ms: Some(work_ms),
-            end_s: Some(run.clock.convert_to_seconds(time)),
+            operations_end_s: Some(time_s),
             ..sample.record
         })
-    }
-}
-
-impl OpenSample {
-    /// Returns the online time until the last document change was complete, once all are.
-    fn get_documents_ms(&self) -> Option<f64> {
-        if self.awaits_report {
-            return None;
-        }
-        let mut changes = self.record.document_changes.iter();
-        changes.try_fold(0.0, |latest_ms, change| {
-            Some(change.elapsed_ms?.max(latest_ms))
-        })
-    }
-
-    fn compute_online_ms(&self, now: Instant) -> f64 {
-        self.compute_online_time(now).as_secs_f64() * 1000.0
-    }
-
-    fn compute_online_time(&self, now: Instant) -> Duration {
-        self.online_time
-            + self
-                .online_since
-                .map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 }

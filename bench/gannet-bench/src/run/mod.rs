@@ -2,12 +2,14 @@
 
 mod assembly;
 mod baseline;
+mod checkouts;
 mod clock;
 mod documents;
 pub mod double;
 mod faults;
 mod files;
 mod measure;
+mod media;
 mod member;
 pub mod network;
 mod observer;
@@ -15,22 +17,24 @@ pub mod relay;
 mod site;
 mod site_floor;
 mod site_network;
+mod start_time;
+mod tracker;
 mod verification;
 mod violations;
-mod work_floor;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     path::PathBuf,
     sync::atomic::AtomicUsize,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 
+pub use self::start_time::StartTime;
 use self::{
     clock::Clock, documents::DocumentLedger, files::FileWatcher, member::Member, network::Network,
     observer::RelayObserver, relay::LocalRelay, violations::Violations,
@@ -39,7 +43,7 @@ use crate::{
     device::Environment,
     history::{HistoryShape, RepositoryLedger},
     plan::Plan,
-    report::{Record, assign_floors},
+    report::{Item, Record},
     setup::{Fleet, Layout, SetupInput, Share, add_block_repository, create_fleet},
     system::{
         cores::{CoreAssignment, run_on_cores},
@@ -56,6 +60,8 @@ const VERIFICATION_SYNCS_PER_CORE: usize = 2;
 pub struct RunOptions {
     /// The run's directory.
     pub layout: Layout,
+    /// The `--set` arguments, for the record.
+    pub overrides: Vec<String>,
     /// The `gannet` binary.
     pub gannet_path: PathBuf,
     /// The directory of cached setups, if any.
@@ -79,7 +85,7 @@ pub struct RemoteOptions {
     /// For each relay, its address and then its mirror's.
     pub relay_addresses: Vec<Vec<SocketAddr>>,
     /// Time 0, which all hosts share.
-    pub start_time: SystemTime,
+    pub start_time: StartTime,
     /// The time after the measured phase within which every host has pushed.
     pub push_duration: Duration,
 }
@@ -95,6 +101,8 @@ pub struct Run<'a> {
     relay: RelayObserver,
     files: FileWatcher,
     documents: DocumentLedger,
+    /// The items of this host's devices that the relay holds.
+    held_items: Mutex<BTreeSet<Item>>,
     clock: Clock,
     violations: Violations,
     sync_errors: Mutex<BTreeMap<String, u64>>,
@@ -129,6 +137,7 @@ pub fn run_workload(plan: &Plan, options: &RunOptions) -> Result<Record> {
     }
     let mut record = Record {
         workload: plan.workload.clone(),
+        overrides: options.overrides.clone(),
         host_index: share.host_index.unwrap_or(0),
         host_count: share.host_count,
         ..Record::default()
@@ -226,6 +235,7 @@ fn run_phases(
         ledgers: fleet.ledgers,
         relay: RelayObserver::new(fleet.relay_holdings, options.remote.is_some()),
         network,
+        held_items: Mutex::default(),
         clock: Clock::default(),
         violations: Violations::default(),
         sync_errors: Mutex::default(),
@@ -254,6 +264,7 @@ fn run_phases(
     pool.install(|| documents::distribute_documents(&run, &mut list_members(&mut sites)))?;
     run.network.emulator.set_shaping(true);
     set_daemons_running(&run, &mut sites, true)?;
+    eprintln!("setup: complete");
 
     eprintln!("measured phase: up to {} s", plan.workload.run_duration_s);
     match options.layout.is_resumed() {
@@ -271,16 +282,23 @@ fn run_phases(
         .not_enforced
         .extend(assembly::list_deviations(&run, cores, record));
 
+    record.sync_errors = run.sync_errors.lock().clone();
+    if run.has_other_hosts() {
+        // If the host is lost during verification, a copy of this still has its measurements.
+        (record.violation_count, record.violation_descriptions) = run.violations.list();
+        record.write_file(&options.layout.get_result_path("record.json"))?;
+    }
+
     let mut members = list_members(&mut sites);
     eprintln!("verification: {} devices", members.len());
     run.network.emulator.set_shaping(false);
     record.final_states = pool.install(|| verification::verify_members(&run, &mut members))?;
     record.file_transfers = run.files.check_transfers(&run)?;
     (record.violation_count, record.violation_descriptions) = run.violations.list();
-    record.sync_errors = run.sync_errors.lock().clone();
     drop((sites, relay));
-    work_floor::assign_patch_bytes(&run, &mut record.samples)?;
-    assign_floors(plan, &mut record.samples);
+    record.is_verified = true;
+    record.measure_saved_patches(plan)?;
+    record.evaluate_samples(plan)?;
 
     if !options.skip_baseline {
         eprintln!("transport baseline: {} samples", record.samples.len());

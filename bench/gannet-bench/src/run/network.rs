@@ -1,14 +1,14 @@
 //! The emulated links of a run.
 
-use std::{
-    net::{IpAddr, SocketAddr},
-    time::Duration,
-};
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Result;
 use gannet_link::{Emulator, EmulatorConfig, LinkId, LinkParameters};
 
-use crate::workload::Workload;
+use crate::{
+    plan::Plan,
+    workload::{Workload, round_bandwidth},
+};
 
 /// The bandwidth that one forwarding thread of the emulator is given.
 const KBIT_S_PER_THREAD: f64 = 400_000.0;
@@ -49,13 +49,11 @@ impl Network {
         })
     }
 
-    /// Adds a link with the parameters of `group`.
-    pub fn add_site_link(&self, group: &crate::workload::Group) -> LinkId {
-        self.emulator.add_link(LinkParameters::for_site(
-            Duration::from_secs_f64(group.rtt_ms / 1000.0),
-            group.bandwidth_kbit_s.map(round_bandwidth),
-            group.loss_fraction,
-        ))
+    /// Adds the link of the site `site_index`, or with `is_copy` one like it that loses other packets.
+    pub fn add_site_link(&self, plan: &Plan, site_index: usize, is_copy: bool) -> LinkId {
+        let (parameters, profile, seed) = plan.describe_link(site_index);
+        self.emulator
+            .add_seeded_link(parameters, profile, (!is_copy).then_some(seed))
     }
 
     /// Returns the address on which servers listen.
@@ -67,9 +65,4 @@ impl Network {
     pub fn add_relay_route(&self, link: LinkId, port: u16) -> Result<SocketAddr> {
         Ok(self.emulator.add_route(link, self.relay_link, port)?)
     }
-}
-
-/// The emulator takes whole kbit/s.
-fn round_bandwidth(kbit_s: f64) -> u64 {
-    (kbit_s.round() as u64).max(1)
 }

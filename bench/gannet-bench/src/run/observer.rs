@@ -4,17 +4,25 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
 use gannet_core::{
-    Cursor,
+    BlockId, Cursor, RepositoryId,
     transfer::{BlockStorage, RootState},
 };
 use gannet_store::{BlockStore, Follower};
 use parking_lot::{Mutex, RwLock};
 
-use super::{Run, documents::DocumentVersion};
+use super::Run;
 use crate::{
     history::{Holdings, OperationSet},
     setup::open_relay_blocks,
 };
+
+/// What the relay must have to hold a saved file.
+pub struct SavedContent {
+    /// Its top block, unless its content is in its operation.
+    pub root: Option<BlockId>,
+    /// The operations that commit it.
+    pub operations: OperationSet,
+}
 
 /// The generator's view of the relay's history.
 pub struct RelayObserver {
@@ -141,28 +149,11 @@ impl RelayObserver {
         Ok(is_held)
     }
 
-    /// Returns whether the relay has the operations and every block of a document's `version`.
-    pub fn holds_version(
-        &self,
-        run: &Run,
-        repository_index: usize,
-        version: &DocumentVersion,
-    ) -> Result<bool> {
-        if !self
-            .observe_before_sync(run, repository_index)?
-            .contains(&version.operations)
-        {
-            return Ok(false);
-        }
-        let repository = run
-            .get_ledger(repository_index)
-            .get_archive()
-            .get_repository();
-        Ok(match (version.root, &*self.blocks.read()) {
-            (Some(root), Some(blocks)) => {
-                blocks.get_root_states(&repository, &[root])? == [RootState::Complete]
-            }
-            (root, _) => root.is_none(),
+    /// Returns whether the relay, which is on this host and running, has every block of `root`.
+    pub fn holds_root(&self, repository: &RepositoryId, root: BlockId) -> Result<bool> {
+        Ok(match &*self.blocks.read() {
+            Some(blocks) => blocks.get_root_states(repository, &[root])? == [RootState::Complete],
+            None => false,
         })
     }
 

@@ -16,13 +16,15 @@ use crate::{
     device::{SyncEvent, SyncRequest},
     history::Holdings,
     plan::Window,
-    report::{DeviceTraffic, Sample},
+    report::{DeviceTraffic, Item, Sample, Timeline},
 };
 
 /// Daemons and documents are observed this often per round trip of the site's link...
 const POLLS_PER_RTT: f64 = 20.0;
-/// ...but not more often than this.
+/// ...but not more often than this...
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// ...or than it takes to measure the online time to this fraction.
+const POLL_PRECISION: f64 = 0.01;
 
 /// What a site's thread is told.
 pub enum SiteMessage {
@@ -70,6 +72,7 @@ pub struct Site {
     /// The floor of the last window that opened, for each repository.
     counted: Vec<CountedOperations>,
     samples: Vec<Sample>,
+    last_poll_s: f64,
 }
 
 impl Site {
@@ -92,6 +95,7 @@ impl Site {
             is_frozen: false,
             counted: Vec::new(),
             samples: Vec::new(),
+            last_poll_s: 0.0,
         }
     }
 
@@ -111,17 +115,15 @@ impl Site {
             };
             let edge_s = edge_s
                 .filter(|&edge_s| !self.is_frozen && edge_s < run.plan.workload.run_duration_s);
-            let timeout =
-                edge_s.map_or(Duration::MAX, |edge_s| run.clock.compute_time_until(edge_s));
-            let poll_interval = self
-                .get_poll_interval(run)
-                .filter(|&interval| interval < timeout);
-            match messages.recv_timeout(poll_interval.unwrap_or(timeout)) {
+            let poll_s = (self.find_poll_time(run))
+                .filter(|&poll_s| edge_s.is_none_or(|edge_s| poll_s < edge_s));
+            let timeout = poll_s
+                .or(edge_s)
+                .map_or(Duration::MAX, |time_s| run.clock.compute_time_until(time_s));
+            match messages.recv_timeout(timeout) {
                 Ok(SiteMessage::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Ok(message) => self.handle_message(run, message)?,
-                Err(RecvTimeoutError::Timeout) if poll_interval.is_some() => {
-                    self.poll_members(run)?
-                }
+                Err(RecvTimeoutError::Timeout) if poll_s.is_some() => self.poll_members(run)?,
                 Err(RecvTimeoutError::Timeout) if self.is_open => self.close_window(run)?,
                 Err(RecvTimeoutError::Timeout) => {
                     self.open_window(run, windows[self.opened_count])?
@@ -130,13 +132,24 @@ impl Site {
         }
     }
 
-    /// Returns the samples and each device's share of the link's traffic.
-    pub fn collect_results(&mut self, run: &Run) -> (Vec<Sample>, Vec<DeviceTraffic>) {
+    /// Returns the samples, and each device's share of the link's traffic and its timeline.
+    pub fn collect_results(
+        &mut self,
+        run: &Run,
+    ) -> (Vec<Sample>, Vec<DeviceTraffic>, Vec<Timeline>) {
         let counters = run.network.emulator.get_counters(self.network.uplink);
-        let open_window_index = self.is_open.then(|| self.opened_count - 1);
         let mut samples = std::mem::take(&mut self.samples);
+        let mut timelines = Vec::new();
         for member in &mut self.members {
-            samples.extend(member.abandon_sample(open_window_index));
+            samples.extend(member.abandon_sample());
+            let own_samples = samples
+                .iter()
+                .filter(|sample| sample.device_index == member.index);
+            let timeline = &mut member.tracker.timeline;
+            timeline.compact(own_samples.filter_map(|sample| sample.operations_end_s));
+            timeline.link_origin_s = (run.network.emulator.get_profile_origin())
+                .map(|origin| -run.clock.convert_to_signed_seconds(origin));
+            timelines.push(timeline.clone());
         }
 
         // The link counts per site, so its bytes are divided in proportion to the floor bytes.
@@ -156,10 +169,11 @@ impl Site {
             device_index: member.index,
             wire_bytes: compute_share(member, counters.sum_wire_bytes()),
             upload_wire_bytes: compute_share(member, counters.upload.wire_bytes),
-            file_bytes: run.files.sum_completed_bytes(run.plan, member.index),
+            file_bytes: run.files.sum_completed_bytes(run.plan, member.index)
+                + sum_media_bytes(run, &member.tracker.timeline),
         });
         let traffic = traffic.collect();
-        (samples, traffic)
+        (samples, traffic, timelines)
     }
 
     fn handle_message(&mut self, run: &Run, message: SiteMessage) -> Result<()> {
@@ -201,41 +215,71 @@ impl Site {
             }
             SiteMessage::Freeze | SiteMessage::Stop => {
                 self.is_frozen = true;
+                self.end_periods(run)?;
                 self.members.iter_mut().for_each(Member::stop_sync);
             }
         }
         Ok(())
     }
 
-    /// Returns the time between observations, if a sample needs them.
-    fn get_poll_interval(&self, run: &Run) -> Option<Duration> {
-        let rtt_ms = run.plan.workload.groups[run.plan.sites[self.index].group_index].rtt_ms;
-        (self.is_open && !self.is_frozen && self.members.iter().any(Member::needs_polling)).then(
-            || Duration::from_secs_f64(rtt_ms / 1000.0 / POLLS_PER_RTT).max(MIN_POLL_INTERVAL),
-        )
+    /// Returns the time of the next observation, if a sample needs it.
+    fn find_poll_time(&self, run: &Run) -> Option<f64> {
+        let is_needed = self.is_open
+            && !self.is_frozen
+            && self.members.iter().any(|member| member.needs_polling(run));
+        let period = self.members[0]
+            .tracker
+            .timeline
+            .periods
+            .last()
+            .filter(|_| is_needed)?;
+        let rtt_s =
+            run.plan.workload.groups[run.plan.sites[self.index].group_index].rtt_ms / 1000.0;
+        let online_s = self.last_poll_s - period.start_s.unwrap_or(period.open_s);
+        let interval_s = (rtt_s / POLLS_PER_RTT).max(online_s * POLL_PRECISION);
+        Some(self.last_poll_s + interval_s.max(MIN_POLL_INTERVAL.as_secs_f64()))
     }
 
     fn poll_members(&mut self, run: &Run) -> Result<()> {
         self.record_first_packet(run);
         for member in &mut self.members {
-            self.samples.extend(member.poll_documents(run)?);
+            self.samples.extend(member.poll_files(run)?);
         }
+        self.last_poll_s = run.clock.read_seconds();
         Ok(())
     }
 
+    /// Starts the daemons' online time at the site's first packet, unless it has started.
     fn record_first_packet(&mut self, run: &Run) {
         let time = run
             .network
             .emulator
             .get_first_upload_time(self.network.uplink);
         if let Some(time) = time.filter(|_| self.is_open) {
-            self.members
+            for member in self
+                .members
                 .iter_mut()
-                .for_each(|member| member.record_first_packet(run, time));
+                .filter(|member| run.plan.is_daemon(member.index))
+            {
+                member
+                    .tracker
+                    .start_online_time(run.clock.convert_to_seconds(time));
+            }
         }
     }
 
+    /// Ends the online time, with a last observation.
+    fn end_periods(&mut self, run: &Run) -> Result<()> {
+        self.record_first_packet(run);
+        let time_s = run.clock.read_seconds();
+        self.members
+            .iter_mut()
+            .for_each(|member| member.tracker.close_period(time_s));
+        self.poll_members(run)
+    }
+
     fn open_window(&mut self, run: &Run, window: Window) -> Result<()> {
+        self.poll_members(run)?;
         let memberships = &run.plan.sites[self.index].memberships;
         let relay_holdings: Vec<Arc<Holdings>> = memberships
             .iter()
@@ -259,6 +303,9 @@ impl Site {
                 &mut self.counted,
             )?;
         }
+        self.members
+            .iter_mut()
+            .for_each(|member| member.tracker.open_period(run));
         run.clock.record_lateness(window.start_s);
         self.opened_count += 1;
         self.is_open = true;
@@ -266,7 +313,9 @@ impl Site {
         for offset in 0..self.members.len() {
             // A device's clock starts when it is told to sync, not when its neighbours are.
             if !run.plan.is_daemon(self.members[offset].index) {
-                self.members[offset].start_online_time(Instant::now());
+                self.members[offset]
+                    .tracker
+                    .start_online_time(run.clock.read_seconds());
             }
             self.start_sync(run, offset)?;
         }
@@ -274,12 +323,10 @@ impl Site {
     }
 
     fn close_window(&mut self, run: &Run) -> Result<()> {
+        self.record_first_packet(run);
         self.is_open = false;
         self.update_link(run);
-        let now = Instant::now();
-        self.members
-            .iter_mut()
-            .for_each(|member| member.stop_online_time(now));
+        self.end_periods(run)?;
         self.members
             .iter_mut()
             .try_for_each(|member| member.commit_offline_operations(run))
@@ -317,11 +364,26 @@ impl Site {
     fn update_busy_flag(&mut self, run: &Run, windows: &[Window]) {
         let has_work = self.is_open && self.members.iter().any(Member::is_syncing);
         let is_busy =
-            self.opened_count < windows.len() || has_work || self.get_poll_interval(run).is_some();
+            self.opened_count < windows.len() || has_work || self.find_poll_time(run).is_some();
         match (std::mem::replace(&mut self.is_busy, is_busy), is_busy) {
             (true, false) => run.busy_site_count.fetch_sub(1, Ordering::SeqCst),
             (false, true) => run.busy_site_count.fetch_add(1, Ordering::SeqCst),
             _ => 0,
         };
     }
+}
+
+/// Returns the size of the media that a device has uploaded or fetched.
+fn sum_media_bytes(run: &Run, timeline: &Timeline) -> u64 {
+    let held = timeline
+        .saves
+        .iter()
+        .filter_map(|save| save.held_s.map(|_| save.item));
+    let sizes = held
+        .chain(timeline.arrivals.iter().map(|arrival| arrival.0))
+        .map(|item| match item {
+            Item::Media(index) => run.plan.media[index].byte_count,
+            Item::Version(..) => 0,
+        });
+    sizes.sum()
 }

@@ -11,7 +11,11 @@ use anyhow::{Context, Result, ensure};
 use gannet_link::{Host, LinkId, LinkParameters};
 
 use super::Run;
-use crate::{device::Attachment, system::process::Process, workload::Firewall};
+use crate::{
+    device::Attachment,
+    system::{process::Process, slow_disk::SlowDisk},
+    workload::Firewall,
+};
 
 const LAN_KBIT_S: u64 = 50_000;
 /// The round-trip time between a host and the switch, which is half of that between two hosts.
@@ -35,7 +39,7 @@ impl SiteNetwork {
     pub fn create(run: &Run, site_index: usize, cores: &[usize]) -> Result<Self> {
         let (site, emulator) = (&run.plan.sites[site_index], &run.network.emulator);
         let group = &run.plan.workload.groups[site.group_index];
-        let uplink = run.network.add_site_link(group);
+        let uplink = run.network.add_site_link(run.plan, site_index, false);
         if group.firewall != Firewall::Open {
             emulator.block_udp(uplink);
         }
@@ -70,8 +74,9 @@ impl SiteNetwork {
     }
 
     /// Returns where the processes of the site's full device at `offset` run.
-    pub fn get_attachment(&self, offset: usize) -> Attachment {
+    pub fn get_attachment(&self, offset: usize, slow_disk: Option<SlowDisk>) -> Attachment {
         Attachment {
+            slow_disk,
             host: self.hosts.get(offset).cloned(),
             proxy_address: self.proxy.as_ref().map(|(address, _)| *address),
         }

@@ -1,12 +1,17 @@
 //! The verification phase: every device pushes, then syncs, and the histories are compared.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use anyhow::Result;
 use rayon::prelude::*;
 
-use super::{Run, documents, member::Member};
-use crate::{device::SyncRequest, history::Holdings, report::FinalState, workload::FaultKind};
+use super::{Run, checkouts, documents, media, member::Member};
+use crate::{
+    device::SyncRequest,
+    history::Holdings,
+    report::{FinalDirectory, FinalState},
+    workload::FaultKind,
+};
 
 /// The timeout of each sync of this phase.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(300);
@@ -17,6 +22,8 @@ pub fn verify_members(run: &Run, members: &mut [&mut Member]) -> Result<Vec<Fina
     sync_members(run, members)?;
     documents::push_documents(members)?;
     if let Some(remote) = &run.options.remote {
+        let elapsed_s = run.clock.read_seconds() - run.plan.workload.run_duration_s;
+        eprintln!("verification: pushed after {elapsed_s:.0} s");
         // Hosts do not communicate, so they agree on a time by which all have pushed.
         let barrier_s = run.plan.workload.run_duration_s + remote.push_duration.as_secs_f64();
         let overrun_s = run.clock.read_seconds() - barrier_s;
@@ -28,7 +35,6 @@ pub fn verify_members(run: &Run, members: &mut [&mut Member]) -> Result<Vec<Fina
         std::thread::sleep(run.clock.compute_time_until(barrier_s));
     }
     sync_members(run, members)?;
-    documents::check_final_documents(run, members)?;
     run.relay.check_acknowledged(run)?;
     let states = members
         .par_iter_mut()
@@ -93,6 +99,12 @@ fn sync_members(run: &Run, members: &mut [&mut Member]) -> Result<()> {
 /// Checks a device against `required` and against its own disk.
 fn check_member(run: &Run, member: &mut Member, required: &[Holdings]) -> Result<Vec<FinalState>> {
     let device_index = member.index;
+    let sync_errors = member.device.sync_directories()?;
+    if let Some(error) = member.device.verify_storage()? {
+        run.violations.add(format!(
+            "device {device_index} fails `gannet verify`: {error}"
+        ));
+    }
     let memberships = &run.plan.get_site(device_index).memberships;
     for (membership, holdings) in memberships.iter().zip(member.observe_holdings(run)?) {
         let repository_index = membership.repository_index;
@@ -102,11 +114,9 @@ fn check_member(run: &Run, member: &mut Member, required: &[Holdings]) -> Result
                 "device {device_index} lacks {absent} of repository {repository_index}"
             ));
         }
-    }
-    if let Some(error) = member.device.verify_storage()? {
-        run.violations.add(format!(
-            "device {device_index} fails `gannet verify`: {error}"
-        ));
+        if membership.is_checked_out && run.plan.devices[device_index].is_full {
+            checkouts::check_checkout(run, device_index, repository_index, holdings)?;
+        }
     }
     let states = memberships.iter().zip(member.device.read_states(run)?);
     states
@@ -118,13 +128,47 @@ fn check_member(run: &Run, member: &mut Member, required: &[Holdings]) -> Result
                 operation_count: totals.operation_count,
                 digest: blake3::hash(&[state.compute_history_digest(), totals.checksum.0].concat())
                     .to_string(),
-                document_versions: documents::list_versions(
-                    run,
-                    device_index,
-                    membership.repository_index,
-                ),
+                directory: describe_directory(run, member, membership.repository_index)?,
+                sync_error: (sync_errors
+                    .iter()
+                    .find(|(id, _)| *id == state.get_repository()))
+                .map(|(_, error)| error.clone()),
                 export_hash: member.device.hash_export(&state.get_repository())?,
             })
         })
         .collect()
+}
+
+/// Returns what a full device shows of a document repository. Wrong content is a violation.
+fn describe_directory(
+    run: &Run,
+    member: &Member,
+    repository_index: usize,
+) -> Result<Option<FinalDirectory>> {
+    let (plan, repository) = (run.plan, &run.plan.repositories[repository_index]);
+    if !plan.devices[member.index].is_full || !repository.is_for_documents {
+        return Ok(None);
+    }
+    let directory = run
+        .options
+        .layout
+        .get_document_directory(member.index, repository_index);
+    let names = (repository
+        .documents
+        .clone()
+        .map(|index| plan.get_document_name(index)))
+    .chain(
+        repository
+            .media
+            .clone()
+            .map(|index| plan.get_media_name(index)),
+    );
+    let expected_paths: HashSet<_> = names.map(|name| directory.join(name)).collect();
+    let mut other_paths = checkouts::list_working_files(&directory);
+    other_paths.retain(|path| !expected_paths.contains(path));
+    Ok(Some(FinalDirectory {
+        versions: documents::list_final_versions(run, member.index, repository_index),
+        media_indexes: media::list_checked_media(run, member.index, repository_index)?,
+        other_paths,
+    }))
 }

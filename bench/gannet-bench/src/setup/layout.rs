@@ -106,7 +106,7 @@ impl Layout {
         self.root.join(format!("data/backups/{device_index}"))
     }
 
-    /// Returns a full device's working directory of a document repository.
+    /// Returns a full device's working directory of a document repository or of a weighted one.
     pub fn get_document_directory(&self, device_index: usize, repository_index: usize) -> PathBuf {
         self.root
             .join(format!("data/documents/{device_index}/{repository_index}"))

@@ -261,7 +261,7 @@ fn draw_commit_sequence(plan: &Plan, device_index: usize, round: usize) -> Vec<(
     let repository_count = memberships
         .filter(|entry| {
             let repository = &plan.repositories[entry.repository_index];
-            repository.file_group_index.is_none() && repository.documents.is_empty()
+            repository.file_group_index.is_none() && !repository.is_for_documents
         })
         .count();
     let mut stream = derive_stream(

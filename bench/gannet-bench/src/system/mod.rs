@@ -5,3 +5,4 @@ pub mod files;
 pub mod gateway;
 pub mod process;
 pub mod server;
+pub mod slow_disk;

@@ -141,6 +141,28 @@ pub struct Group {
     pub edit_count: f64,
     /// Rows or lines of each save.
     pub edit_row_count: Range,
+    /// Devices that concurrently edit one further document of each site.
+    pub dataset_editor_count: u64,
+    /// Mean media files that a device saves between syncs.
+    pub media_count: f64,
+    /// Size of each photograph.
+    pub media_bytes: Range,
+    /// Share of the media files that are recordings.
+    pub recording_fraction: f64,
+    /// Size of each recording.
+    pub recording_bytes: Range,
+    /// Share of the devices that select others' media.
+    pub media_fetch_fraction: f64,
+    /// The name of the behavior of the site's link over time.
+    pub link_profile: String,
+    /// Time that a slow disk adds to each flush.
+    pub flush_delay_ms: f64,
+    /// Share of the devices that have such a disk.
+    pub flush_delay_fraction: f64,
+    /// Whether a full device checks out its weighted repositories.
+    pub has_working_directories: bool,
+    /// The most history operations, each of which adds a file, in the repositories that it checks out.
+    pub max_checkout_file_count: u64,
 }
 
 /// How a full device syncs.
@@ -274,13 +296,15 @@ impl Group {
         self.online_s.1 > 0.0
     }
 
-    /// Returns the link floor in seconds for a transfer of the given sizes.
-    pub fn compute_floor_s(&self, upload_bytes: u64, download_bytes: u64) -> f64 {
-        let [download_kbit_s, upload_kbit_s] = self.bandwidth_kbit_s;
-        let upload_s = upload_bytes as f64 * 8.0 / (upload_kbit_s * 1000.0);
-        let download_s = download_bytes as f64 * 8.0 / (download_kbit_s * 1000.0);
-        2.0 * self.rtt_ms / 1000.0 + upload_s.max(download_s) / (1.0 - self.loss_fraction)
+    /// Returns whether each of the group's sites has a document repository.
+    pub fn has_documents(&self) -> bool {
+        self.document_count > 0 || self.dataset_editor_count > 0 || self.media_count > 0.0
     }
+}
+
+/// Returns `kbit_s` as the whole number that the emulator takes.
+pub fn round_bandwidth(kbit_s: f64) -> u64 {
+    (kbit_s.round() as u64).max(1)
 }
 
 impl Default for Workload {
@@ -332,6 +356,17 @@ impl Default for Group {
             document_bytes: Range(20_000, 20_000_000),
             edit_count: 0.0,
             edit_row_count: Range(1, 50),
+            dataset_editor_count: 0,
+            media_count: 0.0,
+            media_bytes: Range(400_000, 8_000_000),
+            recording_fraction: 0.0,
+            recording_bytes: Range(60_000_000, 250_000_000),
+            media_fetch_fraction: 1.0,
+            link_profile: "steady".to_owned(),
+            flush_delay_ms: 0.0,
+            flush_delay_fraction: 1.0,
+            has_working_directories: false,
+            max_checkout_file_count: i64::MAX as u64,
         }
     }
 }
@@ -376,6 +411,8 @@ mod tests {
             ("[[group]]\nonline_s = [3, 2]", "group0.online_s"),
             ("[[group]]\nfetch_group = 'group0'", "a group with files"),
             ("[[group]]\nname = 'a'\n[[group]]\nname = 'a'", "unique"),
+            ("[[group]]\nmedia_bytes = [9, 9]", "group0.media_bytes"),
+            ("[[group]]\nlink_profile = 'x'", "group0.link_profile"),
             ("[[fault]]\nkind = 'flood'", "unknown variant `flood`"),
             ("[[fault]]\ntarget_group = 'x'", "fault.0.target_group"),
         ] {
@@ -413,14 +450,5 @@ mod tests {
         let workload = Workload::parse("scale = 0.01", &[]).unwrap();
         let scaled = [0, 1, 149, 150].map(|count| workload.scale_count(count));
         assert_eq!(scaled, [0, 1, 1, 2]);
-    }
-
-    #[test]
-    fn floor_is_two_round_trips_plus_the_slower_direction() {
-        let group = Group {
-            loss_fraction: 0.5,
-            ..Group::default()
-        };
-        assert!((group.compute_floor_s(625_000, 625_000) - 2.1).abs() < 1e-9);
     }
 }

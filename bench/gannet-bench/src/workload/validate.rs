@@ -2,7 +2,10 @@
 
 use std::fmt::Debug;
 
+use gannet_link::LinkProfile;
+
 use super::{FaultKind, Firewall, Group, Interval, Range, Workload, WorkloadError};
+use crate::media::{MAX_PHOTOGRAPH_BYTES, MAX_RECORDING_BYTES, MIN_MEDIA_BYTES};
 
 /// Upper bound of the scaled repository and file counts, and of each group's scaled device count.
 const MAX_ITEM_COUNT: u64 = 1_000_000;
@@ -141,12 +144,41 @@ fn validate_group(workload: &Workload, group: &Group, keys: &Keys) -> Check {
     keys.check_range("document_bytes", group.document_bytes, 1, 1 << 30)?;
     keys.check_number("edit_count", group.edit_count, (0.0, 1e5))?;
     keys.check_range("edit_row_count", group.edit_row_count, 1, MAX_ITEM_COUNT)?;
+    keys.check_count("dataset_editor_count", group.dataset_editor_count, 0, 1000)?;
+    keys.check_number("media_count", group.media_count, (0.0, 1e4))?;
+    for (key, range, max_bytes) in [
+        ("media_bytes", group.media_bytes, MAX_PHOTOGRAPH_BYTES),
+        (
+            "recording_bytes",
+            group.recording_bytes,
+            MAX_RECORDING_BYTES,
+        ),
+    ] {
+        keys.check_range(key, range, MIN_MEDIA_BYTES, max_bytes)?;
+    }
+    for (key, fraction) in [
+        ("recording_fraction", group.recording_fraction),
+        ("media_fetch_fraction", group.media_fetch_fraction),
+        ("flush_delay_fraction", group.flush_delay_fraction),
+    ] {
+        keys.check_number(key, fraction, (0.0, 1.0))?;
+    }
+    keys.check_number("flush_delay_ms", group.flush_delay_ms, (0.0, 60_000.0))?;
+    let profile_names = Vec::from_iter(LinkProfile::list_all().map(LinkProfile::get_name));
     keys.require(
-        group.document_count == 0 || !workload.has_fault(&[FaultKind::DeviceRestore]),
-        "document_count",
-        group.document_count,
-        "0 with a device_restore fault",
+        profile_names.contains(&group.link_profile.as_str()),
+        "link_profile",
+        &group.link_profile,
+        &format!("one of {}", profile_names.join(", ")),
     )?;
+    for (key, count) in [
+        ("document_count", group.document_count as f64),
+        ("dataset_editor_count", group.dataset_editor_count as f64),
+        ("media_count", group.media_count),
+    ] {
+        let is_valid = count == 0.0 || !workload.has_fault(&[FaultKind::DeviceRestore]);
+        keys.require(is_valid, key, count, "0 with a device_restore fault")?;
+    }
     let is_serving = workload
         .groups
         .iter()

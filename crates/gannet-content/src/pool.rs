@@ -24,6 +24,7 @@ pub fn get_thread_pool() -> &'static ThreadPool {
         let pool = ThreadPoolBuilder::new()
             .num_threads(core_count.min(MAX_THREAD_COUNT))
             .thread_name(|index| format!("gannet-pool-{index}"))
+            .start_handler(|_| gannet_platform::ThreadClock::register_pool_thread())
             .build()
             .expect("cannot start the worker threads");
         (process::id(), &*Box::leak(Box::new(pool)))

@@ -311,8 +311,14 @@ impl SyncObserver for Schedule {
                 }
             });
         }
-        self.announce_change();
+        if !matches!(event, LiveEvent::TimeMeasured(_)) {
+            self.announce_change();
+        }
         self.on_event.inspect(|on_event| on_event(event));
+    }
+
+    fn measures_time(&self) -> bool {
+        self.on_event.is_some()
     }
 
     fn handle_pass(&self, repository: RepositoryId, pass: PassReport) {

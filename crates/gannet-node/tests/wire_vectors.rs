@@ -83,6 +83,14 @@ fn control_messages_match_their_vectors() {
         (ForeignHello(supported), "00 03 04"),
         (Keepalive, "41"),
         (
+            ControlMessage::RelayTime(gannet_node::driver::RelayTime {
+                queue: Duration::from_micros(100),
+                computing: Duration::ZERO,
+                disk: Duration::from_millis(30),
+            }),
+            "47 01 00 ac 02",
+        ),
+        (
             Close(CloseReason::UnsupportedVersion { supported }),
             "02 03 04",
         ),

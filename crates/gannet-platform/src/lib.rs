@@ -12,6 +12,7 @@ mod page_cache;
 mod signals;
 mod standard_output;
 mod stat;
+mod thread_clock;
 #[cfg(unix)]
 mod unix;
 mod uptime;
@@ -25,6 +26,7 @@ pub use page_cache::*;
 pub use signals::StopSignals;
 pub use standard_output::find_stdout_path;
 pub use stat::*;
+pub use thread_clock::{ThreadClock, ThreadTimes};
 #[cfg(unix)]
 pub use unix::*;
 pub use uptime::read_uptime;

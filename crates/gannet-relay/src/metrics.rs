@@ -4,7 +4,7 @@ use std::{
     fmt,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -150,6 +150,11 @@ impl MetricSources {
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }
+        let seconds = Family::<Labels, Counter<f64, AtomicU64>>::default();
+        for (cause, time) in self.node.get_connection_times().iter_times() {
+            seconds.get_or_create(&[("cause", cause.get_name())]).inc_by(time.as_secs_f64());
+        }
+        registry.register("connection_time_seconds", "Time of the accepted connections while they had work, summed", seconds);
         let usage = self.block_store.get_usage().ok();
         let volumes = self.block_store.list_missing_volumes().ok();
         let offline_count = volumes.map(|volumes| volumes.len() as u64);

@@ -173,6 +173,7 @@ impl Relay {
             storage.history,
         )
         .with_blocks(service.clone())
+        .with_connection_times()
         .with_monitor(move |measurement| recorder.record(measurement));
         let node = Arc::new(node);
         let options = ConnectionOptions {

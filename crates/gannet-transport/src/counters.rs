@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -11,6 +11,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
+
+use crate::{Timeline, accounting::StreamActivity};
 
 /// Bytes that a connection has passed to and from its sockets, including the handshake and
 /// encryption overhead. Clones share the counts and outlive the connection.
@@ -75,6 +77,8 @@ struct Counts {
     tcp_sockets: Mutex<Vec<Weak<Socket>>>,
     /// By [`Direction`] and [`ByteKind`], shared with siblings.
     link_bytes: Arc<[[AtomicU64; KINDS.len()]; 2]>,
+    timeline: OnceLock<Timeline>,
+    stream_activity: Mutex<StreamActivity>,
 }
 
 impl ByteCounters {
@@ -100,6 +104,25 @@ impl ByteCounters {
             previous_bytes.max(acknowledged_bytes),
             received.load(Relaxed),
         ]
+    }
+
+    /// Makes the connection record on `timeline` what it waits for. Only the first call counts.
+    pub fn set_timeline(&self, timeline: &Timeline) {
+        self.0.timeline.get_or_init(|| timeline.clone());
+    }
+
+    pub(crate) fn get_timeline(&self) -> &Timeline {
+        static DISABLED: Timeline = Timeline::DISABLED;
+        self.0.timeline.get().unwrap_or(&DISABLED)
+    }
+
+    pub(crate) fn record_stream_activity(
+        &self,
+        record: impl FnOnce(&mut StreamActivity, &Timeline),
+    ) {
+        if self.get_timeline().is_enabled() {
+            record(&mut self.0.stream_activity.lock(), self.get_timeline());
+        }
     }
 
     pub(crate) fn add_tcp_socket(&self, socket: Weak<Socket>) {

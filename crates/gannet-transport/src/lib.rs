@@ -1,5 +1,6 @@
 //! Mutually authenticated, encrypted, ordered byte streams between two public keys.
 
+mod accounting;
 mod connection;
 mod counters;
 mod dial;
@@ -22,6 +23,7 @@ mod timing;
 mod udp;
 pub mod url;
 
+pub use accounting::{CauseTimes, JobGuard, JobTime, SpanGuard, Stopwatch, TimeCause, Timeline};
 pub use connection::{Confirmation, Connection, ConnectionReader, ConnectionWriter};
 pub use counters::{ByteCounters, ByteKind, LinkBytes};
 pub use dial::{

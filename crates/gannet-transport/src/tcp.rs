@@ -141,6 +141,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Counted<S> {
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let byte_count = buffer.filled().len() - previous_length;
         count_segments(&self.counters, Direction::Received, byte_count);
+        (self.counters).record_stream_activity(|activity, timeline| {
+            activity.record_read(timeline, byte_count)
+        });
         Poll::Ready(Ok(()))
     }
 }
@@ -151,7 +154,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counted<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let byte_count = ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
+        let result = Pin::new(&mut self.stream).poll_write(context, bytes);
+        (self.counters).record_stream_activity(|activity, timeline| {
+            activity.record_write(timeline, result.is_pending())
+        });
+        let byte_count = ready!(result)?;
         count_segments(&self.counters, Direction::Sent, byte_count);
         Poll::Ready(Ok(byte_count))
     }

@@ -120,6 +120,11 @@ impl Disk {
         fs::write(self.directory.join("fault"), "")
     }
 
+    /// Blocks every write and fsync of the attached processes until the result is dropped.
+    pub fn stall_calls(&self) -> io::Result<impl Sized + use<>> {
+        self.lock()
+    }
+
     /// Makes everything durable, including what processes that are not attached wrote.
     pub fn sync_all(&self) -> io::Result<()> {
         let _lock = self.lock()?;

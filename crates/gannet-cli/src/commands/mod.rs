@@ -25,6 +25,7 @@ mod selection;
 mod servers;
 mod status;
 mod sync;
+mod time_shares;
 mod whereis;
 
 use anyhow::Result;

@@ -134,6 +134,7 @@ fn print_daemon_event(event: LiveEvent) {
             // A closed stderr must not stop the daemon.
             return drop(io::stderr().write_all(format!("{line}\n").as_bytes()));
         }
+        LiveEvent::TimeMeasured(_) => ("time_shares", None),
         LiveEvent::LinkDetected => ("link_detected", None),
         LiveEvent::FirstAnswer => ("first_answer", None),
         LiveEvent::Committed(id) => ("committed", Some(id)),
@@ -143,7 +144,12 @@ fn print_daemon_event(event: LiveEvent) {
         LiveEvent::CheckedOut(id) => ("checkout_done", Some(id)),
     };
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let mut line = json!({"stage": stage, "unix_time_us": time.as_micros() as u64});
+    let mut line = match &event {
+        LiveEvent::TimeMeasured(shares) => super::time_shares::build_stage_line(shares),
+        _ => json!({}),
+    };
+    line["stage"] = stage.into();
+    line["unix_time_us"] = (time.as_micros() as u64).into();
     repository.inspect(|id| line["repository"] = id.to_string().into());
     // A closed stderr must not stop the daemon.
     let _ = io::stderr().write_all(format!("{line}\n").as_bytes());

@@ -74,7 +74,7 @@ pub fn sync_repositories(context: &mut Context, arguments: &SyncArguments) -> Re
     let statuses = list_statuses(&repositories, &report);
     let mut json = build_json(&report);
     json["repositories"] = serde_json::to_value(&statuses)?;
-    print_report(context.ui, &report, json)?;
+    print_report(context, &report, json)?;
     for repository in &repositories {
         if (!arguments.all || report.changed_repositories.contains(&repository.get_id()))
             && let Ok(Some(workdir)) = gannet::workdir::Workdir::open_configured(repository)
@@ -139,7 +139,7 @@ pub fn clone_repository(context: &mut Context, arguments: &CloneArguments) -> Re
     let mut json = build_json(&report);
     json["repository_id"] = repository.get_id().to_string().into();
     json["working_directory"] = directory.clone().into();
-    print_report(context.ui, &report, json)?;
+    print_report(context, &report, json)?;
     match (directory, report.is_complete(), report.is_retryable()) {
         (Some(directory), true, _) => context
             .ui
@@ -386,8 +386,14 @@ pub fn print_event(name: &str) {
     let _ = io::stderr().write_all(format!("{}\n", json!({"event": name})).as_bytes());
 }
 
-fn print_report(ui: &mut Ui, report: &SyncReport, json: Value) -> io::Result<()> {
-    ui.print_result(json, |ui| {
+fn print_report(context: &mut Context, report: &SyncReport, mut json: Value) -> io::Result<()> {
+    if let Some(shares) = &report.time_shares {
+        json["time_shares"] = super::time_shares::build_result(shares);
+        if context.is_verbose && !context.ui.is_json() {
+            super::time_shares::print_table(context.ui, shares);
+        }
+    }
+    context.ui.print_result(json, |ui| {
         if report.operations_sent + report.operations_received == 0
             && report.files_pending == 0
             && !report.is_complete()

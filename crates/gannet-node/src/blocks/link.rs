@@ -33,8 +33,8 @@ pub enum TransferError {
 
 /// The blocks lane of one connection. Dropping it ends the transfers on that connection.
 pub struct LinkHandle {
-    shared: Arc<Shared>,
-    id: LinkId,
+    pub(super) shared: Arc<Shared>,
+    pub(super) id: LinkId,
     signals: Arc<Signals>,
     task: AbortHandle,
 }
@@ -42,6 +42,7 @@ pub struct LinkHandle {
 pub(super) struct LinkState {
     pub signals: Arc<Signals>,
     ending: Option<Ending>,
+    pub accounting: Option<super::accounting::LinkAccounting>,
 }
 
 #[derive(Default)]
@@ -68,6 +69,7 @@ impl LinkHandle {
                 LinkState {
                     signals: signals.clone(),
                     ending: None,
+                    accounting: None,
                 },
             );
             id
@@ -137,7 +139,9 @@ impl LinkHandle {
         named: Vec<(RepositoryId, Vec<BlockId>)>,
         messages: Vec<Bytes>,
     ) -> Result<(), LinkError> {
-        self.shared.update(|State { engine, .. }| {
+        self.shared.update(|state| {
+            state.record_input(self.id);
+            let engine = &mut state.engine;
             for (repository, ids) in named {
                 engine.accept_streams(self.id, repository, ids);
             }
@@ -324,6 +328,7 @@ async fn receive_messages(
 ) -> TransferError {
     while let Some(first) = receiver.recv().await {
         let result = shared.update(|state| {
+            state.record_input(id);
             let mut batch_bytes = 0;
             for bytes in std::iter::once(first)
                 .chain(std::iter::from_fn(|| receiver.try_recv()))

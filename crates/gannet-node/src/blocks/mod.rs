@@ -1,11 +1,12 @@
 //! The service that joins the block [`Engine`], storage and the blocks lane of every connection.
 
+mod accounting;
 mod link;
 
 use std::{
     collections::HashMap,
     hash::{BuildHasher, RandomState},
-    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak},
     time::{Duration, SystemTime},
 };
 
@@ -56,6 +57,8 @@ struct Shared {
     /// Signalled when a job has finished.
     job_finished: Notify,
     completions: broadcast::Sender<RepositoryId>,
+    /// That of a device. A relay has one for each link.
+    timeline: OnceLock<gannet_transport::Timeline>,
 }
 
 struct State {
@@ -108,6 +111,7 @@ impl BlockService {
             }),
             timer_changed: Arc::default(),
             job_finished: Notify::new(),
+            timeline: OnceLock::new(),
             completions: broadcast::Sender::new(NOTICE_CAPACITY),
         });
         shared.runtime.spawn(run_timer(
@@ -246,8 +250,9 @@ impl Shared {
         };
         let mut next_job = Some(first_job);
         while let Some(job) = next_job {
-            let outcome = job.run(context);
+            let (outcome, time) = self.run_measured_job(job, context);
             next_job = self.update(|state| {
+                state.record_job(&outcome, time);
                 state.engine.handle_outcome(outcome);
                 let job = state.engine.poll_job();
                 state.worker_count -= usize::from(job.is_none());

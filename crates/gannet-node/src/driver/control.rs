@@ -10,6 +10,8 @@ pub use gannet_sync::blocks::PartyKind;
 use gannet_sync::kind::OPTIONAL;
 use gannet_transport::url::Token;
 
+use super::RelayTime;
+
 /// The versions that this build implements of everything that is sent inside the transport.
 pub const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 2, max: 2 };
 
@@ -19,6 +21,7 @@ const MAX_TOKEN_FIELD_BYTES: usize = 512;
 const MAX_DELAY_MS: u64 = 3_600_000;
 const KEEPALIVE_KIND: u64 = OPTIONAL | 1;
 const LIMITS_KIND: u64 = OPTIONAL | 6;
+const RELAY_TIME_KIND: u64 = OPTIONAL | 7;
 
 /// The protocol versions that a party implements. A connection uses the highest that both do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +101,8 @@ pub enum ControlMessage {
     /// Limits what the receiver sends on this connection. A further one replaces only `budget_bytes`,
     /// and release 0.3.0 ignores it.
     Limits(SendLimits),
+    /// Tells where the relay's time for this connection went. Release 0.4.0 skips it.
+    RelayTime(RelayTime),
     /// The sender's last message.
     Close(CloseReason),
     /// A message of this kind, which this build does not implement.
@@ -172,6 +177,10 @@ impl ControlMessage {
                     output.write_varint(limit.map_or(0, u64::from));
                 }
             }
+            Self::RelayTime(time) => {
+                output.write_varint(RELAY_TIME_KIND);
+                time.write(&mut output);
+            }
             Self::Unknown(kind) => output.write_varint(*kind),
             Self::Close(CloseReason::UnsupportedVersion { supported }) => {
                 output.write_u8(2);
@@ -206,6 +215,7 @@ impl ControlMessage {
                 rate: NonZeroU64::new(reader.read_varint()?),
                 budget_bytes: NonZeroU64::new(reader.read_varint()?),
             }),
+            RELAY_TIME_KIND => Self::RelayTime(RelayTime::read(&mut reader)?),
             2 => Self::Close(CloseReason::UnsupportedVersion {
                 supported: VersionRange::read(&mut reader)?,
             }),

@@ -4,6 +4,7 @@
 //! [`Remote`] keeps one outgoing connection synced, and a [`RemoteSet`] tells when a sync with several is finished.
 //! `docs/connections.md` describes the framing, the timeouts and the scheduling.
 
+mod accounting;
 mod admission;
 mod changes;
 mod client;
@@ -30,6 +31,7 @@ mod turns;
 mod unauthorized;
 mod wire;
 
+pub use accounting::{AnsweredProbe, RelayTime};
 pub use admission::{CONFIRMATION_GRACE_PERIOD, MAX_CONNECTIONS_PER_KEY};
 pub use changes::{ChangeFeed, Subscription};
 pub use control::{

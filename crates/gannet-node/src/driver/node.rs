@@ -10,8 +10,8 @@ use gannet_sync::{
 use tokio::sync::Semaphore;
 
 use super::{
-    ChangeFeed, ConnectionError, PartyKind, Replica, SiteService, scheduler::Scheduler,
-    throttle::ThrottleClocks, turns::Turns,
+    ChangeFeed, ConnectionError, PartyKind, Replica, SiteService, accounting::Accounting,
+    scheduler::Scheduler, throttle::ThrottleClocks, turns::Turns,
 };
 use crate::blocks::BlockService;
 use gannet_transport::Identity;
@@ -34,6 +34,7 @@ pub struct Node {
     pub(super) accepts_streams: Box<dyn Fn(&RepositoryId) -> bool + Send + Sync>,
     list_current_roots: Box<ListCurrentRoots>,
     pub(super) changes: ChangeFeed,
+    pub(super) accounting: Accounting,
     pub(super) scheduler: Scheduler,
     pub(super) turns: Turns,
     pub(super) site: Option<Arc<SiteService>>,
@@ -73,6 +74,7 @@ impl Node {
             accepts_streams: Box::new(move |_| kind == PartyKind::Relay),
             list_current_roots: Box::new(|_, _| None),
             changes: ChangeFeed::default(),
+            accounting: Accounting::default(),
             scheduler: Scheduler::new(),
             turns: Turns::default(),
             site: None,
@@ -110,11 +112,12 @@ impl Node {
     }
 
     /// Makes a device share its uplink with the neighbors that it is connected to. Call it on a
-    /// runtime, after [`Self::with_blocks`].
+    /// runtime, after [`Self::with_blocks`] and [`Self::with_timeline`].
     pub fn with_site_sharing(mut self) -> Self {
         self.site = Some(SiteService::start(
             self.identity.get_peer_key(),
             self.blocks.as_ref(),
+            self.accounting.timeline.clone(),
         ));
         self
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use gannet_sync::blocks::Flow;
-use gannet_transport::{ByteCounters, PathTiming};
+use gannet_transport::{ByteCounters, PathTiming, Timeline};
 use parking_lot::Mutex;
 
 /// The default of [`ConnectionOptions::idle_timeout`].
@@ -30,6 +30,8 @@ pub struct ConnectionOptions {
     pub daily_budget: Option<NonZeroU64>,
     /// Where the connection adds its traffic.
     pub counters: Arc<TrafficCounters>,
+    /// Where it records its time. A node sets it for each connection.
+    pub timeline: Timeline,
 }
 
 /// Running totals of any number of connections.
@@ -77,6 +79,7 @@ impl Default for ConnectionOptions {
             download_limit: None,
             daily_budget: None,
             counters: Arc::default(),
+            timeline: Timeline::default(),
         }
     }
 }

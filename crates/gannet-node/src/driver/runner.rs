@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use gannet_core::{BlockId, RepositoryId, StorageError, Write, WriteOutcome};
 use gannet_sync::session::{Session, Statistics, StreamActivity};
-use gannet_transport::get_delay_until_tick;
+use gannet_transport::{TimeCause, get_delay_until_tick};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
     time::{Instant, sleep_until},
@@ -20,6 +20,7 @@ use tokio::{
 
 use super::{
     ConnectionError, LaneReceiver, Measurement, Node, Replica, WireStatus,
+    accounting::measure_job,
     changes::SubscriptionId,
     options::FlowShare,
     scheduler::{BULK_THRESHOLD_BYTES, StepKind},
@@ -243,8 +244,11 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         let moved_bytes = activity.bytes_sent + activity.bytes_received;
         let is_bulk = moved_bytes - self.bytes_at_idle > BULK_THRESHOLD_BYTES;
         let budget = node.bulk_write_budget.clone();
+        let timeline = self.status.options.timeline.clone();
+        let budget_wait = is_bulk.then(|| timeline.start_span(TimeCause::Disk));
         let reserved_bytes = if is_bulk { input_bytes as u32 } else { 0 };
         let reservation = budget.acquire_many_owned(reserved_bytes).await.ok();
+        drop(budget_wait);
         let can_send = self.sender.capacity() > 0
             && !self.sender.is_closed()
             && !*self.status.has_session_backlog.borrow();
@@ -262,6 +266,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
             let result = worker.run_step(can_send, is_cache_only, reservation);
             (worker, result)
         };
+        let step = measure_job(&timeline, step);
         let (worker, result) = node.scheduler.run_step(kind, step).await;
         if worker.session.is_idle() {
             self.bytes_at_idle = moved_bytes;
@@ -454,8 +459,10 @@ impl<S: Session> Worker<S> {
         let (changes, monitor) = (self.node.changes.clone(), self.node.monitor.clone());
         let counters = self.status.options.counters.clone();
         let (excluded_subscription, start_time) = (self.excluded_subscription, Instant::now());
+        let finish_write = (self.node.accounting).start_write(&self.status.options.timeline);
         let on_complete = move |result: Result<Vec<WriteOutcome>, StorageError>| {
             drop(reservation);
+            finish_write();
             monitor(Measurement::Write(
                 start_time.elapsed(),
                 result.as_ref().err(),

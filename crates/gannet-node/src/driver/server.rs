@@ -31,7 +31,7 @@ use super::{
     unauthorized::UnauthorizedInput,
 };
 use crate::blocks::{LinkHandle, TransferError};
-use gannet_transport::{Connection, Listener};
+use gannet_transport::{Connection, Listener, TimeCause};
 
 /// The most refusals that are being delivered. Further connections are closed without a reason.
 const MAX_PENDING_REFUSALS: usize = 1024;
@@ -182,8 +182,10 @@ impl<A: Authorizer> Server<A> {
         let settings_change = self.authorizer.wait_for_settings_change(key);
         let mut options = self.options.clone();
         self.authorizer.limit_connection(&key, &mut options);
+        options.timeline = self.node.accounting.create_inbound_timeline();
         let (wire, endpoints, close) = Wire::new(options);
         let wire = wire.with_shared_limits(&self.node);
+        let wire = wire.with_time_reports(self.node.accounting.has_connection_timelines());
         let input = UnauthorizedInput::new(self.unauthorized_bytes.clone());
         *endpoints.status.unauthorized_input.lock() = Some(input);
         let (reason_sender, reason_receiver) = oneshot::channel();
@@ -262,6 +264,12 @@ impl<A: Authorizer> Server<A> {
             .blocks
             .as_ref()
             .map(move |service| Arc::new(service.attach(lane, peer_kind)));
+        let timeline = &endpoints.status.options.timeline;
+        if node.accounting.has_connection_timelines() {
+            link.iter()
+                .for_each(|link| link.set_timeline(timeline.clone()));
+        }
+        let mut busy_span = None;
         let mut link_error = pin!(wait_for_link_error(link.as_deref()));
         if let Some(site) = node.site.clone() {
             tokio::spawn(receive_messages(site, key, endpoints.site_receiver));
@@ -299,6 +307,9 @@ impl<A: Authorizer> Server<A> {
             && !address.to_canonical().is_loopback();
         loop {
             let start_time = *busy_since.get_or_insert_with(Instant::now);
+            if node.accounting.has_connection_timelines() {
+                busy_span.get_or_insert_with(|| timeline.start_span(TimeCause::Unattributed));
+            }
             let events = runner.run_step().await?;
             if is_mirror {
                 self.authorizer.handle_mirror_events(&events);
@@ -366,7 +377,7 @@ impl<A: Authorizer> Server<A> {
             }
             let is_idle = runner.get_session().is_idle();
             if is_idle {
-                busy_since = None;
+                (busy_since, busy_span) = (None, None);
                 if std::mem::take(&mut has_completed) {
                     (node.monitor)(Measurement::Served(start_time.elapsed()));
                 }

@@ -25,6 +25,7 @@ use tokio::{
 use super::{
     CloseReason, ConnectionError, ConnectionOptions, ControlMessage, Counter, FrameDecoder,
     FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, Node, PartyKind, SendLimits,
+    accounting::TimeReporter,
     create_lane_queue,
     options::RelayPath,
     throttle::{
@@ -34,7 +35,7 @@ use super::{
     unauthorized::UnauthorizedInput,
 };
 use gannet_transport::{
-    ByteCounters, Connection, ConnectionReader, ConnectionWriter, TransportError,
+    ByteCounters, Connection, ConnectionReader, ConnectionWriter, TimeCause, TransportError,
 };
 
 /// Received session messages that wait for the session.
@@ -145,6 +146,7 @@ struct Outbound {
     site: LaneReceiver,
     /// Whether a cancelled write may have left a partial frame on the stream.
     is_inside_write: bool,
+    time_reporter: Option<TimeReporter>,
 }
 
 impl Wire {
@@ -194,6 +196,7 @@ impl Wire {
                 content,
                 site: outbound_site,
                 is_inside_write: false,
+                time_reporter: None,
             },
             close,
             status: status.clone(),
@@ -220,6 +223,13 @@ impl Wire {
         self
     }
 
+    /// Makes the writes state where this party's time went, if `is_enabled`.
+    pub(super) fn with_time_reports(mut self, is_enabled: bool) -> Self {
+        let timeline = &self.status.options.timeline;
+        self.outbound.time_reporter = is_enabled.then(|| TimeReporter::new(timeline.clone()));
+        self
+    }
+
     /// Runs until the connection fails, or until this party ends it, which returns `Ok`.
     pub async fn run(
         mut self,
@@ -232,6 +242,7 @@ impl Wire {
         };
         let status = &*self.status;
         let counters = connection.get_counters();
+        counters.set_timeline(&status.options.timeline);
         status.socket_counters.get_or_init(|| counters.clone());
         status.timing.get_or_init(|| connection.get_timing());
         let [upload_throttle, download_throttle] =
@@ -493,6 +504,10 @@ impl Inbound {
                 status.has_changed_limits.notify_one();
                 Ok(())
             }
+            (ControlMessage::RelayTime(time), None) => {
+                time.record_on(&status.options.timeline);
+                Ok(())
+            }
             (ControlMessage::Unknown(kind), None) => {
                 Ok(gannet_sync::kind::require_optional("control", kind)?)
             }
@@ -580,6 +595,7 @@ impl Outbound {
             buffer
                 .reserve(target_bytes.min(session_bytes_before + blocks.get_pending_bytes()) + 128);
             control.encode(&mut buffer, usize::MAX);
+            let control_bytes = buffer.len();
             site.extend(std::iter::from_fn(|| self.site.try_recv()));
             site.encode(&mut buffer, usize::MAX);
             if session_bytes_before > MAX_PRECEDING_SESSION_BYTES {
@@ -610,6 +626,16 @@ impl Outbound {
                 }
                 continue;
             }
+            if let Some(time) = self
+                .time_reporter
+                .as_mut()
+                .and_then(TimeReporter::take_report)
+            {
+                let mut report = Vec::new();
+                control.push_message(ControlMessage::RelayTime(time).encode());
+                control.encode(&mut report, usize::MAX);
+                buffer.splice(control_bytes..control_bytes, report);
+            }
             let start_time = Instant::now();
             self.is_inside_write = true;
             if let Err(error) = write_and_flush(writer, &buffer).await {
@@ -621,7 +647,9 @@ impl Outbound {
             status.publish_byte_counts();
             status.session_bytes_sent.add(session_bytes as u64);
             let cost = counters.count_stream_cost() - initial_cost;
+            let wait = (limits.rate).map(|_| options.timeline.start_span(TimeCause::Sending));
             throttle.wait_after_transfer(total_bytes.max(cost)).await;
+            drop(wait);
             let next =
                 adapt_write_size(write_bytes, buffer.len(), total_bytes, start_time.elapsed());
             status.write_bytes.store(next, Relaxed);

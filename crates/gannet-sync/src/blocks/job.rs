@@ -60,6 +60,27 @@ impl Job {
 /// The result of a [`Job`].
 pub struct Outcome(pub(super) Completion);
 
+impl Outcome {
+    /// Returns the links whose answers have waited for the job.
+    pub fn list_links(&self) -> Vec<LinkId> {
+        let mut ids = match &self.0 {
+            Completion::Link(id, _) => vec![*id],
+            Completion::Written(result) => Vec::from_iter(
+                (result.roots.iter()).flat_map(|(root, _)| root.offerers.iter().copied()),
+            ),
+            Completion::Wants(..) | Completion::Inspected(..) => Vec::new(),
+        };
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    /// Returns whether the job was a write.
+    pub fn is_write(&self) -> bool {
+        matches!(self.0, Completion::Written(_))
+    }
+}
+
 pub(super) enum Completion {
     Link(LinkId, Result<LinkCompletion, BlockStorageError>),
     Wants(RepositoryId, Result<WantPage, BlockStorageError>),

@@ -73,6 +73,11 @@ impl Scheduler {
         self.wakeups.has_messages |= downloads.is_active() != was_active;
     }
 
+    /// Returns whether any root is not allowed to be requested from a relay yet.
+    pub fn has_waiting_roots(&self) -> bool {
+        (self.downloads.values()).any(|downloads| !downloads.needed.is_empty())
+    }
+
     /// Records that a neighbor has delivered blocks.
     pub fn record_local_blocks(&mut self) {
         self.progress_time = self.now;

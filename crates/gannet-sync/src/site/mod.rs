@@ -17,6 +17,7 @@ mod neighbors;
 mod scheduler;
 mod timing;
 mod uplink;
+mod waits;
 
 pub use content::RootPlan;
 pub use entry::{Cause, ExchangeResult};

@@ -276,6 +276,18 @@ impl Dialer {
             .map(|(_, answer)| answer.round_trip)
     }
 
+    /// Returns when that probe left, and how long after the previous one of its route.
+    pub fn get_probe_times(&self) -> Option<(std::time::Instant, Option<Duration>)> {
+        let result = self.probe_result.lock();
+        let (prober, answer) = result.as_ref()?;
+        let wait = answer.estimate_syn_wait(self.server.get_round_trip());
+        let gap = Some(wait).filter(|wait| !wait.is_zero());
+        Some((
+            answer.probe_time.into_std() + wait,
+            gap.or(prober.find_probe_gap(answer)),
+        ))
+    }
+
     /// Tells the dialer how many other devices are likely to upload over its link at the same moment.
     pub fn set_neighbor_count(&mut self, neighbor_count: usize) {
         self.neighbor_count = neighbor_count as u64;

@@ -27,6 +27,17 @@ impl Answer {
     pub fn may_follow_retransmission(&self) -> bool {
         self.stream.is_some() && self.round_trip >= SYN_RETRANSMISSION_DELAY
     }
+
+    /// Returns the part of `round_trip` that precedes the SYN which was answered, on a path whose round trip was `known_round_trip`.
+    pub fn estimate_syn_wait(&self, known_round_trip: Duration) -> Duration {
+        // The kernel retransmits after whole seconds.
+        let excess = self.round_trip.saturating_sub(known_round_trip / 2);
+        Duration::from_secs(if self.may_follow_retransmission() {
+            excess.as_secs()
+        } else {
+            0
+        })
+    }
 }
 
 /// A direct stream is not dialled to the addresses in `excluded`.

@@ -355,8 +355,13 @@ impl Race {
 
     fn start_stream(&mut self, answer: Answer) {
         let (plan, route) = (&self.plan, answer.route);
+        let syn_wait = answer.estimate_syn_wait(plan.server.get_round_trip());
         let Some(stream) = answer.stream else { return };
         let next_hop = stream.peer_addr().ok();
+        plan.counters.record_stream_activity(|activity, timeline| {
+            let times = [answer.probe_time, answer.probe_time + syn_wait].map(Instant::into_std);
+            activity.record_connection(timeline, times, answer.round_trip - syn_wait)
+        });
         let mut stream = Counted::new(stream, &plan.counters);
         let socket = match stream.share_socket() {
             Ok(socket) => socket,

@@ -14,6 +14,7 @@ use std::{
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
+    activity::{Activity, Arrival, SentBytes},
     count_header_bytes,
     flow::{Flow, FlowError, PacketContent, Role},
     packet::{PacketCipher, count_handshake_bytes},
@@ -52,6 +53,7 @@ pub(super) struct Endpoint {
     cipher: PacketCipher,
     validation: Validation,
     is_validation_strict: bool,
+    activity: Activity,
     counters: ByteCounters,
     sharing: Option<Sharing>,
     start_time: Instant,
@@ -126,6 +128,7 @@ impl Endpoint {
             path,
             cipher,
             validation,
+            activity: Activity::default(),
             counters,
             sharing: shared_link.map(|link| Sharing {
                 link,
@@ -158,10 +161,22 @@ impl Endpoint {
             self.flow.validate_address();
             self.end_validation(Ok(()));
         }
+        let number = packet.number;
         if let Err(error) = self.flow.handle_packet(packet) {
             self.fail(error.into());
         }
         let content = self.flow.last_content;
+        let arrival = Arrival {
+            time: self.start_time + arrival_time,
+            number,
+            size,
+            content,
+        };
+        (self.activity).record_arrival(
+            self.counters.get_timeline(),
+            arrival,
+            self.flow.take_snapshot(),
+        );
         self.count_datagram(
             Direction::Received,
             DatagramSummary {
@@ -170,6 +185,11 @@ impl Endpoint {
                 content,
             },
         );
+    }
+
+    /// Records that the reader has taken stream bytes.
+    pub fn record_read(&mut self) {
+        self.activity.record_read(self.counters.get_timeline());
     }
 
     fn count_datagram(&self, direction: Direction, datagram: DatagramSummary) {
@@ -287,6 +307,7 @@ impl Endpoint {
             datagram_bytes: 0,
             datagrams: Vec::new(),
         };
+        let mut sent = SentBytes::default();
         while self.error.is_none() {
             let number = self.flow.get_next_packet_number();
             header.clear();
@@ -305,6 +326,7 @@ impl Endpoint {
             }
             self.cipher
                 .seal(number, &header, &plaintext, &mut batch.contents);
+            sent.add_packet(self.flow.last_content, size);
             batch.datagrams.push(DatagramSummary {
                 size,
                 handshake_bytes: count_handshake_bytes(&header),
@@ -312,6 +334,10 @@ impl Endpoint {
             });
         }
         self.send_batch(&mut batch);
+        if !sent.is_empty() {
+            let (timeline, time) = (self.counters.get_timeline(), self.start_time + now);
+            (self.activity).record_burst(timeline, time, sent, self.flow.take_snapshot());
+        }
         SEND_BUFFERS.set([batch.contents, header, plaintext]);
     }
 

@@ -3,6 +3,7 @@
 //! It exists because a sync is too short for slow start and retransmission timers: TCP and QUIC
 //! take at least two and a half times the link's floor at the 99th percentile. See `journal/transport.md`.
 
+mod activity;
 mod address_token;
 mod endpoint;
 mod flow;

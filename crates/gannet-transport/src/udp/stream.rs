@@ -205,6 +205,7 @@ impl AsyncRead for Reader {
             let length = flow.count_readable_bytes().min(output.remaining());
             flow.read(output.initialize_unfilled_to(length));
             output.advance(length);
+            state.endpoint.record_read();
             self.0.transmit(&mut state);
         } else if !flow.is_receive_complete() {
             state.check_error()?;

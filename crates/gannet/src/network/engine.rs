@@ -18,7 +18,7 @@ use gannet_node::{
     blocks::{BlockService, Progress},
     driver::{
         ConnectionState, ConnectionStatus, Node, PartyKind, Remote, RemoteOutcome, RemoteSet,
-        Subscription, SyncDelegate, SyncSettings, run_blocking,
+        Subscription, SyncDelegate, SyncSettings,
     },
 };
 use parking_lot::Mutex;
@@ -28,8 +28,9 @@ use tokio::sync::{
 };
 
 use super::{
-    CancellationToken,
+    CancellationToken, TimeCause, TimeShares,
     outstanding::OutstandingWork,
+    time_shares::SyncClock,
     workers::{CommitRequest, FinalCommit, PassReport, Request, Workers},
 };
 use crate::{ChangeOrigin, Device, Repository, Result, status::ProblemKind};
@@ -60,6 +61,9 @@ pub enum LiveEvent {
     /// The remotes can do no more, and this problem of the repository has kept
     /// [`Self::Complete`] away for 10 s. That event follows if every problem ends.
     Stalled(RepositoryId, ProblemKind),
+    /// The running sync has taken this long so far. It precedes [`Self::Pushed`], [`Self::Synced`],
+    /// [`Self::CheckedOut`] and [`Self::Complete`], and recurs between them, if [`SyncObserver::measures_time`].
+    TimeMeasured(TimeShares),
 }
 
 /// Receives what an engine does. Calls come from any thread, and must return quickly.
@@ -69,6 +73,11 @@ pub trait SyncObserver: Send + Sync {
 
     /// Called after each pass of a repository's worker.
     fn handle_pass(&self, repository: RepositoryId, pass: PassReport);
+
+    /// Returns whether a live engine reports [`LiveEvent::TimeMeasured`]. It is asked once.
+    fn measures_time(&self) -> bool {
+        false
+    }
 
     /// Returns whether working directories are checked out.
     fn uses_working_directories(&self) -> bool {
@@ -101,6 +110,7 @@ pub(super) struct Engine {
     pub outstanding_work: Mutex<OutstandingWork>,
     /// Signalled when that needs an earlier retry.
     pub problems_changed: Notify,
+    pub sync_clock: SyncClock,
     /// The history of each repository when its operations were last announced.
     announced_cursors: Mutex<HashMap<RepositoryId, Cursor>>,
     /// Whether a connection has started since the trees were last updated.
@@ -138,6 +148,7 @@ impl Engine {
             results_changed: Notify::new(),
             outstanding_work: Mutex::default(),
             problems_changed: Notify::new(),
+            sync_clock: SyncClock::default(),
             announced_cursors: Mutex::default(),
             has_new_connection: false.into(),
             repositories,
@@ -187,7 +198,9 @@ impl Engine {
         ids.sort_unstable_by(|left, right| right.cmp(left));
         ids.truncate(ids.len() / 2);
         let load_state = move |id| drop(Repository::new(device.clone(), id).get_state());
-        run_blocking(move || ids.into_iter().for_each(load_state)).await;
+        (self.node)
+            .run_job(move || ids.into_iter().for_each(load_state))
+            .await;
         self.open_repositories();
     }
 
@@ -336,6 +349,9 @@ impl Engine {
             }
         }
         let changed = self.changes.take_changes();
+        if !changed.is_empty() {
+            self.start_sync_clock();
+        }
         for id in changed.union(&completed) {
             let request = Request {
                 has_operations: changed.contains(id),
@@ -365,6 +381,7 @@ impl SyncDelegate for Engine {
         if !self.is_live() {
             return;
         }
+        self.update_sync_clock();
         self.results_changed.notify_one();
         for id in self.workers.list_repositories_with_lost_bases() {
             if self.has_exchanged_live(&id) {
@@ -402,7 +419,7 @@ impl SyncDelegate for Engine {
     }
 
     fn handle_pushed(&self) {
-        self.observer.handle_event(LiveEvent::Pushed);
+        self.report_stage(LiveEvent::Pushed);
     }
 
     async fn update_trees(&self) {
@@ -410,7 +427,7 @@ impl SyncDelegate for Engine {
         if self.has_new_connection.swap(false, Ordering::Relaxed)
             && let Some(engine) = self.workers.get_engine()
         {
-            drop(run_blocking(move || engine.announce_commits()).await);
+            drop(self.node.run_job(move || engine.announce_commits()).await);
         }
         self.take_arrivals();
         self.workers.wait_for_trees().await;
@@ -419,7 +436,7 @@ impl SyncDelegate for Engine {
     fn handle_synced(&self) {
         self.outstanding_work.lock().record_sync();
         if !self.workers.has_failed_tree() {
-            self.observer.handle_event(LiveEvent::Synced);
+            self.report_stage(LiveEvent::Synced);
         }
     }
 
@@ -430,9 +447,13 @@ impl SyncDelegate for Engine {
 
     async fn finish_local_work(&self) -> u64 {
         self.take_arrivals();
-        self.workers
-            .wait_until_idle(|| self.observer.has_due_changes())
-            .await
+        let delay = Mutex::new(None);
+        let has_due_changes = || {
+            let is_due = self.observer.has_due_changes();
+            *delay.lock() = is_due.then(|| self.node.get_timeline().start_span(TimeCause::Timer));
+            is_due
+        };
+        self.workers.wait_until_idle(has_due_changes).await
     }
 
     async fn wait_for_cancellation(&self) {

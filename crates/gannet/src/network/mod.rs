@@ -15,6 +15,7 @@ mod readmission;
 mod report;
 mod sync;
 mod task;
+mod time_shares;
 mod traffic;
 mod workers;
 
@@ -38,6 +39,7 @@ pub use readmission::sync;
 pub use report::{SyncEvent, SyncPhase, SyncProblem, SyncProgress, SyncReport};
 pub use sync::{EventCallback, SyncOptions, sync_async};
 pub use task::CancellationToken;
+pub use time_shares::{CauseTimes, TimeCause, TimeShares};
 pub use workers::{CommitRequest, PassReport};
 
 /// Why a network call could not start. What goes wrong later is a [`SyncProblem`].

@@ -8,9 +8,7 @@ use std::{
 };
 
 use gannet_core::{BlockId, Coverage, PeerKey, RepositoryId, transfer::BlockStorage};
-use gannet_node::driver::{
-    ConnectionState, ConnectionStatus, PartyKind, Remote, RemotePlan, run_blocking,
-};
+use gannet_node::driver::{ConnectionState, ConnectionStatus, PartyKind, Remote, RemotePlan};
 use tokio::time::sleep_until;
 
 use super::{LiveEvent, contacts::ContactFailure, engine::Engine, workers::Request};
@@ -169,7 +167,7 @@ impl Engine {
             self.problems_changed.notify_one();
         }
         for event in events {
-            self.observer.handle_event(event);
+            self.report_stage(event);
             if event == LiveEvent::Complete {
                 self.workers.drop_rebuilt_blocks();
             }
@@ -243,7 +241,7 @@ impl Engine {
             }
             Some(root_count)
         };
-        let root_count = run_blocking(count_roots).await.unwrap_or(0);
+        let root_count = self.node.run_job(count_roots).await.unwrap_or(0);
         let previous_count = std::mem::replace(
             &mut self.outstanding_work.lock().refill_root_count,
             root_count,
@@ -310,7 +308,7 @@ impl Engine {
             Ok::<_, Error>((problems, damaged_roots, unheld_content))
         };
         let Ok((problems, damaged_roots, unheld_content)) =
-            run_blocking(examine_repositories).await
+            self.node.run_job(examine_repositories).await
         else {
             let ids = self.workers.list_repositories().into_iter();
             return Problems::from_iter(ids.map(|id| (id, ProblemKind::Failed)));
@@ -337,7 +335,7 @@ impl Engine {
         let has_content = move || {
             (absent.iter()).any(|(remote, id)| has_content_to_transfer(&device, id, remote))
         };
-        run_blocking(has_content).await
+        self.node.run_job(has_content).await
     }
 
     /// Has the content that another process has stored checked out and offered.

@@ -70,6 +70,7 @@ pub fn sync(
 /// Returns the `report` of a repetition, with what remains true of the `first` one.
 fn merge_reports(first: SyncReport, mut report: SyncReport) -> SyncReport {
     report.add_traffic(&first);
+    report.time_shares = (first.time_shares).map(|shares| shares.append(report.time_shares));
     report
         .changed_repositories
         .extend(first.changed_repositories);

@@ -95,6 +95,8 @@ pub struct SyncReport {
     pub warnings: Vec<SyncProblem>,
     /// Whether it wrote releases, replacements or access changes after its last exchange, which the next sync sends.
     pub has_unsent_releases: bool,
+    /// Where its time went.
+    pub time_shares: Option<super::TimeShares>,
 }
 
 /// One thing that a sync could not do. The message names the cause and the next step.

@@ -3,19 +3,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use gannet_core::RepositoryId;
-use gannet_node::driver::{
-    DEFAULT_IDLE_TIMEOUT, RemoteOutcome, RemotePlan, SyncSettings, run_blocking,
-};
+use gannet_node::driver::{DEFAULT_IDLE_TIMEOUT, RemoteOutcome, RemotePlan, SyncSettings};
+use gannet_transport::Timeline;
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     CancellationToken, CommitRequest, LiveEvent, PassReport, SyncEvent, SyncObserver, SyncPhase,
-    SyncProblem, SyncProgress, SyncReport,
+    SyncProblem, SyncProgress, SyncReport, TimeShares,
     backlog::Backlog,
     contacts::{list_contact_results, record_contact_results},
     endpoint::create_node,
@@ -24,6 +23,7 @@ use super::{
     plan::{group_remotes, inherit_settings},
     readmission::sync,
     task::{block_on_network, run_on_thread},
+    time_shares::SyncStart,
 };
 use crate::{Device, Error, ModelError, RemoteConfig, Repository, Result};
 
@@ -127,9 +127,10 @@ pub(super) fn sync_once(
     let with_content = remotes.iter().filter(|(_, remote)| !remote.operations_only);
     let content_repositories: BTreeSet<_> = with_content.map(|(id, _)| *id).collect();
     let plans = group_remotes(remotes, options.idle_timeout);
-    let (outcomes, collector) = block_on_network(async || {
+    let (outcomes, collector, time_shares) = block_on_network(async || {
         run_engine(device, repositories, plans, options, on_event).await
     })?;
+    report.time_shares = Some(time_shares);
     report.changed_repositories = std::mem::take(&mut collector.changed_repositories.lock());
     if !report.changed_repositories.is_empty() {
         // A `LiveNetwork` of this process has other connections, which must forward the operations.
@@ -197,7 +198,8 @@ async fn run_engine(
     plans: Vec<RemotePlan>,
     options: &SyncOptions,
     on_event: EventCallback<'_>,
-) -> Result<(Vec<RemoteOutcome>, Arc<Collector>)> {
+) -> Result<(Vec<RemoteOutcome>, Arc<Collector>, TimeShares)> {
+    let (start, timeline) = (SyncStart::new(Instant::now(), None), Timeline::new());
     let (events, mut event_receiver) = mpsc::unbounded_channel();
     let collector = Arc::new(Collector {
         passes: Mutex::default(),
@@ -210,7 +212,9 @@ async fn run_engine(
         waits_for_remotes: options.wait_for_remote,
     };
     let ids = Vec::from_iter(repositories.iter().map(Repository::get_id));
-    let node = create_node(device, has_blocks)?;
+    let job = timeline.start_job(gannet_transport::Stopwatch::start);
+    let node = create_node(device, has_blocks)?.with_timeline(timeline);
+    drop(job);
     let engine = Engine::new(
         device,
         node,
@@ -248,22 +252,26 @@ async fn run_engine(
     let open_stores = async {
         engine.preload().await;
         let device = device.clone();
-        run_blocking(move || {
-            has_blocks
-                .then(|| device.get_block_store().map(drop))
-                .transpose()
-        })
-        .await
+        engine
+            .node
+            .run_job(move || {
+                has_blocks
+                    .then(|| device.get_block_store().map(drop))
+                    .transpose()
+            })
+            .await
     };
     let transfer = async {
         engine.commit_all(&commit).await;
         let (owned_device, owned_plans) = (device.clone(), plans.clone());
-        run_blocking(move || {
-            // A relay declines only what a release has withdrawn.
-            let peers = owned_plans.iter().filter(|plan| plan.url.token.is_none());
-            peers.for_each(|plan| forget_plan_declines(&owned_device, plan))
-        })
-        .await;
+        engine
+            .node
+            .run_job(move || {
+                // A relay declines only what a release has withdrawn.
+                let peers = owned_plans.iter().filter(|plan| plan.url.token.is_none());
+                peers.for_each(|plan| forget_plan_declines(&owned_device, plan))
+            })
+            .await;
         let outcomes = tokio::select! {
             biased;
             outcomes = engine.remotes.sync_once(plans, &*engine) => outcomes,
@@ -283,7 +291,7 @@ async fn run_engine(
     while let Ok(event) = event_receiver.try_recv() {
         on_event(event);
     }
-    Ok((outcomes, collector))
+    Ok((outcomes, collector, start.measure_single_sync(&engine.node)))
 }
 
 impl SyncObserver for Collector {

@@ -6,6 +6,7 @@ mod idle;
 mod metered;
 mod mirror;
 mod narrow;
+mod time_shares;
 
 use std::{fs, net::IpAddr, process::Command, time::Duration};
 
@@ -36,10 +37,22 @@ fn create_link(rtt_ms: u64, bandwidth_kbit_s: [u64; 2]) -> LinkParameters {
 impl Site {
     /// Returns `None` where a namespace is not permitted.
     fn start(parameters: LinkParameters, relay_arguments: &[&str]) -> Option<Self> {
-        let (environment, emulator) = (
+        Self::start_with_command(
             Environment::new(),
-            Emulator::start(&EmulatorConfig::default()).unwrap(),
-        );
+            build_command(),
+            parameters,
+            relay_arguments,
+        )
+    }
+
+    /// Starts the relay with `command`, and its data in `relay` of `environment`.
+    fn start_with_command(
+        environment: Environment,
+        mut command: Command,
+        parameters: LinkParameters,
+        relay_arguments: &[&str],
+    ) -> Option<Self> {
+        let emulator = Emulator::start(&EmulatorConfig::default()).unwrap();
         emulator.check_test_support().then_some(())?;
         check_prerequisite(&[
             "nft",
@@ -47,7 +60,6 @@ impl Site {
         ])?;
         let [link, relay_link] =
             [parameters, LinkParameters::for_relay(1_000_000)].map(|link| emulator.add_link(link));
-        let mut command = build_command();
         command.args([
             "relay",
             "--listen",

@@ -23,7 +23,6 @@ use super::{
     BlockLane, ConnectionError, ConnectionState, Hello, LaneSender, PartyKind, Peer, RetryPolicy,
     Subscription, Wire, WireEndpoints,
     remote::{Backoff, MAX_SLOW_RETRY_DELAY, RemoteContext, SLOW_RETRY_DELAY},
-    run_blocking,
     runner::SessionRunner,
     server::{merge_results, send_close_reason, wait_for_link_error},
     site::SiteLink,
@@ -142,6 +141,7 @@ pub(super) async fn run_client(
     };
     let wire = wire.run(async {
         drop(flight_receiver.await);
+        context.node.accounting.record_dial();
         dialer.connect(connect_timeout).await
     });
     let (wire_result, session_result, ()) = tokio::join!(wire, session, closer);
@@ -305,7 +305,7 @@ impl Client<'_> {
         read: impl FnOnce(&RemoteContext) -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T, StorageError> {
         let context = self.context.clone();
-        run_blocking(move || read(&context)).await
+        self.context.node.run_job(move || read(&context)).await
     }
 
     async fn request(

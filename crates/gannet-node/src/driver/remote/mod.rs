@@ -12,7 +12,7 @@ use std::{
 
 use gannet_core::RepositoryId;
 use gannet_transport::{
-    ConnectionEnd, DialOptions, Dialer, Persistence, TransportError,
+    ConnectionEnd, DialOptions, Dialer, Persistence, SpanGuard, TimeCause, TransportError,
     url::{RemoteUrl, Token},
 };
 use parking_lot::Mutex;
@@ -324,6 +324,10 @@ impl RemoteContext {
             .filter(|_| !self.status.borrow().is_over_budget);
         ConnectionOptions {
             daily_budget: remaining_bytes.map(|bytes| bytes.try_into().unwrap_or(NonZeroU64::MIN)),
+            timeline: match self.plan.is_member_only {
+                true => self.node.get_timeline().for_local_network(),
+                false => self.node.get_timeline().clone(),
+            },
             ..self.plan.options.clone()
         }
     }
@@ -396,9 +400,17 @@ impl RemoteContext {
         }
     }
 
+    /// Records a wait for this remote, unless others can do all its work.
+    fn start_timer_span(&self) -> Option<SpanGuard> {
+        let is_awaited = !self.plan.is_member_only
+            && (self.plan.repositories.iter()).any(|id| self.is_only_source(id));
+        is_awaited.then(|| self.node.get_timeline().start_span(TimeCause::Timer))
+    }
+
     /// Probes until the remote answers. Returns `false` if the remote is stopped first.
     async fn wait_until_reachable(&self, dialer: &mut Dialer) -> bool {
         let probe_request = self.node.site.as_ref().map(|site| &site.probe_request);
+        let _wait = self.start_timer_span();
         loop {
             let report_error = |error: TransportError| self.report_failure(error.into());
             tokio::select! {
@@ -443,6 +455,9 @@ impl RemoteContext {
         for attempt_index in 0u32.. {
             if should_probe && !self.wait_until_reachable(&mut dialer).await {
                 return;
+            }
+            if !self.plan.is_member_only {
+                self.node.accounting.record_probe(&dialer);
             }
             self.update_status(|status| {
                 status.attempt_count += 1;
@@ -523,6 +538,7 @@ impl RemoteContext {
                 };
             let is_storage_error = matches!(error, ConnectionError::Storage(_));
             let wait_for_retry = async {
+                let _wait = self.start_timer_span();
                 sleep(delay).await;
                 // Each attempt would download what it cannot store.
                 while is_storage_error && self.node.replica.measure_free_bytes() < MIN_FREE_BYTES {

@@ -14,8 +14,8 @@ use gannet_sync::{
 };
 use tokio::{sync::Notify, task::JoinSet};
 
-use super::SiteService;
-use crate::driver::{LaneReceiver, LaneSender, Node, RemotePlan, run_blocking};
+use super::{SiteService, wait::WaitRecorder};
+use crate::driver::{LaneReceiver, LaneSender, Node, RemotePlan};
 
 /// A dialled connection to a relay or a neighbor. Dropping it removes the remote from the site.
 pub(in crate::driver) struct SiteLink {
@@ -29,6 +29,7 @@ pub(in crate::driver) struct SiteLink {
     own_positions: HashMap<RepositoryId, u64>,
     /// The operations and the bytes of blocks that a neighbor has delivered.
     delivered: (u64, u64),
+    waits: WaitRecorder,
     _tasks: JoinSet<()>,
 }
 
@@ -64,6 +65,7 @@ impl SiteLink {
             tasks.spawn(send_messages(service.clone(), id, sender));
         }
         Self {
+            waits: WaitRecorder::new(&service, !is_neighbor),
             service,
             id,
             wakeup,
@@ -88,13 +90,13 @@ impl SiteLink {
         repositories: Vec<RepositoryId>,
         cause: Cause,
     ) -> Result<(), StorageError> {
-        let node = node.clone();
-        let positions = run_blocking(move || {
+        let reader = node.clone();
+        let positions = node.run_job(move || {
             // The exchange of a repository that cannot be read reports that.
             let read_position = |id| {
                 (
                     id,
-                    find_unheld_own_position(&node, &remote, &id).unwrap_or_default(),
+                    find_unheld_own_position(&reader, &remote, &id).unwrap_or_default(),
                 )
             };
             Vec::from_iter(repositories.into_iter().map(read_position))
@@ -114,13 +116,17 @@ impl SiteLink {
     pub async fn wait_for_first_flight(&mut self) {
         while let time @ Some(_) = self.update(|site, id| site.find_first_flight_time(id)) {
             self.timeout = time;
+            self.waits.record_decision(true, true, time);
             self.wait_for_decision().await;
         }
+        self.waits.record_decision(true, false, None);
     }
 
     /// Returns what the connection does now, and keeps the options of its `starts` in `planned`.
     pub fn poll_plan(&mut self) -> Plan {
-        let plan = self.update(Scheduler::poll_plan);
+        let (plan, is_waiting) =
+            self.update(|site, id| (site.poll_plan(id), site.has_waiting_exchange(id)));
+        (self.waits).record_decision(!plan.starts.is_empty(), is_waiting, plan.timeout);
         self.timeout = plan.timeout;
         self.planned.extend(plan.starts.iter().copied());
         for (repository, options) in &plan.restarts {

@@ -2,6 +2,7 @@
 
 mod link;
 mod roots;
+mod wait;
 
 use std::{
     collections::HashMap,
@@ -14,6 +15,7 @@ use std::{
 
 use gannet_core::PeerKey;
 use gannet_sync::site::{Path, RemoteId, Scheduler};
+use gannet_transport::Timeline;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -30,6 +32,7 @@ const MIN_WAKEUP_INTERVAL: Duration = Duration::from_millis(300);
 pub struct SiteService {
     site: Mutex<Scheduler>,
     start_time: Instant,
+    timeline: Timeline,
     /// Signalled when a decision may have changed.
     wakeups: Mutex<HashMap<RemoteId, Arc<Notify>>>,
     root_wakeup: Notify,
@@ -45,10 +48,15 @@ pub struct SiteService {
 }
 
 impl SiteService {
-    pub(super) fn start(local_key: PeerKey, blocks: Option<&BlockService>) -> Arc<Self> {
+    pub(super) fn start(
+        local_key: PeerKey,
+        blocks: Option<&BlockService>,
+        timeline: Timeline,
+    ) -> Arc<Self> {
         let service = Arc::new(Self {
             site: Scheduler::new(local_key).into(),
             start_time: Instant::now(),
+            timeline,
             wakeups: Mutex::default(),
             root_wakeup: Notify::new(),
             connection_count: AtomicU64::new(0),

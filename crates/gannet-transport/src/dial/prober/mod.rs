@@ -26,6 +26,8 @@ const FAILED_RESOLUTION_INTERVAL: Duration = Duration::from_millis(2900);
 /// The kernel repeats the SYN of a connection's first dial often enough for this long.
 const KERNEL_RETRY_PERIOD: Duration = Duration::from_secs(8);
 
+/// More than can leave before the answer to one arrives.
+const MAX_RECENT_PROBES: usize = 32;
 const PROXY_PROBE_LIFETIME: Duration = Duration::from_secs(8);
 
 type Resolution = BoxFuture<'static, Result<bool, TransportError>>;
@@ -59,6 +61,8 @@ pub(super) struct Prober {
     /// The addresses that accepted a stream and failed its handshake, and those of them that are no longer dialled.
     failed_addresses: Vec<(Route, IpAddr)>,
     excluded_addresses: Vec<IpAddr>,
+    /// The latest probes, oldest first.
+    recent_probes: std::collections::VecDeque<(Route, Instant)>,
 }
 
 struct Candidate {
@@ -98,6 +102,7 @@ impl Prober {
             flight_time: None,
             failed_addresses: Vec::new(),
             excluded_addresses: Vec::new(),
+            recent_probes: Default::default(),
         };
         prober.add_candidates();
         prober
@@ -422,7 +427,20 @@ impl Prober {
             .for_each(|route| self.start_probe(route, now));
     }
 
+    /// Returns the time from the previous probe of its route to the one that got `answer`.
+    pub fn find_probe_gap(&self, answer: &Answer) -> Option<Duration> {
+        let is_earlier = |(route, time): &&(Route, Instant)| {
+            *route == answer.route && *time <= answer.probe_time
+        };
+        let (_, time) = self.recent_probes.iter().rev().filter(is_earlier).nth(1)?;
+        Some(answer.probe_time - *time)
+    }
+
     fn start_probe(&mut self, route: Route, now: Instant) {
+        if self.recent_probes.len() == MAX_RECENT_PROBES {
+            self.recent_probes.pop_front();
+        }
+        self.recent_probes.push_back((route, now));
         let (server, connect_timeout) = (self.server.clone(), self.connect_timeout);
         let (round_trip, excluded) = (server.get_round_trip(), self.excluded_addresses.clone());
         let Some(index) = self

@@ -20,6 +20,7 @@ mod send_buffer;
 mod sent_packets;
 #[cfg(test)]
 mod simulation;
+mod snapshot;
 mod stall;
 #[cfg(test)]
 mod sweep_tests;
@@ -46,6 +47,7 @@ use received_packets::ReceivedPackets;
 pub(crate) use resumption::{LinkExpectation, MAX_ANSWER_PACKETS};
 use send_buffer::SendBuffer;
 use sent_packets::SentPackets;
+pub(super) use snapshot::Snapshot;
 pub(crate) use throttling::Throttling;
 
 /// The largest UDP payload. It fits IPv6's minimum MTU, so almost no path drops it for its size.

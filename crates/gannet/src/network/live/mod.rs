@@ -17,7 +17,7 @@ use gannet_node::{
     },
 };
 use gannet_sync::session::{Access, Policy};
-use gannet_transport::{Listener, url::RemoteUrl};
+use gannet_transport::{Listener, Timeline, url::RemoteUrl};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -164,7 +164,13 @@ impl LiveNetwork {
         for repository in device.list_repositories()? {
             repository.upgrade_seen_announcements();
         }
-        let node = create_node(device, true)?.with_site_sharing();
+        let timeline = observer
+            .measures_time()
+            .then(Timeline::new)
+            .unwrap_or_default();
+        let node = create_node(device, true)?
+            .with_timeline(timeline)
+            .with_site_sharing();
         let ids = device.get_registry().load()?.keys().copied().collect();
         let shared = Arc::new(Shared {
             engine: Engine::new(device, node, ids, None, observer),

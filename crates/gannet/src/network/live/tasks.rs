@@ -24,14 +24,15 @@ const CONTACT_INTERVAL: Duration = Duration::from_secs(60);
 impl Shared {
     pub(super) async fn run(self: Arc<Self>) {
         tokio::select! {
-            biased;
-            never = self.engine.follow_arrivals() => never,
-            () = self.engine.remotes.wait_until_finished(&*self.engine) => {}
-            never = self.engine.retry_outstanding_work() => never,
-            never = self.follow_commits() => never,
-            never = self.clone().follow_members() => never,
-            never = self.follow_results() => never,
-        }
+                    biased;
+                    never = self.engine.follow_arrivals() => never,
+                    () = self.engine.remotes.wait_until_finished(&*self.engine) => {}
+                    never = self.engine.retry_outstanding_work() => never,
+        never = self.engine.report_running_syncs() => never,
+                    never = self.follow_commits() => never,
+                    never = self.clone().follow_members() => never,
+                    never = self.follow_results() => never,
+                }
     }
 
     /// A change of the members may add or remove a discovered peer.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use gannet_core::RepositoryId;
+use gannet_transport::Stopwatch;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify, time::sleep_until};
 
@@ -19,7 +20,7 @@ use gannet_local::MAX_IDLE_TREES;
 
 pub(super) use self::pass::FinalCommit;
 use self::pass::{OpenRepository, Worker};
-use super::{SyncProgress, engine::Engine};
+use super::{SyncProgress, TimeCause, engine::Engine};
 use crate::status::ProblemKind;
 
 /// The most passes that run at once. Their heavy work shares the library's thread pool.
@@ -411,8 +412,13 @@ impl Workers {
             && let Some(engine) = self.engine.upgrade()
         {
             state.thread_count += 1;
-            self.runtime
-                .spawn_blocking(move || engine.workers.run_passes(&engine));
+            let wait = engine.node.get_timeline().start_span(TimeCause::CpuQueue);
+            self.runtime.spawn_blocking(move || {
+                let _job =
+                    (engine.node.get_timeline()).start_job(|| Stopwatch::start().with_pool());
+                drop(wait);
+                engine.workers.run_passes(&engine)
+            });
         }
     }
 

@@ -667,7 +667,7 @@ impl Pass<'_> {
             }
             self.report.has_unsent_releases |= checkout.has_committed && !engine.is_live();
             if checkout.written_count + checkout.removed_count > 0 {
-                engine.observer.handle_event(LiveEvent::CheckedOut(id));
+                engine.report_stage(LiveEvent::CheckedOut(id));
             }
         }
     }

@@ -39,7 +39,7 @@ impl Engine {
     /// Emits [`LiveEvent::WorkComplete`] unless it has followed the last sync already.
     pub(super) fn emit_work_event(&self) {
         if std::mem::take(&mut self.outstanding_work.lock().is_work_event_due) {
-            self.observer.handle_event(LiveEvent::WorkComplete);
+            self.report_stage(LiveEvent::WorkComplete);
         }
     }
 

@@ -1,4 +1,4 @@
-# limits-11: a reader's excluded grant ends a courier (open)
+# limits-11: a reader's excluded grant ends a courier
 
 **Found by** a review of the journal, as a remainder of [input6-1](input6-1.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** A grant that a replica admitted before the revocation made that key a member there, and cannot be told from one whose holder is a thief.
 
-**Not fixed.** There was no time for a further attempt.
+**Fix.** A key can be a courier if a cutoff excludes each of its grants and none is revoked, in whatever order they arrived. Its access then rests on a current writer's consent alone, so a thief gains nothing. A relay of 0.4.0 still refuses it.
 
-**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/access/grant_before_removal_ends_courier.py`.
+**Test.** `crates/gannet-cli/tests/regressions/access/grant_before_removal_ends_courier.py`.

@@ -99,6 +99,7 @@ impl RepositoryState {
                 }
             }
         }
+        self.resolve_causality(sink);
         Ok(WriteOutcome {
             positions: before.cursor.position + 1..self.get_position() + 1,
             operation_count: self.get_totals().operation_count - before.operation_count,

@@ -56,7 +56,7 @@ impl RepositoryState {
     /// Returns each key that an effective consent names, and whether it may carry the repository.
     ///
     /// The last consent in canonical order decides. It ends when its author is removed or becomes a reader, and never
-    /// applies to a key that has or had a grant, unless each of its grants is void.
+    /// applies to a key that has or had a grant, unless a cutoff excludes each of its grants.
     pub fn list_couriers(&self) -> BTreeMap<PeerKey, bool> {
         let records = self.get_membership_records().iter();
         let mut consents = Vec::from_iter(records.filter_map(|record| {
@@ -107,7 +107,9 @@ impl RepositoryState {
                 })
             };
             if (membership.get_status(&grant.id)).is_some_and(|status| {
-                status.is_issued && status.revocations.iter().all(has_replacement)
+                status.is_issued
+                    && status.overrides.is_empty()
+                    && status.revocations.iter().all(has_replacement)
             }) {
                 retained.push(grant);
             }

@@ -41,7 +41,10 @@ pub use id::{
     BlockId, EpochId, GrantId, Locator, LogId, OperationId, ParseIdError, PeerKey, RecipientId,
     RepositoryId, RepositoryPrefix,
 };
-pub use membership::{GrantRecord, GrantStatus, MemberState, Membership, MembershipRecord};
+pub use membership::{
+    CUTOFF_SCOPE, CutoffScope, GrantRecord, GrantStatus, MemberState, Membership, MembershipRecord,
+    Override, OverrideExtent, REMOVAL_MARKER, ROLE_CHANGE, RoleChangeIndex,
+};
 pub use memory::MemoryHistory;
 pub use operation::{
     Body, Changes, Genesis, Grant, InvitationTerms, Keys, MAX_BODY_BYTES, MAX_CUTOFF_COUNT,

@@ -94,7 +94,7 @@ impl RepositoryState {
     }
 
     /// Applies an admission's update, or loads stored rows. Rows that refer to nothing are an error,
-    /// after which the state must be discarded.
+    /// after which the state must be discarded. [`Self::resolve_causality`] must follow.
     pub fn apply(&mut self, update: StateUpdate) -> Result<(), StorageError> {
         let repository = self.repository;
         let report_damage = || {
@@ -196,6 +196,14 @@ impl RepositoryState {
     /// Returns every admitted operation whose body is not `Changes`, in admission order.
     pub fn get_membership_records(&self) -> &[MembershipRecord] {
         &self.membership_log.records
+    }
+
+    pub(crate) fn get_membership_log(&self) -> &MembershipLog {
+        &self.membership_log
+    }
+
+    pub(crate) fn get_membership_log_mut(&mut self) -> &mut MembershipLog {
+        Arc::make_mut(&mut self.membership_log)
     }
 
     /// Returns the roles and revocations in force. They are computed once per membership change.

@@ -1,8 +1,8 @@
 //! The extension kinds that this build knows. `docs/compatibility.md` has the rules for adding one.
 
 use gannet_core::{
-    ADOPTION, Body, COUNTERSIGNATURE, COURIER_CONSENT, ExtensionKind, MembershipRecord, PURGE,
-    RELEASE, REPLACEMENT, RepositoryState, Role, SUCCESSION,
+    ADOPTION, Body, COUNTERSIGNATURE, COURIER_CONSENT, CUTOFF_SCOPE, ExtensionKind,
+    MembershipRecord, PURGE, RELEASE, REPLACEMENT, ROLE_CHANGE, RepositoryState, Role, SUCCESSION,
 };
 
 use crate::{Error, Result};
@@ -38,13 +38,6 @@ pub const ORGANIZATION_ADMINS: ExtensionKind = ExtensionKind {
 /// The encrypted name of the author's device, and the times of its join and of its latest activity.
 pub const DEVICE_REPORT: ExtensionKind = ExtensionKind {
     number: 7,
-    role: Role::Reader,
-    is_critical: false,
-};
-
-/// The id of a grant that raises a linked device's role or confirms the winner of a contest, and then that of the grant which it had.
-pub const ROLE_CHANGE: ExtensionKind = ExtensionKind {
-    number: 13,
     role: Role::Reader,
     is_critical: false,
 };
@@ -96,6 +89,7 @@ const BODY_KINDS: &[ExtensionKind] = &[
     TIMELY_REDEMPTION,
     INVITATION_SUCCESSOR,
     EVICTION_REPORT,
+    CUTOFF_SCOPE,
 ];
 
 /// What a token delta patches. Its value is the number of an empty record, which says that a root of the operation needs it.

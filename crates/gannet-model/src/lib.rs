@@ -18,6 +18,7 @@ pub mod secret_text;
 pub use author::{
     Author, CommitSequence, Cutoff, EpochCheckpoint, GenesisOptions, MAX_SHARED_SEALS_PER_COMMIT,
     RemovalOptions, RemovalPlan, Transaction, WrittenOperation, list_removal_targets,
+    list_revocable_overridden_grants,
 };
 pub use change::{
     Base, BlockContent, Change, Content, ContentRef, Edit, FileData, MAX_INLINE_BYTES,

@@ -74,7 +74,6 @@ impl Repository {
         self.manage_releases().verify_state_files()?;
         self.verify_notice_cursors()?;
         self.read_dismissals()?;
-        self.verify_lowered_grants()?;
         self.verify_asked_position()?;
         self.verify_redemption_receipts()?;
         self.verify_checked_origins()?;
@@ -96,9 +95,6 @@ impl Repository {
                         }
                         Some("releases") => "; repeat `gannet retention set` and `release approve`",
                         Some("member-notices") => "; `gannet status` lists reviewed members again",
-                        Some("lowered-grants") => {
-                            "; `gannet status` lists the revocations that this device no longer repeats"
-                        }
                         Some(UNCERTAIN_EXTENSION) => {
                             self.record_uncertain_invitations()?;
                             "; this device no longer revokes the open invitations when they expire, which `gannet invite revoke` does"

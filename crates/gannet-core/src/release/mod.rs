@@ -163,8 +163,8 @@ impl RepositoryState {
         Ok(self.partition_releases(history)?.1)
     }
 
-    /// Returns the number of purges, even cancelled ones, and if there is one, of the revocations and
-    /// countersignatures. No purge changes its state while that number is constant.
+    /// Returns the number of purges, even cancelled ones, and if there is one, of the revocations, the
+    /// countersignatures and the overrides. No purge changes its state while that number is constant.
     pub fn count_purge_records(&self) -> usize {
         let bodies = (self.get_membership_records().iter()).map(|record| &record.body);
         let is_decision = |body: &&Body| {
@@ -176,7 +176,11 @@ impl RepositoryState {
             .count()
         {
             0 => 0,
-            purge_count => purge_count + bodies.filter(is_decision).count(),
+            purge_count => {
+                purge_count
+                    + bodies.filter(is_decision).count()
+                    + self.get_membership().count_overrides()
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Consent to couriers, and the content that a courier fetches.
 
-use gannet_core::{BlockId, CourierConsent, MemberState, PeerKey, Role};
+use gannet_core::{BlockId, CourierConsent, PeerKey, Role};
 
 use crate::{LocalError, LocalRepository, Result};
 
@@ -12,7 +12,7 @@ impl LocalRepository {
     /// Lets the device `key` carry this repository's ciphertext, or ends that. It works offline and needs the writer role.
     pub fn set_courier(&self, key: PeerKey, is_given: bool) -> Result<()> {
         let state = self.get_state()?;
-        if state.get_membership().get_member_state(&key) != MemberState::Unknown {
+        if !(state.get_membership()).has_only_excluded_grants(&state, &key) {
             return Err(LocalError::CourierHasGrant { key });
         }
         if state.is_courier(&key) == is_given {

@@ -267,7 +267,7 @@ impl LocalRepository {
             };
             let is_revoked = |id| {
                 (state.get_membership().get_status(id))
-                    .is_some_and(|status| !status.revocations.is_empty())
+                    .is_some_and(|status| status.iter_cutoff_indexes().next().is_some())
             };
             let removed = [grant]
                 .into_iter()

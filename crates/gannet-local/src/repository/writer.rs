@@ -14,7 +14,8 @@ use gannet_core::{
 };
 use gannet_model::{
     Author, Base, DeviceSecret, Edit, EpochCheckpoint, EpochKey, Transaction, TreePath,
-    WrittenOperation, derive_changes, member::OverriddenGrants, payload::NANOSECONDS_PER_SECOND,
+    WrittenOperation, derive_changes, list_revocable_overridden_grants, member::find_active_grant,
+    payload::NANOSECONDS_PER_SECOND,
 };
 use gannet_store::filesystem::LockedFile;
 
@@ -123,12 +124,12 @@ impl LocalRepository {
             .run_transaction(|transaction| Ok(transaction.share_keys()?))
     }
 
-    /// Revokes the grants that were written concurrently with a removal of their device, if this device may.
+    /// Revokes the grants that a concurrent removal overrides, if this device may, so that release 0.4.0 ends them too.
     /// Returns their keys.
     pub fn revoke_overridden_grants(&self) -> Result<Vec<PeerKey>> {
         let state = self.get_state()?;
-        if !(state.get_membership()).is_member(&self.get_signer()?.get_peer_key())
-            || (OverriddenGrants::find(self.get_history()?, &state)?.grants).is_empty()
+        if find_active_grant(&state, &self.get_signer()?.get_peer_key())
+            .is_none_or(|grant| list_revocable_overridden_grants(&state, grant).is_empty())
         {
             return Ok(Vec::new());
         }

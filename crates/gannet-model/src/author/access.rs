@@ -1,23 +1,23 @@
 //! The methods of a transaction that write grants, revocations and keys.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use gannet_core::{
-    Admission, Body, DeviceKey, Extension, Grant, GrantId, History, InvitationTerms,
-    MAX_CUTOFF_COUNT, RepositoryId, Revoke, Role, SegmentSink, SegmentSource, StorageError,
-    VerifiedSegment, forward_reads,
+    Admission, Body, CutoffScope, DeviceKey, Extension, Grant, GrantId, GrantRecord, History,
+    InvitationTerms, MAX_CUTOFF_COUNT, OperationId, PeerKey, ROLE_CHANGE, RepositoryId, Revoke,
+    Role, SegmentSink, SegmentSource, StorageError, VerifiedSegment, forward_reads,
 };
 
 use super::{
     Cutoff, EpochCheckpoint, RemovalOptions, RemovalPlan, Transaction,
     epochs::{EpochPlan, MAX_SEALS_PER_OPERATION, seal_epoch},
-    revocation::list_contest_winners,
+    revocation::{list_contest_winners, list_revocable_overridden_grants},
 };
 use crate::{
     EpochKey, Error, Result,
     keyring::list_epochs,
-    kinds::{DEVICE_REPORT, ROLE_CHANGE},
-    member::{EXPIRY_MARKER, RoleChanges, find_active_grant, format_device_label},
+    kinds::DEVICE_REPORT,
+    member::{EXPIRY_MARKER, RoleChanges, find_active_grant, format_device_label, iter_grants},
 };
 
 impl Transaction<'_> {
@@ -102,8 +102,16 @@ impl Transaction<'_> {
     pub fn lower_role(&mut self, key: &DeviceKey, role: Role) -> Result<()> {
         let mut plan = self.plan_removal(&[*key], &RemovalOptions::default())?;
         plan.clear_markers();
+        // Only a removal ends a grant that the signer cannot revoke.
+        let (state, membership) = (&self.state, self.state.get_membership());
+        let mut targets =
+            (plan.revocations.iter()).filter_map(|revoke| state.get_grant(&revoke.grant));
+        if !targets.all(|target| membership.can_revoke(state, self.get_grant_record(), target)) {
+            return Err(Error::CannotRemove { key: key.signing });
+        }
         self.add_member(key, role, "")?;
-        self.push_revocations(&plan)
+        let scope = self.select_scope(CutoffScope::ExceptRemovals);
+        self.push_revocations(&plan, scope)
     }
 
     /// Gives the member `key` the higher `role`. A linked device stays linked.
@@ -180,7 +188,12 @@ impl Transaction<'_> {
         options: &RemovalOptions,
     ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
         let plan = self.plan_removal(keys, options)?;
-        self.apply_removal(plan)
+        // A chosen cutoff is for a theft, after which no removal by the thief may count.
+        let scope = match options.cutoff == Cutoff::Current && !options.widen {
+            true => self.select_scope(CutoffScope::Full),
+            false => CutoffScope::Full,
+        };
+        self.apply_removal(plan, scope)
     }
 
     /// As [`Transaction::remove_members`], for the expired invitations `keys`. The revocations have the [`EXPIRY_MARKER`].
@@ -192,24 +205,18 @@ impl Transaction<'_> {
         for revoke in &mut plan.revocations {
             revoke.replaces.push(EXPIRY_MARKER);
         }
-        self.apply_removal(plan)
+        self.apply_removal(plan, CutoffScope::Full)
     }
 
-    /// Revokes the [overridden grants](crate::member::OverriddenGrants) that the signer may, and completes the transaction.
-    ///
-    /// The cutoff keeps only the work that the signer's last operation may have built on.
+    /// Revokes the [overridden grants](gannet_core::GrantStatus::is_overridden) that the signer may, so that release 0.4.0
+    /// ends them too, and completes the transaction. The cutoffs keep the operations that are effective.
     pub fn revoke_overridden_grants(self) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
-        let cutoff = match self.author.get_last_written() {
-            Some(locator) if self.state.locate(self.history, &locator)?.is_some() => {
-                Cutoff::Until(locator)
-            }
-            _ => Cutoff::Nothing,
-        };
-        let plan =
-            RemovalPlan::for_overridden_grants(self.history, &self.state, self.grant, cutoff)?;
+        let mut plan = RemovalPlan::default();
+        let grants = list_revocable_overridden_grants(&self.state, self.get_grant_record());
+        plan.add_revocations(self.history, &self.state, &grants)?;
         match plan.revocations.is_empty() {
             true => Ok((plan, self.finish()?)),
-            false => self.apply_removal(plan),
+            false => self.apply_removal(plan, CutoffScope::Full),
         }
     }
 
@@ -225,17 +232,30 @@ impl Transaction<'_> {
             ..RemovalPlan::default()
         };
         plan.clear_markers();
-        plan.add_revocations(
-            self.history,
-            &self.state,
-            grants.iter().copied(),
-            Cutoff::Current,
-        )?;
-        self.apply_removal(plan)
+        plan.add_revocations(self.history, &self.state, grants)?;
+        self.apply_removal(plan, CutoffScope::Full)
     }
 
-    fn apply_removal(mut self, plan: RemovalPlan) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
-        self.push_revocations(&plan)?;
+    fn get_grant_record(&self) -> &GrantRecord {
+        (self.state.get_grant(&self.grant)).expect("an active grant is admitted")
+    }
+
+    /// Returns the first scope of a default cutoff that ends with `final_scope`. A recovery key or an organization's key never syncs.
+    fn select_scope(&self, final_scope: CutoffScope) -> CutoffScope {
+        let is_device = self.get_grant_record().issuer.is_some()
+            || self.grant == GrantId::for_creator(&self.state.get_repository());
+        match self.has_provisional_cutoffs && is_device {
+            true => CutoffScope::Provisional,
+            false => final_scope,
+        }
+    }
+
+    fn apply_removal(
+        mut self,
+        plan: RemovalPlan,
+        scope: CutoffScope,
+    ) -> Result<(RemovalPlan, Vec<VerifiedSegment>)> {
+        self.push_revocations(&plan, scope)?;
         // A cutoff can also undo grants, so the new epoch's recipients come from the resulting state.
         let mut segments = self.take_verified_segments()?;
         let mut sink = DiscardingSink(self.history);
@@ -249,12 +269,22 @@ impl Transaction<'_> {
         Ok((plan, segments))
     }
 
-    fn push_revocations(&mut self, plan: &RemovalPlan) -> Result<()> {
+    /// Writes the revocations of `plan`, and gives `scope` to those of the devices that can have revoked anything.
+    fn push_revocations(&mut self, plan: &RemovalPlan, scope: CutoffScope) -> Result<()> {
+        let (state, mut ids) = (self.state.clone(), Vec::<OperationId>::new());
+        let issuers = iter_grants(&state).filter_map(|grant| state.get_grant(&grant.issuer?));
+        let issuers = HashSet::<PeerKey>::from_iter(issuers.map(|grant| grant.key.signing));
         for revoke in &plan.revocations {
             self.start_segment(&revoke.cutoff)?;
-            self.push_body(Body::Revoke(revoke.clone()))?;
+            let id = self.push_body(Body::Revoke(revoke.clone()))?.id;
+            let has_scope = state.get_grant(&revoke.grant).is_some_and(|grant| {
+                scope != CutoffScope::Full
+                    && grant.invitation.is_none()
+                    && (grant.role == Role::Admin || issuers.contains(&grant.key.signing))
+            });
+            ids.extend(has_scope.then_some(id));
         }
-        Ok(())
+        (scope.create_bodies(&ids)).try_for_each(|body| self.push_body(body).map(drop))
     }
 
     fn select_epoch(&mut self) -> Result<EpochKey> {
@@ -266,7 +296,7 @@ impl Transaction<'_> {
             return Err(Error::Contested);
         }
         let plan = self.share_planned_keys()?;
-        if plan.is_own_key_overridden {
+        if plan.is_former_key {
             let repository = self.state.get_repository();
             return Err(Error::Revoked { repository });
         }
@@ -286,14 +316,13 @@ impl Transaction<'_> {
     fn share_planned_keys(&mut self) -> Result<EpochPlan> {
         let (state, now_s, keyring) = (&self.state, self.author.now_s, &mut self.author.keyring);
         let own_key = keyring.get_secret().get_public_key();
-        let plan = EpochPlan::new(self.history, state, self.stored_position, &own_key, now_s)?;
-        // The seals of a contested or removed device do not count, so it would repeat them forever.
-        let bodies = match state.get_membership().is_contested(&own_key.signing)
-            || plan.is_own_key_overridden
-        {
-            true => Vec::new(),
-            false => plan.create_sharing_bodies(self.history, state, keyring, &mut self.rng)?,
-        };
+        let plan = EpochPlan::new(self.history, state, &own_key, now_s)?;
+        // The seals of a contested device or a former key do not count, so it would repeat them forever.
+        let bodies =
+            match state.get_membership().is_contested(&own_key.signing) || plan.is_former_key {
+                true => Vec::new(),
+                false => plan.create_sharing_bodies(self.history, state, keyring, &mut self.rng)?,
+            };
         if bodies.is_empty() {
             let epoch = plan.usable_epochs.first().copied().unwrap_or_default();
             self.author.epoch_checkpoint = EpochCheckpoint::new(state, now_s, epoch);

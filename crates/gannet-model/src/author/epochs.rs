@@ -16,7 +16,7 @@ use crate::{
     EpochKey, Keyring, Result,
     keyring::SealReader,
     kinds::KEY_BINDING,
-    member::{OverriddenGrants, find_active_grant, iter_grants, list_former_keys},
+    member::{find_active_grant, iter_grants, list_former_keys},
 };
 
 /// The most seals that one commit shares with members that lack them. Later commits share the rest.
@@ -31,8 +31,8 @@ pub(super) struct EpochPlan {
     pub members: Vec<DeviceKey>,
     /// The epochs that an effective operation started and only current recipients hold, newest first.
     pub usable_epochs: Vec<EpochId>,
-    /// Whether a removal overrides every grant of this device.
-    pub is_own_key_overridden: bool,
+    /// Whether this device's key is an organization's key whose successor is revealed.
+    pub is_former_key: bool,
     /// For each epoch, the indexes in `members` of those to which no reliable operation seals it.
     missing_seals: Vec<(EpochId, Vec<usize>)>,
     needs_own_binding: bool,
@@ -78,14 +78,11 @@ impl EpochPlan {
     pub fn new(
         history: &dyn History,
         state: &RepositoryState,
-        stored_position: u64,
         own_key: &DeviceKey,
         now_s: u64,
     ) -> Result<Self> {
-        let mut overridden_keys =
-            OverriddenGrants::find_until(history, state, stored_position)?.keys;
-        overridden_keys.extend(list_former_keys(state));
-        let recipients = Recipients::new(state, own_key, now_s, &overridden_keys);
+        let former_keys = list_former_keys(state);
+        let recipients = Recipients::new(state, own_key, now_s, &former_keys);
         let mut facts = Vec::from_iter(collect_facts(history, state, &recipients, own_key)?);
         facts.sort_by_key(|(_, facts)| Reverse(facts.start));
         // Clocks differ, so an invitation never gets an epoch that another writer withheld as expired.
@@ -114,7 +111,7 @@ impl EpochPlan {
                 .filter(|(_, indexes)| !indexes.is_empty())
                 .collect(),
             members: recipients.keys,
-            is_own_key_overridden: overridden_keys.contains(&own_key.signing),
+            is_former_key: former_keys.contains(&own_key.signing),
             needs_own_binding: recipients.needs_own_binding,
         })
     }

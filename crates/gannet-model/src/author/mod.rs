@@ -16,7 +16,9 @@ use rand::CryptoRng;
 use self::epochs::seal_epoch;
 pub use self::{
     epochs::{EpochCheckpoint, MAX_SHARED_SEALS_PER_COMMIT},
-    revocation::{Cutoff, RemovalOptions, RemovalPlan, list_removal_targets},
+    revocation::{
+        Cutoff, RemovalOptions, RemovalPlan, list_removal_targets, list_revocable_overridden_grants,
+    },
     sequence::CommitSequence,
     transaction::{Transaction, WrittenOperation},
 };

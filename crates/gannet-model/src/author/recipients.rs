@@ -25,12 +25,12 @@ pub(super) struct Recipients {
 }
 
 impl Recipients {
-    /// Selects the recipients as the device `own_key` does at the time `now_s`. It omits `overridden_keys`.
+    /// Selects the recipients as the device `own_key` does at the time `now_s`. It omits `former_keys`.
     pub fn new(
         state: &RepositoryState,
         own_key: &DeviceKey,
         now_s: u64,
-        overridden_keys: &HashSet<PeerKey>,
+        former_keys: &[PeerKey],
     ) -> Self {
         let membership = state.get_membership();
         let mut grants_by_key = HashMap::<PeerKey, Vec<&GrantRecord>>::new();
@@ -56,7 +56,7 @@ impl Recipients {
                 membership.get_member_state_at(&signing, now_s),
                 MemberState::Member { .. }
             ) && !membership.is_contested(&signing)
-                && !overridden_keys.contains(&signing)
+                && !former_keys.contains(&signing)
             {
                 recipients.trusted_keys.insert(signing);
                 selected = selector.select_key(&grants);

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gannet_core::{
     Body, DeviceKey, GrantId, GrantRecord, History, Locator, MAX_CUTOFF_COUNT, OperationId,
-    PeerKey, Point, RepositoryState, Revoke, Role, scan_entries,
+    OverrideExtent, PeerKey, Point, REMOVAL_MARKER, RepositoryState, Revoke, Role, scan_entries,
 };
 
 use crate::{
     Error, Result,
+    history::Effectiveness,
     member::{
-        OverriddenGrants, REMOVAL_MARKER, RoleChanges, is_grant_active, is_grant_issued,
+        RoleChanges, is_grant_active, is_grant_issued, is_grant_overridden, is_grant_revoked,
         iter_grants, list_contest_losers, list_redemptions, list_revocations,
     },
 };
@@ -65,6 +66,9 @@ impl RemovalPlan {
             .get_grant(&revoker)
             .expect("an active grant is admitted");
         let mut limits = compute_sequence_limits(history, state, options.cutoff)?;
+        if !options.widen {
+            exclude_overridden_operations(state, &mut limits);
+        }
         let mut targets = Vec::new();
         for key in BTreeSet::from_iter(keys.iter().map(|key| key.signing)) {
             targets.extend(list_removal_targets(state, revoker, key, options)?);
@@ -94,6 +98,7 @@ impl RemovalPlan {
             plan.revocations.splice(..0, replacements);
             return Ok(plan);
         }
+        plan.revoke_grantees_of_losers(history, state, &limits)?;
         plan.add_grantees(state, revoker, &limits, winners);
         Ok(plan)
     }
@@ -105,42 +110,16 @@ impl RemovalPlan {
         }
     }
 
-    /// Plans the revocation of the [`OverriddenGrants`] on which the active grant `revoker` acts.
-    pub(super) fn for_overridden_grants(
-        history: &dyn History,
-        state: &RepositoryState,
-        revoker: GrantId,
-        cutoff: Cutoff,
-    ) -> Result<Self> {
-        let (mut plan, overridden) = (Self::default(), OverriddenGrants::find(history, state)?);
-        let revoker = state
-            .get_grant(&revoker)
-            .expect("an active grant is admitted");
-        let mut targets = overridden.grants;
-        targets.retain(|target| state.get_membership().can_revoke(state, revoker, target));
-        if targets.is_empty() || overridden.keys.contains(&revoker.key.signing) {
-            return Ok(plan);
-        }
-        // Grantees go first, since a relay can withhold any suffix.
-        plan.add_revocations(
-            history,
-            state,
-            targets.iter().rev().map(|target| target.id),
-            cutoff,
-        )?;
-        Ok(plan)
-    }
-
-    /// Adds an unmarked revocation with `cutoff` for each of `grants`.
+    /// Adds an unmarked revocation for each of `grants`, which keeps the operations that this replica holds.
     pub(super) fn add_revocations(
         &mut self,
         history: &dyn History,
         state: &RepositoryState,
-        grants: impl Iterator<Item = GrantId>,
-        cutoff: Cutoff,
+        grants: &[GrantId],
     ) -> Result<()> {
-        let limits = compute_sequence_limits(history, state, cutoff)?;
-        for grant in grants {
+        let mut limits = compute_sequence_limits(history, state, Cutoff::Current)?;
+        exclude_overridden_operations(state, &mut limits);
+        for &grant in grants {
             let cutoff = self.select_cutoff(history, state, &grant, &limits)?;
             self.revocations.push(Revoke {
                 grant,
@@ -231,6 +210,41 @@ impl RemovalPlan {
         Ok(())
     }
 
+    /// Revokes the grants that descend from each revoked redemption which loses a contest and keeps its work.
+    /// These go first, since a relay can withhold any suffix.
+    fn revoke_grantees_of_losers(
+        &mut self,
+        history: &dyn History,
+        state: &RepositoryState,
+        limits: &[u64],
+    ) -> Result<()> {
+        let (records, mut revocations) = (state.get_membership_records(), Vec::new());
+        let targets =
+            HashSet::<GrantId>::from_iter(self.revocations.iter().map(|revoke| revoke.grant));
+        for (_, redemptions) in list_redemptions(state) {
+            let (losers, rivals): (Vec<&GrantRecord>, Vec<_>) =
+                (redemptions.iter()).partition(|grant| targets.contains(&grant.id));
+            if losers.is_empty() || !rivals.iter().any(|grant| is_grant_active(state, &grant.id)) {
+                continue;
+            }
+            for grant in list_descendants(state, &losers).into_iter().rev() {
+                let point = records[grant.record_index].point;
+                if is_grant_active(state, &grant.id)
+                    && !targets.contains(&grant.id)
+                    && point.sequence < limits[point.branch as usize]
+                {
+                    revocations.push(Revoke {
+                        grant: grant.id,
+                        cutoff: self.select_cutoff(history, state, &grant.id, limits)?,
+                        replaces: Vec::new(),
+                    });
+                }
+            }
+        }
+        self.revocations.splice(..0, revocations);
+        Ok(())
+    }
+
     /// Lists the members that descend from the revoked grants, revokes the open invitations that these
     /// issued, and decides each contested invitation that they redeemed in favor of its other devices.
     fn add_grantees(
@@ -255,8 +269,7 @@ impl RemovalPlan {
                 .is_some_and(|issuer| issuers.contains(&issuer) && is_kept(issuer))
             {
                 issuers.insert(grant.id);
-                let is_device =
-                    grant.invitation.is_none() && list_revocations(state, &grant.id).is_empty();
+                let is_device = grant.invitation.is_none() && !is_grant_revoked(state, &grant.id);
                 self.granted_keys.extend(is_device.then_some(grant.key));
             }
         }
@@ -323,6 +336,37 @@ impl RemovalPlan {
     }
 }
 
+/// Returns the overridden grants that the active grant `revoker` can revoke. Grantees go first, since a relay can withhold any suffix.
+pub fn list_revocable_overridden_grants(
+    state: &RepositoryState,
+    revoker: &GrantRecord,
+) -> Vec<GrantId> {
+    let membership = state.get_membership();
+    let is_due = |id: &&GrantId| {
+        membership.get_status(id).is_some_and(|status| {
+            status.is_overridden()
+                && (status.overrides.iter()).any(|other| other.extent > OverrideExtent::Unresolved)
+        }) && (state.get_grant(id))
+            .is_some_and(|target| membership.can_revoke(state, revoker, target))
+    };
+    membership
+        .get_ranking()
+        .iter()
+        .rev()
+        .filter(is_due)
+        .copied()
+        .collect()
+}
+
+/// Lowers `limits` so that they exclude what an override does. A revocation of an overridden grant replaces that.
+fn exclude_overridden_operations(state: &RepositoryState, limits: &mut [u64]) {
+    for (index, limit) in Effectiveness::new(state).limits {
+        if is_grant_overridden(state, &state.get_branch(index).grant) {
+            limits[index as usize] = limit.min(limits[index as usize]);
+        }
+    }
+}
+
 /// Returns whether wider cutoffs of `targets` bring back operations under `grant`.
 fn is_restored(state: &RepositoryState, grant: &GrantRecord, targets: &HashSet<GrantId>) -> bool {
     let mut chain = [grant].into_iter().chain(state.iter_issuers(grant));
@@ -365,8 +409,8 @@ fn exclude_contest_losers(
 }
 
 /// Returns the redemptions that win their contests by the removal of `keys`, and that `revoker` confirms with a grant of its own.
-/// The losers' redemptions then stay effective, and so does their work. The grants that a contender issued would stay
-/// contested, so there must be none.
+/// The losers' redemptions then stay effective, and so does their work. The devices that a winner added follow it, since they
+/// would stay contested on release 0.4.0.
 pub(super) fn list_contest_winners(
     state: &RepositoryState,
     revoker: GrantId,
@@ -401,29 +445,46 @@ pub(super) fn list_contest_winners(
             && losers
                 .iter()
                 .any(|grant| keys.iter().any(|key| key.signing == grant.key.signing))
-            && losers.iter().any(has_file_changes)
+            && (losers.iter().chain(&list_descendants(state, &losers))).any(has_file_changes)
             && !membership.is_contested(&revoker.key.signing)
             && membership.can_revoke(state, revoker, invitation)
-            && may_confirm(revoker, invitation)
-            && !iter_grants(state).any(|grant| {
-                redemptions
-                    .iter()
-                    .any(|other| grant.issuer == Some(other.id))
-            })
+            && (revoker.role == Role::Admin || invitation.issuer == Some(revoker.id))
         {
             winners.push(winner.id);
+            let mut descendants = list_descendants(state, &[winner]);
+            let invitations =
+                Vec::from_iter(descendants.extract_if(.., |grant| grant.invitation.is_some()));
+            // A contest among them needs a decision of its own.
+            if invitations.iter().all(|invitation| {
+                let uses = descendants
+                    .iter()
+                    .filter(|grant| grant.issuer == Some(invitation.id));
+                uses.count() < 2
+            }) {
+                descendants.retain(|grant| {
+                    is_grant_active(state, &grant.id)
+                        && membership.is_contested(&grant.key.signing)
+                        && !keys.iter().any(|key| key.signing == grant.key.signing)
+                });
+                winners.extend(descendants.iter().map(|grant| grant.id));
+            }
         }
     }
     winners
 }
 
-/// Returns whether a direct grant by `revoker` can stand for a redemption of `invitation`. Release 0.3.0 takes an admin's
-/// grant for a membership in the device's own right, and would not remove a linked device with its linker.
-fn may_confirm(revoker: &GrantRecord, invitation: &GrantRecord) -> bool {
-    match revoker.role {
-        Role::Admin => invitation.invitation.is_some_and(|terms| !terms.is_link),
-        _ => invitation.issuer == Some(revoker.id),
-    }
+/// Returns the grants that descend from `ancestors`, highest rank first.
+fn list_descendants<'a>(
+    state: &'a RepositoryState,
+    ancestors: &[&GrantRecord],
+) -> Vec<&'a GrantRecord> {
+    let mut issuers = HashSet::<GrantId>::from_iter(ancestors.iter().map(|grant| grant.id));
+    // An issuer outranks its grantees, so one pass finds all.
+    iter_grants(state)
+        .filter(|grant| {
+            grant.issuer.is_some_and(|issuer| issuers.contains(&issuer)) && issuers.insert(grant.id)
+        })
+        .collect()
 }
 
 /// Returns the grants of `key` that its removal by `revoker` revokes.
@@ -433,11 +494,13 @@ pub fn list_removal_targets<'a>(
     key: PeerKey,
     options: &RemovalOptions,
 ) -> Result<Vec<&'a GrantRecord>> {
-    let (current, revoked): (Vec<_>, Vec<_>) = iter_grants(state)
-        .filter(|grant| grant.key.signing == key)
-        // A false organization key has no effect, and its rank must not block the removal.
-        .filter(|grant| grant.issuer.is_some() || is_grant_issued(state, &grant.id))
-        .partition(|grant| list_revocations(state, &grant.id).is_empty());
+    let membership = state.get_membership();
+    let mut grants = Vec::from_iter(state.iter_key_grants(&key));
+    // A false organization key has no effect, and its rank must not block the removal.
+    grants.retain(|grant| grant.issuer.is_some() || is_grant_issued(state, &grant.id));
+    grants.sort_by_key(|grant| membership.get_status(&grant.id).map(|status| status.rank));
+    let (revoked, current): (Vec<_>, Vec<_>) =
+        (grants.into_iter()).partition(|grant| is_grant_revoked(state, &grant.id));
     let targets = match (options.widen, options.cutoff) {
         _ if current.is_empty() && revoked.is_empty() => return Err(Error::UnknownMember { key }),
         // A device that was added again stays a member.
@@ -450,10 +513,12 @@ pub fn list_removal_targets<'a>(
         (false, Cutoff::Current) => current,
         _ => [current, revoked].concat(),
     };
-    match targets
-        .iter()
-        .all(|target| state.get_membership().can_revoke(state, revoker, target))
-    {
+    // Only a removal ends the grant of a linked device that `revoker` cannot revoke.
+    let has_authority = |target: &&GrantRecord| match options.widen {
+        true => membership.can_revoke(state, revoker, target),
+        false => membership.can_remove(state, revoker, target),
+    };
+    match targets.iter().all(has_authority) {
         true => Ok(targets),
         false => Err(Error::CannotRemove { key }),
     }

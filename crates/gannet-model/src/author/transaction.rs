@@ -32,8 +32,6 @@ pub struct Transaction<'a> {
     pub(super) history: &'a dyn History,
     pub(super) rng: &'a mut dyn CryptoRng,
     pub(super) state: Arc<RepositoryState>,
-    /// The position of `state` at the start. A removal appends operations to `state` that `history` lacks.
-    pub(super) stored_position: u64,
     pub(super) grant: GrantId,
     pub(super) role: Role,
     /// Whether only revocations and keys may be written.
@@ -46,6 +44,8 @@ pub struct Transaction<'a> {
     segments: Vec<HashedSegment>,
     /// The epoch for new operations, once every member is known to have been given its key.
     pub(super) epoch_key: Option<EpochKey>,
+    /// Whether default cutoffs are [provisional](gannet_core::CutoffScope::Provisional). The caller then ends that after a sync.
+    pub has_provisional_cutoffs: bool,
     /// The new roots that are token deltas. An operation that names one is pending on an older build.
     pub token_delta_roots: Vec<(BlockId, DeltaForm)>,
     /// By path, the encoded lineage of each file of the next commit that merges the versions it supersedes.
@@ -83,7 +83,6 @@ impl<'a> Transaction<'a> {
         let mut transaction = Self {
             builder: SegmentBuilder::new(author.repository, origin, Vec::new()),
             role: record.role,
-            stored_position: state.get_position(),
             is_suspended: check_not_suspended(&state).is_err(),
             author,
             history,
@@ -94,6 +93,7 @@ impl<'a> Transaction<'a> {
             next_depth: previous_depth + 1,
             segments: Vec::new(),
             epoch_key: None,
+            has_provisional_cutoffs: false,
             token_delta_roots: Vec::new(),
             lineages: BTreeMap::new(),
         };

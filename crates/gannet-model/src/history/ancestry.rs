@@ -157,19 +157,7 @@ fn list_predecessors(
     state: &RepositoryState,
     segment: &Segment,
 ) -> Result<Vec<Point>> {
-    let mut points = Vec::new();
-    for dependency in &segment.dependencies {
-        let mut branches = state.iter_log_branches(&dependency.log);
-        let point = match (branches.next(), branches.next()) {
-            // Only a fork needs the id, which costs a read.
-            (Some((branch, _)), None) => Point {
-                branch,
-                sequence: dependency.sequence,
-            },
-            _ => locate_operation(history, state, dependency)?,
-        };
-        points.push(point);
-    }
+    let mut points = state.locate_predecessors(history, &segment.dependencies)?;
     if let Origin::NewLog(grant) = &segment.origin
         && let Some(grant) = state.get_grant(grant)
     {

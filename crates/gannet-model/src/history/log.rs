@@ -112,7 +112,8 @@ pub fn create_log_entry(
         (Body::Changes(_), Some(Ok(payload))) => LogEvent::Changed(payload),
         (Body::Extension(body), _) => match body.kind {
             KEY_BINDING => LogEvent::KeyBound,
-            kinds::ROLE_CHANGE
+            gannet_core::ROLE_CHANGE
+            | gannet_core::CUTOFF_SCOPE
             | kinds::GRANT_ORIGIN
             | kinds::TIMELY_REDEMPTION
             | kinds::INVITATION_SUCCESSOR => LogEvent::GrantsAnnotated,

@@ -1,7 +1,7 @@
 //! The members of a repository, who added them, and which belong to one person.
 
-mod concurrent;
 mod devices;
+mod disputed;
 mod names;
 mod role_changes;
 mod selection;
@@ -9,13 +9,12 @@ mod selection;
 use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
-    Body, DeviceKey, GrantId, GrantRecord, History, Locator, MemberState, OperationId,
+    Body, DeviceKey, GrantId, GrantRecord, GrantStatus, History, Locator, MemberState, OperationId,
     OrganizationKey, PeerKey, RepositoryState, Role,
 };
 
-pub(crate) use self::concurrent::REMOVAL_MARKER;
-pub use self::concurrent::{OverriddenGrants, list_disputed_grants, map_overridden_records};
 pub use self::devices::{DeviceDetails, format_device_label, map_device_details};
+pub use self::disputed::list_disputed_grants;
 pub use self::names::{MemberNames, decrypt_grant_name, decrypt_repository_name};
 pub use self::role_changes::RoleChanges;
 pub use self::selection::{has_key_prefix, prefer_removable, select_members};
@@ -105,10 +104,10 @@ pub fn list_members(
             (member.key, member.person) = (grant.key, persons[&grant.id]);
         }
         member.excluded_operation_count += excluded_counts.get(&grant.id).unwrap_or(&0);
-        for &index in membership
-            .get_status(&grant.id)
-            .iter()
-            .flat_map(|s| &s.revocations)
+        let status = membership.get_status(&grant.id);
+        for index in status
+            .into_iter()
+            .flat_map(GrantStatus::iter_cutoff_indexes)
         {
             if let Body::Revoke(revoke) = &state.get_membership_records()[index].body {
                 member.cutoff.extend(&revoke.cutoff);
@@ -148,10 +147,19 @@ pub fn list_revocations<'a>(state: &'a RepositoryState, grant: &GrantId) -> &'a 
     status.map_or(&[], |status| &status.revocations)
 }
 
-/// Returns whether a revocation is in force on any grant of `key`.
+/// Returns whether only a concurrent removal ends `grant`, so that it lacks the revocation which release 0.4.0 needs.
+pub fn is_grant_overridden(state: &RepositoryState, grant: &GrantId) -> bool {
+    (state.get_membership().get_status(grant)).is_some_and(GrantStatus::is_overridden)
+}
+
+/// Returns whether a revocation or a concurrent removal has ended `grant`.
+pub fn is_grant_revoked(state: &RepositoryState, grant: &GrantId) -> bool {
+    is_grant_overridden(state, grant) || !list_revocations(state, grant).is_empty()
+}
+
+/// Returns whether any grant of `key` [is revoked](is_grant_revoked).
 pub fn has_revoked_grant(state: &RepositoryState, key: &PeerKey) -> bool {
-    iter_grants(state)
-        .any(|grant| grant.key.signing == *key && !list_revocations(state, &grant.id).is_empty())
+    (state.iter_key_grants(key)).any(|grant| is_grant_revoked(state, &grant.id))
 }
 
 /// Returns the grant of the device that issued `grant`, directly or through an invitation.

@@ -1,19 +1,15 @@
-//! Tells the grants that change a member's role from those that add a member.
+//! Follows the links between a person's devices through their role changes.
 
 use std::collections::{HashMap, HashSet};
 
-use gannet_core::{
-    Body, GrantId, GrantRecord, History, MembershipRecord, PeerKey, RepositoryState,
-};
+use gannet_core::{Body, GrantId, GrantRecord, History, PeerKey, RepositoryState};
 
 use super::{find_sponsor, is_grant_issued, iter_grants, list_revocations};
-use crate::{Keyring, Result, history::Ancestry, kinds::ROLE_CHANGE};
+use crate::{Keyring, Result, history::Ancestry};
 
 /// The role changes of one state.
 pub struct RoleChanges<'a> {
     pub(super) state: &'a RepositoryState,
-    /// By the index of a revocation that lowers a role, the grant with the lower role.
-    replacements: HashMap<usize, &'a GrantRecord>,
     /// By the grant that changes a linked device's role, the grant that linked the device.
     links: HashMap<GrantId, &'a GrantRecord>,
 }
@@ -25,7 +21,7 @@ impl<'a> RoleChanges<'a> {
     }
 
     /// As [`Self::new`], and also finds the promotions of linked devices by release 0.3.0, which wrote no
-    /// [`ROLE_CHANGE`]. Such a grant has no name, and its author knew a lower grant of the key and no revocation of that.
+    /// [`ROLE_CHANGE`](gannet_core::ROLE_CHANGE). Such a grant has no name, and its author knew a lower grant of the key and no revocation of that.
     pub fn load(
         history: &dyn History,
         state: &'a RepositoryState,
@@ -83,52 +79,14 @@ impl<'a> RoleChanges<'a> {
         state: &'a RepositoryState,
         mut predecessors: HashMap<GrantId, Vec<&'a GrantRecord>>,
     ) -> Self {
-        let records = state.get_membership_records();
+        for (grant, ids) in &state.get_membership().get_role_changes().predecessors {
+            (predecessors.entry(*grant).or_default())
+                .extend(ids.iter().filter_map(|id| state.get_grant(id)));
+        }
         let mut changes = Self {
             state,
-            replacements: HashMap::new(),
             links: HashMap::new(),
         };
-        // By log and key, the latest grant that the log has not revoked.
-        let mut latest_grants = HashMap::<(_, PeerKey), &GrantRecord>::new();
-        // Each grant with a lower role, with the sequence number of each revocation that it explains.
-        let mut lowered = HashSet::new();
-        for (index, record) in records.iter().enumerate() {
-            let log = record.locator.log;
-            match &record.body {
-                Body::Grant(body) if body.invitation.is_none() => latest_grants.extend(
-                    (state.get_grant(&GrantId(record.locator.id.0)))
-                        .map(|grant| ((log, grant.key.signing), grant)),
-                ),
-                Body::Revoke(revoke) => {
-                    let Some(target) = state.get_grant(&revoke.grant) else {
-                        continue;
-                    };
-                    match latest_grants.get(&(log, target.key.signing)) {
-                        Some(grant) if grant.id == target.id => {
-                            latest_grants.remove(&(log, target.key.signing));
-                        }
-                        // After a promotion, a lowering also revokes the earlier grants, highest first.
-                        Some(&grant)
-                            if grant.depth > target.depth
-                                && (grant.role < target.role
-                                    || lowered
-                                        .contains(&(grant.id, record.locator.sequence - 1))) =>
-                        {
-                            lowered.insert((grant.id, record.locator.sequence));
-                            changes.replacements.insert(index, grant);
-                            predecessors.entry(grant.id).or_default().push(target);
-                        }
-                        _ => {}
-                    }
-                }
-                _ => {
-                    if let Some([grant, predecessor]) = parse_role_change(state, record) {
-                        predecessors.entry(grant.id).or_default().push(predecessor);
-                    }
-                }
-            }
-        }
         let mut grants = Vec::from_iter(predecessors.keys().filter_map(|id| state.get_grant(id)));
         grants.sort_by_key(|grant| grant.depth);
         for grant in grants {
@@ -144,17 +102,14 @@ impl<'a> RoleChanges<'a> {
 
     /// Returns the grant with the lower role, if the revocation at `record_index` lowers a role and is no removal.
     pub fn find_replacement(&self, record_index: usize) -> Option<&'a GrantRecord> {
-        self.replacements.get(&record_index).copied()
+        let replacements = &self.state.get_membership().get_role_changes().replacements;
+        self.state.get_grant(replacements.get(&record_index)?)
     }
 
     /// Returns the grant that linked the device of `grant`: `grant` itself, or the one whose role it changes.
     pub fn find_link(&self, grant: &'a GrantRecord) -> Option<&'a GrantRecord> {
-        let issuer = self.state.get_grant(&grant.issuer?)?;
-        let is_link = (issuer.invitation)
-            .map_or(issuer.role != gannet_core::Role::Admin, |terms| {
-                terms.is_link
-            });
-        (self.links.get(&grant.id).copied()).or(is_link.then_some(grant))
+        (self.links.get(&grant.id).copied())
+            .or_else(|| self.state.find_direct_linker(grant).map(|_| grant))
     }
 
     /// Returns the grant of the device that linked that of `grant`. Both belong to one person.
@@ -172,38 +127,12 @@ impl<'a> RoleChanges<'a> {
 
 /// Returns the redemptions that a grant of the same role has confirmed as the winners of their contests.
 pub(super) fn list_confirmed_redemptions(state: &RepositoryState) -> HashSet<GrantId> {
-    (state.get_membership_records().iter())
-        .filter_map(|record| parse_role_change(state, record))
-        .filter(|[grant, redemption]| {
-            grant.role == redemption.role && is_grant_issued(state, &grant.id)
-        })
-        .map(|[_, redemption]| redemption.id)
-        .collect()
-}
-
-/// Returns whether a [`ROLE_CHANGE`] says that `grant` continues an earlier one.
-pub(super) fn is_continuation(state: &RepositoryState, grant: &GrantRecord) -> bool {
-    (state.get_membership_records().iter())
-        .filter_map(|record| parse_role_change(state, record))
-        .any(|[continuation, _]| continuation.id == grant.id)
-}
-
-/// Returns the two grants that `record` names, if it is a valid [`ROLE_CHANGE`] by the issuer of the first.
-fn parse_role_change<'a>(
-    state: &'a RepositoryState,
-    record: &MembershipRecord,
-) -> Option<[&'a GrantRecord; 2]> {
-    let Body::Extension(body) = &record.body else {
-        return None;
-    };
-    let (&[grant, predecessor], []) = body.data.as_chunks() else {
-        return None;
-    };
-    let grant = state.get_grant(&GrantId(grant))?;
-    let predecessor = state.get_grant(&GrantId(predecessor))?;
-    (body.kind == ROLE_CHANGE
-        && grant.issuer == Some(record.grant)
-        && grant.key.signing == predecessor.key.signing
-        && grant.depth > predecessor.depth)
-        .then_some([grant, predecessor])
+    (state
+        .get_membership()
+        .get_role_changes()
+        .confirmations
+        .iter())
+    .filter(|[grant, _]| is_grant_issued(state, grant))
+    .map(|[_, redemption]| *redemption)
+    .collect()
 }

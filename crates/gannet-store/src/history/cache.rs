@@ -1,12 +1,15 @@
 //! A bounded cache of repository states. Each use is checked against the index, so other processes may write.
 
-use std::{collections::HashMap, iter, sync::Arc};
+use std::{collections::HashMap, iter, ops::Range, sync::Arc};
 
-use gannet_core::{RepositoryId, RepositoryState};
+use gannet_core::{RepositoryId, RepositoryState, Segment};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-use super::index::{self, RepositoryRow};
+use super::{
+    index::{self, RepositoryRow},
+    view::{IndexedSegments, RepositoryView},
+};
 use crate::StoreError;
 
 /// The estimated memory of all cached states.
@@ -38,11 +41,13 @@ struct Entry {
 
 impl StateCache {
     /// Returns the state that `summary` describes, and loads it through `connection` unless it is cached.
+    /// `read_segment` returns the segment at a range of the log.
     pub fn get_or_load(
         &self,
         connection: &Connection,
         repository: &RepositoryId,
         summary: &RepositoryRow,
+        read_segment: &dyn Fn(&Range<u64>) -> Result<Segment, StoreError>,
     ) -> Result<Arc<RepositoryState>, StoreError> {
         {
             let entries = &mut *self.0.lock();
@@ -57,7 +62,16 @@ impl StateCache {
                 return Ok(state.clone());
             }
         }
-        let state = Arc::new(index::load_state(connection, repository, summary)?);
+        let mut state = index::load_state(connection, repository, summary)?;
+        state.resolve_causality(&IndexedSegments {
+            view: RepositoryView {
+                connection,
+                repository,
+                unindexed: &[],
+            },
+            read_segment,
+        });
+        let state = Arc::new(state);
         self.insert(state.clone());
         Ok(state)
     }

@@ -415,7 +415,17 @@ impl History for Store {
                 .map(|summary| {
                     self.shared
                         .cache
-                        .get_or_load(connection, repository, &summary)
+                        .get_or_load(connection, repository, &summary, &|range| {
+                            let (file, path) = (&self.shared.log, &self.shared.log_path);
+                            Ok(log::read_records(
+                                file,
+                                path,
+                                repository,
+                                std::slice::from_ref(range),
+                            )?
+                            .swap_remove(0)
+                            .segment)
+                        })
                 })
                 .transpose()
         })?)

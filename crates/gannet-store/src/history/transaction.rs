@@ -360,7 +360,9 @@ impl<'a> Transaction<'a> {
         let (state, stored) = match index::get_summary(self.connection, repository)? {
             Some(summary) => (
                 self.cache
-                    .get_or_load(self.connection, repository, &summary)?,
+                    .get_or_load(self.connection, repository, &summary, &|range| {
+                        Ok(self.log.read_record(repository, range)?.segment)
+                    })?,
                 summary,
             ),
             None => (

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use gannet_core::{BlockId, BranchIndex, RepositoryId, SegmentEntry};
+use gannet_core::{
+    BlockId, BranchIndex, RepositoryId, Segment, SegmentEntry, SegmentSource, StorageError,
+};
 use rusqlite::Connection;
 
 use super::{
@@ -17,6 +19,36 @@ pub(super) struct RepositoryView<'a> {
     pub repository: &'a RepositoryId,
     /// Taken before the snapshot of `connection`, which may therefore have them too.
     pub unindexed: &'a [UnindexedSegment],
+}
+
+/// The segments of one repository, for a state that is being loaded.
+pub(super) struct IndexedSegments<'a> {
+    pub view: RepositoryView<'a>,
+    /// Returns the segment at a range of the log.
+    pub read_segment: &'a dyn Fn(&Range<u64>) -> Result<Segment, StoreError>,
+}
+
+impl SegmentSource for IndexedSegments<'_> {
+    fn find_entry(
+        &self,
+        _: &RepositoryId,
+        branch: BranchIndex,
+        sequence: u64,
+    ) -> Result<Option<SegmentEntry>, StorageError> {
+        Ok(self.view.find_entry(branch, sequence)?)
+    }
+
+    fn read_segments(
+        &self,
+        _: &RepositoryId,
+        entries: &[SegmentEntry],
+    ) -> Result<Vec<Segment>, StorageError> {
+        let ranges = self.view.locate_entries(entries)?;
+        Ok(ranges
+            .iter()
+            .map(self.read_segment)
+            .collect::<Result<_, _>>()?)
+    }
 }
 
 impl RepositoryView<'_> {

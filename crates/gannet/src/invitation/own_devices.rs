@@ -8,7 +8,7 @@ use gannet_model::kinds::DEVICE_REPORT;
 use super::{DEFAULT_LIFETIME, compute_expiry_s, discovery::JoinRecord};
 use crate::{
     Device, Repository, Result,
-    member::{OverriddenGrants, find_sponsor, iter_grants, list_redemptions},
+    member::{find_sponsor, iter_grants, list_redemptions},
     network::{self, SyncOptions},
 };
 
@@ -244,15 +244,13 @@ impl Repository {
     fn list_distrusted_keys(&self, state: &RepositoryState) -> Result<HashSet<PeerKey>> {
         let (membership, remotes) = (state.get_membership(), self.get_config()?.remotes);
         let is_stale = remotes.iter().any(|remote| remote.has_reported_removal);
-        let mut keys = OverriddenGrants::find(self.get_history()?, state)?.keys;
-        keys.extend(
-            (iter_grants(state).map(|grant| grant.key.signing)).filter(|key| {
-                is_stale
-                    || !(membership.is_member(key) || membership.has_only_void_grants(key))
-                    || membership.is_contested(key)
-            }),
-        );
-        Ok(keys)
+        let keys = iter_grants(state).map(|grant| grant.key.signing);
+        let is_distrusted = |key: &PeerKey| {
+            is_stale
+                || !(membership.is_member(key) || membership.has_only_void_grants(key))
+                || membership.is_contested(key)
+        };
+        Ok(keys.filter(is_distrusted).collect())
     }
 
     /// Creates a device link and uses it for `key`, so that a removal of this device's linked devices includes it.

@@ -148,7 +148,11 @@ pub(super) fn sync_once(
     for repository in repositories {
         let id = repository.get_id();
         let is_changed = report.changed_repositories.contains(&id);
-        if is_changed || directories.contains(&id) || repository.has_unchecked_grants() {
+        if is_changed
+            || directories.contains(&id)
+            || repository.has_unchecked_grants()
+            || repository.has_provisional_cutoffs()
+        {
             report.add_notices(repository);
         }
         match report.add_update(repository, passes.remove(&id).unwrap_or_default()) {

@@ -25,9 +25,8 @@ use crate::{
     invitation::{Invitation, Target},
     keys::Zeroizing,
     member::{
-        EXPIRY_MARKER, OverriddenGrants, find_active_grant, find_sponsor, has_revoked_grant,
-        is_grant_issued, iter_grants, list_revocations, list_undefeated_redemptions,
-        map_overridden_records,
+        EXPIRY_MARKER, find_active_grant, find_sponsor, has_revoked_grant, is_grant_issued,
+        iter_grants, list_revocations, list_undefeated_redemptions,
     },
     repository::members::{create_successor_body, find_open_successor},
 };
@@ -60,12 +59,8 @@ pub(super) struct Plan {
     late_redeemers: HashSet<PeerKey>,
     /// The open successors of those invitations. Their issuer's sync needs each to admit that use, and then ends it.
     pending_successors: HashSet<PeerKey>,
-    /// The keys whose only grants are concurrent with their removal.
-    pub overridden_keys: HashSet<PeerKey>,
     /// The number of keys whose removal or lower role another admin has written, and this device has not received.
     pub deferred_count: usize,
-    /// By key, the indexes of the membership operations that only follow from its removal.
-    overridden_records: HashMap<PeerKey, Vec<usize>>,
 }
 
 /// A key of a device or an invitation in the directory.
@@ -120,8 +115,6 @@ impl Planner {
         repository: Repository,
         target: Option<Target>,
     ) -> Result<()> {
-        let overridden_keys =
-            OverriddenGrants::find(repository.get_history()?, &*repository.get_state()?)?.keys;
         let (state, mut late_redeemers) = (repository.get_state()?, HashSet::new());
         let mut pending_successors = HashSet::new();
         for (invitation, redemptions) in list_undefeated_redemptions(&state) {
@@ -166,7 +159,6 @@ impl Planner {
         }
         let (bodies, grants, role_changes, removals, withdrawals, assignments) = Default::default();
         let id = repository.get_id();
-        let overridden_records = map_overridden_records(repository.get_history()?, &state)?;
         let plan = Plan {
             repository,
             state,
@@ -180,9 +172,7 @@ impl Planner {
             assignments,
             late_redeemers,
             pending_successors,
-            overridden_keys,
             deferred_count: 0,
-            overridden_records,
         };
         self.plans.insert(id, plan);
         Ok(())
@@ -837,7 +827,7 @@ impl Plan {
     /// Returns whether `key` lost its access here other than by an entry of `directory`.
     fn has_foreign_revocation(&self, directory: &Directory, key: &PeerKey) -> bool {
         if self.state.get_membership().get_member_state(key) != MemberState::Revoked {
-            return self.overridden_keys.contains(key);
+            return false;
         }
         // A removed admin knows the seed of its invitation, so that must not get a grant.
         let is_admin_invitation = |grant: &GrantRecord| {
@@ -880,13 +870,22 @@ impl Plan {
         }) {
             fingerprint.remove(&grant.id.to_string());
         }
-        for &index in self.overridden_records.get(key).into_iter().flatten() {
-            fingerprint.remove(
-                &self.state.get_membership_records()[index]
-                    .locator
-                    .id
-                    .to_string(),
-            );
+        let (state, membership) = (&*self.state, self.state.get_membership());
+        let (records, grants) = (state.get_membership_records(), state.iter_key_grants(key));
+        for grant in
+            grants.filter(|grant| !membership.list_overriding_removals(state, grant).is_empty())
+        {
+            let revocations = list_revocations(state, &grant.id);
+            if revocations.iter().any(|index| records[*index].is_removal()) {
+                continue;
+            }
+            let role_changes = membership.get_role_changes();
+            let lowerings = (role_changes.list_predecessors(&grant.id).iter())
+                .flat_map(|id| list_revocations(state, id))
+                .filter(|index| role_changes.replacements.get(index) == Some(&grant.id));
+            for &index in (revocations.iter().chain(lowerings)).chain([&grant.record_index]) {
+                fingerprint.remove(&records[index].locator.id.to_string());
+            }
         }
         fingerprint
     }
@@ -1047,7 +1046,7 @@ fn is_revoked_after_admission(
 /// Returns the ids of the grants of `key` and of their revocations. Any later grant or revocation adds one.
 pub(super) fn list_revocation_marks(state: &RepositoryState, key: &PeerKey) -> BTreeSet<String> {
     let mut marks = BTreeSet::new();
-    for grant in iter_grants(state).filter(|grant| grant.key.signing == *key) {
+    for grant in state.iter_key_grants(key) {
         let status = state.get_membership().get_status(&grant.id);
         let revocations = status.iter().flat_map(|status| &status.revocations);
         marks.extend(revocations.map(|index| {

@@ -232,11 +232,7 @@ impl Organization {
             let role_changes = RoleChanges::new(&state);
             let (mut keys, mut reported_keys) = (Vec::new(), Vec::new());
             for key in &plan.removals {
-                // The repository's own history decides about the overridden keys.
-                if *key == own_key
-                    || !plan.withdrawals.contains(&key.signing)
-                    || plan.overridden_keys.contains(&key.signing)
-                {
+                if *key == own_key || !plan.withdrawals.contains(&key.signing) {
                     continue;
                 }
                 // The revoker of an invitation may lack the grant with which this device changed its role.

@@ -11,6 +11,7 @@ mod membership;
 mod node;
 mod order;
 mod reference;
+mod removal;
 mod repair;
 mod tree;
 mod vectors;

@@ -7,7 +7,8 @@ use std::{
 
 use gannet::{Change, EpochKey, FileData, VersionRef};
 use gannet_core::{
-    Body, EpochId, GrantId, OperationId, Origin, PeerKey, RepositoryId, Role, VerifiedSegment,
+    Body, EpochId, GrantId, OperationId, Origin, PeerKey, REMOVAL_MARKER, RepositoryId, Role,
+    VerifiedSegment,
 };
 
 #[derive(Clone)]
@@ -77,12 +78,7 @@ impl Reference {
 
     /// Returns the reference for `last` and its ancestors, in which its own log is effective.
     pub fn rewind(&self, last: OperationId) -> Self {
-        let (mut ancestors, mut stack) = (BTreeSet::new(), vec![last]);
-        while let Some(id) = stack.pop() {
-            if ancestors.insert(id) {
-                stack.extend(&self.operations[&id].predecessors);
-            }
-        }
+        let ancestors = self.list_ancestors(last);
         let mut reference = self.clone();
         reference.operations.retain(|id, _| ancestors.contains(id));
         let get_log = |id| self.list_log_ancestors(id).last();
@@ -243,6 +239,21 @@ impl Reference {
                 *id,
             )
         });
+        // A removal can end a grant of a higher rank than its author's, so the decision is repeated with those that count.
+        let mut removals = BTreeSet::new();
+        loop {
+            self.decide_grants(&ranking, &removals);
+            let count = removals.len();
+            removals.extend(self.effective.iter().filter(|id| self.is_removal(id)));
+            if removals.len() == count {
+                return;
+            }
+        }
+    }
+
+    /// Decides the grants of `ranking`. Of the removals by the lower ranks, those in `removals` count.
+    fn decide_grants(&mut self, ranking: &[GrantId], removals: &BTreeSet<OperationId>) {
+        (self.effective, self.members) = Default::default();
         let get_rank = |grant: &GrantId| ranking.iter().position(|other| other == grant).unwrap();
         for (rank, id) in ranking.iter().enumerate() {
             let grant = &self.grants[id];
@@ -261,12 +272,9 @@ impl Reference {
                     }
                     _ => None,
                 })
-                .filter(|(_, revoker, _)| get_rank(revoker) < rank)
-                .filter(|(_, revoker, _)| {
-                    self.grants[revoker].role == Role::Admin || issuing_operation.grant == *revoker
-                })
+                .filter(|(_, revoker, _)| self.can_revoke(ranking, revoker, id))
                 .collect();
-            let cutoffs: Vec<BTreeSet<OperationId>> = (revocations.iter())
+            let mut cutoffs: Vec<BTreeSet<OperationId>> = (revocations.iter())
                 .filter(|(operation_id, revoker, _)| {
                     !revocations.iter().any(|(_, other, revoke)| {
                         revoke.replaces.contains(operation_id)
@@ -281,7 +289,36 @@ impl Reference {
                         .collect()
                 })
                 .collect();
-            if cutoffs.is_empty() {
+            let mut overrides =
+                Vec::from_iter(self.operations.iter().filter_map(|(removal, operation)| {
+                    let counts = match get_rank(&operation.grant) < rank {
+                        true => self.effective.contains(removal),
+                        false => removals.contains(removal),
+                    };
+                    match &operation.body {
+                        Body::Revoke(revoke)
+                            if counts
+                                && cutoffs.is_empty()
+                                && self.is_overriding(ranking, removal, id) =>
+                        {
+                            Some((*removal, revoke))
+                        }
+                        _ => None,
+                    }
+                }));
+            if overrides.iter().any(|(_, revoke)| revoke.grant == *id) {
+                overrides.retain(|(_, revoke)| revoke.grant == *id);
+            }
+            for (removal, revoke) in &overrides {
+                if revoke.grant == *id || self.is_unknown_to(ranking, removal, id) {
+                    let tips = revoke.cutoff.iter();
+                    cutoffs.push(
+                        tips.flat_map(|tip| self.list_log_ancestors(tip.id))
+                            .collect(),
+                    );
+                }
+            }
+            if cutoffs.is_empty() && overrides.is_empty() {
                 self.members.entry(grant.key).or_insert(grant.role);
             }
             let effective: Vec<_> = (self.operations.iter())
@@ -293,6 +330,90 @@ impl Reference {
                 .collect();
             self.effective.extend(effective);
         }
+    }
+
+    fn is_removal(&self, id: &OperationId) -> bool {
+        matches!(&self.operations[id].body, Body::Revoke(revoke) if revoke.replaces == [REMOVAL_MARKER])
+    }
+
+    fn iter_issuers(&self, grant: &GrantId) -> impl Iterator<Item = GrantId> {
+        let find_issuer = |grant: &GrantId| {
+            let operation = &self.operations[&self.grants[grant].operation];
+            (operation.origin != Origin::Genesis).then_some(operation.grant)
+        };
+        std::iter::successors(find_issuer(grant), find_issuer)
+    }
+
+    fn can_revoke(&self, ranking: &[GrantId], revoker: &GrantId, target: &GrantId) -> bool {
+        let get_rank = |grant: &GrantId| ranking.iter().position(|other| other == grant);
+        get_rank(revoker) < get_rank(target)
+            && (self.grants[revoker].role == Role::Admin
+                || self.iter_issuers(target).any(|issuer| issuer == *revoker))
+    }
+
+    /// Returns whether the operation `removal`, if it counts, ends `grant` unless a revocation applies to that.
+    fn is_overriding(&self, ranking: &[GrantId], removal: &OperationId, grant: &GrantId) -> bool {
+        let (operation, issuing_id) = (&self.operations[removal], self.grants[grant].operation);
+        let (Body::Revoke(revoke), remover) = (&operation.body, &self.grants[&operation.grant])
+        else {
+            return false;
+        };
+        let can_remove = |target: &GrantId| {
+            let issuers = self
+                .iter_issuers(target)
+                .map(|issuer| &self.grants[&issuer]);
+            let mut linkers = issuers.take_while(|issuer| issuer.role != Role::Admin);
+            self.can_revoke(ranking, &operation.grant, target)
+                || (self.grants[target].key != remover.key
+                    && linkers.any(|linker| linker.key == remover.key))
+        };
+        let get_depth = |grant: &GrantId| self.operations[&self.grants[grant].operation].depth;
+        let is_concurrent_promotion = || {
+            remover.role == Role::Admin
+                && self.can_revoke(ranking, &operation.grant, &revoke.grant)
+                && get_depth(grant) > get_depth(&revoke.grant)
+                && !self.list_ancestors(remover.operation).contains(&issuing_id)
+                && !self.has_earlier_revocation(ranking, removal, grant)
+        };
+        self.is_removal(removal)
+            && self.grants[&revoke.grant].key == self.grants[grant].key
+            && can_remove(&revoke.grant)
+            && (can_remove(grant) || is_concurrent_promotion())
+            && !self.list_ancestors(issuing_id).contains(removal)
+    }
+
+    /// Returns whether the history shows that the author of `removal` lacked `grant`.
+    fn is_unknown_to(&self, ranking: &[GrantId], removal: &OperationId, grant: &GrantId) -> bool {
+        let has_later_epoch = self.operations.iter().any(|(id, operation)| {
+            matches!(&operation.body, Body::Keys(keys) if keys.starts_epoch)
+                && self.list_log_ancestors(*id).any(|id| id == *removal)
+        });
+        self.operations[&self.grants[grant].operation].depth > self.operations[removal].depth
+            || (has_later_epoch && !self.has_earlier_revocation(ranking, removal, grant))
+    }
+
+    fn has_earlier_revocation(
+        &self,
+        ranking: &[GrantId],
+        removal: &OperationId,
+        grant: &GrantId,
+    ) -> bool {
+        self.operations.values().any(|operation| {
+            matches!(&operation.body, Body::Revoke(revoke) if revoke.grant == *grant)
+                && operation.depth < self.operations[removal].depth
+                && self.can_revoke(ranking, &operation.grant, grant)
+        })
+    }
+
+    /// Returns `id` and the operations that precede it.
+    fn list_ancestors(&self, id: OperationId) -> BTreeSet<OperationId> {
+        let (mut ancestors, mut stack) = (BTreeSet::new(), vec![id]);
+        while let Some(id) = stack.pop() {
+            if ancestors.insert(id) {
+                stack.extend(&self.operations[&id].predecessors);
+            }
+        }
+        ancestors
     }
 
     fn list_log_ancestors(&self, id: OperationId) -> impl Iterator<Item = OperationId> {

@@ -428,9 +428,9 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate(
         "rank grants by arrival order",
-        "gannet-core/src/membership.rs",
-        "grant.depth,\n",
-        "grant.record_index,\n",
+        "gannet-core/src/membership/mod.rs",
+        "(Reverse(self.role), self.depth, self.id)",
+        "(Reverse(self.role), self.record_index as u64, self.id)",
     ),
     Mutation {
         name: "acknowledge segments without an fsync",

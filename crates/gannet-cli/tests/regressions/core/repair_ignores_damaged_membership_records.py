@@ -8,7 +8,6 @@ from harness import IS_CONTROL, Relay, create_team, report_result, set_up
 
 EXTENSIONS = [
     "member-notices",
-    "lowered-grants",
     "asked-position",
     "redemption-receipts",
     "checked-origins",

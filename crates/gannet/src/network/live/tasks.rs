@@ -13,7 +13,9 @@ use tokio::time::sleep;
 use super::Shared;
 use crate::network::{
     ContactResult,
-    contacts::{ContactResults, list_contact_results, record_contact_results},
+    contacts::{
+        ContactResults, list_contact_results, record_contact_results, settle_provisional_cutoffs,
+    },
 };
 
 /// The time from a change of the remotes' results until they are recorded, which keeps that out of a short sync.
@@ -84,7 +86,11 @@ impl Shared {
             }));
             if !results.is_empty() {
                 let device = self.device.clone();
-                run_blocking(move || record_contact_results(&device, results)).await;
+                run_blocking(move || {
+                    settle_provisional_cutoffs(&device, &results);
+                    record_contact_results(&device, results)
+                })
+                .await;
             }
         }
     }

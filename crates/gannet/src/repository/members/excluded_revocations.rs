@@ -1,26 +1,21 @@
 //! The revocations that have no effect, because their author was concurrently removed or given a lower role.
 //!
-//! A former admin can write such revocations at any time. So they are repeated only if they arrive before the
-//! removal or the lower role has left this device, as they would have in a sync before the command, and are otherwise reported.
+//! The membership decides which removals beyond a cutoff count. A former admin can write such revocations at any time, so
+//! the others are repeated only while the cutoff is [provisional](CutoffScope::Provisional), and are otherwise reported.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gannet_core::{Body, GrantId, GrantRecord, RepositoryState, Revoke, Role};
-
-use super::removal::is_record_held;
-use crate::{
-    Cutoff, RemovalPlan, Repository, Result,
-    member::{
-        RoleChanges, find_active_grant, find_sponsor, is_grant_active, iter_grants,
-        list_disputed_grants, list_revocations,
-    },
+use gannet_core::{
+    Body, CutoffScope, GrantRecord, MembershipRecord, PeerKey, RepositoryState, Revoke, Role,
 };
 
-/// The file with the [`LoweredGrants`].
-const LOWERED_EXTENSION: &str = "lowered-grants";
-
-/// By grant that this device has lowered, or removed with the default cutoff, its membership operation count when a relay first held that.
-type LoweredGrants = BTreeMap<String, Option<usize>>;
+use crate::{
+    Repository, Result,
+    member::{
+        RoleChanges, find_active_grant, find_sponsor, is_grant_active, is_grant_issued,
+        is_grant_overridden, iter_grants, list_disputed_grants, list_revocations,
+    },
+};
 
 /// A revocation beyond its author's cutoff, whose target is still active.
 struct ExcludedRevocation<'a> {
@@ -31,101 +26,85 @@ struct ExcludedRevocation<'a> {
 }
 
 impl Repository {
-    /// Fails if the file [`LOWERED_EXTENSION`] is damaged.
-    pub(crate) fn verify_lowered_grants(&self) -> Result<()> {
-        self.local.read_json::<LoweredGrants>(LOWERED_EXTENSION)?;
+    /// Returns whether [`Self::tighten_cutoffs`] may have something to write after a sync.
+    pub(crate) fn has_provisional_cutoffs(&self) -> bool {
+        self.get_state().is_ok_and(|state| {
+            (state.get_membership().iter_partial_cutoffs())
+                .any(|(_, scope)| scope == CutoffScope::Provisional)
+        })
+    }
+
+    /// Ends the provisional scope of each revocation that `is_shared`, and the exception for the removals by a lowered member
+    /// that has been removed since.
+    pub(super) fn tighten_cutoffs(
+        &self,
+        is_shared: impl Fn(&MembershipRecord) -> bool,
+    ) -> Result<()> {
+        let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
+        let (membership, records) = (state.get_membership(), state.get_membership_records());
+        let Some(own_grant) = find_active_grant(&state, &own_key) else {
+            return Ok(());
+        };
+        let mut ids = BTreeMap::<CutoffScope, Vec<_>>::new();
+        for (index, scope) in membership.iter_partial_cutoffs() {
+            let Body::Revoke(revoke) = &records[index].body else {
+                continue;
+            };
+            let Some(target) = (state.get_grant(&revoke.grant))
+                .filter(|target| membership.can_revoke(&state, own_grant, target))
+            else {
+                continue;
+            };
+            let is_pending = |index: &usize| {
+                membership.get_cutoff_scope(*index) == CutoffScope::Provisional
+                    && !is_shared(&records[*index])
+            };
+            let new_scope = match membership.is_member(&target.key.signing) {
+                _ if (state.iter_key_grants(&target.key.signing))
+                    .flat_map(|grant| list_revocations(&state, &grant.id))
+                    .any(is_pending) =>
+                {
+                    continue;
+                }
+                true if !records[index].is_removal() => CutoffScope::ExceptRemovals,
+                _ => CutoffScope::Full,
+            };
+            if new_scope > scope {
+                (ids.entry(new_scope).or_default()).push(records[index].locator.id);
+            }
+        }
+        for (scope, mut ids) in ids {
+            ids.sort_unstable();
+            self.lock()?.run_transaction(|transaction| {
+                Ok((scope.create_bodies(&ids))
+                    .try_for_each(|body| transaction.push_body(body).map(drop))?)
+            })?;
+        }
         Ok(())
     }
 
-    /// Records that this device lowers the roles of `grants`.
-    pub(super) fn record_lowered_grants(&self, grants: &[&GrantRecord]) -> Result<()> {
-        if grants.is_empty() {
-            return Ok(());
-        }
-        Ok(self
-            .local
-            .update_json(LOWERED_EXTENSION, |lowered: &mut LoweredGrants| {
-                lowered.extend(grants.iter().map(|grant| (grant.id.to_string(), None)));
-                Ok(())
-            })?)
-    }
-
-    /// Records that this device has applied `plan`. A chosen `cutoff` or a recovery key is for a theft, after which
-    /// no revocation of the removed devices is repeated.
-    pub(super) fn record_removed_grants(&self, plan: &RemovalPlan, cutoff: Cutoff) -> Result<()> {
-        let state = self.get_state()?;
-        let issuers = BTreeSet::from_iter(iter_grants(&state).filter_map(|grant| grant.issuer));
-        let mut grants = Vec::from_iter(
-            (plan.revocations.iter()).filter_map(|revoke| state.get_grant(&revoke.grant)),
-        );
-        grants.retain(|grant| {
-            grant.invitation.is_none() && (grant.role == Role::Admin || issuers.contains(&grant.id))
-        });
-        if grants.is_empty()
-            || (cutoff == Cutoff::Current
-                && self.local.get_signer()?.get_public_key() == self.get_device().get_key()?)
-        {
-            return self.record_lowered_grants(&grants);
-        }
-        Ok(self
-            .local
-            .update_json(LOWERED_EXTENSION, |lowered: &mut LoweredGrants| {
-                grants
-                    .iter()
-                    .for_each(|grant| _ = lowered.remove(&grant.id.to_string()));
-                Ok(())
-            })?)
-    }
-
-    /// Records which lower roles a relay holds, or with `is_exported`, that all have left this device.
-    pub(crate) fn record_shared_role_changes(&self, is_exported: bool) -> Result<()> {
-        let lowered: LoweredGrants = self.local.read_json(LOWERED_EXTENSION)?;
-        if lowered.values().all(Option::is_some) {
-            return Ok(());
-        }
-        let state = self.get_state()?;
-        let (records, remotes) = (
-            state.get_membership_records(),
-            self.list_known_remotes(&state)?,
-        );
-        let is_shared = |id: GrantId| {
-            list_revocations(&state, &id).iter().any(|&index| {
-                is_exported
-                    || (remotes.iter()).any(|remote| is_record_held(&records[index], &remote.held))
-            })
-        };
-        Ok(self
-            .local
-            .update_json(LOWERED_EXTENSION, |lowered: &mut LoweredGrants| {
-                for (id, record_count) in lowered {
-                    if id.parse().is_ok_and(is_shared) {
-                        record_count.get_or_insert(records.len());
-                    }
-                }
-                Ok(())
-            })?)
-    }
-
-    /// Repeats the revocations that a member wrote before it could know that this device had removed it or lowered its role.
-    /// Returns the keys of their targets.
-    pub(super) fn repeat_excluded_revocations(&self) -> Result<BTreeSet<gannet_core::PeerKey>> {
-        let lowered: LoweredGrants = self.local.read_json(LOWERED_EXTENSION)?;
+    /// Repeats the role changes and the revocations of invitations that only provisional cutoffs exclude. Returns the keys of their targets.
+    pub(super) fn repeat_excluded_revocations(&self) -> Result<BTreeSet<PeerKey>> {
         let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
-        let Some(own_grant) = find_active_grant(&state, &own_key).filter(|_| !lowered.is_empty())
+        let Some(own_grant) =
+            find_active_grant(&state, &own_key).filter(|_| self.has_provisional_cutoffs())
         else {
             return Ok(BTreeSet::new());
         };
-        let membership = state.get_membership();
+        let (membership, records) = (state.get_membership(), state.get_membership_records());
         let mut excluded = list_excluded_revocations(&state);
         excluded.retain(|excluded| {
-            (lowered.get(&excluded.author.id.to_string()))
-                .is_some_and(|count| count.is_none_or(|count| excluded.record_index < count))
+            let point = records[excluded.record_index].point;
+            is_grant_issued(&state, &excluded.author.id)
+                && !is_grant_overridden(&state, &excluded.author.id)
+                && (list_revocations(&state, &excluded.author.id).iter()).all(|&index| {
+                    membership.get_cutoff_scope(index) == CutoffScope::Provisional
+                        || records[index].keeps(&state, point)
+                })
                 && membership.can_revoke(&state, own_grant, excluded.target)
                 && !has_later_grant(&state, excluded)
         });
-        let (role_changes, mut revocations) = (RoleChanges::new(&state), Vec::new());
-        // The cutoffs of a removed author could be a thief's, so all work of these grants that is here stays.
-        let mut distrusted = Vec::new();
+        let (role_changes, mut grants) = (RoleChanges::new(&state), Vec::new());
         for excluded in &excluded {
             match role_changes.find_replacement(excluded.record_index) {
                 Some(grant) => {
@@ -135,15 +114,19 @@ impl Repository {
                         self.set_role(&grant.key, grant.role)?;
                     }
                 }
-                None if membership.is_member(&excluded.author.key.signing) => {
-                    revocations.push(excluded.revoke.clone())
-                }
-                None => distrusted.push(excluded.revoke.grant),
+                None => grants.push(excluded),
             }
         }
-        if !revocations.is_empty() || !distrusted.is_empty() {
+        if !grants.is_empty() {
+            // The cutoffs of a removed author could be a thief's, so all work of those grants that is here stays.
+            let (trusted, distrusted): (Vec<&ExcludedRevocation>, Vec<_>) = (grants.into_iter())
+                .partition(|excluded| membership.is_member(&excluded.author.key.signing));
+            let revocations = trusted.iter().map(|excluded| excluded.revoke.clone());
+            let grants = Vec::from_iter(distrusted.iter().map(|excluded| excluded.target.id));
             self.lock()?.append_transaction(|transaction| {
-                Ok::<_, crate::Error>(transaction.repeat_revocations(revocations, &distrusted)?)
+                Ok::<_, crate::Error>(
+                    transaction.repeat_revocations(revocations.collect(), &grants)?,
+                )
             })?;
         }
         Ok(excluded

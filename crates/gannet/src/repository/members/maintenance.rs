@@ -19,7 +19,7 @@ impl Repository {
     /// It is for bundles, which no remote acknowledges.
     pub fn maintain_membership(&self) -> Result<Vec<String>> {
         let descriptions = self.settle_concurrent_changes()?;
-        self.record_shared_role_changes(true)?;
+        self.tighten_cutoffs(|_| true)?;
         self.local.maintain_membership()?;
         Ok(descriptions)
     }
@@ -29,8 +29,18 @@ impl Repository {
     pub fn settle_concurrent_changes(&self) -> Result<Vec<String>> {
         let mut descriptions = self.apply_directory_removals()?;
         descriptions.extend(self.reveal_organization_keys()?);
+        self.tighten_cutoffs(|_| false)?;
         let repeated_keys = self.repeat_excluded_revocations()?;
         let mut removed_keys = self.local.revoke_overridden_grants()?;
+        if self.has_provisional_cutoffs() {
+            // A sync moves this position only after it has pulled all that the remote held.
+            let remotes = self.list_known_remotes(&*self.get_state()?)?;
+            let position = remotes
+                .iter()
+                .map(|remote| remote.held.get_position())
+                .max();
+            self.tighten_cutoffs(|record| Some(record.position) <= position)?;
+        }
         removed_keys.sort_unstable();
         removed_keys.dedup();
         let mut admitted_keys = self.admit_late_redeemers()?;
@@ -48,7 +58,7 @@ impl Repository {
         }
         let names = self.local.load_member_names()?;
         let removals = removed_keys.iter().map(|key| {
-            (key, "got a grant concurrently with a removal, so this device revoked that grant; `gannet member add` grants it again")
+            (key, "kept or got a grant concurrently with a removal, so this device revoked that grant; `gannet member add` grants it again")
         });
         let state = self.get_state()?;
         let admissions = admitted_keys.iter().map(|key| match state.get_membership().is_member(key) {

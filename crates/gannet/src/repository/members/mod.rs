@@ -31,7 +31,7 @@ use gannet_model::list_members;
 use super::Repository;
 use crate::{
     Member, ModelError, Result,
-    member::{OverriddenGrants, RoleChanges, find_active_grant, list_linked_keys},
+    member::{RoleChanges, find_active_grant, list_linked_keys},
 };
 
 impl Repository {
@@ -63,16 +63,13 @@ impl Repository {
         if !key.is_bound() {
             return Err(ModelError::UnboundKey { key: key.signing }.into());
         }
-        self.local.revoke_overridden_grants()?;
         let origin = self.create_origin_body()?;
         let mut writer = self.lock()?;
         let state = self.get_state()?;
-        let removed_keys = OverriddenGrants::find(self.get_history()?, &state)?.keys;
         // A bound grant also corrects one that has a false agreement key.
         let current = find_active_grant(&state, &key.signing).filter(|grant| {
             grant.key == *key
                 && grant.invitation.is_none()
-                && !removed_keys.contains(&key.signing)
                 && !state.get_membership().is_contested(&key.signing)
         });
         match current.map(|grant| grant.role) {

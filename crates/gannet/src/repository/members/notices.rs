@@ -17,8 +17,10 @@ impl SyncReport {
                     .is_ok_and(|mut files| files.next().is_some())
             })
         };
+        let last_written = repository.local.get_last_written();
         let settlement = repository.settle_concurrent_changes().map(|descriptions| {
-            self.has_unsent_releases |= !descriptions.is_empty();
+            self.has_unsent_releases |=
+                !descriptions.is_empty() || last_written != repository.local.get_last_written();
             let warnings =
                 (descriptions.into_iter()).map(|description| SyncProblem::AccessChanged {
                     repository: repository.get_id(),

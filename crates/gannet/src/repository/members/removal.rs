@@ -11,8 +11,8 @@ use crate::{
     Device, Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
     invitation::{InvitationState, InvitationSummary, list_links},
     member::{
-        find_active_grant, has_key_prefix, is_grant_issued, iter_grants, list_contest_losers,
-        list_redemptions, list_revocations, prefer_removable, select_members,
+        find_active_grant, has_key_prefix, is_grant_issued, is_grant_revoked, iter_grants,
+        list_contest_losers, list_redemptions, prefer_removable, select_members,
     },
     organization::EndedInvitations,
 };
@@ -122,8 +122,7 @@ impl Repository {
                 }
                 .into());
             }
-            let revoked =
-                iter_grants(&state).filter(|grant| !list_revocations(&state, &grant.id).is_empty());
+            let revoked = iter_grants(&state).filter(|grant| is_grant_revoked(&state, &grant.id));
             let revoked_keys =
                 HashSet::<PeerKey>::from_iter(revoked.map(|grant| grant.key.signing));
             match keys.first().map(|key| key.signing) {
@@ -241,16 +240,12 @@ impl Repository {
         if is_dry_run {
             return Ok(plan);
         }
-        let plan = writer.append_transaction(|transaction| {
+        writer.append_transaction(|mut transaction| {
+            transaction.has_provisional_cutoffs = true;
             let (plan, segments) = transaction.remove_members(keys, options)?;
             self.record_pending_withdrawals(keys, withdrawn_keys, &segments)?;
             Ok::<_, crate::Error>((plan, segments))
-        })?;
-        drop(writer);
-        if !options.widen {
-            self.record_removed_grants(&plan, options.cutoff)?;
-        }
-        Ok(plan)
+        })
     }
 }
 

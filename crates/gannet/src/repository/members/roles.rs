@@ -4,8 +4,7 @@ use gannet_core::{DeviceKey, GrantRecord, RepositoryState, Role};
 
 use crate::{
     Member, ModelError, RemovalOptions, RemovalPlan, Repository, Result,
-    invitation::InvitationSummary,
-    member::{OverriddenGrants, find_active_grant},
+    invitation::InvitationSummary, member::find_active_grant,
 };
 
 /// What a role change does apart from changing the role of its member.
@@ -23,11 +22,11 @@ impl Repository {
     /// Gives the member `key` the `role`, and lowers the devices that it linked to at most that role, offline.
     /// Returns whether anything changed. Lowering has a cutoff, as a removal does.
     pub fn set_role(&self, key: &DeviceKey, role: Role) -> Result<bool> {
-        self.local.revoke_overridden_grants()?;
         let mut writer = self.lock()?;
         let state = self.get_state()?;
         let (own, lowered) = select_grants(self, &state, key, role)?;
-        let has_changed = writer.run_transaction(|transaction| {
+        Ok(writer.run_transaction(|transaction| {
+            transaction.has_provisional_cutoffs = true;
             if own.role < role {
                 transaction.raise_role(&own.key, role)?;
             }
@@ -35,10 +34,7 @@ impl Repository {
                 .iter()
                 .try_for_each(|grant| transaction.lower_role(&grant.key, role))?;
             Ok(own.role < role || !lowered.is_empty())
-        })?;
-        drop(writer);
-        self.record_lowered_grants(&lowered)?;
-        Ok(has_changed)
+        })?)
     }
 
     /// Returns what [`Repository::set_role`] would also do, and writes nothing.
@@ -79,10 +75,7 @@ fn select_grants<'a>(
     key: &DeviceKey,
     role: Role,
 ) -> Result<(&'a GrantRecord, Vec<&'a GrantRecord>)> {
-    let removed_keys = OverriddenGrants::find(repository.get_history()?, state)?.keys;
-    let find_grant = |key: &DeviceKey| {
-        find_active_grant(state, &key.signing).filter(|_| !removed_keys.contains(&key.signing))
-    };
+    let find_grant = |key: &DeviceKey| find_active_grant(state, &key.signing);
     let own = find_grant(key).ok_or(ModelError::UnknownMember { key: key.signing })?;
     let linked = repository.list_linked_keys(state, &[*key])?;
     let grants = linked.iter().filter_map(find_grant).chain([own]);

@@ -3,18 +3,30 @@
 //! Grants are ranked: the organization and recovery keys, the creator, then by role, then by lower
 //! (depth, id). An issuer
 //! always outranks its grantee, and a revocation acts only on a lower rank, so one pass in rank order
-//! decides everything and mutual removal cannot lock a repository.
+//! decides the revocations and mutual removal cannot lock a repository. Only a [removal](removal) can end a grant of a
+//! higher rank, which takes a further pass.
+
+mod causality;
+mod cutoff_scope;
+mod log;
+mod removal;
+mod role_changes;
 
 use std::{
     cmp::Reverse,
     collections::{HashMap, HashSet},
-    sync::OnceLock,
 };
 
+use self::cutoff_scope::{ScopeStatements, map_scope_statements};
+pub(crate) use self::log::{MembershipLog, list_issued_grants};
+pub use self::{
+    cutoff_scope::{CUTOFF_SCOPE, CutoffScope},
+    removal::{Override, OverrideExtent, REMOVAL_MARKER},
+    role_changes::{ROLE_CHANGE, RoleChangeIndex},
+};
 use crate::{
-    Body, CourierConsent, DeviceKey, GrantId, InvitationTerms, Locator, OperationId,
-    OrganizationKey, PeerKey, Point, RepositoryId, RepositoryState, Revoke, Role,
-    succession::Authorities,
+    Body, CourierConsent, DeviceKey, ExtensionKind, GrantId, InvitationTerms, Locator, OperationId,
+    PeerKey, Point, RepositoryState, Role, succession::Authorities,
 };
 
 /// A non-admin may revoke the grants that descend from its own through at most this many.
@@ -39,6 +51,27 @@ pub struct MembershipRecord {
     pub body: Body,
 }
 
+impl MembershipRecord {
+    /// Returns whether it is a revocation with the [`REMOVAL_MARKER`].
+    pub fn is_removal(&self) -> bool {
+        matches!(&self.body, Body::Revoke(revoke)
+            if !revoke.replaces.is_empty() && revoke.replaces.iter().all(|id| *id == REMOVAL_MARKER))
+    }
+
+    /// Returns whether the operation at `point` is within its cutoff.
+    pub fn keeps(&self, state: &RepositoryState, point: Point) -> bool {
+        (self.cutoff.iter()).any(|tip| state.is_log_ancestor(point, *tip))
+    }
+
+    /// Returns the data of its body, if that is an extension of `kind`.
+    fn get_data(&self, kind: ExtensionKind) -> Option<&[u8]> {
+        match &self.body {
+            Body::Extension(body) if body.kind == kind => Some(&body.data),
+            _ => None,
+        }
+    }
+}
+
 /// An admitted grant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GrantRecord {
@@ -58,15 +91,22 @@ pub struct GrantRecord {
     pub record_index: usize,
 }
 
+impl GrantRecord {
+    /// Orders the grants that are neither an organization's, the recovery key's nor the creator's, highest rank first.
+    fn get_rank_key(&self) -> (Reverse<Role>, u64, GrantId) {
+        (Reverse(self.role), self.depth, self.id)
+    }
+}
+
 /// A key's relation to a repository.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemberState {
     /// It has an active grant. This is the highest-ranked one.
     Member { grant: GrantId, role: Role },
-    /// It has grants, but each is revoked, was issued behind a cutoff, is a used invitation, or descends
+    /// It has grants, but each is revoked or overridden, was issued behind a cutoff, is a used invitation, or descends
     /// from a redemption that this replica admitted after another one.
     Revoked,
-    /// No admitted grant names it, or it is a courier that [`Membership::has_only_void_grants`].
+    /// No admitted grant names it, or it is a courier that [`Membership::has_only_excluded_grants`].
     Unknown,
 }
 
@@ -79,12 +119,26 @@ pub struct GrantStatus {
     pub is_issued: bool,
     /// The revocations whose cutoffs apply, as indexes in [`RepositoryState::get_membership_records`].
     pub revocations: Vec<usize>,
+    /// The removals that end it although they are not among `revocations`.
+    pub overrides: Vec<Override>,
 }
 
 impl GrantStatus {
-    /// Returns whether every operation under the grant is effective, including future ones.
+    /// Returns whether the grant gives access. Every operation under it is then effective, including future ones.
     pub fn is_active(&self) -> bool {
-        self.is_issued && self.revocations.is_empty()
+        self.is_issued && self.revocations.is_empty() && self.overrides.is_empty()
+    }
+
+    /// Returns whether only `overrides` end the grant, so that it is active on release 0.4.0.
+    pub fn is_overridden(&self) -> bool {
+        self.is_issued && self.revocations.is_empty() && !self.overrides.is_empty()
+    }
+
+    /// Iterates over the revocations and removals whose cutoffs exclude operations under the grant.
+    pub fn iter_cutoff_indexes(&self) -> impl Iterator<Item = usize> {
+        let overrides =
+            (self.overrides.iter()).filter(|other| other.extent == OverrideExtent::Operations);
+        (self.revocations.iter().copied()).chain(overrides.map(|other| other.record_index))
     }
 }
 
@@ -99,6 +153,9 @@ pub struct Membership {
     contested_keys: HashSet<PeerKey>,
     void_grants: HashSet<GrantId>,
     void_keys: HashSet<PeerKey>,
+    role_changes: RoleChangeIndex,
+    /// By the index of a revocation that applies, its scope unless that is [`CutoffScope::Full`].
+    cutoff_scopes: HashMap<usize, CutoffScope>,
 }
 
 /// How a grant relates to invitations that several devices redeemed, from the most trusted.
@@ -106,6 +163,8 @@ pub struct Membership {
 enum Contest {
     #[default]
     None,
+    /// It descends from a redemption that a grant has confirmed, and each rival has ended.
+    Won,
     /// It descends from the redemption that this replica admitted first.
     FirstRedemption,
     LaterRedemption,
@@ -160,6 +219,36 @@ impl Membership {
         self.void_keys.contains(key)
     }
 
+    /// Returns whether each grant of `key`, if it has any, was issued beyond a cutoff and has no revocation.
+    /// Such a key can be a courier, since any member can name any key in a grant.
+    pub fn has_only_excluded_grants(&self, state: &RepositoryState, key: &PeerKey) -> bool {
+        state.iter_key_grants(key).all(|grant| {
+            let status = &self.statuses[&grant.id];
+            !status.is_issued && status.revocations.is_empty()
+        })
+    }
+
+    /// Returns a sum that grows with the number of overrides and with their extents.
+    pub(crate) fn count_overrides(&self) -> usize {
+        let overrides = self.statuses.values().flat_map(|status| &status.overrides);
+        overrides.map(|other| 1 + other.extent as usize).sum()
+    }
+
+    /// Returns the role changes.
+    pub fn get_role_changes(&self) -> &RoleChangeIndex {
+        &self.role_changes
+    }
+
+    /// Returns the scope of the revocation at `record_index`, which applies.
+    pub fn get_cutoff_scope(&self, record_index: usize) -> CutoffScope {
+        (self.cutoff_scopes.get(&record_index).copied()).unwrap_or(CutoffScope::Full)
+    }
+
+    /// Iterates over the revocations that apply and whose scope is not [`CutoffScope::Full`], in no order.
+    pub fn iter_partial_cutoffs(&self) -> impl Iterator<Item = (usize, CutoffScope)> {
+        (self.cutoff_scopes.iter()).map(|(index, scope)| (*index, *scope))
+    }
+
     /// Returns whether `key` has an active grant.
     pub fn is_member(&self, key: &PeerKey) -> bool {
         matches!(self.get_member_state(key), MemberState::Member { .. })
@@ -200,12 +289,8 @@ impl Membership {
             .get(&state.get_branch(point.branch).grant)
             .is_some_and(|status| {
                 status.is_issued
-                    && status.revocations.iter().all(|&index| {
-                        state.get_membership_records()[index]
-                            .cutoff
-                            .iter()
-                            .any(|tip| state.is_log_ancestor(point, *tip))
-                    })
+                    && (status.iter_cutoff_indexes())
+                        .all(|index| state.get_membership_records()[index].keeps(state, point))
             })
     }
 
@@ -217,30 +302,32 @@ impl Membership {
         for (index, id) in leaders.enumerate() {
             leader_indexes.entry(id).or_insert(index);
         }
+        let find_leader_index = |grant: &GrantRecord| {
+            leader_indexes
+                .get(&grant.id)
+                .filter(|_| grant.issuer.is_none())
+        };
         let mut grants: Vec<_> = log.grants.values().collect();
-        grants.sort_unstable_by_key(|grant| {
-            (
-                leader_indexes.get(&grant.id).copied().unwrap_or(usize::MAX),
-                Reverse(grant.role),
-                grant.depth,
-                grant.id,
-            )
+        grants.sort_by_cached_key(|grant| {
+            let leader_index = find_leader_index(grant).copied().unwrap_or(usize::MAX);
+            (leader_index, grant.get_rank_key())
         });
-        let mut revocations: HashMap<GrantId, Vec<(usize, &Revoke)>> = HashMap::new();
-        for (index, record) in log.records.iter().enumerate() {
-            if let Body::Revoke(revoke) = &record.body {
-                revocations
-                    .entry(revoke.grant)
-                    .or_default()
-                    .push((index, revoke));
-            }
-        }
-        // Only grants of a higher rank have a status when a grant is decided.
-        let mut membership = Self::default();
-        for (rank, grant) in grants.iter().enumerate() {
-            let status = GrantStatus {
-                rank,
-                is_issued: match (leader_indexes.get(&grant.id), authorities.adoption) {
+        let mut membership = Self {
+            ranking: grants.iter().map(|grant| grant.id).collect(),
+            role_changes: RoleChangeIndex::new(state, log),
+            ..Self::default()
+        };
+        membership.reset_statuses();
+        let (candidates, statements) = (
+            membership.map_candidates(state, log),
+            map_scope_statements(log),
+        );
+        // By removal, what it ends of the grants that outrank its author, as the previous passes have found.
+        let mut junior_extents = HashMap::<usize, Option<OverrideExtent>>::new();
+        loop {
+            // Only grants of a higher rank are issued when a grant is decided.
+            for (rank, grant) in grants.iter().enumerate() {
+                let is_issued = match (find_leader_index(grant), authorities.adoption) {
                     (Some(index), Some((first, point)))
                         if (first..authorities.grants.len()).contains(index) =>
                     {
@@ -251,27 +338,115 @@ impl Membership {
                         grant.issuer.is_some()
                             && membership.is_effective(state, log.records[grant.record_index].point)
                     }
-                },
-                revocations: membership.select_revocations(
-                    state,
-                    grant,
-                    revocations.remove(&grant.id).unwrap_or_default(),
-                ),
-            };
-            membership.ranking.push(grant.id);
-            membership.statuses.insert(grant.id, status);
+                };
+                let revocations = membership.select_revocations(state, grant);
+                let mut overrides = Vec::new();
+                if let Some(candidates) =
+                    candidates.get(&grant.id).filter(|_| revocations.is_empty())
+                {
+                    overrides = Self::select_overrides(log, grant, candidates, |index| {
+                        match membership.statuses[&log.records[index].grant].rank < rank {
+                            true => membership.compute_extent(state, index),
+                            false => *junior_extents.entry(index).or_default(),
+                        }
+                    });
+                }
+                for index in (revocations.iter().copied())
+                    .chain(overrides.iter().map(|other| other.record_index))
+                {
+                    membership.decide_cutoff_scope(state, &statements, index, grant);
+                }
+                overrides.extend(membership.iter_inherited_overrides(state, grant));
+                let status = GrantStatus {
+                    rank,
+                    is_issued,
+                    revocations,
+                    overrides,
+                };
+                membership.statuses.insert(grant.id, status);
+            }
+            // An extent never falls again, so the senior of two admins that remove each other wins.
+            let mut has_changed = false;
+            for (index, extent) in &mut junior_extents {
+                let actual = membership.compute_extent(state, *index);
+                has_changed |= actual > *extent;
+                *extent = actual.max(*extent);
+            }
+            if !has_changed {
+                break;
+            }
+            membership.reset_statuses();
         }
         membership.find_void_grants(state, log, &grants);
-        membership.decide_member_states(log, grants);
+        membership.decide_member_states(state, log, grants);
         for record in &log.records {
             if let Some(consent) = CourierConsent::from_body(&record.body)
-                && membership.has_only_void_grants(&consent.key)
+                && membership.has_only_excluded_grants(state, &consent.key)
                 && membership.is_effective(state, record.point)
             {
                 membership.member_states.remove(&consent.key);
             }
         }
         membership
+    }
+
+    /// Gives each grant of `ranking` its rank, and no other decision.
+    fn reset_statuses(&mut self) {
+        let create_status = |rank| GrantStatus {
+            rank,
+            is_issued: false,
+            revocations: Vec::new(),
+            overrides: Vec::new(),
+        };
+        let ranks = self.ranking.iter().enumerate();
+        self.statuses = ranks.map(|(rank, id)| (*id, create_status(rank))).collect();
+        self.cutoff_scopes.clear();
+    }
+
+    /// Iterates over the overrides of the issuer of `grant` that end `grant` and leave it issued.
+    fn iter_inherited_overrides(
+        &self,
+        state: &RepositoryState,
+        grant: &GrantRecord,
+    ) -> impl Iterator<Item = Override> {
+        let records = state.get_membership_records();
+        let issuer = grant.issuer.and_then(|id| self.statuses.get(&id));
+        let overrides = issuer.into_iter().flat_map(|status| &status.overrides);
+        overrides.copied().filter(move |other| {
+            other.extent == OverrideExtent::Delegation
+                && !records[other.record_index].keeps(state, records[grant.record_index].point)
+        })
+    }
+
+    /// Records the strictest scope that is stated for the revocation of `target` at `record_index`, if its author has stated one.
+    fn decide_cutoff_scope(
+        &mut self,
+        state: &RepositoryState,
+        statements: &ScopeStatements,
+        record_index: usize,
+        target: &GrantRecord,
+    ) {
+        let revocation = &state.get_membership_records()[record_index];
+        if !matches!(&revocation.body, Body::Revoke(revoke) if revoke.grant == target.id) {
+            return;
+        }
+        // A removal that counts beyond a cutoff has its statement there too.
+        let is_counted = |record: &MembershipRecord| {
+            self.is_effective(state, record.point)
+                || (record.grant == revocation.grant && !self.is_effective(state, revocation.point))
+        };
+        let valid =
+            (statements.get(&revocation.locator.id).into_iter().flatten()).filter(|(_, record)| {
+                is_counted(record)
+                    && (state.get_grant(&record.grant))
+                        .is_some_and(|author| self.can_revoke(state, author, target))
+            });
+        if (valid.clone()).any(|(_, record)| record.grant == revocation.grant)
+            && let Some(scope) = valid.map(|(scope, _)| *scope).max()
+            && scope != CutoffScope::Full
+        {
+            self.cutoff_scopes.insert(record_index, scope);
+        }
     }
 
     /// Sets `void_grants` and `void_keys` from the statuses of `grants`, which are in rank order.
@@ -291,11 +466,8 @@ impl Membership {
                 && let Some(issuer_status) = self.statuses.get(&issuer.id)
             {
                 let point = log.records[grant.record_index].point;
-                let is_excluding = |index: &usize| {
-                    !(log.records[*index].cutoff.iter())
-                        .any(|tip| state.is_log_ancestor(point, *tip))
-                };
-                let indexes = (issuer_status.revocations.iter().copied()).filter(is_excluding);
+                let indexes = (issuer_status.iter_cutoff_indexes())
+                    .filter(|index| !log.records[*index].keeps(state, point));
                 let Some(index) = (indexes.chain(exclusion_indexes.get(&issuer.id).copied())).min()
                 else {
                     continue;
@@ -325,7 +497,12 @@ impl Membership {
     }
 
     /// Derives each key's `MemberState` from the statuses of `grants`, which are in rank order.
-    fn decide_member_states(&mut self, log: &MembershipLog, mut grants: Vec<&GrantRecord>) {
+    fn decide_member_states(
+        &mut self,
+        state: &RepositoryState,
+        log: &MembershipLog,
+        mut grants: Vec<&GrantRecord>,
+    ) {
         // For each used invitation: its first redemption, and whether another names a different key.
         let mut redemptions = HashMap::<GrantId, (&GrantRecord, bool)>::new();
         for &grant in &grants {
@@ -342,14 +519,18 @@ impl Membership {
                 }
             }
         }
+        let winners = self.map_contest_winners(state, log, &grants);
         let mut contests = HashMap::<GrantId, Contest>::new();
         for (grant, issuer) in grants
             .iter()
             .filter_map(|grant| Some((grant, grant.issuer?)))
         {
-            let own = match redemptions.get(&issuer) {
-                Some((first, true)) if first.key == grant.key => Some(Contest::FirstRedemption),
-                Some((_, true)) => Some(Contest::LaterRedemption),
+            let own = match (redemptions.get(&issuer), winners.get(&issuer)) {
+                (Some((_, true)), Some(winner)) if *winner == grant.key => Some(Contest::Won),
+                (Some((first, true)), None) if first.key == grant.key => {
+                    Some(Contest::FirstRedemption)
+                }
+                (Some((_, true)), _) => Some(Contest::LaterRedemption),
                 _ => None,
             };
             let contest = own.max(contests.get(&issuer).copied());
@@ -368,7 +549,7 @@ impl Membership {
                 continue;
             }
             self.contested_keys
-                .extend((contest != Contest::None).then_some(key));
+                .extend((contest > Contest::Won).then_some(key));
             if contest != Contest::LaterRedemption {
                 self.member_states.insert(
                     key,
@@ -383,23 +564,56 @@ impl Membership {
         }
     }
 
-    /// Returns the `candidates` that are effective, act on `target` and are not replaced.
-    fn select_revocations(
+    /// Returns, by invitation, the key of the redemption that a grant has confirmed, if no other key's is active.
+    fn map_contest_winners(
         &self,
         state: &RepositoryState,
-        target: &GrantRecord,
-        mut candidates: Vec<(usize, &Revoke)>,
-    ) -> Vec<usize> {
+        log: &MembershipLog,
+        grants: &[&GrantRecord],
+    ) -> HashMap<GrantId, DeviceKey> {
+        let mut winners = HashMap::<GrantId, Option<DeviceKey>>::new();
+        for [confirmation, redemption] in &self.role_changes.confirmations {
+            let (author, redemption) = (log.grants[confirmation].issuer, &log.grants[redemption]);
+            if let Some((author, invitation)) = author.zip(redemption.issuer)
+                && self.statuses[confirmation].is_issued
+                && self.can_revoke(state, &log.grants[&author], &log.grants[&invitation])
+            {
+                let winner = winners.entry(invitation).or_insert(Some(redemption.key));
+                winner.take_if(|key| *key != redemption.key);
+            }
+        }
+        for grant in grants {
+            if let Some(winner) = grant.issuer.and_then(|issuer| winners.get_mut(&issuer)) {
+                winner.take_if(|key| *key != grant.key && self.statuses[&grant.id].is_active());
+            }
+        }
+        (winners.into_iter())
+            .filter_map(|(invitation, winner)| Some((invitation, winner?)))
+            .collect()
+    }
+
+    /// Returns the revocations of `target` that are effective, act on it and are not replaced.
+    fn select_revocations(&self, state: &RepositoryState, target: &GrantRecord) -> Vec<usize> {
         let records = state.get_membership_records();
-        candidates.retain(|&(index, _)| {
+        let mut candidates = state
+            .get_membership_log()
+            .list_revocations(&target.id)
+            .to_vec();
+        candidates.retain(|&index| {
             self.is_effective(state, records[index].point)
                 && state
                     .get_grant(&records[index].grant)
                     .is_some_and(|revoker| self.can_revoke(state, revoker, target))
         });
+        if candidates.len() < 2 {
+            return candidates;
+        }
         let get_rank = |index: usize| self.statuses[&records[index].grant].rank;
         let mut replacer_ranks: HashMap<OperationId, usize> = HashMap::new();
-        for &(index, revoke) in &candidates {
+        for &index in &candidates {
+            let Body::Revoke(revoke) = &records[index].body else {
+                continue;
+            };
             for replaced in &revoke.replaces {
                 let rank = replacer_ranks.entry(*replaced).or_insert(usize::MAX);
                 *rank = get_rank(index).min(*rank);
@@ -410,11 +624,8 @@ impl Membership {
                 .get(&records[index].locator.id)
                 .is_some_and(|rank| *rank <= get_rank(index))
         };
+        candidates.retain(|&index| !is_replaced(index));
         candidates
-            .into_iter()
-            .map(|(index, _)| index)
-            .filter(|&index| !is_replaced(index))
-            .collect()
     }
 }
 
@@ -422,12 +633,15 @@ impl RepositoryState {
     /// Returns whether `key` has signed a log or the binding of a granted key, which a relay never does.
     /// A grant alone proves nothing, since any member can name any key in an unbound one.
     pub fn is_proven_device(&self, key: &PeerKey) -> bool {
-        let grants = self.get_membership().ranking.iter();
         self.get_membership().get_member_state(key) != MemberState::Unknown
             && ((self.iter_branches())
                 .any(|(index, _)| self.get_branch_author(index) == Some(*key))
-                || (grants.filter_map(|id| self.get_grant(id)))
-                    .any(|grant| grant.key.signing == *key && grant.key.is_bound()))
+                || self.iter_key_grants(key).any(|grant| grant.key.is_bound()))
+    }
+
+    /// Iterates over the grants of `key`, in admission order.
+    pub fn iter_key_grants(&self, key: &PeerKey) -> impl Iterator<Item = &GrantRecord> + use<'_> {
+        self.get_membership_log().iter_grants(key)
     }
 
     /// Iterates over the grant under which `grant` was issued, then over that grant's issuer, and so on.
@@ -437,66 +651,5 @@ impl RepositoryState {
     ) -> impl Iterator<Item = &GrantRecord> + use<'_> {
         let get_issuer = |grant: &GrantRecord| self.get_grant(&grant.issuer?);
         std::iter::successors(get_issuer(grant), move |grant| get_issuer(grant))
-    }
-}
-
-/// The membership operations of a state, shared between its snapshots.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct MembershipLog {
-    pub(crate) records: Vec<MembershipRecord>,
-    pub(crate) grants: HashMap<GrantId, GrantRecord>,
-    membership: OnceLock<Membership>,
-}
-
-impl MembershipLog {
-    pub(crate) fn push(&mut self, record: MembershipRecord) {
-        let (issuer, invitation) = match &record.body {
-            Body::Grant(grant) => (Some(record.grant), grant.invitation),
-            _ => (None, None),
-        };
-        for (id, key, role) in list_issued_grants(record.locator.id, &record.body) {
-            // Several operations may reveal one organization key, and their order must not matter.
-            self.grants.entry(id).or_insert(GrantRecord {
-                id,
-                key,
-                role,
-                issuer,
-                invitation,
-                depth: issuer.map_or(0, |_| record.depth),
-                record_index: self.records.len(),
-            });
-        }
-        self.records.push(record);
-        self.membership = OnceLock::new();
-    }
-
-    pub(crate) fn get_membership(&self, state: &RepositoryState) -> &Membership {
-        self.membership
-            .get_or_init(|| Membership::decide(state, self))
-    }
-}
-
-/// Returns the grants that the operation `id` with `body` issues.
-pub(crate) fn list_issued_grants(id: OperationId, body: &Body) -> Vec<(GrantId, DeviceKey, Role)> {
-    match body {
-        Body::Genesis(genesis) => {
-            let repository = RepositoryId(id.0);
-            let mut grants = vec![(
-                GrantId::for_creator(&repository),
-                genesis.creator,
-                Role::Admin,
-            )];
-            grants.extend(
-                genesis
-                    .recovery
-                    .map(|key| (GrantId::for_recovery_key(&repository), key, Role::Admin)),
-            );
-            grants
-        }
-        Body::Grant(grant) => vec![(GrantId(id.0), grant.key, grant.role)],
-        _ => Vec::from_iter(
-            OrganizationKey::from_body(body)
-                .map(|key| (key.compute_grant_id(), key.key, Role::Admin)),
-        ),
     }
 }

@@ -1,0 +1,438 @@
+//! Removal is final, in every interleaving of a few members' actions.
+//!
+//! Each action runs the product's transaction on a device that has received any causally closed subset of the earlier
+//! actions. That includes forks, in which a device lacks its own.
+
+use std::collections::BTreeMap;
+
+use gannet::{Cutoff, RemovalOptions};
+use gannet_core::{
+    Body, GrantId, History, InvitationTerms, MemberState, REMOVAL_MARKER, RepositoryState, Revoke,
+    Role, StateUpdate, VerifiedSegment,
+};
+use gannet_model::member::{RoleChanges, find_active_grant, list_linked_keys};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::node::{Node, RECOVERY_NODE, create_secret, sync_all};
+
+const CREATOR: u8 = 0;
+const ADMIN: u8 = 1;
+const LAPTOP: u8 = 2;
+const READER: u8 = 3;
+/// Used a device link of [`LAPTOP`].
+const TABLET: u8 = 4;
+/// The key of the creator's open invitation for a writer.
+const INVITATION: u8 = 5;
+const DEVICES: [u8; 5] = [CREATOR, ADMIN, LAPTOP, READER, TABLET];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verb {
+    Remove(Cutoff),
+    /// As `member role`, which also lowers the linked devices.
+    SetRole(Role),
+    /// A named grant, as by an import or `member add`. That of a non-admin links the device.
+    Add(Role),
+    /// Uses the invitation for the target.
+    Redeem,
+    /// Grants the target's key and removes that grant, whatever other grants it has.
+    AddAndRemove,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Action {
+    actor: u8,
+    verb: Verb,
+    target: u8,
+}
+
+/// An action that its device did not refuse.
+#[derive(Clone)]
+struct Step {
+    action: Action,
+    /// One bit for each earlier step that the device had received.
+    known_mask: u32,
+    /// The actor's grant.
+    grant: GrantId,
+    role: Role,
+    segments: Vec<VerifiedSegment>,
+}
+
+struct Scenario {
+    /// By number, each with the same history.
+    nodes: Vec<Node>,
+    actions: Vec<Action>,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let mut creator = Node::create_repository(CREATOR);
+        let mut admin = creator.add_node(ADMIN, Role::Admin);
+        let mut laptop = creator.add_node(LAPTOP, Role::Writer);
+        let mut reader = creator.add_node(READER, Role::Reader);
+        let invite = |inviter: &mut Node, number, is_link| {
+            let mut node = Node::new(number, inviter.get_repository());
+            let terms = Some(InvitationTerms {
+                expiry_s: 1 << 40,
+                is_link,
+            });
+            (inviter
+                .run_transaction(|t| t.add_grant(&node.get_key(), Role::Writer, [""; 2], terms)))
+            .unwrap();
+            node.pull_from(inviter);
+            node
+        };
+        let (mut link, mut tablet) = (
+            invite(&mut laptop, 6, true),
+            Node::new(TABLET, creator.get_repository()),
+        );
+        (link.run_transaction(|t| t.redeem_invitation(&tablet.get_key(), [""; 2]))).unwrap();
+        let mut invitation = invite(&mut creator, INVITATION, false);
+        sync_all(&mut [
+            &mut creator,
+            &mut admin,
+            &mut laptop,
+            &mut reader,
+            &mut tablet,
+            &mut invitation,
+            &mut link,
+        ]);
+        let mut actions = Vec::new();
+        let mut add_actions = |actors: &[u8], verb, targets: &[u8]| {
+            for &actor in actors {
+                let others = targets.iter().filter(|target| **target != actor);
+                actions.extend(others.map(|&target| Action {
+                    actor,
+                    verb,
+                    target,
+                }));
+            }
+        };
+        let (admins, person) = ([CREATOR, ADMIN], [LAPTOP, TABLET]);
+        add_actions(
+            &[CREATOR, ADMIN, LAPTOP, TABLET],
+            Verb::Remove(Cutoff::Current),
+            &[ADMIN, LAPTOP, TABLET],
+        );
+        add_actions(&[CREATOR], Verb::Remove(Cutoff::Nothing), &[ADMIN, LAPTOP]);
+        add_actions(&[CREATOR], Verb::SetRole(Role::Writer), &[ADMIN]);
+        add_actions(&admins, Verb::SetRole(Role::Reader), &person);
+        add_actions(&admins, Verb::SetRole(Role::Admin), &person);
+        add_actions(&admins, Verb::Add(Role::Writer), &person);
+        add_actions(&[CREATOR], Verb::Add(Role::Admin), &[ADMIN]);
+        add_actions(&[LAPTOP, READER], Verb::Add(Role::Reader), &[TABLET]);
+        add_actions(&[INVITATION], Verb::Redeem, &person);
+        add_actions(&[READER], Verb::AddAndRemove, &[ADMIN, TABLET]);
+        add_actions(&[ADMIN], Verb::AddAndRemove, &[CREATOR]);
+        Self {
+            nodes: vec![creator, admin, laptop, reader, tablet, invitation],
+            actions,
+        }
+    }
+
+    /// Returns the device `number` once it has received `steps`.
+    fn create_node<'a>(&self, number: u8, steps: impl IntoIterator<Item = &'a Step>) -> Node {
+        let mut node = self.nodes[number as usize].clone();
+        for step in steps {
+            node.append_segments(step.segments.clone());
+            if step.action.actor == number {
+                let last = step
+                    .segments
+                    .last()
+                    .map(|segment| segment.get_last_locator());
+                node.author.set_last_written(last);
+            }
+        }
+        node
+    }
+
+    /// Runs `action` after those of `steps` that are in `known_mask`. Returns `None` if it is refused or changes nothing.
+    fn run_action(&self, steps: &[Step], known_mask: u32, action: Action) -> Option<Step> {
+        let known = (steps.iter().enumerate()).filter(|(index, _)| known_mask >> index & 1 == 1);
+        let mut node = self.create_node(action.actor, known.map(|(_, step)| step));
+        let (state, key) = (
+            node.get_state(),
+            self.nodes[action.target as usize].get_key(),
+        );
+        let own_grant = find_active_grant(&state, &node.get_key().signing)?;
+        let role = find_active_grant(&state, &key.signing).map(|grant| grant.role);
+        let mut rng = ChaCha8Rng::seed_from_u64(1000 + steps.len() as u64);
+        let mut transaction = node.author.begin(&node.history, &mut rng).ok()?;
+        transaction.has_provisional_cutoffs = true;
+        let segments = match action.verb {
+            Verb::Remove(cutoff) => {
+                let options = RemovalOptions {
+                    cutoff,
+                    widen: false,
+                };
+                transaction.remove_member(&key, &options).ok()?.1
+            }
+            verb => {
+                match verb {
+                    Verb::SetRole(new_role) if role? == new_role => return None,
+                    Verb::SetRole(new_role) if role? < new_role => {
+                        transaction.raise_role(&key, new_role).ok()?
+                    }
+                    Verb::SetRole(new_role) => {
+                        let linked = list_linked_keys(&RoleChanges::new(&state), &[key]);
+                        for key in linked.iter().chain([&key]) {
+                            if find_active_grant(&state, &key.signing)?.role > new_role {
+                                transaction.lower_role(key, new_role).ok()?;
+                            }
+                        }
+                    }
+                    Verb::Add(role) => _ = transaction.add_member(&key, role, "name").ok()?,
+                    Verb::Redeem => _ = transaction.redeem_invitation(&key, [""; 2]).ok()?,
+                    _ => {
+                        let revoke = Revoke {
+                            grant: transaction.add_member(&key, Role::Reader, "").ok()?,
+                            cutoff: Vec::new(),
+                            replaces: vec![REMOVAL_MARKER],
+                        };
+                        transaction.push_body(Body::Revoke(revoke)).ok()?;
+                    }
+                }
+                transaction.finish().ok()?
+            }
+        };
+        Some(Step {
+            action,
+            known_mask,
+            grant: own_grant.id,
+            role: own_grant.role,
+            segments,
+        })
+    }
+
+    /// Iterates over the steps that can follow `steps`.
+    fn iter_next_steps(&self, steps: &[Step]) -> impl Iterator<Item = Step> {
+        let masks = list_closed_masks(steps).into_iter();
+        let pairs = masks.flat_map(|mask| (0..self.actions.len()).map(move |index| (mask, index)));
+        pairs.filter_map(|(mask, index)| self.run_action(steps, mask, self.actions[index]))
+    }
+
+    /// Checks `steps` and each of its extensions to `step_count` steps. Returns the number of histories.
+    fn check_extensions(&self, steps: &[Step], step_count: usize) -> usize {
+        self.check_history(steps);
+        if steps.len() == step_count {
+            return 1;
+        }
+        let next_steps = Vec::from_iter(self.iter_next_steps(steps)).into_par_iter();
+        let counts =
+            next_steps.map(|step| self.check_extensions(&[steps, &[step]].concat(), step_count));
+        1 + counts.sum::<usize>()
+    }
+
+    fn check_history(&self, steps: &[Step]) {
+        let description = Vec::from_iter(steps.iter().map(|step| (step.action, step.known_mask)));
+        let node = self.create_node(CREATOR, steps);
+        let state = node.get_state();
+        let expected = summarize_state(&state);
+        for order in list_orders(steps, &[]).into_iter().skip(1) {
+            let other = self.create_node(CREATOR, order.iter().map(|index| &steps[*index]));
+            assert_eq!(
+                summarize_state(&other.get_state()),
+                expected,
+                "order {order:?} of {description:?}"
+            );
+        }
+        assert_eq!(
+            summarize_state(&reload_state(&node)),
+            expected,
+            "reloaded {description:?}"
+        );
+
+        let is_member = |number: u8| node.is_member(&self.nodes[number as usize]);
+        for (index, step) in steps.iter().enumerate() {
+            if matches!(step.action.verb, Verb::Remove(_)) && is_member(step.action.target) {
+                assert!(
+                    may_keep_access(&state, steps, index),
+                    "step {index} is undone in {description:?}"
+                );
+            }
+        }
+        for number in DEVICES {
+            assert!(
+                is_member(number) || may_lose_access(steps, number),
+                "device {number} lost access in {description:?}"
+            );
+        }
+
+        // After the plain revocations, no override is left, so release 0.4.0 decides the same.
+        let is_overridden = |state: &RepositoryState| {
+            let membership = state.get_membership();
+            (membership.get_ranking().iter())
+                .any(|id| membership.get_status(id).unwrap().is_overridden())
+        };
+        if is_overridden(&state) {
+            let mut recovery = Node::new(RECOVERY_NODE, node.get_repository());
+            recovery.history = node.history.clone();
+            let transaction = recovery.author.begin(&recovery.history, &mut recovery.rng);
+            let (_, segments) = transaction.unwrap().revoke_overridden_grants().unwrap();
+            recovery.append_segments(segments);
+            let settled = recovery.get_state();
+            assert!(
+                !is_overridden(&settled),
+                "an override stays in {description:?}"
+            );
+            let mut actual = summarize_state(&settled);
+            actual
+                .effective
+                .retain(|id, _| expected.effective.contains_key(id));
+            assert_eq!(
+                actual, expected,
+                "the plain revocations change {description:?}"
+            );
+        }
+    }
+}
+
+/// What must not depend on the order of arrival.
+#[derive(Debug, PartialEq)]
+struct Summary {
+    /// By device, its role, and whether it is contested. A replica serves the contender that it admitted first.
+    roles: [(Option<Role>, bool); DEVICES.len()],
+    /// By the id of each membership operation, whether it is effective.
+    effective: BTreeMap<gannet_core::OperationId, bool>,
+}
+
+fn summarize_state(state: &RepositoryState) -> Summary {
+    static KEYS: std::sync::LazyLock<[gannet_core::PeerKey; DEVICES.len()]> =
+        std::sync::LazyLock::new(|| DEVICES.map(|number| create_secret(number).get_peer_key()));
+    let (membership, records) = (state.get_membership(), state.get_membership_records());
+    Summary {
+        roles: KEYS.map(|key| match membership.get_member_state(&key) {
+            _ if membership.is_contested(&key) => (None, true),
+            MemberState::Member { role, .. } => (Some(role), false),
+            _ => (None, false),
+        }),
+        effective: (records
+            .iter()
+            .map(|record| (record.locator.id, state.is_effective(record.point))))
+        .collect(),
+    }
+}
+
+/// Returns the state of `node` as a store loads it from its rows.
+fn reload_state(node: &Node) -> RepositoryState {
+    let stored = node
+        .history
+        .get_state_or_empty(&node.get_repository())
+        .unwrap();
+    let mut state = RepositoryState::new(node.get_repository());
+    let update = StateUpdate {
+        totals: *stored.get_totals(),
+        branches: (0..).zip(stored.get_branches().iter().cloned()).collect(),
+        records: stored.get_membership_records().to_vec(),
+    };
+    state.apply(update).unwrap();
+    state.resolve_causality(&node.history);
+    state
+}
+
+/// Returns the subsets of `steps` that contain the predecessors of each of their steps.
+fn list_closed_masks(steps: &[Step]) -> Vec<u32> {
+    let is_closed = |mask: &u32| {
+        (steps.iter().enumerate())
+            .all(|(index, step)| mask >> index & 1 == 0 || step.known_mask & !mask == 0)
+    };
+    (0..1 << steps.len()).filter(is_closed).collect()
+}
+
+/// Returns each order of arrival of `steps` that starts with the indexes `prefix`.
+fn list_orders(steps: &[Step], prefix: &[usize]) -> Vec<Vec<usize>> {
+    if prefix.len() == steps.len() {
+        return vec![prefix.to_vec()];
+    }
+    let mask: u32 = prefix.iter().map(|index| 1 << index).sum();
+    (0..steps.len())
+        .filter(|index| !prefix.contains(index) && steps[*index].known_mask & !mask == 0)
+        .flat_map(|index| list_orders(steps, &[prefix, &[index]].concat()))
+        .collect()
+}
+
+/// Returns whether the rule lets the target of the removal `steps[index]` be a member.
+fn may_keep_access(state: &RepositoryState, steps: &[Step], index: usize) -> bool {
+    let (removal, membership) = (&steps[index], state.get_membership());
+    let Action { actor, target, .. } = removal.action;
+    let remover = membership.get_status(&removal.grant).unwrap();
+    // The remover's own grant lost to a removal or to a cutoff.
+    let is_unauthorized = steps.iter().any(|step| {
+        let mut ids = step.segments.iter().flat_map(|segment| segment.get_ids());
+        ids.any(|id| id.0 == removal.grant.0)
+    }) && (!remover.is_issued || !remover.overrides.is_empty());
+    is_unauthorized
+        || steps.iter().any(|step| {
+            // Two forks of one log can have the same revocation.
+            let is_later = steps.iter().enumerate().any(|(index, other)| {
+                step.known_mask >> index & 1 == 1
+                    && other.segments[0].get_ids()[0] == removal.segments[0].get_ids()[0]
+            });
+            match step.action.verb {
+                Verb::Remove(Cutoff::Nothing) => {
+                    step.action.target == actor || (step.action.target, actor) == (LAPTOP, TABLET)
+                }
+                _ if step.action.target != target => false,
+                // A non-admin's removal does not end a grant that somebody else gave, or that it gave as an admin.
+                Verb::Add(_) | Verb::Redeem => {
+                    is_later
+                        || (removal.role < Role::Admin
+                            && (step.action.actor != actor || step.role == Role::Admin))
+                }
+                _ => false,
+            }
+        })
+}
+
+/// Returns whether any step may end the access of the device `number`.
+fn may_lose_access(steps: &[Step], number: u8) -> bool {
+    let is_removal = |step: &Step| match step.action.verb {
+        Verb::Remove(_) => {
+            step.action.target == number || (step.action.target, number) == (LAPTOP, TABLET)
+        }
+        _ => false,
+    };
+    let removal_mask: u32 = (steps.iter().enumerate())
+        .map(|(index, step)| u32::from(is_removal(step)) << index)
+        .sum();
+    // The creator's grant gives access if it follows every removal.
+    let is_added_again = steps.iter().any(|step| {
+        (step.action.actor, step.action.target) == (CREATOR, number)
+            && matches!(step.action.verb, Verb::Add(_))
+            && removal_mask & !step.known_mask == 0
+    });
+    removal_mask != 0 && !is_added_again
+}
+
+#[test]
+fn removal_is_final_in_every_interleaving_of_two_actions() {
+    let history_count = Scenario::new().check_extensions(&[], 2);
+    assert!(
+        history_count > 1000,
+        "only {history_count} histories were checked"
+    );
+}
+
+#[test]
+fn removal_is_final_in_random_interleavings_of_five_actions() {
+    let scenario = Scenario::new();
+    let seed_count =
+        std::env::var("GANNET_REMOVAL_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+    (0..seed_count).into_par_iter().for_each(|seed: u64| {
+        let (mut rng, mut steps) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        while steps.len() < 5 {
+            let masks = list_closed_masks(&steps);
+            let action = scenario.actions[rng.random_range(0..scenario.actions.len())];
+            let step = scenario.run_action(&steps, masks[rng.random_range(0..masks.len())], action);
+            steps.extend(step);
+        }
+        scenario.check_history(&steps);
+    });
+}
+
+#[test]
+#[ignore = "takes minutes of CPU time"]
+fn removal_is_final_in_every_interleaving_of_three_actions() {
+    println!("{} histories", Scenario::new().check_extensions(&[], 3));
+}

@@ -128,7 +128,10 @@ pub fn create_repository(
         let body = Body::Grant(grant.into());
         if !builder.has_room(&body) {
             let next = SegmentBuilder::new(id, builder.get_next_origin(), Vec::new());
-            signed.push(sign_segment(std::mem::replace(&mut builder, next), &creator));
+            signed.push(sign_segment(
+                std::mem::replace(&mut builder, next),
+                &creator,
+            ));
         }
         let locator = builder.push(body).expect("the builder has room");
         origins.insert(member, Origin::NewLog(GrantId(locator.id.0)));

@@ -139,7 +139,11 @@ impl DiskLimit {
         };
         fs::create_dir(&limit.directory).context("disk limits need root and cgroup v1 blkio")?;
         let device = fs::metadata(data_directory)?.dev();
-        let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+        let device = format!(
+            "{}:{}",
+            rustix::fs::major(device),
+            rustix::fs::minor(device)
+        );
         for (name, value) in [("read_iops", read_iops), ("write_bps", write_bytes_s)] {
             let path = (limit.directory).join(format!("blkio.throttle.{name}_device"));
             fs::write(path, format!("{device} {value}"))
@@ -155,7 +159,10 @@ impl Drop for DiskLimit {
     fn drop(&mut self) {
         let processes = fs::read_to_string(self.directory.join("cgroup.procs"));
         for process_id in processes.unwrap_or_default().lines() {
-            drop(fs::write(self.directory.with_file_name("cgroup.procs"), process_id));
+            drop(fs::write(
+                self.directory.with_file_name("cgroup.procs"),
+                process_id,
+            ));
         }
         drop(fs::remove_dir(&self.directory));
     }

@@ -159,7 +159,9 @@ impl Run<'_> {
                 self.subscribers.is_empty() || synced_count == self.scenario.subscriber_count;
             subscribers_s = subscribers_s.or(is_synced.then_some(elapsed_s));
             if let Some((mirror_s, subscribers_s)) = mirror_s.zip(subscribers_s) {
-                return Ok(format!(" mirror_s={mirror_s:.2} subscribers_s={subscribers_s:.2}"));
+                return Ok(format!(
+                    " mirror_s={mirror_s:.2} subscribers_s={subscribers_s:.2}"
+                ));
             }
             ensure!(
                 start_time.elapsed() < SETTLE_TIMEOUT,
@@ -215,7 +217,10 @@ impl Run<'_> {
         }
         let reports: Result<Vec<_>> = workers.iter_mut().map(Worker::read_report).collect();
         let (reports, after) = (reports?, self.relay.read_sample()?);
-        let (wall_s, cpu_s) = ((after.time - before.time).as_secs_f64(), after.cpu_s - before.cpu_s);
+        let (wall_s, cpu_s) = (
+            (after.time - before.time).as_secs_f64(),
+            after.cpu_s - before.cpu_s,
+        );
         let traffic_bytes = after.traffic_bytes - before.traffic_bytes;
         let sync_count: usize = reports.iter().map(|report| report.times_us.len()).sum();
         println!(
@@ -294,7 +299,10 @@ fn add_routes(
 }
 
 fn copy_directory(source: &Path, target: &Path) -> Result<()> {
-    let status = Command::new("cp").arg("-a").args([source, target]).status()?;
+    let status = Command::new("cp")
+        .arg("-a")
+        .args([source, target])
+        .status()?;
     ensure!(status.success(), "cannot copy {}", source.display());
     Ok(())
 }

@@ -87,9 +87,10 @@ impl Worker {
     /// Starts a worker, whose first report says that it is ready.
     pub fn start(assignment: &Assignment) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
-        if let Role::Syncs(load) = &assignment.role {
-            command.env("GANNET_TRANSPORT", &load.transport);
-        }
+        match &assignment.role {
+            Role::Syncs(load) => command.env("GANNET_TRANSPORT", &load.transport),
+            Role::Subscribers(_) => command.env("GANNET_TRANSPORT", "udp"),
+        };
         command.arg("worker").stdin(Stdio::piped());
         let mut process = command.stdout(Stdio::piped()).spawn()?;
         let mut worker = Self {
@@ -258,7 +259,11 @@ impl Syncs {
     }
 
     /// Returns the bytes of content that moved. The session and the block engine verify every answer.
-    async fn sync_device(&self, device: &mut Device, file_count: &mut usize) -> Result<u64, String> {
+    async fn sync_device(
+        &self,
+        device: &mut Device,
+        file_count: &mut usize,
+    ) -> Result<u64, String> {
         let (load, repository) = (&self.load, device.repositories[0]);
         let blocks = Arc::new(MemoryStorage::new(1));
         let (mut uploaded, mut requested, mut content_bytes) = (Vec::new(), Vec::new(), 0);
@@ -290,13 +295,16 @@ impl Syncs {
             ..create_plan(device, &self.urls)
         };
         let node = device.create_node(blocks.clone());
-        let outcome = sync_remotes(&node, vec![plan], settings, &()).await.remove(0);
+        let outcome = sync_remotes(&node, vec![plan], settings, &())
+            .await
+            .remove(0);
         let is_complete = |id| match load.is_push_only {
             true => outcome.status.pushed.contains(id),
             false => outcome.is_complete_relay_of(id),
         };
         if !device.repositories.iter().all(is_complete) {
-            let refusal = (outcome.status.results.values()).find_map(|result| result.as_ref().err());
+            let refusal =
+                (outcome.status.results.values()).find_map(|result| result.as_ref().err());
             let error = (outcome.error.as_ref().map(ToString::to_string))
                 .or(refusal.map(ToString::to_string));
             return Err(error.unwrap_or_else(|| "the sync is incomplete".into()));

@@ -177,14 +177,14 @@ impl SegmentDecoder {
 
 #[derive(Debug)]
 struct EncoderDictionary<T> {
-    indexes: HashMap<T, usize>,
+    indexes: HashMap<T, usize, foldhash::fast::RandomState>,
     length: usize,
 }
 
 impl<T> Default for EncoderDictionary<T> {
     fn default() -> Self {
         Self {
-            indexes: HashMap::new(),
+            indexes: HashMap::default(),
             length: 0,
         }
     }

@@ -6,6 +6,7 @@
 
 pub mod filesystem;
 mod flush;
+mod memory;
 mod names;
 mod network;
 mod page_cache;
@@ -20,6 +21,7 @@ mod uptime;
 mod windows;
 
 pub use flush::*;
+pub use memory::measure_memory_bytes;
 pub use names::*;
 pub use network::*;
 pub use page_cache::*;

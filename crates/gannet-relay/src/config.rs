@@ -35,6 +35,8 @@ pub struct RelayConfig {
     pub metrics_address: Option<SocketAddr>,
     /// The most connections served at once. Further ones are told to retry.
     pub max_connection_count: usize,
+    /// The memory for caches, connections and transfers. The default is half of the machine's.
+    pub memory_budget_bytes: Option<u64>,
     /// The rate at which stored blocks are reread and verified. 0 disables the scrub.
     pub scrub_bytes_per_second: u64,
     /// The running time after which a release without an approval is applied.
@@ -59,6 +61,7 @@ impl RelayConfig {
             mirrors: Vec::new(),
             metrics_address: None,
             max_connection_count: DEFAULT_MAX_CONNECTION_COUNT,
+            memory_budget_bytes: None,
             scrub_bytes_per_second: DEFAULT_SCRUB_BYTES_PER_SECOND,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             should_repair: false,

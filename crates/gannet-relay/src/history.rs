@@ -5,10 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
 };
 
 use gannet_core::{
@@ -20,13 +17,9 @@ use gannet_store::{Store, Subscription};
 use parking_lot::RwLock;
 use tokio::task::block_in_place;
 
-/// The repository lookups without a cache miss after which the next request is expected to have none.
-const WARM_LOOKUP_COUNT: u64 = 64;
-
 /// A store that only this handle and its clones write to.
 pub struct ExclusiveStore {
     cache: CachedHistory,
-    lookups_since_miss: AtomicU64,
     _subscription: Subscription,
 }
 
@@ -48,13 +41,11 @@ impl ExclusiveStore {
         Self {
             _subscription: store.subscribe(move |state| recorder.record(state)),
             cache: CachedHistory { store, latest },
-            lookups_since_miss: AtomicU64::new(0),
         }
     }
 
     /// Runs `read`, while another thread takes over this one's tasks if it is a reactor.
     fn read_disk<T>(&self, read: impl FnOnce(&Store) -> T) -> T {
-        self.lookups_since_miss.store(0, Relaxed);
         block_in_place(|| read(&self.cache.store))
     }
 }
@@ -139,7 +130,6 @@ impl History for ExclusiveStore {
         &self,
         prefix: &RepositoryPrefix,
     ) -> Result<Option<RepositoryId>, StorageError> {
-        self.lookups_since_miss.fetch_add(1, Relaxed);
         (self.cache.find_repository(prefix))
             .or_else(|_| self.read_disk(|store| store.find_repository(prefix)))
     }
@@ -205,10 +195,6 @@ impl Replica for ExclusiveStore {
             .list_new_roots(repository, after_position, limit)
     }
 
-    fn is_in_memory(&self) -> bool {
-        self.lookups_since_miss.load(Relaxed) >= WARM_LOOKUP_COUNT
-    }
-
     fn get_cache(&self) -> Option<&dyn History> {
         Some(&self.cache)
     }
@@ -228,14 +214,11 @@ mod tests {
     async fn other_tasks_of_the_reactor_run_during_a_disk_read() {
         let directory = tempfile::tempdir().unwrap();
         let store = ExclusiveStore::new(Store::open_exclusive(directory.path()).unwrap());
-        store.lookups_since_miss.store(WARM_LOOKUP_COUNT, Relaxed);
-        assert!(store.is_in_memory());
         let connection = tokio::spawn(async move {
             let (sender, receiver) = mpsc::channel();
             tokio::spawn(async move { sender.send(()) });
-            let result = store.read_disk(|_| receiver.recv_timeout(Duration::from_secs(30)));
-            (result, store.is_in_memory())
+            store.read_disk(|_| receiver.recv_timeout(Duration::from_secs(30)))
         });
-        assert_eq!(connection.await.unwrap(), (Ok(()), false));
+        assert_eq!(connection.await.unwrap(), Ok(()));
     }
 }

@@ -14,6 +14,7 @@ mod history;
 mod http;
 mod identity;
 mod members;
+mod memory;
 mod metrics;
 mod mirror;
 mod quota;

@@ -26,6 +26,7 @@ use crate::{
     history::ExclusiveStore,
     http::serve_http,
     members::MemberIndex,
+    memory::MemoryBudget,
     metrics::{MetricSources, Metrics},
     mirror::{plan_mirrors, start_mirrors},
     quota::Accounting,
@@ -82,6 +83,7 @@ impl Relay {
         let identity = Arc::new(RelayIdentity::load_or_create(&identity_path)?);
         let mirror_plans = plan_mirrors(&config, &identity)?;
         let lock = lock_directory(directory)?;
+        let budget = MemoryBudget::new(config.memory_budget_bytes);
         let max_connection_count = config.max_connection_count.min(raise_descriptor_limit());
 
         let block_options = BlockStoreOptions {
@@ -104,7 +106,7 @@ impl Relay {
                 "repaired the history and the blocks"
             );
         }
-        let store = Store::open_exclusive(directory)?;
+        let store = Store::open_exclusive_with_cache(directory, budget.cache_bytes)?;
         let block_store = BlockStore::open(directory, block_options)?;
         // A mirror's first comparison must find every root. The collector retries after a failure.
         for repository in block_store.list_due_registrations()? {

@@ -68,21 +68,48 @@ fn rows_are_cached_once_written_or_listed_and_equal_those_of_the_index() {
     let reader = Store::open_exclusive(directory.path()).unwrap();
     assert_eq!(reader.try_list_entries(&repository, 0, 51), None);
     let expected = reader.list_entries(&repository, 0, 51).unwrap();
-    for store in [writer, reader] {
+    for (store, committed_count) in [(writer, 51), (reader, 0)] {
         assert_eq!(
             store.try_list_entries(&repository, 7, 44).unwrap(),
             expected[7..]
         );
         assert_eq!(store.try_list_entries(&repository, 7, 45), None);
+        let mut cached_count = 0;
         for (branch, sequence) in
             (0..5).flat_map(|branch| (0..100).map(move |sequence| (branch, sequence)))
         {
+            let before = store.try_find_entry(&repository, branch, sequence);
+            let expected = store.find_entry(&repository, branch, sequence).unwrap();
+            assert!(before.is_none() || before == expected);
             assert_eq!(
                 store.try_find_entry(&repository, branch, sequence),
-                store.find_entry(&repository, branch, sequence).unwrap()
+                expected
             );
+            cached_count += usize::from(before.is_some());
         }
+        assert_eq!(cached_count, committed_count);
     }
+}
+
+#[test]
+fn segments_are_served_from_memory_once_read_and_only_within_the_cache_size() {
+    let (directory, writer, repository) = create_store(500);
+    drop(writer);
+    let [large, small] = [64 << 20, 64 << 10].map(|cache_bytes| {
+        Store::open_exclusive_with_cache(directory.path(), cache_bytes).unwrap()
+    });
+    let entries = large.list_entries(&repository, 0, 501).unwrap();
+    let expected = large.read_segments(&repository, &entries).unwrap();
+    assert_eq!(
+        small.read_segments(&repository, &entries).unwrap(),
+        expected
+    );
+    std::fs::write(directory.path().join("history.log"), b"").unwrap();
+    assert_eq!(
+        large.try_read_segments(&repository, &entries),
+        Some(expected)
+    );
+    assert!(small.read_segments(&repository, &entries).is_err());
 }
 
 #[test]
@@ -115,8 +142,8 @@ fn exchange_that_meets_cache_misses_sends_every_operation_once() {
     while let Some(frame) = initiator.poll_frame(&device) {
         responder.handle_frame(&store, frame).unwrap();
     }
-    while let Some(frame) = (responder.poll_cached_frame(&store, &cache))
-        .unwrap_or_else(|_| responder.poll_frame(&store))
+    while let Some(frame) =
+        (responder.poll_cached_frame(&cache)).unwrap_or_else(|_| responder.poll_frame(&store))
     {
         initiator.handle_frame(&device, frame).unwrap();
     }

@@ -5,6 +5,7 @@ mod counters;
 mod dial;
 mod early_data;
 mod error;
+mod fair_queue;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 #[cfg(feature = "https")]
@@ -30,6 +31,7 @@ pub use dial::{
 };
 pub use early_data::MAX_EARLY_BYTES;
 pub use error::TransportError;
+pub use fair_queue::CpuAccount;
 #[cfg(feature = "https")]
 pub use https::tls;
 pub use identity::Identity;

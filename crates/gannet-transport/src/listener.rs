@@ -15,7 +15,7 @@ use super::{
 };
 #[cfg(feature = "https")]
 use crate::https;
-use crate::url::RemoteUrl;
+use crate::{CpuAccount, fair_queue::FairQueue, url::RemoteUrl};
 
 /// The most unauthenticated connections. One more closes the oldest, so silent sockets lock nobody out.
 pub const MAX_PENDING_HANDSHAKES: usize = 4096;
@@ -41,6 +41,7 @@ pub struct Listener {
     https_address: Option<SocketAddr>,
     responder: Arc<Responder>,
     runtime: Handle,
+    fair_queue: FairQueue,
     sender: mpsc::Sender<Connection>,
     connections: mpsc::Receiver<Connection>,
     tasks: JoinSet<()>,
@@ -72,8 +73,10 @@ impl Listener {
         let start_listener = |(runtime, (tcp_socket, udp_socket)): (&Handle, SocketPair)| {
             let _context = runtime.enter();
             let (sender, connections) = mpsc::channel(MAX_UNACCEPTED_CONNECTIONS);
+            let fair_queue = FairQueue::start();
             tokio::spawn(udp::run_server(
                 udp_socket,
+                fair_queue.clone(),
                 router.clone(),
                 responder.clone(),
                 sender.clone(),
@@ -83,6 +86,7 @@ impl Listener {
                 https_address: None,
                 responder: responder.clone(),
                 runtime: runtime.clone(),
+                fair_queue,
                 sender,
                 connections,
                 tasks: JoinSet::new(),
@@ -149,6 +153,11 @@ impl Listener {
             https_port: https_port.filter(|&port| port != DEFAULT_HTTPS_PORT),
             ..RemoteUrl::new(self.local_address, self.responder.get_peer_key())
         }
+    }
+
+    /// Returns the account on which the tasks that serve `key` should run, on this listener's runtime.
+    pub fn get_cpu_account(&self, key: gannet_core::PeerKey) -> CpuAccount {
+        self.fair_queue.get_account(key)
     }
 
     /// Waits for the next authenticated connection. Cancelling the wait loses none.

@@ -232,6 +232,9 @@ pub struct RelayArguments {
     /// The most connections served at once; further ones are told to retry
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTION_COUNT)]
     pub max_connections: usize,
+    /// Memory for caches, connections and transfers [default: half of the machine's]
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
+    pub memory_budget: Option<u64>,
     /// Bytes per second at which stored blocks are reread and verified; 0 turns that off
     #[arg(long, value_name = "BYTES", value_parser = parse_byte_count, default_value_t = DEFAULT_SCRUB_BYTES_PER_SECOND)]
     pub scrub_rate: u64,

@@ -49,6 +49,7 @@ pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
         https_address: arguments.https,
         metrics_address: arguments.metrics,
         max_connection_count: arguments.max_connections,
+        memory_budget_bytes: arguments.memory_budget,
         scrub_bytes_per_second: arguments.scrub_rate,
         release_grace_period: arguments
             .release_grace

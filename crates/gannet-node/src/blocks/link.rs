@@ -8,6 +8,7 @@ use gannet_sync::{
     blocks::{LinkError, LinkId, LinkKind, LinkReport, message::Message},
     session::SentRoots,
 };
+use gannet_transport::CpuAccount;
 use tokio::{runtime::Handle, sync::Notify, task::AbortHandle};
 
 use super::{Shared, State};
@@ -75,7 +76,12 @@ impl LinkHandle {
         // On the connection's own runtime, a message between the two tasks wakes no thread.
         let task = Handle::try_current()
             .unwrap_or_else(|_| shared.runtime.clone())
-            .spawn(run_link(shared.clone(), id, lane, signals.clone()))
+            .spawn(CpuAccount::get_current().run(run_link(
+                shared.clone(),
+                id,
+                lane,
+                signals.clone(),
+            )))
             .abort_handle();
         Self {
             shared,

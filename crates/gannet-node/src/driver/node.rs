@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use gannet_core::{BlockId, RepositoryId, StorageError};
 use gannet_sync::session::{ExchangeError, MAX_SENT_ROOTS};
-use tokio::sync::Semaphore;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::{
     ChangeFeed, ConnectionError, PartyKind, Replica, SiteService, scheduler::Scheduler,
@@ -66,7 +66,11 @@ impl Node {
             link_records: None,
             accepts_streams: Box::new(move |_| kind == PartyKind::Relay),
             changes: ChangeFeed::default(),
-            scheduler: Scheduler::new(),
+            scheduler: Scheduler::new(
+                Handle::try_current()
+                    .ok()
+                    .filter(|_| kind == PartyKind::Relay),
+            ),
             turns: Turns::default(),
             site: None,
             bulk_write_budget: Arc::new(Semaphore::new(MAX_BULK_WRITE_BYTES)),

@@ -39,8 +39,7 @@ pub trait Replica: History + Send + Sync {
         u64::MAX
     }
 
-    /// Returns whether calls are expected to need no disk, so that short steps may run on the reactor.
-    /// A replica that ever returns `true` makes every disk read within `block_in_place`.
+    /// Returns whether no call needs a disk, so that short steps may run on the reactor.
     fn is_in_memory(&self) -> bool {
         false
     }

@@ -76,8 +76,10 @@ struct Worker<S> {
     output: Option<Vec<Bytes>>,
     /// Whether the session may have frames that no step has taken.
     may_have_output: bool,
-    /// Whether the last step polled frames without a cache miss. Until more input, only segments remain to be read.
-    is_streaming: bool,
+    /// Whether the next frame needs the disk.
+    has_cache_miss: bool,
+    /// Whether the remote is a relay that this relay mirrors, or the reverse.
+    is_mirror: bool,
     is_first_step: bool,
     statistics: Statistics,
     flows: Option<FlowShare>,
@@ -110,7 +112,8 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
                 outcomes: Vec::new(),
                 output: None,
                 may_have_output: true,
-                is_streaming: false,
+                has_cache_miss: false,
+                is_mirror: false,
                 is_first_step: true,
                 statistics: Statistics::default(),
                 flows: None,
@@ -137,6 +140,11 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         {
             self.push_command(|_, _| Ok(()));
         }
+    }
+
+    /// Has the steps overtake those of devices.
+    pub(super) fn mark_mirror(&mut self) {
+        self.get_worker().is_mirror = true;
     }
 
     pub(super) fn set_stream_filter(
@@ -248,15 +256,18 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
         let can_send = self.sender.capacity() > 0
             && !self.sender.is_closed()
             && !*self.status.has_session_backlog.borrow();
-        let is_cache_only = !is_bulk && worker.can_continue_from_cache();
-        let kind = if is_bulk {
-            StepKind::Bulk
-        } else if is_cache_only
-            || (input_bytes <= MAX_INLINE_INPUT_BYTES && worker.replica.is_in_memory())
-        {
+        let is_short = input_bytes <= MAX_INLINE_INPUT_BYTES;
+        let is_cache_only = is_short && worker.can_run_from_cache(can_send);
+        let kind = if is_cache_only || (is_short && !is_bulk && worker.replica.is_in_memory()) {
             StepKind::Inline
+        } else if worker.is_mirror {
+            StepKind::Mirror
+        } else if is_bulk {
+            StepKind::Bulk
+        } else if input_bytes > 0 || !worker.outcomes.is_empty() {
+            StepKind::Request
         } else {
-            StepKind::Interactive
+            StepKind::Answer
         };
         let step = move || {
             let result = worker.run_step(can_send, is_cache_only, reservation);
@@ -328,15 +339,17 @@ impl<S: Session> Worker<S> {
             && self.commands.is_empty()
     }
 
-    fn can_continue_from_cache(&self) -> bool {
-        self.is_streaming
-            && self.input.is_empty()
-            && self.outcomes.is_empty()
+    /// Returns whether the step is expected to need no disk. Only one that `can_send` polls frames.
+    fn can_run_from_cache(&self, can_send: bool) -> bool {
+        let is_input_cached =
+            |cache| (self.input.iter()).all(|frame| self.session.is_input_cached(cache, frame));
+        !(self.has_cache_miss && can_send)
+            && !self.is_mirror
             && self.commands.is_empty()
-            && self.replica.get_cache().is_some()
+            && self.replica.get_cache().is_some_and(is_input_cached)
     }
 
-    /// With `is_cache_only`, it stops at the first segment that needs the disk.
+    /// With `is_cache_only`, it stops at the first frame that needs the disk.
     fn run_step(
         &mut self,
         can_send: bool,
@@ -357,15 +370,14 @@ impl<S: Session> Worker<S> {
         // Writes go first, so that their fsync overlaps the reads for the answer.
         self.submit_writes(reservation)?;
         self.may_have_output = true;
-        self.is_streaming = can_send;
         if can_send {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
             while self.may_have_output && byte_count < self.status.write_bytes.load(Relaxed) {
                 let result = match cache {
-                    Some(cache) => self.session.poll_cached_frame(&*replica, cache),
+                    Some(cache) => self.session.poll_cached_frame(cache),
                     None => Ok(self.session.poll_frame(&*replica)),
                 };
-                self.is_streaming = result.is_ok();
+                self.has_cache_miss = result.is_err();
                 let Ok(frame) = result else { break };
                 self.may_have_output = frame.is_some();
                 byte_count += frame.as_ref().map_or(0, Bytes::len);

@@ -31,7 +31,7 @@ use super::{
     unauthorized::UnauthorizedInput,
 };
 use crate::blocks::{LinkHandle, TransferError};
-use gannet_transport::{Connection, Listener};
+use gannet_transport::{Connection, CpuAccount, Listener};
 
 /// The most refusals that are being delivered. Further connections are closed without a reason.
 const MAX_PENDING_REFUSALS: usize = 1024;
@@ -142,7 +142,8 @@ impl<A: Authorizer> Server<A> {
                     }
                     let (key, confirmation) = (connection.get_peer_key(), connection.get_confirmation());
                     if let Some(permit) = self.admission.admit_connection(key, confirmation) {
-                        connections.spawn(self.clone().serve_connection(connection, permit, stop_receiver.clone()));
+                        let task = self.clone().serve_connection(connection, permit, stop_receiver.clone());
+                        connections.spawn(listener.get_cpu_account(key).run(task));
                     } else {
                         (self.node.monitor)(Measurement::Overloaded);
 
@@ -282,6 +283,10 @@ impl<A: Authorizer> Server<A> {
             None,
         );
         link.iter().for_each(|link| runner.set_link(link.clone()));
+        if is_mirror {
+            runner.mark_mirror();
+            CpuAccount::get_current().remove_limit();
+        }
         let authorizer = self.authorizer.clone();
         runner.set_stream_filter(move |id| !authorizer.is_operations_only(&key, id));
         // The authorized repositories that `link` is not granted.

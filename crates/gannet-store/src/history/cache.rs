@@ -12,21 +12,20 @@ use super::{
 };
 use crate::StoreError;
 
-/// The estimated memory of all cached states.
-const MAX_CACHE_BYTES: usize = 256 << 20;
 const ESTIMATED_STATE_BYTES: usize = 1024;
 /// The memory of a branch in a state and in the previous one.
 const ESTIMATED_BRANCH_BYTES: usize = 448;
 /// The memory of a membership operation, with its grant, beyond its encoding.
 const ESTIMATED_RECORD_OVERHEAD_BYTES: usize = 768;
 
-#[derive(Default)]
 pub(super) struct StateCache(Mutex<Entries>);
 
 #[derive(Default)]
 struct Entries {
     by_repository: HashMap<RepositoryId, Entry>,
+    /// The estimated memory of all cached states, and its limit.
     total_bytes: usize,
+    max_bytes: usize,
     clock: u64,
 }
 
@@ -40,6 +39,13 @@ struct Entry {
 }
 
 impl StateCache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self(Mutex::new(Entries {
+            max_bytes,
+            ..Entries::default()
+        }))
+    }
+
     /// Returns the state that `summary` describes, and loads it through `connection` unless it is cached.
     /// `read_segment` returns the segment at a range of the log.
     pub fn get_or_load(
@@ -106,8 +112,8 @@ impl StateCache {
         entries
             .by_repository
             .insert(entry.state.get_repository(), entry);
-        if entries.total_bytes > MAX_CACHE_BYTES {
-            entries.evict_until(MAX_CACHE_BYTES / 4 * 3);
+        if entries.total_bytes > entries.max_bytes {
+            entries.evict_until(entries.max_bytes / 4 * 3);
         }
     }
 }
@@ -140,13 +146,13 @@ mod tests {
 
     #[test]
     fn oldest_states_are_evicted_at_the_bound() {
-        let cache = StateCache::default();
+        let capacity = 1000;
+        let cache = StateCache::new(capacity * ESTIMATED_STATE_BYTES);
         let create_id = |index: usize| {
             RepositoryId(std::array::from_fn(|byte| {
                 (index >> (8 * byte.min(7))) as u8
             }))
         };
-        let capacity = MAX_CACHE_BYTES / ESTIMATED_STATE_BYTES;
         (0..=capacity)
             .for_each(|index| cache.insert(Arc::new(RepositoryState::new(create_id(index)))));
         let entries = cache.0.lock();

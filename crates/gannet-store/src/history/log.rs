@@ -332,8 +332,12 @@ fn decode_runs(
     for (run, count) in runs {
         let bytes = read_run(&run)?;
         for range in &ranges[records.len()..][..count] {
-            let frame =
-                bytes.slice((range.start - run.start) as usize..(range.end - run.start) as usize);
+            let part = (range.start - run.start) as usize..(range.end - run.start) as usize;
+            // A cached segment must not keep the buffer of its neighbors.
+            let frame = match count {
+                1 => bytes.slice(part),
+                _ => Bytes::copy_from_slice(&bytes[part]),
+            };
             records.push(decode_record(path, repository, range.start, frame)?);
         }
     }

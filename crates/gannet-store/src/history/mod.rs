@@ -13,14 +13,13 @@ mod nonblocking;
 mod queue;
 mod repair;
 mod replay;
-mod row_cache;
+mod segment_cache;
 mod sequences;
 mod transaction;
 mod view;
 
 use std::{
     fs::File,
-    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Weak, atomic::AtomicU64, mpsc},
 };
@@ -28,8 +27,8 @@ use std::{
 pub use follower::Follower;
 use gannet_core::{
     BlockId, BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix,
-    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, VerifiedSegment, Write,
-    WriteOutcome,
+    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, Totals, VerifiedSegment,
+    Write, WriteOutcome,
 };
 use gannet_sqlite::{Database, DatabaseError, Migration, Schema};
 use parking_lot::{Mutex, RwLock};
@@ -38,7 +37,7 @@ use rusqlite::Connection;
 
 use self::{
     backlog::Backlog, cache::StateCache, follower::LengthAnnouncer, queue::WriteQueue,
-    replay::ReplayMode, row_cache::RowCache, view::RepositoryView,
+    replay::ReplayMode, segment_cache::SegmentCache, view::RepositoryView,
 };
 use crate::{StoreError, error::IoContext, filesystem};
 
@@ -61,9 +60,11 @@ const SCHEMA: Schema = Schema {
 const LOAD_GROUP_BYTES: u64 = 64 << 20;
 /// The index pages that [`Store::load`] keeps in memory.
 const LOAD_CACHE_KIB: i64 = 1 << 20;
-/// Those that the writer of a store without a row cache keeps. A device appends to few repositories at a time.
+/// Those that the writer of a store that is not exclusive keeps. A device appends to few repositories at a time.
 const DEVICE_CACHE_KIB: i64 = 4 << 10;
 
+/// The caches of an exclusive store, unless it is given a size. Any other store keeps half as much of states.
+const DEFAULT_CACHE_BYTES: usize = 512 << 20;
 /// The following segments that a read brings into the page cache, in an exclusive store.
 const PREFETCH_BYTES: u64 = 256 << 10;
 
@@ -94,7 +95,7 @@ struct Shared {
     index: Database,
     cache: StateCache,
     /// Present if the store is exclusive.
-    rows: Option<RowCache>,
+    segments: Option<SegmentCache>,
     backlog: RwLock<Backlog>,
     /// The end of the zeros that follow the last commit of this handle, or 0 after a failed one.
     preallocated_length: AtomicU64,
@@ -112,10 +113,18 @@ impl Store {
 
     /// As [`Self::open`], for a caller that excludes other writers and [`Self::repair`] while the store is open.
     ///
-    /// It keeps the index rows that were written or listed lately in memory, for the `try_` reads, and
+    /// It keeps the index rows and segments that were used lately in memory, for the `try_` reads, and
     /// indexes small commits in batches. A handle that is already open lacks those until then, unlike a [`Follower`].
     pub fn open_exclusive(directory: &Path) -> Result<Self, StoreError> {
-        Self::open_without_recovery(directory, Some(RowCache::default()))?.recover()
+        Self::open_exclusive_with_cache(directory, DEFAULT_CACHE_BYTES)
+    }
+
+    /// As [`Self::open_exclusive`], with `cache_bytes` of memory. Half is for states, and half for rows and segments.
+    pub fn open_exclusive_with_cache(
+        directory: &Path,
+        cache_bytes: usize,
+    ) -> Result<Self, StoreError> {
+        Self::open_without_recovery(directory, Some(cache_bytes))?.recover()
     }
 
     /// Queues `writes` and returns at once. `on_complete` gets the result, usually on the writer thread, and must not block.
@@ -268,7 +277,7 @@ impl Store {
                 // The next write tries again. Until then a relay serves these commits from memory.
                 Err(error) if error.is_out_of_space() => {
                     tracing::warn!(%error, "cannot index the latest commits");
-                    if self.shared.rows.is_some() {
+                    if self.shared.segments.is_some() {
                         self.shared.recover_in_memory()?;
                     }
                 }
@@ -280,7 +289,7 @@ impl Store {
         {
             self.shared.retry_withdrawal_sync(&lock);
         }
-        if self.shared.rows.is_some() {
+        if self.shared.segments.is_some() {
             self.shared
                 .announcer
                 .announce_length(self.get_change_counter()?);
@@ -288,8 +297,13 @@ impl Store {
         Ok(self)
     }
 
-    fn open_without_recovery(directory: &Path, rows: Option<RowCache>) -> Result<Self, StoreError> {
-        let open = if rows.is_some() {
+    /// With `cache_bytes`, the store is exclusive.
+    fn open_without_recovery(
+        directory: &Path,
+        cache_bytes: Option<usize>,
+    ) -> Result<Self, StoreError> {
+        let segments = cache_bytes.map(|byte_count| SegmentCache::new(byte_count / 2));
+        let open = if segments.is_some() {
             Database::open_exclusive
         } else {
             Database::open
@@ -310,7 +324,7 @@ impl Store {
             }
             _ => Err(error),
         })?;
-        if rows.is_none() {
+        if segments.is_none() {
             index.set_writer_cache(DEVICE_CACHE_KIB);
         }
         let log_path =
@@ -323,11 +337,11 @@ impl Store {
             log_path,
             log,
             index,
-            cache: StateCache::default(),
-            announcer: (rows.as_ref()).map_or_else(LengthAnnouncer::default, |_| {
+            cache: StateCache::new(cache_bytes.unwrap_or(DEFAULT_CACHE_BYTES) / 2),
+            announcer: (segments.as_ref()).map_or_else(LengthAnnouncer::default, |_| {
                 LengthAnnouncer::create(directory)
             }),
-            rows,
+            segments,
             backlog: RwLock::default(),
             preallocated_length: AtomicU64::new(0),
             listeners: Mutex::default(),
@@ -378,7 +392,11 @@ impl SegmentSource for Store {
         branch: BranchIndex,
         sequence: u64,
     ) -> Result<Option<SegmentEntry>, StorageError> {
-        Ok(self.read_repository(repository, |view| view.find_entry(branch, sequence))?)
+        let entry = self.read_repository(repository, |view| view.find_entry(branch, sequence))?;
+        if let Some((cache, entry)) = self.shared.segments.as_ref().zip(entry) {
+            cache.insert_entry(repository, sequence, entry);
+        }
+        Ok(entry)
     }
 
     fn read_segments(
@@ -386,18 +404,23 @@ impl SegmentSource for Store {
         repository: &RepositoryId,
         entries: &[SegmentEntry],
     ) -> Result<Vec<Segment>, StorageError> {
-        let ranges = match self.shared.locate_cached_entries(repository, entries) {
+        let (shared, cache) = (&*self.shared, self.shared.segments.as_ref());
+        let mut segments = cache.map_or_else(Vec::new, |cache| {
+            cache.get_leading_segments(repository, entries)
+        });
+        let entries = &entries[segments.len()..];
+        let ranges = match cache.and_then(|cache| cache.locate_entries(repository, entries)) {
             Some(ranges) => ranges,
             None => self.read_repository(repository, |view| view.locate_entries(entries))?,
         };
-        let records =
-            log::read_records(&self.shared.log, &self.shared.log_path, repository, &ranges)?;
-        if let (Some(cache), Some(last)) = (&self.shared.rows, entries.last()) {
+        let records = log::read_records(&shared.log, &shared.log_path, repository, &ranges)?;
+        if let (Some(cache), Some(last)) = (cache, entries.last()) {
             // Cached rows were listed for sending, so their segments are most likely read next.
             let ranges = cache.list_ranges(repository, last.position, PREFETCH_BYTES);
-            log::prefetch_records(&self.shared.log, &ranges);
+            log::prefetch_records(&shared.log, &ranges);
         }
-        Ok(records.into_iter().map(|record| record.segment).collect())
+        segments.extend(shared.cache_records(repository, entries, records));
+        Ok(segments)
     }
 }
 
@@ -431,6 +454,14 @@ impl History for Store {
         })?)
     }
 
+    fn get_totals(&self, repository: &RepositoryId) -> Result<Totals, StorageError> {
+        if let Some(entry) = self.shared.backlog.read().repositories.get(repository) {
+            return Ok(*entry.change.state.get_totals());
+        }
+        let summary = self.read(|connection| index::get_summary(connection, repository))?;
+        Ok(summary.unwrap_or_default().totals)
+    }
+
     fn find_repository(
         &self,
         prefix: &RepositoryPrefix,
@@ -447,8 +478,8 @@ impl History for Store {
         limit: usize,
     ) -> Result<Vec<SegmentEntry>, StorageError> {
         let rows = self.read_repository(repository, |view| view.list_rows(after, limit))?;
-        if let Some(cache) = &self.shared.rows {
-            cache.insert_rows(rows.iter().map(|row| (*repository, row.clone())));
+        if let Some(cache) = &self.shared.segments {
+            (rows.iter()).for_each(|row| cache.insert_row(repository, row.clone()));
         }
         Ok(rows.into_iter().map(|row| row.entry).collect())
     }
@@ -472,18 +503,18 @@ impl Shared {
             .len())
     }
 
-    /// Returns the log range of each entry if all of their rows are cached.
-    fn locate_cached_entries(
+    /// Returns the segments of `records`, which were read for `entries`, and caches them if the store is exclusive.
+    fn cache_records(
         &self,
         repository: &RepositoryId,
         entries: &[SegmentEntry],
-    ) -> Option<Vec<Range<u64>>> {
-        let positions = entries.iter().map(|entry| entry.position);
-        let rows = self.rows.as_ref()?.get_rows(repository, positions)?;
-        let pairs = rows.into_iter().zip(entries);
-        pairs
-            .map(|(row, entry)| (row.entry == *entry).then_some(row.range))
-            .collect()
+        records: Vec<log::SegmentRecord>,
+    ) -> Vec<Segment> {
+        let segments = Vec::from_iter(records.into_iter().map(|record| record.segment));
+        if let Some(cache) = &self.segments {
+            cache.insert_segments(repository, entries, &segments);
+        }
+        segments
     }
 
     /// Announces states that just became visible.

@@ -13,30 +13,33 @@ impl Store {
         after: u64,
         limit: usize,
     ) -> Option<Vec<SegmentEntry>> {
+        let cache = self.shared.segments.as_ref()?;
         let positions = (after.checked_add(1)?..u64::MAX).take(limit);
-        let rows = self.shared.rows.as_ref()?.get_rows(repository, positions)?;
-        Some(rows.into_iter().map(|row| row.entry).collect())
+        (positions.map(|position| Some(cache.get_row(repository, position)?.entry))).collect()
     }
 
-    /// Returns the entry that `find_entry` finds, if it is cached.
+    /// Returns the entry that `find_entry` finds, if it has found it before or `sequence` ends a recent commit.
     pub fn try_find_entry(
         &self,
         repository: &RepositoryId,
         branch: BranchIndex,
         sequence: u64,
     ) -> Option<SegmentEntry> {
-        (self.shared.rows.as_ref()?).find_entry(repository, branch, sequence)
+        (self.shared.segments.as_ref()?).find_entry(repository, branch, sequence)
     }
 
-    /// Returns the result of `read_segments` if the rows are cached and the segments are intact in the page cache.
+    /// Returns the result of `read_segments` if each segment is cached, or has a cached row and is intact in the page cache.
     pub fn try_read_segments(
         &self,
         repository: &RepositoryId,
         entries: &[SegmentEntry],
     ) -> Option<Vec<Segment>> {
-        let shared = &*self.shared;
-        let ranges = shared.locate_cached_entries(repository, entries)?;
+        let (shared, cache) = (&*self.shared, self.shared.segments.as_ref()?);
+        let mut segments = cache.get_leading_segments(repository, entries);
+        let remaining = &entries[segments.len()..];
+        let ranges = cache.locate_entries(repository, remaining)?;
         let records = log::read_cached_records(&shared.log, &shared.log_path, repository, &ranges)?;
-        Some(records.into_iter().map(|record| record.segment).collect())
+        segments.extend(shared.cache_records(repository, remaining, records));
+        Some(segments)
     }
 }

@@ -48,7 +48,7 @@ pub(super) struct Transaction<'a> {
     repositories: HashMap<RepositoryId, RepositoryChange>,
     /// By log offset, the orphans whose missing operation has arrived: repository and end offset.
     ready_orphans: BTreeMap<u64, (RepositoryId, u64)>,
-    /// Collects the inserted rows if the store has a row cache.
+    /// Collects the inserted rows if the store is exclusive.
     new_rows: Option<&'a mut Vec<(RepositoryId, SegmentRow)>>,
 }
 
@@ -95,7 +95,7 @@ impl Shared {
             let backlog = self.get_backlog_from(indexed_length);
             let log = LogWriter::new(&lock.0, &self.log_path, log_length);
             let mut transaction = Transaction::new(connection, log, &self.cache, &backlog);
-            match self.rows {
+            match self.segments {
                 Some(_) => transaction.new_rows = Some(&mut new_rows),
                 None => transaction.require_indexing(),
             }
@@ -104,7 +104,8 @@ impl Shared {
                 transaction.replay(backlog.log_range.end..log_length, mode)?;
                 transaction.admit_orphans()?;
             }
-            transaction.log.preallocated_length = self.rows.as_ref().map(|_| preallocated_length);
+            transaction.log.preallocated_length =
+                self.segments.as_ref().map(|_| preallocated_length);
             let value = update(&mut transaction)?;
             let backlog_update = transaction.commit()?;
             should_sync_index = transaction.has_withdrawn_acknowledgement;
@@ -123,13 +124,16 @@ impl Shared {
         let entries = backlog_update.repositories.values();
         let states = entries.map(|entry| entry.change.state.clone()).collect();
         self.backlog.write().merge_update(backlog_update);
-        if let Some(cache) = &self.rows {
-            cache.insert_rows(new_rows);
+        if let Some(cache) = &self.segments {
+            for (repository, row) in new_rows {
+                cache.insert_entry(&repository, row.entry.last_sequence, row.entry);
+                cache.insert_row(&repository, row);
+            }
         }
         self.publish(states);
         if should_sync_index {
             self.sync_withdrawal(lock)?;
-        } else if self.rows.is_none() && self.has_unsynced_withdrawal() {
+        } else if self.segments.is_none() && self.has_unsynced_withdrawal() {
             self.retry_withdrawal_sync(lock);
         }
         Ok(value)

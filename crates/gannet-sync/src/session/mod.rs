@@ -84,13 +84,13 @@ pub trait Session: Send {
     /// acknowledgement or a small repository never queues behind a long catch-up.
     fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes>;
 
-    /// As [`Self::poll_frame`], but reads the segments to send from `cache`. A failure there ends
-    /// no exchange, and the next call repeats the read.
-    fn poll_cached_frame(
-        &mut self,
-        _history: &dyn History,
-        _cache: &dyn History,
-    ) -> Result<Option<Bytes>, CacheMiss> {
+    /// Returns whether `cache` is expected to have all that [`Self::handle_frame`] reads for `frame`.
+    fn is_input_cached(&self, _cache: &dyn History, _frame: &Bytes) -> bool {
+        false
+    }
+
+    /// As [`Self::poll_frame`], but a failed read of `cache` ends no exchange, and the next call repeats it.
+    fn poll_cached_frame(&mut self, _cache: &dyn History) -> Result<Option<Bytes>, CacheMiss> {
         Err(CacheMiss)
     }
 

@@ -25,7 +25,9 @@ use super::{
     stream::{Source, create_stream},
 };
 use crate::{
-    ByteCounters, Confirmation, Connection, PathTiming, TRANSPORT_VERSION, noise,
+    ByteCounters, Confirmation, Connection, PathTiming, TRANSPORT_VERSION,
+    fair_queue::FairQueue,
+    noise,
     noise::{Rejection, Responder},
 };
 
@@ -56,6 +58,7 @@ struct Server {
 
 struct Context {
     socket: Arc<Socket>,
+    fair_queue: FairQueue,
     responder: Arc<Responder>,
     accepted: mpsc::Sender<Connection>,
 }
@@ -75,12 +78,14 @@ struct Arrival {
 /// Serves `socket` until `accepted` is closed and every connection has ended.
 pub(crate) async fn run_server(
     socket: Socket,
+    fair_queue: FairQueue,
     router: Arc<Router>,
     responder: Arc<Responder>,
     accepted: mpsc::Sender<Connection>,
 ) {
     let context = Arc::new(Context {
         socket: Arc::new(socket),
+        fair_queue,
         responder,
         accepted,
     });
@@ -283,7 +288,7 @@ impl Context {
             confirmation,
             timing,
         });
-        Some(task)
+        Some(self.fair_queue.get_account(peer_key).run(task))
     }
 
     /// Sends `reply`, which is at most 8 bytes longer than `datagram`, so a spoofed source gains almost nothing.

@@ -228,6 +228,9 @@ async fn run_initiator(
         backoff: context.create_backoff(),
         refusal_delay: SLOW_RETRY_DELAY,
     };
+    if node.kind == PartyKind::Relay {
+        client.runner.mark_mirror();
+    }
     let stored_info = client.read_store(read_remote_info).await?;
     client.set_kind(stored_info.kind);
     if client.is_device_at_relay() {

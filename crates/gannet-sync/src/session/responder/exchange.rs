@@ -39,6 +39,12 @@ pub(super) enum Stop {
     Failed(ExchangeError),
 }
 
+impl Stop {
+    pub(super) fn is_storage_error(&self) -> bool {
+        matches!(self, Self::Failed(ExchangeError::Storage(_)))
+    }
+}
+
 impl From<Refusal> for Stop {
     fn from(refusal: Refusal) -> Self {
         Self::Failed(ExchangeError::Refused(refusal))

@@ -48,16 +48,14 @@ impl Responder {
         Ok(())
     }
 
-    /// Answers the followers that are new, or whose repositories have changed.
-    pub(super) fn answer_followers(&mut self, history: &dyn History) {
+    /// Answers the followers that are new, or whose repositories have changed. Returns those that end.
+    pub(super) fn answer_followers(&mut self, history: &dyn History) -> Vec<(Channel, Stop)> {
         let due = self.followers.iter().filter(|(_, follower)| {
             follower.missing_count.is_none() || self.updated.contains(&follower.repository)
         });
-        for channel in Vec::from_iter(due.map(|(channel, _)| *channel)) {
-            if let Err(stop) = self.answer_follower(history, channel) {
-                self.stop_exchange(channel, stop);
-            }
-        }
+        let due = Vec::from_iter(due.map(|(channel, _)| *channel));
+        let answer = |channel| Some((channel, self.answer_follower(history, channel).err()?));
+        due.into_iter().filter_map(answer).collect()
     }
 
     /// Returns `Stop::Done` once the tips are held, and `Stop::Truncated` if only an ordinary exchange can tell.

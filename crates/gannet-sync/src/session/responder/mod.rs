@@ -285,13 +285,7 @@ impl Responder {
         history: &dyn History,
         open: &Open,
     ) -> Result<(Arc<RepositoryState>, Cursor, Option<Ticket>), Stop> {
-        let (repository, cursor) = match open.name {
-            RepositoryName::Id(repository) => (repository, Cursor::default()),
-            RepositoryName::Prefix(prefix, cursor) => (
-                history.find_repository(&prefix)?.ok_or(Stop::Reset)?,
-                cursor,
-            ),
-        };
+        let (repository, cursor) = resolve_name(history, open.name)?;
         self.notified.remove(&repository);
         self.subscriptions.remove(&repository);
         let is_catching_up = self.policy.is_catching_up(&repository);
@@ -360,11 +354,11 @@ impl Responder {
         Ok(())
     }
 
-    /// Returns the next frame, with segments from `cache` if there is one.
+    /// Returns the next frame. If `history` is a cache, the work whose read fails is left to the next call.
     fn produce_frame(
         &mut self,
         history: &dyn History,
-        cache: Option<&dyn History>,
+        is_cache: bool,
     ) -> Result<Option<Bytes>, CacheMiss> {
         // Acknowledgements go first, then the segments of the repository with the least left to send.
         let mut order = Vec::with_capacity(self.exchanges.len());
@@ -378,28 +372,32 @@ impl Responder {
                 Err(stop) => stops.push((channel, stop)),
             }
         }
-        self.answer_followers(history);
-        self.updated.clear();
+        stops.extend(self.answer_followers(history));
+        let mut has_miss = false;
         for (channel, stop) in stops {
-            self.stop_exchange(channel, stop);
+            match is_cache && stop.is_storage_error() {
+                true => has_miss = true,
+                false => self.stop_exchange(channel, stop),
+            }
         }
         self.outbox.end_frame();
+        if has_miss {
+            return self.outbox.take_frame().map(Some).ok_or(CacheMiss);
+        }
+        self.updated.clear();
         order.sort_unstable();
         for (_, channel) in order {
             let Some(exchange) = self.exchanges.get_mut(&channel) else {
                 continue;
             };
-            let source = cache.unwrap_or(history);
-            match exchange.send_segments(source, channel, &mut self.outbox, &mut self.statistics) {
+            match exchange.send_segments(history, channel, &mut self.outbox, &mut self.statistics) {
                 Ok(()) => {}
-                Err(Stop::Failed(ExchangeError::Storage(_))) if cache.is_some() => {
-                    return Err(CacheMiss);
-                }
+                Err(stop) if is_cache && stop.is_storage_error() => return Err(CacheMiss),
                 Err(stop) => self.stop_exchange(channel, stop),
             }
         }
         if !self.outbox.has_full_frame() {
-            self.send_notices(history);
+            self.send_notices(history, is_cache)?;
         }
         Ok(self.outbox.take_frame())
     }
@@ -487,6 +485,20 @@ impl Responder {
     }
 }
 
+/// Returns the repository that `name` refers to, and the initiator's cursor.
+fn resolve_name(
+    history: &dyn History,
+    name: RepositoryName,
+) -> Result<(RepositoryId, Cursor), Stop> {
+    match name {
+        RepositoryName::Id(repository) => Ok((repository, Cursor::default())),
+        RepositoryName::Prefix(prefix, cursor) => {
+            let repository = history.find_repository(&prefix)?;
+            Ok((repository.ok_or(Stop::Reset)?, cursor))
+        }
+    }
+}
+
 impl Session for Responder {
     type Event = ResponderEvent;
 
@@ -498,15 +510,26 @@ impl Session for Responder {
     }
 
     fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes> {
-        self.produce_frame(history, None).unwrap_or_default()
+        self.produce_frame(history, false).unwrap_or_default()
     }
 
-    fn poll_cached_frame(
-        &mut self,
-        history: &dyn History,
-        cache: &dyn History,
-    ) -> Result<Option<Bytes>, CacheMiss> {
-        self.produce_frame(history, Some(cache))
+    fn is_input_cached(&self, cache: &dyn History, frame: &Bytes) -> bool {
+        let is_open_cached = |open: &Open| {
+            let (repository, cursor) = resolve_name(cache, open.name).ok()?;
+            let state = cache.get_state(&repository).ok()??;
+            state.has_cursor(cache, &cursor).ok()
+        };
+        let mut messages = Message::decode_frame(frame.clone()).map_while(Result::ok);
+        messages.all(|(_, message)| match message {
+            Message::Open(open) => is_open_cached(&open).is_some(),
+            Message::Follow(follow) => is_open_cached(&follow.open).is_some(),
+            Message::Summary(_) | Message::ListGrants => false,
+            _ => true,
+        })
+    }
+
+    fn poll_cached_frame(&mut self, cache: &dyn History) -> Result<Option<Bytes>, CacheMiss> {
+        self.produce_frame(cache, true)
     }
 
     fn poll_writes(&mut self, history: &dyn History) -> Vec<Write> {

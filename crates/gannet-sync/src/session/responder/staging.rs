@@ -46,11 +46,12 @@ impl Staging {
     ) -> Result<Option<Incoming>, StorageError> {
         let position = state.get_position();
         let is_admissible = match self.segments.front() {
-            Some(first) if self.checked_position.replace(position) != Some(position) => {
+            Some(first) if self.checked_position != Some(position) => {
                 has_predecessors(history, state, first.segment.get_segment())?
             }
-            _ => false,
+            _ => return Ok(None),
         };
+        self.checked_position = Some(position);
         Ok(is_admissible
             .then(|| self.pop_through(self.first_index))
             .flatten())

@@ -7,15 +7,19 @@ use gannet_core::{History, RepositoryId, RepositoryState, StorageError};
 use super::{Responder, ResponderEvent};
 use crate::session::access::is_peer_revoked;
 use crate::session::{
-    Message, Update, access::authorize, roots::RootRecorder, update::read_new_segments,
+    CacheMiss, Message, Update, access::authorize, roots::RootRecorder, update::read_new_segments,
 };
 
 impl Responder {
     /// Handles the changed repositories that have no open exchange, until the outbox has a frame. The
     /// others wait, so their changes coalesce on a slow link.
-    pub(super) fn send_notices(&mut self, history: &dyn History) {
+    pub(super) fn send_notices(
+        &mut self,
+        history: &dyn History,
+        is_cache: bool,
+    ) -> Result<(), CacheMiss> {
         if self.changed.is_empty() {
-            return;
+            return Ok(());
         }
         let open: BTreeSet<_> = (self.exchanges.values())
             .map(|exchange| exchange.get_repository())
@@ -24,17 +28,21 @@ impl Responder {
         while !self.outbox.has_full_frame()
             && let Some(&repository) = self.changed.difference(&open).next()
         {
-            self.changed.remove(&repository);
-            if let Err(error) = self.send_notice(history, repository) {
-                self.events.push_back(ResponderEvent::Failed(error.into()));
+            match self.send_notice(history, repository, is_cache) {
+                Ok(()) => {}
+                Err(_) if is_cache => return Err(CacheMiss),
+                Err(error) => self.events.push_back(ResponderEvent::Failed(error.into())),
             }
+            self.changed.remove(&repository);
         }
+        Ok(())
     }
 
     fn send_notice(
         &mut self,
         history: &dyn History,
         repository: RepositoryId,
+        is_cache: bool,
     ) -> Result<(), StorageError> {
         let state = history.get_state_or_empty(&repository)?;
         // A mirror has access by its token, whatever a writer states about its key as a courier.
@@ -44,11 +52,17 @@ impl Responder {
             && self.is_interested(&repository)
             && self.authorized.get(&repository) != Some(&state.get_totals().cursor)
             && !self.notified.contains(&repository)
-            && (has_lost_access || self.send_update(history, &state).is_none())
         {
-            self.notified.insert(repository);
-            self.subscriptions.remove(&repository);
-            self.outbox.push(0, &Message::Changed(repository));
+            let result = match has_lost_access {
+                true => Ok(false),
+                false => self.send_update(history, &state),
+            };
+            // The exchange that follows `Changed` reports a storage error.
+            if !result.or_else(|error| if is_cache { Err(error) } else { Ok(false) })? {
+                self.notified.insert(repository);
+                self.subscriptions.remove(&repository);
+                self.outbox.push(0, &Message::Changed(repository));
+            }
         }
         if has_lost_access {
             self.deauthorize(repository);
@@ -56,16 +70,25 @@ impl Responder {
         Ok(())
     }
 
-    /// Sends the update that leads to `state`. Returns `None` if the change needs an exchange, which
-    /// then reports any refusal or storage error.
-    fn send_update(&mut self, history: &dyn History, state: &Arc<RepositoryState>) -> Option<()> {
+    /// Sends the update that leads to `state`. Returns `false` if the change needs an exchange, which
+    /// then reports any refusal.
+    fn send_update(
+        &mut self,
+        history: &dyn History,
+        state: &Arc<RepositoryState>,
+    ) -> Result<bool, StorageError> {
         let (repository, totals) = (state.get_repository(), state.get_totals());
-        let open = (self.subscriptions.get(&repository))
-            .filter(|_| !self.policy.is_catching_up(&repository))?;
-        let access = self.policy.get_access(&repository, open.ticket.as_ref());
-        authorize(state, &self.peer, access, open, &*self.policy).ok()?;
-        let served = self.authorized.get_mut(&repository)?;
-        let segments = read_new_segments(history, state.clone(), served.position).ok()??;
+        let open = self.subscriptions.get(&repository).filter(|open| {
+            let access = self.policy.get_access(&repository, open.ticket.as_ref());
+            !self.policy.is_catching_up(&repository)
+                && authorize(state, &self.peer, access, open, &*self.policy).is_ok()
+        });
+        let Some((open, served)) = open.zip(self.authorized.get_mut(&repository)) else {
+            return Ok(false);
+        };
+        let Some(segments) = read_new_segments(history, state.clone(), served.position)? else {
+            return Ok(false);
+        };
         *served = totals.cursor;
         if open.stream_budget.byte_count > 0 {
             (self.streamed_positions).insert(repository, totals.cursor.position);
@@ -83,6 +106,6 @@ impl Responder {
         };
         self.outbox.push(0, &Message::Update(update));
         sent_roots.start_stream(&mut self.outbox);
-        Some(())
+        Ok(true)
     }
 }

@@ -1,0 +1,244 @@
+//! Divides a network thread's time among peers, so that one with little work never waits behind those with much.
+//!
+//! Each peer key has an account, which every poll of its tasks is charged to. An account that has used
+//! less than the busy ones runs at once. The others take turns, one whenever the runtime has nothing
+//! else to do. This is start-time fair queueing; `journal/relay-overload.md` has the measurements.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    future::poll_fn,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    task::{Poll, Waker},
+    time::Instant,
+};
+
+use gannet_core::PeerKey;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, task::yield_now};
+
+/// The time that a new or long idle account may use before it takes turns. It covers a sync of a few hundred kB.
+const BURST_NS: u64 = 8_000_000;
+/// The time after which a turn starts no further poll.
+const TURN_NS: u64 = 500_000;
+/// The most that one poll is charged, since the elapsed time includes preemption by other threads.
+const MAX_CHARGE_NS: u64 = 1_000_000;
+
+tokio::task_local! {
+    static CURRENT_ACCOUNT: CpuAccount;
+}
+
+/// The accounts of one runtime. Clones share them.
+#[derive(Clone)]
+pub struct FairQueue(Arc<Queue>);
+
+/// The time that the tasks of one peer have used. The default has no limit.
+#[derive(Clone, Default)]
+pub struct CpuAccount(Option<Arc<Account>>);
+
+struct Queue {
+    /// The used time of the account whose turn came last.
+    virtual_time_ns: AtomicU64,
+    accounts: Mutex<HashMap<PeerKey, Weak<Account>>>,
+    /// By used time and address.
+    waiting: Mutex<BTreeMap<(u64, usize), Arc<Account>>>,
+    has_changed: Arc<Notify>,
+}
+
+struct Account {
+    queue: Weak<Queue>,
+    balance: Mutex<Balance>,
+}
+
+#[derive(Default)]
+struct Balance {
+    used_ns: u64,
+    /// The value of `used_ns` at which the latest turn ends.
+    turn_end_ns: u64,
+    /// The tasks that wait for the next turn. The account is in `Queue::waiting` unless it is empty.
+    wakers: Vec<Waker>,
+}
+
+impl FairQueue {
+    /// Creates a queue for tasks of the current runtime. Once it is dropped, its accounts have no limit.
+    pub fn start() -> Self {
+        let queue = Arc::new(Queue {
+            virtual_time_ns: BURST_NS.into(),
+            accounts: Mutex::default(),
+            waiting: Mutex::default(),
+            has_changed: Arc::default(),
+        });
+        let has_changed = queue.has_changed.clone();
+        tokio::spawn(grant_turns(Arc::downgrade(&queue), has_changed));
+        Self(queue)
+    }
+
+    /// Returns the account that all connections of `key` share.
+    pub fn get_account(&self, key: PeerKey) -> CpuAccount {
+        let mut accounts = self.0.accounts.lock();
+        if let Some(account) = accounts.get(&key).and_then(Weak::upgrade) {
+            return CpuAccount(Some(account));
+        }
+        if accounts.len() == accounts.capacity() {
+            accounts.retain(|_, account| account.strong_count() > 0);
+            let live_count = accounts.len();
+            accounts.reserve(live_count);
+        }
+        let account = Arc::new(Account {
+            queue: Arc::downgrade(&self.0),
+            balance: Mutex::default(),
+        });
+        accounts.insert(key, Arc::downgrade(&account));
+        CpuAccount(Some(account))
+    }
+}
+
+impl CpuAccount {
+    /// Returns the account of the enclosing [`Self::run`], or one without a limit.
+    pub fn get_current() -> Self {
+        CURRENT_ACCOUNT.try_with(Self::clone).unwrap_or_default()
+    }
+
+    /// Lets the account's tasks run at once from now on.
+    pub fn remove_limit(&self) {
+        if let Some(account) = &self.0 {
+            account.balance.lock().turn_end_ns = u64::MAX;
+        }
+    }
+
+    /// Runs `task` at this account's expense.
+    pub fn run<F: Future>(self, task: F) -> impl Future<Output = F::Output> {
+        // An `async fn` would hold a second copy of `task`.
+        let mut task = Box::pin(CURRENT_ACCOUNT.scope(self.clone(), task));
+        poll_fn(move |context| {
+            let Some(account) = &self.0 else {
+                return task.as_mut().poll(context);
+            };
+            if !account.try_start(context.waker()) {
+                return Poll::Pending;
+            }
+            let start_time = Instant::now();
+            let result = task.as_mut().poll(context);
+            let elapsed_ns = start_time.elapsed().as_nanos() as u64;
+            account.balance.lock().used_ns += elapsed_ns.min(MAX_CHARGE_NS);
+            result
+        })
+    }
+}
+
+impl Account {
+    /// Returns whether a task may run now. Otherwise the next turn wakes `waker`.
+    fn try_start(self: &Arc<Self>, waker: &Waker) -> bool {
+        let Some(queue) = self.queue.upgrade() else {
+            return true;
+        };
+        let (mut balance, virtual_time_ns) =
+            (self.balance.lock(), queue.virtual_time_ns.load(Relaxed));
+        balance.used_ns = balance.used_ns.max(virtual_time_ns - BURST_NS);
+        if balance.used_ns < virtual_time_ns.max(balance.turn_end_ns) {
+            return true;
+        }
+        if balance.wakers.is_empty() {
+            let key = (balance.used_ns, Arc::as_ptr(self).addr());
+            queue.waiting.lock().insert(key, self.clone());
+            queue.has_changed.notify_one();
+        }
+        if !balance.wakers.iter().any(|known| known.will_wake(waker)) {
+            balance.wakers.push(waker.clone());
+        }
+        false
+    }
+
+    /// Starts a turn, and returns the time used so far.
+    fn start_turn(&self) -> u64 {
+        let mut balance = self.balance.lock();
+        balance.turn_end_ns = balance.turn_end_ns.max(balance.used_ns + TURN_NS);
+        balance.wakers.drain(..).for_each(Waker::wake);
+        balance.used_ns
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        for account in self.waiting.get_mut().values() {
+            account.start_turn();
+        }
+        self.has_changed.notify_one();
+    }
+}
+
+async fn grant_turns(queue: Weak<Queue>, has_changed: Arc<Notify>) {
+    loop {
+        // Tokio resumes this task after it has polled the sockets, which it does when no other task is ready or after 61 polls.
+        yield_now().await;
+        let Some(queue) = queue.upgrade() else { return };
+        let next = queue.waiting.lock().pop_first();
+        if let Some((_, account)) = &next {
+            (queue.virtual_time_ns).fetch_max(account.start_turn(), Relaxed);
+        }
+        let is_empty = queue.waiting.lock().is_empty();
+        drop(queue);
+        if is_empty {
+            has_changed.notified().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    /// Returns a task that is always ready, and adds 1 to `poll_count` in each of its polls of 0.25 ms.
+    fn create_busy_task(poll_count: Arc<AtomicU64>) -> impl Future<Output = ()> {
+        poll_fn(move |context| {
+            let start_time = Instant::now();
+            while start_time.elapsed() < Duration::from_nanos(TURN_NS / 2) {}
+            poll_count.fetch_add(1, Relaxed);
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+    }
+
+    async fn wait_for_polls(poll_count: &AtomicU64, expected: u64) {
+        while poll_count.load(Relaxed) < expected {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn new_peer_does_not_wait_for_the_busy_ones() {
+        let (queue, poll_count) = (FairQueue::start(), Arc::<AtomicU64>::default());
+        let mut tasks = JoinSet::new();
+        for byte in 0..20 {
+            let account = queue.get_account(PeerKey([byte; 32]));
+            tasks.spawn(account.run(create_busy_task(poll_count.clone())));
+        }
+        wait_for_polls(&poll_count, 20 * (2 * BURST_NS / TURN_NS + 4)).await;
+        let initial_count = poll_count.load(Relaxed);
+        let account = queue.get_account(PeerKey([255; 32]));
+        for _ in 0..5 {
+            tokio::spawn(account.clone().run(async {})).await.unwrap();
+        }
+        // In arrival order, each of the five tasks would follow 20 polls.
+        assert!(poll_count.load(Relaxed) - initial_count <= 30);
+    }
+
+    #[tokio::test]
+    async fn tasks_of_one_key_share_its_time() {
+        let queue = FairQueue::start();
+        let (counts, mut tasks) = ([(); 2].map(|()| Arc::default()), JoinSet::new());
+        for index in std::iter::repeat_n(0, 30).chain([1]) {
+            let account = queue.get_account(PeerKey([index as u8; 32]));
+            tasks.spawn(account.run(create_busy_task(Arc::clone(&counts[index]))));
+        }
+        wait_for_polls(&counts[1], 100).await;
+        // Preemption can make each poll of the single task cost 4 times as much.
+        assert!(counts[0].load(Relaxed) < 5 * counts[1].load(Relaxed));
+    }
+}

@@ -87,7 +87,7 @@ pub fn create_devices(
         Device {
             index,
             repositories: Vec::from_iter(list_memberships(index).map(|number| bases[&number].0)),
-            key: keys[index].clone(),
+            key: keys[index],
             identity: Identity::from_seed(&derive_seed("device", index)),
             origin: bases[&(index / fleet.group_size)].2[&index],
             history: Arc::new(DeviceHistory(RwLock::new(views.collect()))),

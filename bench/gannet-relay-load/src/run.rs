@@ -138,7 +138,7 @@ impl Run<'_> {
 
     /// Waits until the mirror has compared everything and all subscribers are synced. Returns when each was so.
     fn wait_until_settled(&mut self, start_time: Instant) -> Result<String> {
-        let (mut mirror_s, mut subscribers_s) = (None, None);
+        let (mut mirror_s, mut subscribers_s, mut progress_s) = (None, None, 4.0);
         loop {
             let elapsed_s = start_time.elapsed().as_secs_f64();
             let mut pending_count = 0.0;
@@ -167,6 +167,13 @@ impl Run<'_> {
                 start_time.elapsed() < SETTLE_TIMEOUT,
                 "after {SETTLE_TIMEOUT:?}, {synced_count} subscribers are synced, and the mirror lacks {pending_count} repositories or bytes"
             );
+            if elapsed_s >= progress_s {
+                progress_s *= 2.0;
+                let states = Vec::from_iter(reports.iter().flat_map(|report| &report.errors));
+                eprintln!(
+                    "after {elapsed_s:.0} s: {synced_count} synced, {pending_count} pending, {states:?}"
+                );
+            }
             std::thread::sleep(POLL_INTERVAL);
         }
     }

@@ -58,6 +58,7 @@ pub struct Report {
     /// The time of each complete sync, or of each delivery to a subscriber.
     pub times_us: Vec<u64>,
     pub content_bytes: u64,
+    /// Why syncs failed, or the states of the subscribers that are not synced.
     pub errors: BTreeMap<String, u64>,
     /// The subscribers that are connected and synced, by their number of connections so far.
     pub synced_counts: BTreeMap<u64, usize>,
@@ -203,6 +204,10 @@ async fn run_commits(devices: &mut [Device], sets: &[RemoteSet], request: Reques
                 && plan.repositories.iter().all(|id| status.has_synced(id));
             let count = report.synced_counts.entry(status.connection_count);
             *count.or_default() += usize::from(is_synced);
+            if !is_synced {
+                let state = format!("{:?} {:?}", status.state, status.error);
+                *report.errors.entry(state).or_default() += 1;
+            }
         });
     }
     report

@@ -175,6 +175,7 @@ fn session_messages_match_their_vectors() {
         (Message::Truncated, "11 00"),
         (Message::Pending { byte_count: 100 }, "57 01 64"),
         (Message::Truncate, "58 00"),
+        (Message::Remaining(vec![[7; 8]]), "59 09 01 07*8"),
         (Message::Summary(BucketDigests { salt: 1, digests: vec![2, 3] }), "12 0d 01 00*7 02 02 00 03 00"),
         (Message::Differences(Differences { bucket_mask: 1, equal_digest: 2, fingerprints: vec![[3; 6]] }),
             "13 27 01 00*15 02 00*15 01 03*6"),

@@ -65,6 +65,17 @@ impl Authorizer for TokenAuthorizer {
     fn handle_mirror_events(&self, events: &[ResponderEvent]) {
         self.catch_up.handle_mirror_events(events);
     }
+
+    async fn wait_for_catch_up(&self, repositories: &[RepositoryId]) {
+        self.catch_up.wait_for_any(repositories).await;
+    }
+}
+
+impl RelayPolicy {
+    fn remove_refused(&self, mut list: Vec<(RepositoryId, Totals)>) -> Vec<(RepositoryId, Totals)> {
+        list.retain(|(repository, _)| !self.relay.administration.is_refused(&self.key, repository));
+        list
+    }
 }
 
 impl Policy for RelayPolicy {
@@ -124,10 +135,14 @@ impl Policy for RelayPolicy {
         _history: &dyn History,
         key: &PeerKey,
     ) -> Vec<(RepositoryId, Totals)> {
-        let mut memberships = self.relay.members.list_memberships(key);
-        memberships
-            .retain(|(repository, _)| !self.relay.administration.is_refused(key, repository));
-        memberships
+        self.remove_refused(self.relay.members.list_memberships(key))
+    }
+
+    fn list_summarized(&self, history: &dyn History, key: &PeerKey) -> Vec<(RepositoryId, Totals)> {
+        match self.access {
+            Access::Replicate => self.remove_refused(self.relay.members.list_all()),
+            _ => self.list_memberships(history, key),
+        }
     }
 
     fn is_catching_up(&self, repository: &RepositoryId) -> bool {

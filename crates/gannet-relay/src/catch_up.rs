@@ -10,10 +10,11 @@ use std::{
 };
 
 use gannet_core::{RepositoryId, RepositoryPrefix};
-use gannet_node::driver::{ConnectionState, Remote};
+use gannet_node::driver::{ChangeFeed, ConnectionState, Remote};
 use gannet_store::filesystem::replace_file;
 use gannet_sync::session::ResponderEvent;
 use parking_lot::Mutex;
+use tokio::{sync::Notify, time::timeout_at};
 
 /// The time after a start in which a followed relay that has not failed counts as reachable, and the
 /// longest pause of a refill by a following relay.
@@ -26,12 +27,19 @@ pub struct CatchUp {
     refill: Mutex<Refill>,
     /// The files that record that a relay follows this one. It is emptied once they are written.
     marker_paths: Mutex<Vec<PathBuf>>,
+    /// Notified whenever a mirror has made progress.
+    progress: Arc<Notify>,
+    /// The repositories that connections wait for, and the feed that announces when one has caught up.
+    awaited: Mutex<HashSet<RepositoryId>>,
+    caught_up: ChangeFeed,
 }
 
 /// What the relays that follow this one have done since its start.
 #[derive(Default)]
 struct Refill {
     completed: HashSet<RepositoryId>,
+    /// If one of them has compared its repositories by a summary, those that still needed an exchange.
+    remaining: Option<HashSet<RepositoryPrefix>>,
     /// The repositories in which one of them had a cursor that this relay has lost.
     reset: HashSet<RepositoryPrefix>,
     /// Absent until the first lost cursor, unless a relay followed this one before its start.
@@ -40,7 +48,12 @@ struct Refill {
 
 impl CatchUp {
     /// If any of `marker_paths` exists, a following relay has [`MIRROR_TIMEOUT`] to reconnect.
-    pub fn new(followed: &Arc<Vec<Remote>>, marker_paths: Vec<PathBuf>) -> Self {
+    /// Each of `followed` notifies `progress`.
+    pub fn new(
+        followed: &Arc<Vec<Remote>>,
+        progress: Arc<Notify>,
+        marker_paths: Vec<PathBuf>,
+    ) -> Self {
         let has_follower = marker_paths.iter().any(|path| path.exists());
         Self {
             followed: Arc::downgrade(followed),
@@ -50,6 +63,9 @@ impl CatchUp {
                 ..Refill::default()
             }),
             marker_paths: Mutex::new(marker_paths),
+            progress,
+            awaited: Mutex::default(),
+            caught_up: ChangeFeed::default(),
         }
     }
 
@@ -73,7 +89,9 @@ impl CatchUp {
         let is_refilling = refill
             .progress_time
             .is_some_and(|time| time.elapsed() < MIRROR_TIMEOUT)
-            && !refill.completed.contains(repository);
+            && !refill.completed.contains(repository)
+            && (refill.remaining.as_ref())
+                .is_none_or(|prefixes| prefixes.contains(&repository.get_prefix()));
         drop(refill);
         let is_starting = self.start_time.elapsed() < MIRROR_TIMEOUT;
         let is_awaited = |mirror: &Remote| awaits_first_exchange(mirror, repository, is_starting);
@@ -84,13 +102,60 @@ impl CatchUp {
                 .is_some_and(|mirrors| mirrors.iter().any(is_awaited))
     }
 
+    /// Waits until one of `repositories` is not catching up. It needs [`Self::wake_waiters`].
+    pub async fn wait_for_any(&self, repositories: &[RepositoryId]) {
+        let mut subscription = self.caught_up.subscribe();
+        (repositories.iter()).for_each(|repository| subscription.add_topic(Some(*repository)));
+        let was_empty = {
+            let mut awaited = self.awaited.lock();
+            let was_empty = awaited.is_empty();
+            awaited.extend(repositories);
+            was_empty
+        };
+        if was_empty {
+            self.progress.notify_one();
+        }
+        if repositories.iter().all(|id| self.is_catching_up(id)) {
+            subscription.wait_for_change().await;
+        }
+    }
+
+    /// Announces each awaited repository that has caught up, after a mirror's progress or at a timeout.
+    pub async fn wake_waiters(self: Arc<Self>) {
+        loop {
+            let now = Instant::now();
+            let start_times = [Some(self.start_time), self.refill.lock().progress_time];
+            let deadlines = start_times
+                .into_iter()
+                .flatten()
+                .map(|time| time + MIRROR_TIMEOUT);
+            let deadline = deadlines.filter(|deadline| *deadline > now).min();
+            let caught_up = Vec::from_iter(
+                self.awaited
+                    .lock()
+                    .extract_if(|id| !self.is_catching_up(id)),
+            );
+            (caught_up.into_iter()).for_each(|repository| self.caught_up.publish(repository));
+            match deadline {
+                Some(deadline) => drop(timeout_at(deadline.into(), self.progress.notified()).await),
+                None => self.progress.notified().await,
+            }
+        }
+    }
+
     /// Takes the events of one step of a following relay's session.
     pub fn handle_mirror_events(&self, events: &[ResponderEvent]) {
         let refill = &mut *self.refill.lock();
         let completed_count = refill.completed.len();
         for event in events {
             match event {
-                ResponderEvent::CursorLost(prefix) => _ = refill.reset.insert(*prefix),
+                ResponderEvent::CursorLost(prefix) => {
+                    refill.reset.insert(*prefix);
+                    (refill.remaining.iter_mut()).for_each(|prefixes| _ = prefixes.insert(*prefix));
+                }
+                ResponderEvent::Remaining(prefixes) => {
+                    refill.remaining.get_or_insert_default().extend(prefixes);
+                }
                 ResponderEvent::Completed(repository) => {
                     refill.reset.remove(&repository.get_prefix());
                     refill.completed.insert(*repository);
@@ -106,17 +171,21 @@ impl CatchUp {
         if !refill.reset.is_empty() || (is_running && refill.completed.len() > completed_count) {
             refill.progress_time = Some(Instant::now());
         }
+        self.progress.notify_one();
     }
 }
 
 fn awaits_first_exchange(mirror: &Remote, repository: &RepositoryId, is_starting: bool) -> bool {
     let (plan, status) = (mirror.get_plan(), mirror.get_status());
     // Later exchanges of repositories that were compared already say nothing about this one.
-    let is_syncing = status.state == ConnectionState::Connected
-        && (status.pending.iter()).any(|pending| !status.results.contains_key(pending));
-    (is_syncing || (is_starting && status.error.is_none()))
-        && (plan.is_full_mirror || plan.repositories.contains(repository))
+    // Exchanges start in ascending order, so a search from the end is short.
+    let is_syncing = || {
+        status.state == ConnectionState::Connected
+            && (status.pending.iter().rev()).any(|pending| !status.results.contains_key(pending))
+    };
+    (plan.is_full_mirror || plan.repositories.contains(repository))
         && !status.results.contains_key(repository)
+        && ((is_starting && status.error.is_none()) || is_syncing())
 }
 
 #[cfg(test)]
@@ -125,7 +194,7 @@ mod tests {
 
     #[test]
     fn lost_cursor_of_a_following_relay_marks_every_repository_that_it_has_not_completed() {
-        let catch_up = CatchUp::new(&Arc::default(), Vec::new());
+        let catch_up = CatchUp::new(&Arc::default(), Arc::default(), Vec::new());
         let ids = [1, 2, 3].map(|byte| RepositoryId([byte; 32]));
         let list_states = || ids.map(|id| catch_up.is_catching_up(&id));
         catch_up.handle_mirror_events(&[ResponderEvent::Completed(ids[0])]);
@@ -136,5 +205,25 @@ mod tests {
         assert_eq!(list_states(), [false, false, true]);
         catch_up.refill.lock().progress_time = Instant::now().checked_sub(MIRROR_TIMEOUT);
         assert_eq!(list_states(), [false; 3]);
+    }
+
+    #[tokio::test]
+    async fn summary_of_a_following_relay_wakes_the_waiters_of_all_but_the_remaining_repositories()
+    {
+        let catch_up = Arc::new(CatchUp::new(&Arc::default(), Arc::default(), Vec::new()));
+        catch_up.refill.lock().progress_time = Some(Instant::now() + Duration::from_secs(3600));
+        tokio::spawn(catch_up.clone().wake_waiters());
+        let ids = [1, 2].map(|byte| RepositoryId([byte; 32]));
+        let [equal, different] = ids.map(|id| {
+            let catch_up = catch_up.clone();
+            tokio::spawn(async move { catch_up.wait_for_any(&[id]).await })
+        });
+        tokio::task::yield_now().await;
+        assert!(!equal.is_finished());
+        catch_up.handle_mirror_events(&[ResponderEvent::Remaining(vec![ids[1].get_prefix()])]);
+        equal.await.unwrap();
+        assert!(!different.is_finished() && catch_up.is_catching_up(&ids[1]));
+        catch_up.handle_mirror_events(&[ResponderEvent::Completed(ids[1])]);
+        different.await.unwrap();
     }
 }

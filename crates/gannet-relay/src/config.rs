@@ -5,8 +5,6 @@ use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 use gannet_node::driver::DEFAULT_IDLE_TIMEOUT;
 use gannet_transport::url::RemoteUrl;
 
-/// The default of [`RelayConfig::max_connection_count`].
-pub const DEFAULT_MAX_CONNECTION_COUNT: usize = 20_000;
 /// The default of [`RelayConfig::scrub_bytes_per_second`], which covers 80 TB in 47 days.
 pub const DEFAULT_SCRUB_BYTES_PER_SECOND: u64 = 20_000_000;
 /// The default of [`RelayConfig::release_grace_period`].
@@ -33,8 +31,8 @@ pub struct RelayConfig {
     pub mirrors: Vec<RemoteUrl>,
     /// The address of the HTTP server for metrics and the health check.
     pub metrics_address: Option<SocketAddr>,
-    /// The most connections served at once. Further ones are told to retry.
-    pub max_connection_count: usize,
+    /// The most connections served at once. Further ones are told to retry. The default follows the memory budget.
+    pub max_connection_count: Option<usize>,
     /// The memory for caches, connections and transfers. The default is half of the machine's.
     pub memory_budget_bytes: Option<u64>,
     /// The rate at which stored blocks are reread and verified. 0 disables the scrub.
@@ -60,7 +58,7 @@ impl RelayConfig {
             repository_quota_bytes: None,
             mirrors: Vec::new(),
             metrics_address: None,
-            max_connection_count: DEFAULT_MAX_CONNECTION_COUNT,
+            max_connection_count: None,
             memory_budget_bytes: None,
             scrub_bytes_per_second: DEFAULT_SCRUB_BYTES_PER_SECOND,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,

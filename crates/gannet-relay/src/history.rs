@@ -10,7 +10,7 @@ use std::{
 
 use gannet_core::{
     BlockId, BranchIndex, Checkpoint, History, PeerKey, RepositoryId, RepositoryPrefix,
-    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, Write,
+    RepositoryState, Segment, SegmentEntry, SegmentSource, StorageError, Totals, Write,
 };
 use gannet_node::driver::{Replica, WriteCallback};
 use gannet_store::{Store, Subscription};
@@ -116,6 +116,11 @@ impl SegmentSource for CachedHistory {
 }
 
 impl History for ExclusiveStore {
+    fn get_totals(&self, repository: &RepositoryId) -> Result<Totals, StorageError> {
+        (self.cache.get_totals(repository))
+            .or_else(|_| self.read_disk(|store| store.get_totals(repository)))
+    }
+
     fn get_state(
         &self,
         repository: &RepositoryId,

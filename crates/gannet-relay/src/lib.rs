@@ -18,16 +18,14 @@ mod memory;
 mod metrics;
 mod mirror;
 mod quota;
+mod resets;
 mod scrub;
 mod server;
 
 pub use administration::{
     AccessRules, ByteUsage, OperatorReport, OperatorRequest, RepositoryUsage,
 };
-pub use config::{
-    DEFAULT_MAX_CONNECTION_COUNT, DEFAULT_RELEASE_GRACE_PERIOD, DEFAULT_SCRUB_BYTES_PER_SECOND,
-    RelayConfig,
-};
+pub use config::{DEFAULT_RELEASE_GRACE_PERIOD, DEFAULT_SCRUB_BYTES_PER_SECOND, RelayConfig};
 pub use control::send_operator_request;
 pub use error::RelayError;
 pub use identity::RelayIdentity;

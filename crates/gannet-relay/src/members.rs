@@ -59,6 +59,11 @@ impl MemberIndex {
             .collect()
     }
 
+    /// Lists every repository, as a mirror has them. After an error it lists none, so each gets an exchange.
+    pub fn list_all(&self) -> Vec<(RepositoryId, Totals)> {
+        block_in_place(|| self.store.list_totals()).unwrap_or_default()
+    }
+
     /// A repository that cannot be read is left out. It then gets an exchange, which reports the error.
     fn load_entries(&self) -> Subscription {
         let entries = self.entries.clone();

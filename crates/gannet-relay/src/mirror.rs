@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use gannet_node::driver::{ConnectionOptions, Node, Remote, RemotePlan, RetryPolicy};
 use gannet_transport::url::RemoteUrl;
+use tokio::sync::Notify;
 
 use crate::{RelayConfig, RelayError, RelayIdentity};
 
@@ -30,11 +31,15 @@ pub fn plan_mirrors(
     Ok(plans.into_values().collect())
 }
 
-/// Starts to sync each plan continuously, in both directions.
-pub fn start_mirrors(node: &Arc<Node>, plans: Vec<RemotePlan>) -> Vec<Remote> {
+/// Starts to sync each plan continuously, in both directions. Each change of status notifies `progress`.
+pub fn start_mirrors(
+    node: &Arc<Node>,
+    plans: Vec<RemotePlan>,
+    progress: &Arc<Notify>,
+) -> Vec<Remote> {
     let start = |plan: RemotePlan| {
         tracing::info!(remote = %plan.url, is_full = plan.is_full_mirror, "mirroring");
-        Remote::start(node.clone(), plan, RetryPolicy::Live, Arc::default())
+        Remote::start(node.clone(), plan, RetryPolicy::Live, progress.clone())
     };
     plans.into_iter().map(start).collect()
 }

@@ -5,7 +5,7 @@ use std::{fs, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 use gannet_core::{History, transfer::BlockStorage};
 use gannet_node::{
     blocks::BlockService,
-    driver::{ConnectionOptions, Node, PartyKind, Replica, Server},
+    driver::{ConnectionLimits, ConnectionOptions, Node, PartyKind, Replica, Server},
 };
 use gannet_store::{BlockStore, BlockStoreOptions, Store, StoreError, filesystem::LockedFile};
 use gannet_transport::{Listener, url::RemoteUrl};
@@ -30,6 +30,7 @@ use crate::{
     metrics::{MetricSources, Metrics},
     mirror::{plan_mirrors, start_mirrors},
     quota::Accounting,
+    resets::{CONNECTIONS_FILE_NAME, track_connections},
     scrub::run_scrub,
 };
 
@@ -40,6 +41,8 @@ const FOLLOWER_FILE_NAME: &str = "followed";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most file descriptors that are kept from connections, for the stores and for handshakes.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
+/// The UDP connections that may be open beyond those that are served.
+const MAX_CLOSING_CONNECTIONS: usize = 16_384;
 /// Each runtime takes six file descriptors. Further cores run only bulk steps and block jobs.
 const MAX_RUNTIME_COUNT: usize = 16;
 
@@ -84,7 +87,11 @@ impl Relay {
         let mirror_plans = plan_mirrors(&config, &identity)?;
         let lock = lock_directory(directory)?;
         let budget = MemoryBudget::new(config.memory_budget_bytes);
-        let max_connection_count = config.max_connection_count.min(raise_descriptor_limit());
+        let max_connection_count = (config.max_connection_count).unwrap_or(budget.connection_count);
+        let limits = ConnectionLimits {
+            total_count: max_connection_count,
+            socket_count: raise_descriptor_limit(),
+        };
 
         let block_options = BlockStoreOptions {
             volumes: config.volumes.clone(),
@@ -134,6 +141,9 @@ impl Relay {
             identity.get_transport(),
             &handles,
         ))?;
+        let udp_connections = listeners[0].get_udp_connections();
+        // A refused connection stays open until it has been told so.
+        udp_connections.set_limit(max_connection_count.saturating_add(MAX_CLOSING_CONNECTIONS));
         let add_address = |address| Listener::add_https_address(&mut listeners, address);
         let https_address = config.https_address.map(add_address).transpose()?;
         let metrics_listener = config.metrics_address.map(|address| {
@@ -182,12 +192,15 @@ impl Relay {
             ..ConnectionOptions::default()
         };
         let counters = options.counters.clone();
-        let mirrors = Arc::new(start_mirrors(&node, mirror_plans));
+        let mirror_progress = Arc::default();
+        let mirrors = Arc::new(start_mirrors(&node, mirror_plans, &mirror_progress));
         // The one beside the identity outlasts the data, and the other a read-only or restored identity.
         let follower_paths = vec![
             identity_path.with_added_extension(FOLLOWER_FILE_NAME),
             directory.join(FOLLOWER_FILE_NAME),
         ];
+        let catch_up = Arc::new(CatchUp::new(&mirrors, mirror_progress, follower_paths));
+        runtime.spawn(catch_up.clone().wake_waiters());
         let server = Server::new(
             node.clone(),
             TokenAuthorizer {
@@ -195,10 +208,10 @@ impl Relay {
                 administration,
                 metrics: metrics.clone(),
                 members: Arc::new(MemberIndex::new(store.clone())),
-                catch_up: Arc::new(CatchUp::new(&mirrors, follower_paths)),
+                catch_up,
             },
             options,
-            max_connection_count,
+            limits,
         );
         let scrub_rate = config.scrub_bytes_per_second;
         runtime.spawn(run_scrub(
@@ -226,6 +239,9 @@ impl Relay {
         if let Some(listener) = metrics_listener {
             runtime.spawn(serve_http(listener, sources.clone()));
         }
+        let connections_path = directory.join(CONNECTIONS_FILE_NAME);
+        let tracker = track_connections(udp_connections, connections_path.clone(), handles.len());
+        let tracker = runtime.spawn(tracker);
         let (stop_sender, stop_receiver) = watch::channel(());
         let mut accept_loops = JoinSet::new();
         for (listener, handle) in listeners.into_iter().zip(&handles) {
@@ -236,6 +252,9 @@ impl Relay {
         let task = runtime.spawn(async move {
             accept_loops.join_all().await;
             service.flush().await;
+            tracker.abort();
+            // Every connection was told of the shutdown, so a file that stays costs only a few packets.
+            let _ = fs::remove_file(connections_path);
             drop(sources);
         });
         tracing::info!(%url, ?directory, max_connection_count, ?https_address, ?metrics_address, "relay started");
@@ -313,7 +332,7 @@ fn describe_directory(path: &Path) -> impl FnOnce(std::io::Error) -> RelayError 
     }
 }
 
-/// Raises the soft limit on open files to the hard one, and returns how many connections that allows.
+/// Raises the soft limit on open files to the hard one, and returns how many TCP connections that allows.
 fn raise_descriptor_limit() -> usize {
     if let Err(error) = gannet_platform::raise_open_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");

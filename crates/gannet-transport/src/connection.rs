@@ -66,6 +66,11 @@ impl Connection {
         self.timing.clone()
     }
 
+    /// Returns whether an accepted connection has a socket of its own, unlike one over UDP.
+    pub fn has_own_socket(&self) -> bool {
+        !self.timing.has_keepalives()
+    }
+
     /// Splits the connection into halves for separate tasks. It closes when both are dropped.
     pub fn into_split(self) -> (ConnectionReader, ConnectionWriter) {
         (self.reader, self.writer)

@@ -1,16 +1,13 @@
 //! Divides a network thread's time among peers, so that one with little work never waits behind those with much.
 //!
-//! Each peer key has an account, which every poll of its tasks is charged to. An account that has used
-//! less than the busy ones runs at once. The others take turns, one whenever the runtime has nothing
-//! else to do. This is start-time fair queueing; `journal/relay-overload.md` has the measurements.
+//! Each peer key has an account, which every poll of its tasks is charged to. An account runs until it has
+//! used up its turn. Whenever the runtime has nothing else to do, the waiting account that has used the least
+//! time gets another. `journal/relay-overload.md` has the measurements.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::HashMap,
     future::poll_fn,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
     task::{Poll, Waker},
     time::Instant,
 };
@@ -19,12 +16,14 @@ use gannet_core::PeerKey;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::yield_now};
 
-/// The time that a new or long idle account may use before it takes turns. It covers a sync of a few hundred kB.
-const BURST_NS: u64 = 8_000_000;
-/// The time after which a turn starts no further poll.
+use crate::ServiceQueue;
+
+/// The time that a turn adds to an account. A new one starts with a turn.
 const TURN_NS: u64 = 500_000;
 /// The most that one poll is charged, since the elapsed time includes preemption by other threads.
 const MAX_CHARGE_NS: u64 = 1_000_000;
+/// The lead of a new or long idle account over the busy ones. It covers a sync of a few MB.
+const MAX_LEAD_NS: u64 = 20_000_000;
 
 tokio::task_local! {
     static CURRENT_ACCOUNT: CpuAccount;
@@ -39,11 +38,8 @@ pub struct FairQueue(Arc<Queue>);
 pub struct CpuAccount(Option<Arc<Account>>);
 
 struct Queue {
-    /// The used time of the account whose turn came last.
-    virtual_time_ns: AtomicU64,
     accounts: Mutex<HashMap<PeerKey, Weak<Account>>>,
-    /// By used time and address.
-    waiting: Mutex<BTreeMap<(u64, usize), Arc<Account>>>,
+    waiting: Mutex<ServiceQueue<Arc<Account>>>,
     has_changed: Arc<Notify>,
 }
 
@@ -52,11 +48,11 @@ struct Account {
     balance: Mutex<Balance>,
 }
 
-#[derive(Default)]
 struct Balance {
+    /// The used time, as [`ServiceQueue`] counts it.
     used_ns: u64,
-    /// The value of `used_ns` at which the latest turn ends.
-    turn_end_ns: u64,
+    /// What is left of the latest turn.
+    remaining_ns: u64,
     /// The tasks that wait for the next turn. The account is in `Queue::waiting` unless it is empty.
     wakers: Vec<Waker>,
 }
@@ -65,9 +61,8 @@ impl FairQueue {
     /// Creates a queue for tasks of the current runtime. Once it is dropped, its accounts have no limit.
     pub fn start() -> Self {
         let queue = Arc::new(Queue {
-            virtual_time_ns: BURST_NS.into(),
             accounts: Mutex::default(),
-            waiting: Mutex::default(),
+            waiting: Mutex::new(ServiceQueue::new(MAX_LEAD_NS)),
             has_changed: Arc::default(),
         });
         let has_changed = queue.has_changed.clone();
@@ -88,7 +83,11 @@ impl FairQueue {
         }
         let account = Arc::new(Account {
             queue: Arc::downgrade(&self.0),
-            balance: Mutex::default(),
+            balance: Mutex::new(Balance {
+                used_ns: 0,
+                remaining_ns: TURN_NS,
+                wakers: Vec::new(),
+            }),
         });
         accounts.insert(key, Arc::downgrade(&account));
         CpuAccount(Some(account))
@@ -104,7 +103,7 @@ impl CpuAccount {
     /// Lets the account's tasks run at once from now on.
     pub fn remove_limit(&self) {
         if let Some(account) = &self.0 {
-            account.balance.lock().turn_end_ns = u64::MAX;
+            account.balance.lock().remaining_ns = u64::MAX;
         }
     }
 
@@ -122,7 +121,10 @@ impl CpuAccount {
             let start_time = Instant::now();
             let result = task.as_mut().poll(context);
             let elapsed_ns = start_time.elapsed().as_nanos() as u64;
-            account.balance.lock().used_ns += elapsed_ns.min(MAX_CHARGE_NS);
+            let (balance, charge_ns) =
+                (&mut *account.balance.lock(), elapsed_ns.min(MAX_CHARGE_NS));
+            balance.used_ns += charge_ns;
+            balance.remaining_ns = balance.remaining_ns.saturating_sub(charge_ns);
             result
         })
     }
@@ -131,18 +133,16 @@ impl CpuAccount {
 impl Account {
     /// Returns whether a task may run now. Otherwise the next turn wakes `waker`.
     fn try_start(self: &Arc<Self>, waker: &Waker) -> bool {
+        if self.balance.lock().remaining_ns > 0 {
+            return true;
+        }
+        // Dropping the queue locks the balance, so the queue outlives this guard.
         let Some(queue) = self.queue.upgrade() else {
             return true;
         };
-        let (mut balance, virtual_time_ns) =
-            (self.balance.lock(), queue.virtual_time_ns.load(Relaxed));
-        balance.used_ns = balance.used_ns.max(virtual_time_ns - BURST_NS);
-        if balance.used_ns < virtual_time_ns.max(balance.turn_end_ns) {
-            return true;
-        }
+        let mut balance = self.balance.lock();
         if balance.wakers.is_empty() {
-            let key = (balance.used_ns, Arc::as_ptr(self).addr());
-            queue.waiting.lock().insert(key, self.clone());
+            (queue.waiting.lock()).push(&mut balance.used_ns, self.clone());
             queue.has_changed.notify_one();
         }
         if !balance.wakers.iter().any(|known| known.will_wake(waker)) {
@@ -151,18 +151,18 @@ impl Account {
         false
     }
 
-    /// Starts a turn, and returns the time used so far.
-    fn start_turn(&self) -> u64 {
+    fn start_turn(&self) {
         let mut balance = self.balance.lock();
-        balance.turn_end_ns = balance.turn_end_ns.max(balance.used_ns + TURN_NS);
-        balance.wakers.drain(..).for_each(Waker::wake);
-        balance.used_ns
+        balance.remaining_ns = balance.remaining_ns.max(TURN_NS);
+        let wakers = std::mem::take(&mut balance.wakers);
+        drop(balance);
+        wakers.into_iter().for_each(Waker::wake);
     }
 }
 
 impl Drop for Queue {
     fn drop(&mut self) {
-        for account in self.waiting.get_mut().values() {
+        while let Some(account) = self.waiting.get_mut().pop() {
             account.start_turn();
         }
         self.has_changed.notify_one();
@@ -174,10 +174,8 @@ async fn grant_turns(queue: Weak<Queue>, has_changed: Arc<Notify>) {
         // Tokio resumes this task after it has polled the sockets, which it does when no other task is ready or after 61 polls.
         yield_now().await;
         let Some(queue) = queue.upgrade() else { return };
-        let next = queue.waiting.lock().pop_first();
-        if let Some((_, account)) = &next {
-            (queue.virtual_time_ns).fetch_max(account.start_turn(), Relaxed);
-        }
+        let next = queue.waiting.lock().pop();
+        next.inspect(|account| account.start_turn());
         let is_empty = queue.waiting.lock().is_empty();
         drop(queue);
         if is_empty {
@@ -188,7 +186,10 @@ async fn grant_turns(queue: Weak<Queue>, has_changed: Arc<Notify>) {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{
+        sync::atomic::{AtomicU64, Ordering::Relaxed},
+        time::Duration,
+    };
 
     use tokio::task::JoinSet;
 
@@ -219,7 +220,7 @@ mod tests {
             let account = queue.get_account(PeerKey([byte; 32]));
             tasks.spawn(account.run(create_busy_task(poll_count.clone())));
         }
-        wait_for_polls(&poll_count, 20 * (2 * BURST_NS / TURN_NS + 4)).await;
+        wait_for_polls(&poll_count, 200).await;
         let initial_count = poll_count.load(Relaxed);
         let account = queue.get_account(PeerKey([255; 32]));
         for _ in 0..5 {

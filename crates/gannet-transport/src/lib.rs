@@ -17,6 +17,7 @@ mod noise_stream;
 mod port_sharing;
 mod record;
 mod resolve;
+mod service_queue;
 mod tcp;
 mod tick;
 mod timing;
@@ -36,9 +37,10 @@ pub use fair_queue::CpuAccount;
 pub use https::tls;
 pub use identity::Identity;
 pub use listener::{HANDSHAKE_TIMEOUT, Listener, MAX_PENDING_HANDSHAKES};
+pub use service_queue::ServiceQueue;
 pub use tick::get_delay_until_tick;
 pub use timing::{MAX_DELAY_ALLOWANCE, PathTiming};
-pub use udp::{IDLE_TIMEOUT, MAX_UNVALIDATED_CONNECTIONS};
+pub use udp::{IDLE_TIMEOUT, MAX_UNVALIDATED_CONNECTIONS, UdpConnections};
 
 /// The port of HTTPS, which every client with the feature `https` tries.
 pub const DEFAULT_HTTPS_PORT: u16 = 443;

@@ -42,6 +42,7 @@ pub struct Listener {
     responder: Arc<Responder>,
     runtime: Handle,
     fair_queue: FairQueue,
+    udp_connections: udp::UdpConnections,
     sender: mpsc::Sender<Connection>,
     connections: mpsc::Receiver<Connection>,
     tasks: JoinSet<()>,
@@ -73,9 +74,9 @@ impl Listener {
         let start_listener = |(runtime, (tcp_socket, udp_socket)): (&Handle, SocketPair)| {
             let _context = runtime.enter();
             let (sender, connections) = mpsc::channel(MAX_UNACCEPTED_CONNECTIONS);
-            let fair_queue = FairQueue::start();
+            let (fair_queue, udp_socket) = (FairQueue::start(), Arc::new(udp_socket));
             tokio::spawn(udp::run_server(
-                udp_socket,
+                udp_socket.clone(),
                 fair_queue.clone(),
                 router.clone(),
                 responder.clone(),
@@ -87,6 +88,10 @@ impl Listener {
                 responder: responder.clone(),
                 runtime: runtime.clone(),
                 fair_queue,
+                udp_connections: udp::UdpConnections {
+                    router: router.clone(),
+                    socket: udp_socket,
+                },
                 sender,
                 connections,
                 tasks: JoinSet::new(),
@@ -153,6 +158,11 @@ impl Listener {
             https_port: https_port.filter(|&port| port != DEFAULT_HTTPS_PORT),
             ..RemoteUrl::new(self.local_address, self.responder.get_peer_key())
         }
+    }
+
+    /// Returns a handle to the UDP connections of this listener's group.
+    pub fn get_udp_connections(&self) -> udp::UdpConnections {
+        self.udp_connections.clone()
     }
 
     /// Returns the account on which the tasks that serve `key` should run, on this listener's runtime.

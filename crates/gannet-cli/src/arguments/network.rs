@@ -8,7 +8,7 @@ use std::{
 
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, value_parser};
-use gannet_relay::{DEFAULT_MAX_CONNECTION_COUNT, DEFAULT_SCRUB_BYTES_PER_SECOND};
+use gannet_relay::DEFAULT_SCRUB_BYTES_PER_SECOND;
 
 /// The largest `--timeout`, one week, which keeps deadline arithmetic from overflowing.
 const MAX_TIMEOUT_SECONDS: f64 = 604_800.0;
@@ -229,11 +229,11 @@ pub struct RelayArguments {
     /// The size of operations and blocks to accept per repository [default: unlimited]
     #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
     pub repository_quota: Option<u64>,
-    /// The most connections served at once; further ones are told to retry
-    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_CONNECTION_COUNT)]
-    pub max_connections: usize,
+    /// The most connections served at once; further ones are told to retry [default: one per 128 KiB of the memory budget]
+    #[arg(long, value_name = "COUNT")]
+    pub max_connections: Option<usize>,
     /// Memory for caches, connections and transfers [default: half of the machine's]
-    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count, env = "GANNET_MEMORY_BUDGET")]
     pub memory_budget: Option<u64>,
     /// Bytes per second at which stored blocks are reread and verified; 0 turns that off
     #[arg(long, value_name = "BYTES", value_parser = parse_byte_count, default_value_t = DEFAULT_SCRUB_BYTES_PER_SECOND)]

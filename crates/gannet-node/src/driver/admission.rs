@@ -24,9 +24,27 @@ pub const CONFIRMATION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// The most unconfirmed connections of one key that have that protection against the same key.
 const MAX_PROTECTED_PER_KEY: usize = 16;
 
+/// The most connections that a server serves at once.
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionLimits {
+    /// Of all protocols.
+    pub total_count: usize,
+    /// Of those that take a file descriptor each, unlike UDP.
+    pub socket_count: usize,
+}
+
+impl From<usize> for ConnectionLimits {
+    fn from(count: usize) -> Self {
+        Self {
+            total_count: count,
+            socket_count: count,
+        }
+    }
+}
+
 /// The connections that are being served, from all listeners.
 pub(super) struct Admission {
-    max_connection_count: usize,
+    limits: ConnectionLimits,
     table: watch::Sender<Table>,
 }
 
@@ -43,21 +61,23 @@ struct Table {
     next_number: u64,
     rows: HashMap<u64, Row>,
     numbers_by_key: HashMap<PeerKey, Vec<u64>>,
-    /// The connections that have not been seen confirmed.
-    unconfirmed_numbers: BTreeSet<u64>,
+    socket_count: usize,
+    /// The connections that have not been seen confirmed: all, and those with a socket.
+    unconfirmed_numbers: [BTreeSet<u64>; 2],
 }
 
 struct Row {
     key: PeerKey,
+    has_socket: bool,
     confirmation: Confirmation,
     admission_time: Instant,
     _removal: oneshot::Sender<()>,
 }
 
 impl Admission {
-    pub(super) fn new(max_connection_count: usize) -> Self {
+    pub(super) fn new(limits: ConnectionLimits) -> Self {
         Self {
-            max_connection_count,
+            limits,
             table: watch::Sender::default(),
         }
     }
@@ -80,17 +100,19 @@ impl Admission {
     pub(super) fn admit_connection(
         &self,
         key: PeerKey,
+        has_socket: bool,
         confirmation: Confirmation,
     ) -> Option<ConnectionPermit> {
         let (sender, removal) = oneshot::channel();
         let row = Row {
             key,
+            has_socket,
             confirmation,
             admission_time: Instant::now(),
             _removal: sender,
         };
         let mut number = None;
-        (self.table).send_modify(|table| number = table.insert_row(row, self.max_connection_count));
+        (self.table).send_modify(|table| number = table.insert_row(row, self.limits));
         Some(ConnectionPermit {
             number: number?,
             table: self.table.clone(),
@@ -114,27 +136,34 @@ impl Drop for ConnectionPermit {
 }
 
 impl Table {
-    fn insert_row(&mut self, row: Row, max_connection_count: usize) -> Option<u64> {
+    fn insert_row(&mut self, row: Row, limits: ConnectionLimits) -> Option<u64> {
         let numbers = self.numbers_by_key.get(&row.key);
         if let Some(numbers) = numbers.filter(|numbers| numbers.len() >= MAX_CONNECTIONS_PER_KEY) {
             self.remove_row(self.find_replaceable_of_key(numbers)?);
-        } else if self.rows.len() >= max_connection_count {
-            let number = self.find_replaceable()?;
+        }
+        let needs_socket = row.has_socket && self.socket_count >= limits.socket_count;
+        if needs_socket || self.rows.len() >= limits.total_count {
+            let number = self.find_replaceable(needs_socket)?;
             self.remove_row(number);
         }
         let number = self.next_number;
         self.next_number += 1;
         self.numbers_by_key.entry(row.key).or_default().push(number);
-        self.unconfirmed_numbers.insert(number);
+        for numbers in &mut self.unconfirmed_numbers[..=usize::from(row.has_socket)] {
+            numbers.insert(number);
+        }
+        self.socket_count += usize::from(row.has_socket);
         self.rows.insert(number, row);
         Some(number)
     }
 
     fn remove_row(&mut self, number: u64) {
-        self.unconfirmed_numbers.remove(&number);
-        if let Some(row) = self.rows.remove(&number)
-            && let Entry::Occupied(mut numbers) = self.numbers_by_key.entry(row.key)
-        {
+        let Some(row) = self.rows.remove(&number) else {
+            return;
+        };
+        (self.unconfirmed_numbers.iter_mut()).for_each(|numbers| _ = numbers.remove(&number));
+        self.socket_count -= usize::from(row.has_socket);
+        if let Entry::Occupied(mut numbers) = self.numbers_by_key.entry(row.key) {
             numbers.get_mut().retain(|other| *other != number);
             if numbers.get().is_empty() {
                 numbers.remove();
@@ -149,11 +178,12 @@ impl Table {
         (self.is_overdue(oldest) || unconfirmed.count() >= MAX_PROTECTED_PER_KEY).then_some(oldest)
     }
 
-    fn find_replaceable(&mut self) -> Option<u64> {
-        while self.is_confirmed(*self.unconfirmed_numbers.first()?) {
-            self.unconfirmed_numbers.pop_first();
+    fn find_replaceable(&mut self, needs_socket: bool) -> Option<u64> {
+        let index = usize::from(needs_socket);
+        while self.is_confirmed(*self.unconfirmed_numbers[index].first()?) {
+            self.unconfirmed_numbers[index].pop_first();
         }
-        let oldest = self.unconfirmed_numbers.first().copied();
+        let oldest = self.unconfirmed_numbers[index].first().copied();
         oldest.filter(|number| self.is_overdue(*number))
     }
 
@@ -174,9 +204,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_an_overdue_unconfirmed_connection_is_replaced_at_the_total_limit() {
-        let admission = Admission::new(2);
-        let admit =
-            |index, confirmation| admission.admit_connection(PeerKey([index; 32]), confirmation);
+        let admission = Admission::new(2.into());
+        let admit = |index, confirmation| {
+            admission.admit_connection(PeerKey([index; 32]), true, confirmation)
+        };
         let confirmation = Confirmation::default();
         let mut confirmed = admit(1, confirmation.clone()).unwrap();
         let mut unconfirmed = admit(2, Confirmation::default()).unwrap();
@@ -190,5 +221,24 @@ mod tests {
         drop(unconfirmed);
         assert_eq!(admission.get_connection_count(), 2);
         assert!(admit(4, Confirmation::default()).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn socket_limit_neither_refuses_nor_replaces_a_udp_connection() {
+        let admission = Admission::new(ConnectionLimits {
+            total_count: 10,
+            socket_count: 1,
+        });
+        let admit = |index, has_socket| {
+            admission.admit_connection(PeerKey([index; 32]), has_socket, Confirmation::default())
+        };
+        let (mut udp, mut tcp) = (admit(1, false).unwrap(), admit(2, true).unwrap());
+        assert!(admit(3, true).is_none());
+        assert!(admit(4, false).is_some());
+
+        tokio::time::advance(CONFIRMATION_GRACE_PERIOD).await;
+        assert!(admit(3, true).is_some());
+        assert_eq!(tcp.removal.try_recv(), Err(TryRecvError::Closed));
+        assert_eq!(udp.removal.try_recv(), Err(TryRecvError::Empty));
     }
 }

@@ -30,7 +30,7 @@ mod turns;
 mod unauthorized;
 mod wire;
 
-pub use admission::{CONFIRMATION_GRACE_PERIOD, MAX_CONNECTIONS_PER_KEY};
+pub use admission::{CONFIRMATION_GRACE_PERIOD, ConnectionLimits, MAX_CONNECTIONS_PER_KEY};
 pub use changes::{ChangeFeed, Subscription};
 pub use control::{
     Capabilities, CloseReason, ControlMessage, Hello, PROTOCOL_VERSIONS, PartyKind, SendLimits,

@@ -343,8 +343,8 @@ impl<S: Session> Worker<S> {
     fn can_run_from_cache(&self, can_send: bool) -> bool {
         let is_input_cached =
             |cache| (self.input.iter()).all(|frame| self.session.is_input_cached(cache, frame));
-        !(self.has_cache_miss && can_send)
-            && !self.is_mirror
+        let needs_disk = self.is_mirror || (self.has_cache_miss && can_send);
+        !needs_disk
             && self.commands.is_empty()
             && self.replica.get_cache().is_some_and(is_input_cached)
     }

@@ -16,13 +16,13 @@ use gannet_sync::{
 use tokio::{
     sync::{oneshot, watch},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use super::{
     BlockLane, Capabilities, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement,
     Node, Peer, Wire, WireEndpoints,
-    admission::{Admission, ConnectionPermit},
+    admission::{Admission, ConnectionLimits, ConnectionPermit},
     push_priority::PushCounts,
     refuse_connection,
     runner::SessionRunner,
@@ -47,9 +47,8 @@ pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const NOTICE_DELAY_PER_CONNECTION: Duration = Duration::from_micros(500);
 const MAX_NOTICE_DELAY: Duration = Duration::from_secs(3);
 
-/// How long an exchange waits for a relay to catch up from its mirror before it is refused, and how often it checks.
+/// How long an exchange waits for a relay to catch up from its mirror before it is refused.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Decides what each initiator may do.
 pub trait Authorizer: Send + Sync + 'static {
@@ -61,6 +60,11 @@ pub trait Authorizer: Send + Sync + 'static {
 
     /// Takes the events of each session step of a mirror that dialled this node.
     fn handle_mirror_events(&self, _events: &[ResponderEvent]) {}
+
+    /// Returns a future that completes once [`Policy::is_catching_up`] is false for one of `repositories`.
+    fn wait_for_catch_up(&self, _repositories: &[RepositoryId]) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
 
     /// Lowers the limits in `options` for a connection of the initiator `key`.
     fn limit_connection(&self, _key: &PeerKey, _options: &mut ConnectionOptions) {}
@@ -102,18 +106,18 @@ pub struct Server<A> {
 }
 
 impl<A: Authorizer> Server<A> {
-    /// Creates a server that tells initiators beyond `max_connection_count` to retry.
+    /// Creates a server that tells initiators beyond `limits` to retry.
     pub fn new(
         node: Arc<Node>,
         authorizer: A,
         options: ConnectionOptions,
-        max_connection_count: usize,
+        limits: impl Into<ConnectionLimits>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node,
             authorizer: Arc::new(authorizer),
             options,
-            admission: Admission::new(max_connection_count),
+            admission: Admission::new(limits.into()),
             unauthorized_bytes: Arc::default(),
             push_counts: PushCounts::default(),
         })
@@ -141,7 +145,7 @@ impl<A: Authorizer> Server<A> {
                         continue;
                     }
                     let (key, confirmation) = (connection.get_peer_key(), connection.get_confirmation());
-                    if let Some(permit) = self.admission.admit_connection(key, confirmation) {
+                    if let Some(permit) = self.admission.admit_connection(key, connection.has_own_socket(), confirmation) {
                         let task = self.clone().serve_connection(connection, permit, stop_receiver.clone());
                         connections.spawn(listener.get_cpu_account(key).run(task));
                     } else {
@@ -297,7 +301,7 @@ impl<A: Authorizer> Server<A> {
         }
         let (mut is_authorized, mut is_stopping) = (has_token, false);
         let (mut busy_since, mut has_completed) = (None, false);
-        let (mut postponed_since, mut is_upload_paused) = (None, false);
+        let (mut refusal_time, mut is_upload_paused) = (None, false);
         let mut priority = self.push_counts.add_connection(address);
         let can_share_uplink = node.kind == super::PartyKind::Relay
             && !is_mirror
@@ -341,7 +345,7 @@ impl<A: Authorizer> Server<A> {
                             Ok(())
                         });
                     }
-                    ResponderEvent::CursorLost(_) => {}
+                    ResponderEvent::CursorLost(_) | ResponderEvent::Remaining(_) => {}
                     ResponderEvent::Completed(repository) => {
                         has_completed = true;
                         // The setting may have changed since the repository was authorized.
@@ -362,13 +366,23 @@ impl<A: Authorizer> Server<A> {
             if is_authorized {
                 endpoints.status.unauthorized_input.lock().take();
             }
-            postponed_since = runner
-                .get_session()
-                .has_postponed_exchange()
-                .then(|| postponed_since.unwrap_or_else(Instant::now));
-            if postponed_since.is_some_and(|time| time.elapsed() >= CATCH_UP_TIMEOUT) {
+            let postponed = runner.get_session().list_postponed_repositories();
+            refusal_time = (!postponed.is_empty())
+                .then(|| refusal_time.unwrap_or_else(|| Instant::now() + CATCH_UP_TIMEOUT));
+            if refusal_time
+                .take_if(|time| *time <= Instant::now())
+                .is_some()
+            {
                 runner.get_session().refuse_postponed_exchanges();
+                runner.request_output();
             }
+            // It is boxed, so that it takes no memory in the many connections that never wait.
+            let mut catch_up = refusal_time.map(|time| {
+                Box::pin(timeout_at(
+                    time,
+                    self.authorizer.wait_for_catch_up(&postponed),
+                ))
+            });
             let is_idle = runner.get_session().is_idle();
             if is_idle {
                 busy_since = None;
@@ -410,7 +424,14 @@ impl<A: Authorizer> Server<A> {
                     result = runner.wait_for_work(expectation) => break result?,
                     () = wait_for_notice() => break,
                     () = priority.wait_for_change() => {}
-                    () = sleep(CATCH_UP_CHECK_INTERVAL), if postponed_since.is_some() => break,
+                    Some(_) = async { Some(catch_up.as_mut()?.await) } => {
+                        // The step waits for the socket, unless the refusal is due.
+                        runner.request_output();
+                        match refusal_time.filter(|time| *time > Instant::now()) {
+                            Some(_) => catch_up = None,
+                            None => break,
+                        }
+                    }
                     error = &mut link_error => return Err(error),
                     _ = stop.changed(), if !is_stopping => is_stopping = true,
                 }

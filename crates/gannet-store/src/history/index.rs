@@ -100,13 +100,23 @@ pub fn list_repositories(
     prefix: &[u8],
     limit: usize,
 ) -> Result<Vec<RepositoryId>, StoreError> {
+    let summaries = list_summaries(connection, prefix, limit)?;
+    Ok(summaries.into_iter().map(|(id, _)| id).collect())
+}
+
+/// As [`list_repositories`], with the summary of each.
+pub fn list_summaries(
+    connection: &Connection,
+    prefix: &[u8],
+    limit: usize,
+) -> Result<Vec<(RepositoryId, RepositoryRow)>, StoreError> {
     let mut statement =
         connection.prepare_cached("SELECT id FROM repositories WHERE id >= ?1 ORDER BY id")?;
     let rows = statement.query_and_then([prefix], |row| {
         let repository = RepositoryId(row.get(0)?);
         // The summary's checksum covers the id.
         get_summary(connection, &repository)?
-            .map(|_| repository)
+            .map(|summary| (repository, summary))
             .ok_or_else(|| report_damage(&repository))
     })?;
     rows.take(limit).collect()

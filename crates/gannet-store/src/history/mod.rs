@@ -222,6 +222,22 @@ impl Store {
         self.read(|connection| index::list_repositories(connection, &[], usize::MAX))
     }
 
+    /// Returns the id and the totals of every stored repository, without loading its state.
+    pub fn list_totals(&self) -> Result<Vec<(RepositoryId, Totals)>, StoreError> {
+        // The backlog is read first, because repositories leave it only after the index has them.
+        let unindexed = self.shared.backlog.read().repositories.clone();
+        let get_totals = |(id, summary): (RepositoryId, index::RepositoryRow)| {
+            let entry = unindexed.get(&id);
+            (
+                id,
+                entry.map_or(summary.totals, |entry| *entry.change.state.get_totals()),
+            )
+        };
+        let summaries =
+            self.read(|connection| index::list_summaries(connection, &[], usize::MAX))?;
+        Ok(summaries.into_iter().map(get_totals).collect())
+    }
+
     /// Returns the remotes that have a checkpoint for `repository`.
     pub fn list_remotes(&self, repository: &RepositoryId) -> Result<Vec<PeerKey>, StoreError> {
         self.read(|connection| index::list_remotes(connection, repository))

@@ -77,6 +77,11 @@ pub trait Policy: Send {
         Vec::new()
     }
 
+    /// Lists the repositories that the `Summary` of `key` is compared with, and so authorizes.
+    fn list_summarized(&self, history: &dyn History, key: &PeerKey) -> Vec<(RepositoryId, Totals)> {
+        self.list_memberships(history, key)
+    }
+
     /// Returns whether a reachable mirror may still supply operations of `repository` that this replica lost.
     fn is_catching_up(&self, _repository: &RepositoryId) -> bool {
         false

@@ -26,6 +26,9 @@ const MISSING_KIND: u64 = OPTIONAL | 17;
 const STATE_KIND: u64 = OPTIONAL | 18;
 const PENDING_KIND: u64 = OPTIONAL | 23;
 const TRUNCATE_KIND: u64 = OPTIONAL | 24;
+const REMAINING_KIND: u64 = OPTIONAL | 25;
+/// The most repositories in `Remaining`, which then still fits a frame that has other messages.
+pub(super) const MAX_REMAINING_COUNT: usize = 24_000;
 pub(super) const MAX_NOTICES_PER_MESSAGE: usize = 256;
 
 /// The most segments in a proof of membership.
@@ -106,6 +109,8 @@ pub enum Message {
     Pending { byte_count: u64 },
     /// Initiator: sets the pull limit to 0, so that its next exchange can start.
     Truncate,
+    /// Initiator, a full mirror: it has compared all its repositories but these.
+    Remaining(Vec<RepositoryPrefix>),
     /// A message of this kind, which this build does not implement.
     Unknown(u64),
 }
@@ -276,6 +281,10 @@ impl Message {
                 fields.write_varint(*byte_count);
                 PENDING_KIND
             }
+            Self::Remaining(prefixes) => {
+                fields.write_list(prefixes, |fields, prefix| fields.write_raw(prefix));
+                REMAINING_KIND
+            }
             Self::Unknown(kind) => *kind,
         };
         (kind, None)
@@ -332,6 +341,7 @@ impl Message {
             Self::State(_) => "State",
             Self::Pending { .. } => "Pending",
             Self::Truncate => "Truncate",
+            Self::Remaining(_) => "Remaining",
             Self::Unknown(_) => "unknown",
         })
     }
@@ -399,6 +409,11 @@ impl Message {
             PENDING_KIND => Self::Pending {
                 byte_count: reader.read_varint()?,
             },
+            REMAINING_KIND => Self::Remaining(reader.read_list(
+                "remaining repository count",
+                MAX_REMAINING_COUNT,
+                Reader::read_array,
+            )?),
             _ => Self::Unknown(kind),
         };
         Ok((channel, message))

@@ -4,6 +4,7 @@
 //! take at least two and a half times the link's floor at the 99th percentile. See `journal/transport.md`.
 
 mod address_token;
+mod connections;
 mod endpoint;
 mod flow;
 #[cfg(fuzzing)]
@@ -31,6 +32,7 @@ use super::{
     early_data::Attempt, noise::Initiator, port_sharing::PortSharing,
 };
 use address_token::{AddressToken, AnswerPermit};
+pub use connections::UdpConnections;
 use endpoint::{Endpoint, Path, Validation};
 pub use flow::IDLE_TIMEOUT;
 pub(super) use flow::{LinkExpectation, Throttling};

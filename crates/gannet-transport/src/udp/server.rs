@@ -3,12 +3,15 @@
 use std::{
     collections::HashMap,
     net::{IpAddr, Ipv6Addr, SocketAddr},
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc},
     task::JoinSet,
 };
 
@@ -33,7 +36,7 @@ use crate::{
 
 /// The most UDP connections whose source address may be spoofed. Further clients fall back to TCP.
 pub const MAX_UNVALIDATED_CONNECTIONS: usize = 2048;
-/// The most UDP connections. Further clients fall back to TCP.
+/// The default of [`super::UdpConnections::set_limit`].
 const MAX_CONNECTIONS: usize = 65_536;
 /// The most datagrams that wait for one connection's task, and for its handshake.
 const MAX_QUEUED_DATAGRAMS: usize = 2048;
@@ -43,11 +46,18 @@ type ConnectionKey = (SocketAddr, ConnectionId);
 
 /// The connections of all sockets on one port. The kernel may move a client to another of those sockets.
 pub(crate) struct Router {
-    connections: RwLock<HashMap<ConnectionKey, mpsc::Sender<Datagram>>>,
+    pub(super) connections: RwLock<HashMap<ConnectionKey, Route>>,
+    pub(super) max_connection_count: AtomicUsize,
+    pub(super) has_new_connection: Notify,
     shared_links: Mutex<HashMap<IpAddr, Arc<SharedLink>>>,
     validation_permits: Arc<Semaphore>,
     buffered_bytes: Arc<AtomicUsize>,
     tokens: TokenIssuer,
+}
+
+pub(super) struct Route {
+    sender: mpsc::Sender<Datagram>,
+    pub local_ip: Option<IpAddr>,
 }
 
 struct Server {
@@ -77,14 +87,14 @@ struct Arrival {
 
 /// Serves `socket` until `accepted` is closed and every connection has ended.
 pub(crate) async fn run_server(
-    socket: Socket,
+    socket: Arc<Socket>,
     fair_queue: FairQueue,
     router: Arc<Router>,
     responder: Arc<Responder>,
     accepted: mpsc::Sender<Connection>,
 ) {
     let context = Arc::new(Context {
-        socket: Arc::new(socket),
+        socket,
         fair_queue,
         responder,
         accepted,
@@ -103,7 +113,7 @@ pub(crate) async fn run_server(
             }
             Some(outcome) = server.tasks.join_next() => match outcome {
                 Ok(key) => server.router.remove_connection(&key),
-                Err(_) => server.router.connections.write().retain(|_, sender| !sender.is_closed()),
+                Err(_) => server.router.connections.write().retain(|_, route| !route.sender.is_closed()),
             },
             () = context.accepted.closed(), if server.tasks.is_empty() => return,
         }
@@ -114,6 +124,8 @@ impl Router {
     pub fn new() -> Self {
         Self {
             connections: RwLock::default(),
+            max_connection_count: MAX_CONNECTIONS.into(),
+            has_new_connection: Notify::new(),
             shared_links: Mutex::default(),
             buffered_bytes: Arc::default(),
             tokens: TokenIssuer::new(),
@@ -125,13 +137,17 @@ impl Router {
     fn add_connection(
         &self,
         key: ConnectionKey,
+        local_ip: Option<IpAddr>,
     ) -> Option<(mpsc::Receiver<Datagram>, Arc<SharedLink>)> {
         let mut connections = self.connections.write();
-        if connections.len() >= MAX_CONNECTIONS || connections.contains_key(&key) {
+        if connections.len() >= self.max_connection_count.load(Relaxed)
+            || connections.contains_key(&key)
+        {
             return None;
         }
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_DATAGRAMS);
-        connections.insert(key, sender);
+        connections.insert(key, Route { sender, local_ip });
+        self.has_new_connection.notify_one();
         let mut shared_links = self.shared_links.lock();
         let counts = shared_links.entry(get_site_address(key.0)).or_default();
         Some((receiver, counts.clone()))
@@ -184,7 +200,9 @@ impl Server {
         };
         let connections = self.router.connections.read();
         match (
-            connections.get(&(datagram.remote_address, connection_id)),
+            connections
+                .get(&(datagram.remote_address, connection_id))
+                .map(|route| &route.sender),
             header,
         ) {
             (Some(sender), Header::Request(_) | Header::EarlyData)
@@ -218,7 +236,9 @@ impl Server {
             return;
         }
         let key = (datagram.remote_address, connection_id);
-        let Some((later_datagrams, shared_link)) = self.router.add_connection(key) else {
+        let Some((later_datagrams, shared_link)) =
+            self.router.add_connection(key, datagram.local_ip)
+        else {
             return;
         };
         let arrival = Arrival {

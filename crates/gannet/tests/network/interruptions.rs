@@ -161,7 +161,7 @@ fn waiting_sync_reaches_a_relay_that_starts_later() {
 fn overloaded_relay_defers_a_sync_until_a_connection_is_free() {
     let environment = Environment::new();
     let relay = Relay::start(RelayConfig {
-        max_connection_count: 1,
+        max_connection_count: Some(1),
         ..environment.configure_relay("relay")
     })
     .unwrap();

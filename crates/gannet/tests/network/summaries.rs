@@ -138,3 +138,42 @@ fn summarized_repository_still_gets_content_notices_a_refill_and_its_removal() {
     alice.sync_ok();
     assert_problem(&sync_all(&bob, &create_options()), false, "removed");
 }
+
+#[test]
+fn restarted_mirror_exchanges_only_the_repositories_that_changed() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let gate = FlightGate::start(relay.get_url());
+    let [alice, bob] = create_members(&environment, &gate);
+    let start_mirror = || {
+        let mirror = Relay::start(gannet_relay::RelayConfig {
+            mirrors: vec![relay.get_url().clone()],
+            ..environment.configure_relay("mirror")
+        })
+        .unwrap();
+        wait_until("the mirror has compared every repository", || {
+            read_metric(&mirror, "gannet_mirror_pending_repositories") == 0.0
+                && read_metric(&mirror, "gannet_stored_operations_total") > 0.0
+        });
+        mirror
+    };
+    let mirror = start_mirror();
+    let expected_count = read_metric(&relay, "gannet_stored_operations_total");
+    wait_until("the mirror has every operation", || {
+        read_metric(&mirror, "gannet_stored_operations_total") == expected_count
+            && read_metric(&mirror, "gannet_mirror_pending_repositories") == 0.0
+    });
+    drop(mirror);
+    alice.commit_file("missed.txt", "text");
+    alice.sync_ok();
+
+    let mirror = start_mirror();
+    // The `Done` of each repository alone would take 16 bytes.
+    let received_bytes = read_metric(&mirror, "gannet_received_bytes_total");
+    assert!(
+        received_bytes < 16.0 * REPOSITORY_COUNT as f64,
+        "{received_bytes} bytes"
+    );
+    bob.sync_only(mirror.get_url());
+    assert_eq!(bob.read_file("missed.txt").unwrap(), b"text");
+}

@@ -239,7 +239,7 @@ fn check_delayed_first_flights(max_connection_count: usize, sync_delay: Duration
     };
     let environment = Environment::new();
     let relay = Relay::start(RelayConfig {
-        max_connection_count,
+        max_connection_count: Some(max_connection_count),
         ..environment.configure_relay("relay")
     })
     .unwrap();

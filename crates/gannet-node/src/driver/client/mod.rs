@@ -494,7 +494,9 @@ impl Client<'_> {
 
     fn set_kind(&mut self, kind: Option<PartyKind>) {
         self.kind = kind;
-        if kind == Some(PartyKind::Relay) && self.context.node.kind == PartyKind::Device {
+        let can_summarize =
+            self.context.node.kind == PartyKind::Device || self.context.plan.is_full_mirror;
+        if kind == Some(PartyKind::Relay) && can_summarize {
             let salt = getrandom::u64().unwrap_or_default();
             self.runner
                 .get_session()

@@ -113,6 +113,7 @@ pub struct Initiator {
     /// The operations that each follower lacked when it advanced, since that was last reported.
     follower_progress: Vec<(RepositoryId, u64)>,
     is_watching: bool,
+    is_full_mirror: bool,
     /// The repositories for which updates were asked, each with the ticket of its checkpoint.
     subscriptions: HashMap<RepositoryPrefix, (RepositoryId, Option<Ticket>)>,
     updates: BTreeMap<Channel, updates::PendingUpdate>,
@@ -143,6 +144,7 @@ impl Initiator {
             new_options: HashMap::new(),
             follower_progress: Vec::new(),
             is_watching: false,
+            is_full_mirror: false,
             subscriptions: HashMap::new(),
             updates: BTreeMap::new(),
             summarizer: None,
@@ -178,6 +180,7 @@ impl Initiator {
     /// the remote's permission, for every repository that it has or gains. Only the first call counts.
     pub fn watch(&mut self, is_all: bool) {
         if !std::mem::replace(&mut self.is_watching, true) {
+            self.is_full_mirror = is_all;
             self.outbox.push(0, &Message::Watch { is_all });
         }
     }

@@ -6,7 +6,8 @@ use gannet_core::{Checksum, History, RepositoryId};
 
 use super::{ExchangeCounts, Initiator, InitiatorEvent, job::Job};
 use crate::session::{
-    BucketDigests, Differences, Message, SessionError, summary::SummarizedRepository,
+    BucketDigests, Differences, Message, SessionError, message::MAX_REMAINING_COUNT,
+    summary::SummarizedRepository,
 };
 
 /// Below this many unchanged repositories, their exchanges take under 2 kB. They are then opened at
@@ -101,6 +102,12 @@ impl Initiator {
             } else {
                 self.queued.push_front(job);
             }
+        }
+        // A responder that has just started withholds each match until its mirror has compared that repository.
+        if self.is_full_mirror && self.active.len() <= MAX_REMAINING_COUNT {
+            let mut prefixes = Vec::from_iter(self.active.keys().map(RepositoryId::get_prefix));
+            prefixes.sort_unstable();
+            self.outbox.push(0, &Message::Remaining(prefixes));
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ mod staging;
 mod updates;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque, hash_map::Entry},
     sync::Arc,
 };
 
@@ -44,6 +44,8 @@ pub enum ResponderEvent {
     WatchAll,
     /// The initiator had a cursor of this replica that it no longer has.
     CursorLost(RepositoryPrefix),
+    /// The initiator, a mirror, has compared all its repositories but these.
+    Remaining(Vec<RepositoryPrefix>),
     /// An exchange ended with `Done`.
     Completed(RepositoryId),
     /// An exchange was refused or failed.
@@ -70,6 +72,8 @@ pub struct Responder {
     /// The position of each repository's latest `Update` that allowed a stream. An `Open` that crosses
     /// that `Update` has an older cursor, so its exchange repeats the segments, but not their blocks.
     streamed_positions: HashMap<RepositoryId, u64>,
+    /// The repositories that a mirror's `Summary` has authorized, until their first notice.
+    summarized: HashSet<RepositoryId>,
     /// `Some(is_all)` after a `Watch`.
     watch: Option<bool>,
     changed: BTreeSet<RepositoryId>,
@@ -99,6 +103,7 @@ impl Responder {
             authorized: HashMap::new(),
             subscriptions: HashMap::new(),
             streamed_positions: HashMap::new(),
+            summarized: HashSet::new(),
             watch: None,
             changed: BTreeSet::new(),
             notified: BTreeSet::new(),
@@ -115,11 +120,10 @@ impl Responder {
         self.can_stream = true;
     }
 
-    /// Returns whether an exchange waits for [`Policy::is_catching_up`] to end. Each `poll_frame` checks again.
-    pub fn has_postponed_exchange(&self) -> bool {
-        self.exchanges
-            .values()
-            .any(|exchange| exchange.is_postponed)
+    /// Lists the repositories whose exchanges wait for [`Policy::is_catching_up`] to end. Each `poll_frame` checks again.
+    pub fn list_postponed_repositories(&self) -> Vec<RepositoryId> {
+        let postponed = (self.exchanges.values()).filter(|exchange| exchange.is_postponed);
+        Vec::from_iter(postponed.map(|exchange| exchange.get_repository()))
     }
 
     /// Returns whether the initiator has stated operations that have not all arrived.
@@ -192,6 +196,9 @@ impl Responder {
                 }
             }
             Message::Summary(digests) if channel == 0 => self.answer_summary(history, &digests),
+            Message::Remaining(prefixes) if self.watch == Some(true) => {
+                self.events.push_back(ResponderEvent::Remaining(prefixes))
+            }
             Message::ListGrants if !self.has_listed_grants => self.list_grants(history),
             Message::Blocks(message) if channel == 0 => self.stream_messages.push(message),
             Message::Subscribe => {
@@ -235,9 +242,12 @@ impl Responder {
     /// Also authorizes every listed repository, since the equal ones get no exchange.
     fn answer_summary(&mut self, history: &dyn History, digests: &BucketDigests) {
         let mut repositories = Vec::new();
-        for (repository, totals) in self.policy.list_memberships(history, &self.peer) {
+        for (repository, totals) in self.policy.list_summarized(history, &self.peer) {
             if !self.policy.is_catching_up(&repository) {
                 self.authorize_repository(repository, totals.cursor);
+                if self.watch == Some(true) {
+                    self.summarized.insert(repository);
+                }
                 repositories.push((repository, totals.checksum, totals.cursor));
             }
         }

@@ -44,6 +44,14 @@ impl Responder {
         repository: RepositoryId,
         is_cache: bool,
     ) -> Result<(), StorageError> {
+        // A mirror is told of every repository when it connects, and most states are not in memory.
+        if self.watch == Some(true)
+            && let Some(served) = self.authorized.get(&repository)
+            && *served == history.get_totals(&repository)?.cursor
+            && self.summarized.remove(&repository)
+        {
+            return Ok(());
+        }
         let state = history.get_state_or_empty(&repository)?;
         // A mirror has access by its token, whatever a writer states about its key as a courier.
         let has_lost_access = is_peer_revoked(&state, &self.peer, self.policy.can_watch_all())

@@ -1,4 +1,4 @@
-# files10-4: an unread update loses its link through a rename (open)
+# files10-4: an unread update loses its link through a rename
 
 **Found by** the independent tester of the changes 5cd08cd5 to c030d827.
 
@@ -6,6 +6,6 @@
 
 **Cause** By inference: the link goes with the old path's record. A commit of a rename passes on the earlier bases, but creates no link.
 
-**Fix** Not attempted. It was found too late to test a change of the commit: the link would have to be created for the new path, stay consistent with the record after a kill, and allow for the ctime that linking changes.
+**Fix.** A committed rename of an unread file links it under its new name. See [Unread updates](../unread-updates.md).
 
 **Test** `crates/gannet-cli/tests/regressions/files/renamed_unread_update_gets_no_link.py`

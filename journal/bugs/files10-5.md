@@ -1,4 +1,4 @@
-# files10-5: correcting a form that was filled beside another's deletion gives a conflict (open)
+# files10-5: correcting a form that was filled beside another's deletion gives a conflict
 
 **Found by** the independent tester of the changes 5cd08cd5 to c030d827.
 
@@ -6,6 +6,6 @@
 
 **Cause** `add_renames_over_files` takes the update for a rename of `may.csv` over `june.csv`. It extends saves9-3 to existing files.
 
-**Fix** Not attempted. The fix of [saves9-7](saves9-7.md), which caused this, stays, because that bug was worse: a stale save dropped an update. Here the conflict keeps both versions.
+**Fix.** No checkout pairs files by their names or rows. Once the file has been read, such a save is an ordinary edit, with a notice. See [Unread updates](../unread-updates.md).
 
 **Test** `crates/gannet-cli/tests/regressions/files/correcting_filled_form_after_deletion_makes_conflict.py`

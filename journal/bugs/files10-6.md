@@ -1,4 +1,4 @@
-# files10-6: an export over a recreated file that was never read here gives a conflict (open)
+# files10-6: an export over a recreated file that was never read here gives a conflict
 
 **Found by** the independent tester of the changes 5cd08cd5 to c030d827.
 
@@ -6,6 +6,6 @@
 
 **Cause** `derive_earlier_bases` counts every removed file as loaded, and `is_unread_after_removal` now gives its successor a link.
 
-**Fix** Not attempted. The fix of [unread9-1](unread9-1.md), which caused this, stays, because that bug was worse: a stale save dropped an update with no notice. Here the conflict keeps both versions.
+**Fix.** A checkout records that a file was unread when it removed it, also if the file had no link.
 
 **Test** `crates/gannet-cli/tests/regressions/files/export_over_recreated_unread_file_makes_conflict.py`

@@ -1,4 +1,4 @@
-# limits-2: a stale save after an unrecognized rename drops an update (partly open)
+# limits-2: a stale save after an unrecognized rename drops an update
 
 **Found by** a review of the journal, as a remainder of [files2b-1](files2b-1.md) and [files7-3](files7-3.md).
 
@@ -11,5 +11,7 @@
 **Cost.** Such a checkout reads those files once more. A sync that received one appended row in each of four CSV files of 2 million rows took 4.8 s if a small new `.csv` arrived too, against 0.5 s before (one run each), because `list_sources` parses both versions of each updated file with that extension. [files5-5](files5-5.md) and [undo-1](undo-1.md) follow these renames too: a save that undoes all differences from the old file conflicts.
 
 **Still open** (`--opaque`). Nothing relates a file without lines or rows, one above 128 MiB, or one of which the renaming commit changed half of the rows. Comparing chunks was not built: one edited photograph would have every new one read again. Nor is a file paired if it cannot be read at that moment. See also [saves9-1](saves9-1.md), [saves9-3](saves9-3.md), [saves9-4](saves9-4.md) and [saves9-7](saves9-7.md).
+
+**Final fix.** Each file that arrives while a checkout displaces a loaded one counts as an update, whatever its format, so no save supersedes it unread. If a program has read it, the save is compared with a removed file that it starts with, and otherwise gets at most a notice. See [Unread updates](../unread-updates.md).
 
 **Test.** `crates/gannet-cli/tests/regressions/files/stale_save_after_unrecognized_rename_drops_update.py`, and `stale_save_after_edited_renames_drops_update.py` beside it.

@@ -1,4 +1,4 @@
-# record10-2: a stale save after an uncommitted move and rename drops an unread update (open)
+# record10-2: a stale save after an uncommitted move and rename drops an unread update
 
 **Found by** the independent tester of recorded load (profile D, seed 10323).
 
@@ -6,6 +6,6 @@
 
 **Cause** `rebase_renamed_saves` (`gannet-workdir/src/commit/renamed_saves.rs`) pairs a deletion with a new file only by inode, subpath, name, or directory and extension. None matches here, so the deletion supersedes the unread update.
 
-**Fix** None yet.
+**Fix.** No deletion supersedes an unread update whose bytes have no other name, so the new file need not be paired. See [Unread updates](../unread-updates.md).
 
 **Test** `crates/gannet-cli/tests/regressions/known/stale_save_after_uncommitted_rename_drops_update.py`

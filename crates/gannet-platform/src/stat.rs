@@ -28,6 +28,14 @@ pub enum Node {
     Special,
 }
 
+/// What a read or a hard link changes about a file, and [`FileStat`] therefore omits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkStat {
+    pub atime_ns: i64,
+    /// It is 0 where it is not read.
+    pub link_count: u64,
+}
+
 /// Whether a file has other descriptors, in any process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileUse {

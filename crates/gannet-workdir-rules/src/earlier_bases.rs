@@ -9,7 +9,26 @@ const MAX_BASE_COUNT: usize = 16;
 /// The bases that updates have replaced since a file was last saved on this device, oldest first.
 /// The oldest, which is that save if there was one, is never dropped.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct EarlierBases(Vec<EarlierBase>);
+pub struct EarlierBases {
+    bases: Vec<EarlierBase>,
+    unknown_base: Option<UnknownBase>,
+    /// Whether the file has returned because it was deleted unread, and no update has arrived since.
+    is_deletion_refused: bool,
+}
+
+/// A version that an editor may have, and of which neither the path nor the content is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UnknownBase {
+    /// It may be any file that was removed under this id or a higher one.
+    pub first_removal_id: u64,
+}
+
+impl UnknownBase {
+    /// One that is known to be no removed file.
+    pub const OF_NO_REMOVED_FILE: Self = Self {
+        first_removal_id: i64::MAX as u64,
+    };
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct EarlierBase {
@@ -23,6 +42,7 @@ struct EarlierBase {
 impl EarlierBases {
     /// Returns these bases once an update has replaced `base`. `is_unread` is proof that no program read it.
     pub fn with_replaced(mut self, base: &[VersionRef], is_unread: bool) -> Self {
+        self.is_deletion_refused = false;
         if !is_unread {
             self.push_base(EarlierBase {
                 versions: base.to_vec(),
@@ -35,58 +55,102 @@ impl EarlierBases {
 
     /// Returns these bases, followed by `renamed`, which are those of a file that was renamed from `former_path`.
     pub fn with_renamed(mut self, renamed: Self, former_path: &TreePath) -> Self {
-        for mut base in renamed.0 {
+        self = renamed
+            .unknown_base
+            .into_iter()
+            .fold(self, Self::with_unknown_base);
+        for mut base in renamed.bases {
             base.former_path.get_or_insert_with(|| former_path.clone());
-            if !self.0.contains(&base) {
+            if !self.bases.contains(&base) {
                 self.push_base(base);
             }
         }
         self
     }
 
-    fn push_base(&mut self, base: EarlierBase) {
-        if self.0.len() == MAX_BASE_COUNT {
-            self.0.remove(1);
+    /// Returns these bases with `unknown_base`.
+    pub fn with_unknown_base(mut self, unknown_base: UnknownBase) -> Self {
+        self.unknown_base = self.unknown_base.into_iter().chain([unknown_base]).min();
+        self
+    }
+
+    /// Returns these bases of a file at `path`, preceded by `base` if there is room for it.
+    pub fn with_oldest(mut self, base: Base, path: &TreePath) -> Self {
+        let base = EarlierBase {
+            versions: base.versions,
+            former_path: Some(base.source_path).filter(|former_path| former_path != path),
+            was_open: false,
+        };
+        if self.bases.len() + 1 < MAX_BASE_COUNT && !self.bases.contains(&base) {
+            self.bases.insert(0, base);
         }
-        self.0.push(base);
+        self
+    }
+
+    /// Records that a deletion of the file did not supersede its update. The next one does.
+    pub fn mark_deletion_refused(&mut self) {
+        self.is_deletion_refused = true;
+    }
+
+    /// Returns whether a deletion must leave the file's update alone, if provably nobody read that.
+    pub fn protects_from_deletion(&self) -> bool {
+        self.has_known_base() && !self.is_deletion_refused
+    }
+
+    fn push_base(&mut self, base: EarlierBase) {
+        if self.bases.len() == MAX_BASE_COUNT {
+            self.bases.remove(1);
+        }
+        self.bases.push(base);
     }
 
     /// Removes the newest base if it has `versions`, and returns whether it did.
     pub fn remove_newest(&mut self, versions: &[VersionRef]) -> bool {
-        self.0.pop_if(|base| base.versions == versions).is_some()
+        self.bases
+            .pop_if(|base| base.versions == versions)
+            .is_some()
     }
 
     /// Records that a program kept the newest base open while an update replaced it.
     pub fn mark_newest_open(&mut self) {
-        if let Some(base) = self.0.last_mut() {
+        if let Some(base) = self.bases.last_mut() {
             base.was_open = true;
         }
     }
 
     /// Returns a bit for each base in the order of [`Self::iter`], which [`Self::mark_newest_open`] has set.
     pub fn get_open_mask(&self) -> u64 {
-        (self.0.iter()).fold(0, |mask, base| mask << 1 | u64::from(base.was_open))
+        (self.bases.iter()).fold(0, |mask, base| mask << 1 | u64::from(base.was_open))
     }
 
     /// Restores the result of [`Self::get_open_mask`], which [`Self::encode`] omits.
     pub fn set_open_mask(&mut self, mask: u64) {
-        for (index, base) in self.0.iter_mut().rev().enumerate() {
+        for (index, base) in self.bases.iter_mut().rev().enumerate() {
             base.was_open = mask >> index & 1 != 0;
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.bases.is_empty() && self.unknown_base.is_none()
     }
 
-    /// Iterates over the bases, newest first.
+    /// Returns whether [`Self::iter`] has a base.
+    pub fn has_known_base(&self) -> bool {
+        !self.bases.is_empty()
+    }
+
+    pub fn get_unknown_base(&self) -> Option<UnknownBase> {
+        self.unknown_base
+    }
+
+    /// Iterates over the known bases, newest first.
     pub fn iter(&self) -> impl Iterator<Item = &[VersionRef]> {
-        self.0.iter().rev().map(|base| base.versions.as_slice())
+        self.bases.iter().rev().map(|base| base.versions.as_slice())
     }
 
     /// Like [`Self::iter`], with the path of each base, for a file whose current path is `path`.
     pub fn iter_with_paths(&self, path: &TreePath) -> impl Iterator<Item = Base> {
-        self.0.iter().rev().map(|base| Base {
+        self.bases.iter().rev().map(|base| Base {
             source_path: base.former_path.as_ref().unwrap_or(path).clone(),
             versions: base.versions.clone(),
         })
@@ -98,9 +162,9 @@ impl EarlierBases {
     /// merge against a base that is too new would take the records in between as deleted.
     /// A change supersedes only versions of its own path, so a base under a former path gives none.
     pub fn get_superseded(&self, index: usize) -> &[VersionRef] {
-        let base = match self.0.len() - 1 - index {
-            1 if self.0.len() == MAX_BASE_COUNT => &self.0[0],
-            index => &self.0[index],
+        let base = match self.bases.len() - 1 - index {
+            1 if self.bases.len() == MAX_BASE_COUNT => &self.bases[0],
+            index => &self.bases[index],
         };
         match base.former_path {
             Some(_) => &[],
@@ -109,15 +173,15 @@ impl EarlierBases {
     }
 
     pub fn has_former_paths(&self) -> bool {
-        self.0.iter().any(|base| base.former_path.is_some())
+        self.bases.iter().any(|base| base.former_path.is_some())
     }
 
     /// Appends the encoding, which ends with the former paths if [`Self::has_former_paths`].
     pub fn encode(&self, output: &mut Vec<u8>) {
-        output.write_list(&self.0, |output, base| {
+        output.write_list(&self.bases, |output, base| {
             output.write_list(&base.versions, |output, version| version.encode(output));
         });
-        for base in self.0.iter().filter(|_| self.has_former_paths()) {
+        for base in self.bases.iter().filter(|_| self.has_former_paths()) {
             output.write_option(base.former_path.as_ref(), |output, path| {
                 output.write_bytes(path.as_bytes())
             });
@@ -135,7 +199,34 @@ impl EarlierBases {
         for base in bases.iter_mut().filter(|_| has_former_paths) {
             base.former_path = reader.read_option("former path flag", TreePath::decode)?;
         }
-        Ok(Self(bases))
+        // Earlier releases encoded an unknown base as one without versions.
+        let has_unknown_base = bases.iter().any(|base| base.versions.is_empty());
+        bases.retain(|base| !base.versions.is_empty());
+        Ok(Self {
+            bases,
+            unknown_base: has_unknown_base.then_some(UnknownBase::OF_NO_REMOVED_FILE),
+            is_deletion_refused: false,
+        })
+    }
+
+    /// Returns whether [`Self::encode_extension`] has anything to add to [`Self::encode`].
+    pub fn has_extension(&self) -> bool {
+        self.unknown_base.is_some() || self.is_deletion_refused
+    }
+
+    pub fn encode_extension(&self, output: &mut Vec<u8>) {
+        output.write_option(self.unknown_base.as_ref(), |output, base| {
+            output.write_varint(base.first_removal_id)
+        });
+        output.write_u8(self.is_deletion_refused.into());
+    }
+
+    pub fn decode_extension(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
+        let first_removal_id = reader.read_option("unknown base flag", Reader::read_varint)?;
+        self.unknown_base =
+            first_removal_id.map(|first_removal_id| UnknownBase { first_removal_id });
+        self.is_deletion_refused = reader.read_bool("refused deletion flag")?;
+        Ok(())
     }
 }
 

@@ -10,7 +10,8 @@
 //! | What is shown while the newest content is absent? | [`VersionGraph::list_intermediate_versions`] |
 //! | May an open database be updated? | [`VersionGraph::is_linear_update`] and [`may_reuse_keys`] |
 //! | Which base did a save come from? | [`find_origin`], among the [`EarlierBases`] |
-//! | Which file does a renamed and edited one continue? | [`SampleIndex::find_source`] |
+//! | Does a deletion supersede an unread update? | [`EarlierBases::protects_from_deletion`] |
+//! | Which missing file does a new one continue? | [`pair_paths`] |
 //! | Which unchanged files does a commit write again? | [`list_rewritten_paths`] |
 
 mod archive;
@@ -19,19 +20,21 @@ mod graph;
 mod keys;
 mod naming;
 mod origin;
+mod renames;
 mod rewrites;
 mod sqlite;
 
 pub use self::{
     archive::{visit_archive_members, visit_windows},
-    earlier_bases::EarlierBases,
+    earlier_bases::{EarlierBases, UnknownBase},
     graph::VersionGraph,
     keys::may_reuse_keys,
     naming::{LiveVersion, Named, select_named},
     origin::{
-        MAX_COMPARED_BYTES, MissingRecords, Origin, RecordHashes, RecordSample, SampleIndex,
-        SaveEvidence, StaleSave, find_origin, reduce_texts,
+        MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, StaleSave, find_origin,
+        reduce_texts,
     },
+    renames::{PathMatch, pair_paths},
     rewrites::list_rewritten_paths,
     sqlite::{RangeReader, read_slice_range},
 };

@@ -16,7 +16,6 @@ use super::{Workdir, filesystem::FileStat};
 
 /// With whole seconds or clock ticks, a read and a later save could differ by exactly this.
 const UNREAD_OFFSET: Duration = Duration::new(1, 700);
-const RELEASE_0_2_0_UNREAD_OFFSET: Duration = Duration::from_secs(1);
 
 /// Marks `file`, which has its final modification time, as not read yet.
 pub(super) fn mark_unread(file: &File) -> io::Result<()> {
@@ -33,6 +32,11 @@ pub(super) fn is_unread(metadata: &Metadata) -> bool {
     times.is_some_and(|(accessed, modified)| accessed.checked_add(UNREAD_OFFSET) == Some(modified))
 }
 
+/// Like [`is_unread`], for a file with `stat` and the access time `atime_ns`.
+pub(super) fn is_unread_at(stat: &FileStat, atime_ns: i64) -> bool {
+    atime_ns.checked_add(UNREAD_OFFSET.as_nanos() as i64) == Some(stat.mtime_ns)
+}
+
 /// Returns whether the access time shows no read after the last write. Even `relatime` records the first one.
 pub(super) fn is_unread_since_write(metadata: &Metadata) -> bool {
     let times = metadata.accessed().ok().zip(metadata.modified().ok());
@@ -44,14 +48,18 @@ pub(super) fn has_unread_mark(metadata: &Metadata, checked_out: &FileStat) -> bo
     has_mark(metadata, checked_out, UNREAD_OFFSET)
 }
 
-/// Replaces the mark that release 0.2.0 gave to `file` for the mtime of `checked_out`, and returns whether it is marked.
-/// An interrupted upgrade may have replaced the mark already.
-pub(super) fn upgrade_unread_mark(file: &File, checked_out: &FileStat) -> io::Result<bool> {
+/// Replaces a mark of `file` at `offset` below the mtime of `checked_out`, and returns whether it is marked.
+/// An interrupted call may have replaced the mark already.
+pub(super) fn convert_unread_mark(
+    file: &File,
+    checked_out: &FileStat,
+    offset: Duration,
+) -> io::Result<bool> {
     let metadata = file.metadata()?;
-    if !has_mark(&metadata, checked_out, RELEASE_0_2_0_UNREAD_OFFSET) {
+    if !has_mark(&metadata, checked_out, offset) {
         return Ok(has_unread_mark(&metadata, checked_out));
     }
-    let access_time = metadata.accessed()? + RELEASE_0_2_0_UNREAD_OFFSET - UNREAD_OFFSET;
+    let access_time = metadata.accessed()? + offset - UNREAD_OFFSET;
     set_file_times(file, FileTimes::new().set_accessed(access_time)).map(|()| true)
 }
 

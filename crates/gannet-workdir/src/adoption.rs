@@ -368,6 +368,8 @@ impl Locked<'_> {
                     && let Some((_, stat, header)) = files.remove(&entry.path)
                 {
                     let mut record = Record::new(entry, stat);
+                    record.earlier_bases =
+                        (workdir.state.unread_links).recover_earlier_bases(&entry.path, stat.inode);
                     record.database = header.map(|header| header.get_volatile_fields());
                     update.records.push((entry.path.clone(), Some(record)));
                 }

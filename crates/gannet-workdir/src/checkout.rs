@@ -183,7 +183,7 @@ impl Locked<'_> {
         })?;
         let guard = workdir.running_checkout.start(&tasks);
         workdir.prepare_permissions(&tree, &tasks, &waiting)?;
-        workdir.store_rename_sources(&tree, &tasks, &waiting)?;
+        workdir.store_displaced_bases(&tree, &tasks, &waiting)?;
         workdir.store_deletion_notice(&tree, &tasks)?;
         let tasks = tasks.into_iter().map(|task| workdir.load_task(&tree, task));
         let cursor = (!has_lost_bases).then_some(&cursor);
@@ -192,6 +192,9 @@ impl Locked<'_> {
         report.has_committed = key_check.has_committed;
         let blocked = report.blocked.iter().map(|file| &file.path);
         workdir.store_pending_permissions(&tree, report.waiting.iter().chain(blocked))?;
+        if report.waiting.is_empty() && report.blocked.is_empty() {
+            workdir.clear_displacement()?;
+        }
         drop(guard);
         workdir.finish_checkout_notices()?;
         self.check_out_directories()?;
@@ -302,7 +305,7 @@ impl Locked<'_> {
         let space = DiskSpace::measure(&workdir.root_path)
             .map_err(workdir.describe_io("read the free space of"))?;
         let mut available_bytes = space.free_bytes.saturating_sub(space.get_reserve_bytes());
-        update.unread_paths = workdir.list_unread_databases(tasks);
+        update.unread_paths = workdir.list_unread_removals(tasks);
         let mut inspector = Inspector::new(workdir, stager.clock_ns)?;
         let mut set_errors = workdir.inspect_other_parts(&mut inspector, tasks)?;
         let mut directories = DirectoryCache::new(&workdir.root);
@@ -462,12 +465,13 @@ impl Stager<'_> {
                 .transpose()
         });
         let contents = contents.collect::<Result<Vec<_>>>()?;
+        let displacement = self.locked.workdir.read_displacement()?;
         let stage = |slot: usize| match (&jobs[slot].0.entry, &contents[slot]) {
             (Some(entry), content) => {
-                let (earlier_bases, is_loaded) = self
-                    .locked
-                    .workdir
-                    .derive_earlier_bases(jobs[slot].0, entry)?;
+                let (earlier_bases, is_loaded) =
+                    self.locked
+                        .workdir
+                        .derive_earlier_bases(jobs[slot].0, entry, displacement)?;
                 let staged = self.stage(slot, entry, content.as_ref(), &jobs[slot], is_loaded)?;
                 Ok(staged.map(|record| {
                     Some(Record {

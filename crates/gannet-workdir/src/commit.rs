@@ -1,7 +1,7 @@
 //! Records the working directory's changes as operations.
 
+mod kept_updates;
 mod missing_files;
-mod renamed_saves;
 mod rewrites;
 
 use std::{
@@ -19,7 +19,7 @@ use gannet_model::{
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use self::renamed_saves::RenamedSaves;
+use self::kept_updates::KeptUpdates;
 use super::{
     Locked, Notice, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
     commit_recovery::{WrittenFile, encode_journal},
@@ -153,12 +153,9 @@ impl Workdir {
     /// that is being written is left for a later commit.
     pub fn commit(&self, options: &CommitOptions) -> Result<CommitReport> {
         let locked = self.lock()?;
-        let unread_paths = match options.scope.is_none_or(Scope::is_all) {
-            // Unlinking changes a file's ctime, which the scan that follows then records.
-            true => locked.remove_unneeded_links()?,
-            false => HashSet::new(),
-        };
-        let mut report = locked.commit_with_policy(options, true, BTreeSet::new(), unread_paths)?;
+        let removes_links = options.scope.is_none_or(Scope::is_all);
+        let mut report =
+            locked.commit_with_policy(options, true, BTreeSet::new(), removes_links)?;
         // Without them, a status only lists those files as uncommitted.
         let _ = self.store_secret_paths(options.scope, &report.skipped);
         // After a failure the content is fetched instead.
@@ -197,7 +194,7 @@ impl Locked<'_> {
         if !options.is_before_sync {
             options.lost_base_policy = LostBasePolicy::CommitAll;
         }
-        self.commit_with_policy(&options, includes_deletions, forced_paths, HashSet::new())
+        self.commit_with_policy(&options, includes_deletions, forced_paths, false)
     }
 
     /// Returns whether the unedited files with a lost version get a new one.
@@ -215,13 +212,13 @@ impl Locked<'_> {
         })
     }
 
-    /// `unread_paths` is the result of [`Self::remove_unneeded_links`].
+    /// With `removes_links`, it also calls [`Self::remove_unneeded_links`].
     fn commit_with_policy(
         &self,
         options: &CommitOptions,
         includes_deletions: bool,
         mut forced_paths: BTreeSet<TreePath>,
-        unread_paths: HashSet<String>,
+        removes_links: bool,
     ) -> Result<CommitReport> {
         let workdir = self.workdir;
         let LostBases {
@@ -252,6 +249,9 @@ impl Locked<'_> {
             reach_fault_point()?;
             (missing_count, rescan_count) = (scan.missing.len(), rescan_count + 1);
             scan = run_scan()?;
+        }
+        if removes_links {
+            self.remove_unneeded_links(&mut scan)?;
         }
         scan.skip_new_files(unprotected_directories);
         if options.scope.is_none_or(Scope::is_all) {
@@ -332,11 +332,12 @@ impl Locked<'_> {
                 missing_files: (scan.missing.iter())
                     .map(|(_, record)| (*record.content.get_digest(), record.stat.mtime_ns))
                     .collect(),
-                rename_sources: RenameSources::new(if scan.candidates.is_empty() {
-                    &[]
-                } else {
-                    &scan.missing
-                }),
+                rename_sources: RenameSources::new(
+                    &workdir.root_path,
+                    &scan.missing,
+                    &scan.candidates,
+                ),
+                removed_files: Default::default(),
             },
             options,
             lost_bases: &lost_bases,
@@ -349,10 +350,7 @@ impl Locked<'_> {
                 .filter(|(_, record)| record.executable)
                 .map(|(_, record)| *record.content.get_digest())
                 .collect(),
-            renamed_saves: match scan.candidates.is_empty() {
-                true => RenamedSaves::default(),
-                false => RenamedSaves::new(workdir, &scan.missing, unread_paths)?,
-            },
+            unread_deletions: workdir.find_unread_deletions(&scan.missing),
             batch: Batch::default(),
             report,
         };
@@ -418,7 +416,7 @@ struct Committer<'a> {
     unmatched_deletions: HashMap<Digest, u64>,
     /// The contents of the missing executable files, which keep their flag in a rename where modes are not stored.
     missing_executables: HashSet<Digest>,
-    renamed_saves: RenamedSaves,
+    unread_deletions: KeptUpdates,
     batch: Batch,
     report: CommitReport,
 }
@@ -444,7 +442,11 @@ impl Committer<'_> {
         // The comparison with earlier bases decompresses a file, so its size does not bound the memory.
         let is_parallel = |candidate: &Candidate| {
             candidate.stat.size <= MAX_PARALLEL_FILE_BYTES
-                && (candidate.record.as_ref()).is_none_or(|old| old.earlier_bases.is_empty())
+                && (candidate.record.as_ref()).is_none_or(|old| !old.earlier_bases.has_known_base())
+                && examiner
+                    .rename_sources
+                    .find_updated_source(&candidate.path)
+                    .is_none()
         };
         let create_cache = || DirectoryCache::new(&examiner.workdir.root);
         let results =
@@ -549,8 +551,15 @@ impl Committer<'_> {
                 {
                     *count = count.saturating_sub(1);
                 }
-                if candidate.record.is_none() {
-                    self.renamed_saves.add_file(&path, digest, stat);
+                let (earlier_bases, is_renamed) =
+                    (self.examiner.rename_sources).inherit_earlier_bases(candidate, &digest);
+                if is_renamed {
+                    // The link of the old name goes with its record.
+                    (self.examiner.workdir).link_renamed_file(
+                        &path,
+                        candidate.stat.inode,
+                        &earlier_bases,
+                    );
                 }
                 let content = match file.content {
                     Content::Inline(_) => ContentRef::Inline { hash: digest },
@@ -572,7 +581,7 @@ impl Committer<'_> {
                     executable: file.executable,
                     stat,
                     database,
-                    earlier_bases: (self.renamed_saves).inherit_earlier_bases(candidate, &digest),
+                    earlier_bases,
                     stale_base,
                 });
                 batch.edits.push(Edit {

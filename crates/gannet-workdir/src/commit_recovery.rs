@@ -83,10 +83,10 @@ impl Locked<'_> {
                     match find_equal_entry(&entries, &fingerprint, true) {
                         Some(entry) if !old_base.is_some_and(|base| base.overlaps(&entry.base)) => {
                             Some(Record {
-                                earlier_bases: (record.as_ref())
-                                    .map_or_else(EarlierBases::default, |old| {
-                                        old.inherit_earlier_bases(&fingerprint.digest)
-                                    }),
+                                earlier_bases: (record.as_ref()).map_or_else(
+                                    || state.unread_links.recover_earlier_bases(&path, stat.inode),
+                                    |old| old.inherit_earlier_bases(&fingerprint.digest),
+                                ),
                                 ..Record::new(entry, stat)
                             })
                         }

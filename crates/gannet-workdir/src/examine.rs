@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use super::{
     ProgressCounter, Workdir,
     database::{self, Database, Header, Snapshot, VolatileFields, is_database_size},
+    displaced_files::RemovedFileCache,
     durability::{clean_mapped_pages, issue_stat},
     filesystem::{DirectoryCache, FileStat, has_writer, is_absent},
     record::{Fingerprint, Record},
@@ -80,6 +81,7 @@ pub(super) struct Examiner<'a> {
     pub writer: Mutex<Option<RepositoryWriter>>,
     pub importer: OnceLock<Importer>,
     pub rename_sources: RenameSources,
+    pub removed_files: RemovedFileCache,
     /// The content and modification time of each tracked file that is missing. A rename keeps both.
     pub missing_files: BTreeSet<(Digest, i64)>,
 }
@@ -214,28 +216,44 @@ impl Examiner<'_> {
             None => (self.workdir.state.get_removed_record(&candidate.path))
                 .map_err(WorkdirError::from)?,
         };
-        if let Some(record) = candidate.record.as_ref().or(removed_record.as_ref()) {
+        let mut missing_sources =
+            (self.missing_files).range((*digest, i64::MIN)..=(*digest, i64::MAX));
+        let find_stale_base = |record, is_recreated| {
             let saved = SavedFile {
                 file,
                 size: stat.size,
                 digest,
                 record,
-                is_recreated: removed_record.is_some(),
+                is_recreated,
                 is_update_unread,
-                has_missing_source: self
-                    .missing_files
+                has_missing_source: (self.missing_files)
                     .contains(&(*digest, candidate.stat.mtime_ns)),
             };
-            *stale_base = match self.workdir.find_stale_base(&saved) {
+            match self.workdir.find_stale_base(&saved, &self.removed_files) {
                 Err(WorkdirError::Local(LocalError::Io { source, .. })) if !is_absent(&source) => {
-                    return Err(describe_check_failure(COMPARISON_ACTION, &source));
+                    Err(describe_check_failure(COMPARISON_ACTION, &source))
                 }
-                Err(error) if error.is_system_failure() || error.is_damage() => {
-                    let error = io::Error::other(error);
-                    return Err(describe_check_failure(COMPARISON_ACTION, &error));
-                }
-                result => result?.map(Box::new),
-            };
+                Err(error) if error.is_system_failure() || error.is_damage() => Err(
+                    describe_check_failure(COMPARISON_ACTION, &io::Error::other(error)),
+                ),
+                result => Ok(result?),
+            }
+        };
+        if let Some(record) = candidate.record.as_ref().or(removed_record.as_ref()) {
+            *stale_base = find_stale_base(record, removed_record.is_some())?.map(Box::new);
+        }
+        // A file with the content of a missing one is that one, renamed.
+        if let Some(pair) = self.rename_sources.find_updated_source(&candidate.path)
+            && missing_sources.next().is_none()
+            && let Some(StaleBase::Earlier { versions, missing }) =
+                find_stale_base(&pair.record, false)?
+        {
+            (self.rename_sources).add_stale_save(
+                &self.workdir.root_path,
+                (pair, candidate),
+                versions,
+                missing,
+            );
         }
         // A version of a half-written file would supersede the update before the save shows its base.
         match stale_base.as_deref() {

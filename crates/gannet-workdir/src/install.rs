@@ -271,13 +271,8 @@ impl<'a> Installer<'a> {
             Ok(old) => old,
             Err(error) => return Ok(Err(error)),
         };
-        let needs_link = (step.new.as_ref())
-            .filter(|new| {
-                step.old.is_some()
-                    || self.workdir.has_renamed_bases(&step.path, new)
-                    || self.workdir.is_unread_after_removal(&step.path, new)
-            })
-            .map_or(Ok(false), |new| self.workdir.stage_unread_link(&slot, new));
+        let needs_link =
+            (step.new.as_ref()).map_or(Ok(false), |new| self.workdir.stage_unread_link(&slot, new));
         let needs_link = match needs_link {
             Ok(needs_link) => needs_link,
             Err(error) => return Ok(Err(error.into())),

@@ -58,6 +58,13 @@ pub enum Notice {
         /// The first of them.
         records: Vec<String>,
     },
+    /// Files were deleted or renamed without their latest update, so those updates stay under the old names.
+    DeletedUpdatesKept {
+        /// The number of files.
+        file_count: usize,
+        /// One of them.
+        first_path: String,
+    },
     /// Tracked files that an ignore rule matches were removed here. They stay in the repository.
     IgnoredFilesKept {
         /// The number of files.
@@ -146,6 +153,24 @@ impl fmt::Display for Notice {
                     "The save of {path:?} changed or removed records that it had just received"
                 )?;
                 write_records(formatter, *record_count, records)
+            }
+            Self::DeletedUpdatesKept {
+                file_count: 1,
+                first_path,
+            } => {
+                write!(
+                    formatter,
+                    "{first_path:?} was removed without a change that it had received, so that change was kept"
+                )
+            }
+            Self::DeletedUpdatesKept {
+                file_count,
+                first_path,
+            } => {
+                write!(
+                    formatter,
+                    "{file_count} files, such as {first_path:?}, were removed without changes that they had received, so those changes were kept"
+                )
             }
             Self::IgnoredFilesKept {
                 file_count: 1,

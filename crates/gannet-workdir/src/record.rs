@@ -11,7 +11,10 @@ use gannet_local::FileEntry;
 use gannet_model::{Base, BlockContent, ContentRef, SecretKey};
 use gannet_workdir_rules::EarlierBases;
 
-use super::{database::VolatileFields, examine::compute_prefix_digest, filesystem::FileStat};
+use super::{
+    database::VolatileFields, examine::compute_prefix_digest, filesystem::FileStat,
+    upgrade::skip_line_samples,
+};
 
 /// The length of an encoded [`FileStat`].
 pub(super) const STAT_BYTES: usize = 33;
@@ -22,6 +25,7 @@ const FLAG_LINE_SAMPLES: u8 = 4;
 const FLAG_EARLIER_BASES: u8 = 8;
 const FLAG_FORMER_PATHS: u8 = 16;
 const FLAG_OPEN_BASES: u8 = 32;
+const FLAG_BASE_EXTENSION: u8 = 64;
 /// Only in the record of a removed file. Earlier releases ignore it.
 const FLAG_REMOVED_UNREAD: u8 = 128;
 
@@ -106,7 +110,8 @@ impl Record {
                 | (u8::from(self.is_database()) * FLAG_DATABASE)
                 | (u8::from(!self.earlier_bases.is_empty()) * FLAG_EARLIER_BASES)
                 | (u8::from(self.earlier_bases.has_former_paths()) * FLAG_FORMER_PATHS)
-                | (u8::from(open_mask != 0) * FLAG_OPEN_BASES),
+                | (u8::from(open_mask != 0) * FLAG_OPEN_BASES)
+                | (u8::from(self.earlier_bases.has_extension()) * FLAG_BASE_EXTENSION),
         );
         output.write_raw(self.content.get_digest());
         let blocks = match &self.content {
@@ -126,6 +131,9 @@ impl Record {
         }
         if open_mask != 0 {
             output.write_varint(open_mask);
+        }
+        if self.earlier_bases.has_extension() {
+            self.earlier_bases.encode_extension(output);
         }
     }
 
@@ -156,6 +164,9 @@ impl Record {
         };
         if flags & FLAG_OPEN_BASES != 0 {
             record.earlier_bases.set_open_mask(reader.read_varint()?);
+        }
+        if flags & FLAG_BASE_EXTENSION != 0 {
+            record.earlier_bases.decode_extension(reader)?;
         }
         Ok(record)
     }
@@ -191,22 +202,6 @@ pub(super) fn set_removed_unread(encoded: &mut [u8]) {
 /// Returns whether the `encoded` record has the flag of [`set_removed_unread`].
 pub(super) fn is_removed_unread(encoded: &[u8]) -> bool {
     (encoded.get(STAT_BYTES)).is_some_and(|flags| flags & FLAG_REMOVED_UNREAD != 0)
-}
-
-/// Reads what follows [`FLAG_LINE_SAMPLES`], and returns one earlier base whose versions are unknown.
-fn skip_line_samples(reader: &mut Reader) -> Result<EarlierBases, DecodeError> {
-    reader.read_array::<2>()?;
-    reader.read_list("sample count", reader.len(), |reader| {
-        reader.read_array::<32>()?;
-        reader.read_list("line count", reader.len(), |reader| {
-            Ok((
-                reader.read_array::<8>()?,
-                reader.read_varint()?,
-                reader.read_varint()?,
-            ))
-        })
-    })?;
-    Ok(EarlierBases::default().with_replaced(&[], false))
 }
 
 pub(super) fn encode_stat(output: &mut Vec<u8>, stat: &FileStat) {

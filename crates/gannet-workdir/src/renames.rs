@@ -1,21 +1,62 @@
-//! Finds the missing file that a new file resembles most, so that a file which was renamed and edited
-//! is stored as a delta. A wrong result costs only a comparison.
+//! Relates the new files of a commit to its missing ones. A file with the content of a missing one gets its earlier
+//! bases. One that was also edited is stored as a delta of its source, and is compared with its source's earlier bases.
 
-use std::{cmp::Reverse, collections::HashSet, fs::File, sync::OnceLock};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap, HashSet},
+    fs::File,
+    path::Path,
+    sync::OnceLock,
+};
 
-use gannet_content::{BlockSource, read_blocks};
-use gannet_model::{ContentRef, TreePath};
+use gannet_content::{BlockSource, Digest, read_blocks};
+use gannet_local::CONFLICT_MARKER;
+use gannet_model::{ContentRef, FileSet, TreePath, VersionRef};
 use gannet_platform::FileExt;
+use gannet_workdir_rules::{EarlierBases, MissingRecords, PathMatch, pair_paths};
+use parking_lot::Mutex;
 
-use super::record::Record;
+use super::{
+    filesystem::{is_absent, split_path},
+    mounts::PortableStatExt,
+    omitted::is_created_before,
+    record::Record,
+    scan::Candidate,
+};
 
 /// The missing files on each side of a new file's size that are considered.
 const NEIGHBOUR_COUNT: usize = 32;
 /// The bytes at the start of a file that are compared.
 const HEAD_BYTES: u64 = 32 << 10;
 
-/// The files in blocks that one commit finds missing, in ascending order of size.
-pub(super) struct RenameSources(Vec<Source>);
+/// The files that one commit finds missing.
+#[derive(Default)]
+pub(super) struct RenameSources {
+    /// Those in blocks, in ascending order of size.
+    by_size: Vec<Source>,
+    /// By content, and then by name, the earlier bases of those that have some.
+    earlier_bases: HashMap<Digest, BTreeMap<String, EarlierBases>>,
+    /// By new path, the file that an edited one continues, as far as inodes and paths show.
+    pairs: HashMap<TreePath, Pair>,
+    /// By old path.
+    stale_saves: Mutex<HashMap<TreePath, RenamedSave>>,
+}
+
+pub(super) struct Pair {
+    pub path: TreePath,
+    pub record: Record,
+    /// `None` if the two files have one inode.
+    path_match: Option<PathMatch>,
+}
+
+/// A new file that is a stale save of a missing one.
+pub(super) struct RenamedSave {
+    /// The versions that it was edited from.
+    pub versions: Vec<VersionRef>,
+    pub missing: MissingRecords,
+    /// Whether the file or its directory is known to have been renamed.
+    pub is_rename_proven: bool,
+}
 
 struct Source {
     size: u64,
@@ -25,8 +66,22 @@ struct Source {
 }
 
 impl RenameSources {
-    pub fn new(missing: &[(TreePath, Record)]) -> Self {
-        let mut sources: Vec<_> = (missing.iter())
+    pub fn new(root_path: &Path, missing: &[(TreePath, Record)], candidates: &[Candidate]) -> Self {
+        if missing.is_empty() || candidates.is_empty() {
+            return Self::default();
+        }
+        let mut earlier_bases = HashMap::<_, BTreeMap<_, _>>::new();
+        for (path, record) in
+            (missing.iter()).filter(|(_, record)| !record.earlier_bases.is_empty())
+        {
+            let bases = EarlierBases::default()
+                .with_renamed(record.earlier_bases.clone(), &record.base.source_path);
+            (earlier_bases
+                .entry(*record.content.get_digest())
+                .or_default())
+            .insert(path.get_name().to_owned(), bases);
+        }
+        let mut by_size: Vec<_> = (missing.iter())
             .filter(|(_, record)| record.content.get_root().is_some())
             .map(|(path, record)| Source {
                 size: record.stat.size,
@@ -35,20 +90,102 @@ impl RenameSources {
                 window_hashes: OnceLock::new(),
             })
             .collect();
-        sources.sort_by_key(|source| source.size);
-        Self(sources)
+        by_size.sort_by_key(|source| source.size);
+        Self {
+            by_size,
+            earlier_bases,
+            pairs: pair_edited_files(root_path, missing, candidates),
+            stale_saves: Mutex::default(),
+        }
     }
 
-    /// Returns the content and size of the missing file whose start is most like that of `file`, which
-    /// has `size` bytes. Among equals it prefers the name of `path`, and then the nearest size.
+    /// Returns the earlier bases of the new version of `candidate`, which has `digest`, and whether some are those of a missing
+    /// file. A rename is no save, so a file with the content of a missing one has the bases of that, unless that is its conflict copy.
+    pub fn inherit_earlier_bases(
+        &self,
+        candidate: &Candidate,
+        digest: &Digest,
+    ) -> (EarlierBases, bool) {
+        let path = &candidate.path;
+        let bases = (candidate.record.as_ref()).map_or_else(EarlierBases::default, |old| {
+            old.inherit_earlier_bases(digest)
+        });
+        let source = self.earlier_bases.get(digest).and_then(|sources| {
+            (sources.get_key_value(path.get_name())).or_else(|| sources.first_key_value())
+        });
+        match source {
+            Some((name, renamed))
+                if candidate.record.is_none() || !name.contains(CONFLICT_MARKER) =>
+            {
+                (bases.with_renamed(renamed.clone(), path), true)
+            }
+            _ => (bases, false),
+        }
+    }
+
+    /// Returns the missing file that the new file `path` continues, if an editor may have an earlier version of that.
+    pub fn find_updated_source(&self, path: &TreePath) -> Option<&Pair> {
+        self.pairs.get(path).filter(|pair| {
+            pair.record.earlier_bases.has_known_base()
+                && FileSet::find(&pair.path).is_none_or(|set| set.holds_data(&pair.path))
+        })
+    }
+
+    /// Records that `candidate` is a stale save of the `versions` of its `pair`.
+    pub fn add_stale_save(
+        &self,
+        root_path: &Path,
+        (pair, candidate): (&Pair, &Candidate),
+        versions: Vec<VersionRef>,
+        missing: MissingRecords,
+    ) {
+        let [old_parent, new_parent] =
+            [&pair.path, &candidate.path].map(|path| root_path.join(split_path(path).0));
+        // A directory that replaces a deleted one is younger than the records of that.
+        let is_directory_renamed = || {
+            old_parent
+                .symlink_metadata()
+                .is_err_and(|error| is_absent(&error))
+                && !split_path(&candidate.path).0.is_empty()
+                && is_created_before(&new_parent, &candidate.stat, &pair.record.stat)
+        };
+        let is_rename_proven = match pair.path_match {
+            None => true,
+            Some(PathMatch::Suffix) => is_directory_renamed(),
+            Some(PathMatch::Sibling) => false,
+        };
+        let save = RenamedSave {
+            versions,
+            missing,
+            is_rename_proven,
+        };
+        self.stale_saves.lock().insert(pair.path.clone(), save);
+    }
+
+    pub fn take_stale_saves(&self) -> HashMap<TreePath, RenamedSave> {
+        std::mem::take(&mut self.stale_saves.lock())
+    }
+
+    /// Returns the content and size of the delta base for `file`, which has `size` bytes: the missing file with its inode or
+    /// its name, or else the one whose start is most like its own. A wrong result costs only a comparison.
     pub fn find_source(
         &self,
         blocks: &dyn BlockSource,
         (path, file): (&TreePath, &File),
         size: u64,
     ) -> Option<(&ContentRef, u64)> {
-        let index = self.0.partition_point(|source| source.size < size);
-        let mut neighbours = (self.0[index.saturating_sub(NEIGHBOUR_COUNT)..].iter())
+        if let Some(Pair {
+            record,
+            path_match: None | Some(PathMatch::Suffix),
+            ..
+        }) = self.pairs.get(path)
+            && record.content.get_root().is_some()
+            && record.stat.size.abs_diff(size) <= size / 2
+        {
+            return Some((&record.content, record.stat.size));
+        }
+        let index = self.by_size.partition_point(|source| source.size < size);
+        let mut neighbours = (self.by_size[index.saturating_sub(NEIGHBOUR_COUNT)..].iter())
             .take(2 * NEIGHBOUR_COUNT)
             .filter(|source| source.size.abs_diff(size) <= size / 2)
             .peekable();
@@ -65,6 +202,60 @@ impl RenameSources {
         })?;
         Some((&source.content, source.size))
     }
+}
+
+/// Returns, by path, the one of the `missing` files that each untracked one of `candidates` continues.
+/// It leaves out those with unchanged metadata, which were only renamed.
+fn pair_edited_files(
+    root_path: &Path,
+    missing: &[(TreePath, Record)],
+    candidates: &[Candidate],
+) -> HashMap<TreePath, Pair> {
+    let by_inode: HashMap<_, _> = (missing.iter().enumerate())
+        .map(|(index, (_, record))| (record.stat.inode, index))
+        .collect();
+    let (mut indexes, mut paired_indexes, mut new_paths) = (Vec::new(), HashSet::new(), Vec::new());
+    for Candidate {
+        path, stat, record, ..
+    } in candidates
+    {
+        match by_inode
+            .get(&stat.inode)
+            .map(|index| (*index, &missing[*index].1.stat))
+        {
+            Some((index, old)) if old.to_portable() == stat.to_portable() => {
+                _ = paired_indexes.insert(index)
+            }
+            _ if record.is_some() => {}
+            Some((index, old)) if is_created_before(&root_path.join(&**path), stat, old) => {
+                paired_indexes.insert(index);
+                indexes.push((index, path, None));
+            }
+            _ => new_paths.push(path),
+        }
+    }
+    let old_indexes =
+        Vec::from_iter((0..missing.len()).filter(|index| !paired_indexes.contains(index)));
+    let path_pairs = pair_paths(
+        &Vec::from_iter(old_indexes.iter().map(|index| missing[*index].0.as_str())),
+        &Vec::from_iter(new_paths.iter().map(|path| path.as_str())),
+    );
+    indexes.extend(
+        (path_pairs.into_iter())
+            .map(|(old, new, path_match)| (old_indexes[old], new_paths[new], Some(path_match))),
+    );
+    let pairs = indexes.into_iter().map(|(index, new_path, path_match)| {
+        let (path, record) = missing[index].clone();
+        (
+            new_path.clone(),
+            Pair {
+                path,
+                record,
+                path_match,
+            },
+        )
+    });
+    pairs.collect()
 }
 
 impl Source {

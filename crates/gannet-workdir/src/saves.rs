@@ -17,8 +17,14 @@ use gannet_workdir_rules::{
 };
 
 use super::{
-    Notice, Workdir, examine::compute_prefix_digest, filesystem::DirectoryCache,
-    omitted::OmittedStatExt, plan::Task, record::Record, refill::WorkingFile,
+    Notice, Workdir,
+    displaced_files::{DisplacedBase, Displacement, RemovedFileCache},
+    examine::compute_prefix_digest,
+    filesystem::DirectoryCache,
+    omitted::OmittedStatExt,
+    plan::Task,
+    record::Record,
+    refill::WorkingFile,
 };
 use crate::{ManageFiles, Result, WorkdirError};
 
@@ -45,7 +51,7 @@ pub(super) struct SavedFile<'a> {
     pub size: u64,
     pub digest: &'a Digest,
     pub record: &'a Record,
-    /// Whether `record` is that of a removed file, so that no version of it is left to keep.
+    /// Whether the earlier bases are those of a removed file, so that a stale save only gets a notice.
     pub is_recreated: bool,
     /// See [`Workdir::was_never_read`].
     pub is_update_unread: bool,
@@ -74,19 +80,71 @@ struct BaseContent {
 impl Workdir {
     /// Returns the base of `saved` unless it is certainly the record's. It fails if a full
     /// disk or a failed system call prevents the comparison.
-    pub(super) fn find_stale_base(&self, saved: &SavedFile) -> Result<Option<StaleBase>> {
+    pub(super) fn find_stale_base(
+        &self,
+        saved: &SavedFile,
+        removed_files: &RemovedFileCache,
+    ) -> Result<Option<StaleBase>> {
         let record = saved.record;
         if record.content.get_digest() == saved.digest || record.earlier_bases.is_empty() {
             return Ok(None);
         }
-        let (tree, path) = (self.repository.get_tree()?, &record.base.source_path);
+        let path = &record.base.source_path;
         // A conflict copy that the user moved over the file comes from no buffer.
-        if saved.has_missing_source && has_live_content(&tree, path, saved.digest)? {
+        if saved.has_missing_source
+            && has_live_content(&self.repository.get_tree()?, path, saved.digest)?
+        {
             return Ok(None);
         }
+        let unknown_base =
+            (record.earlier_bases.get_unknown_base()).filter(|_| !saved.is_recreated);
+        let is_extension =
+            || (record.is_prefix_of(saved.file)).map_err(self.describe_io("read a saved file in"));
+        let displaced_base = match unknown_base {
+            Some(base) if !is_extension()? => {
+                self.find_displaced_base(removed_files, base, (path, saved.file, saved.size))?
+            }
+            _ => return self.compare_with_bases(saved, &record.earlier_bases),
+        };
+        let (mut bases, mut similar_bases) =
+            (record.earlier_bases.clone(), EarlierBases::default());
+        match displaced_base {
+            Some(DisplacedBase::Prefix(base)) => bases = bases.with_oldest(base, path),
+            Some(DisplacedBase::Similar(base)) => {
+                similar_bases = similar_bases.with_oldest(base, path)
+            }
+            None => {}
+        }
+        if saved.is_update_unread && !bases.has_known_base() {
+            return Ok(Some(StaleBase::Earlier {
+                versions: Vec::new(),
+                missing: MissingRecords::default(),
+            }));
+        }
+        if let Some(stale_base) = self.compare_with_bases(saved, &bases)? {
+            return Ok(Some(stale_base));
+        }
+        // An edit of a new file from the same template gives the same bytes.
+        let recreated = SavedFile {
+            is_recreated: true,
+            is_update_unread: false,
+            ..*saved
+        };
+        self.compare_with_bases(&recreated, &similar_bases)
+    }
+
+    fn compare_with_bases(
+        &self,
+        saved: &SavedFile,
+        earlier_bases: &EarlierBases,
+    ) -> Result<Option<StaleBase>> {
+        if !earlier_bases.has_known_base() {
+            return Ok(None);
+        }
+        let (record, tree) = (saved.record, self.repository.get_tree()?);
+        let path = &record.base.source_path;
         let find_entry =
             |base: &Base| (self.repository.manage_files()).find_available_base_entry(&tree, base);
-        let earlier_bases = self.complete_earlier_bases(&tree, record)?;
         let entry = find_entry(&record.base)?;
         let replaced_id = entry.as_ref().map(|entry| entry.version);
         let mut bases = vec![Some(BaseContent {
@@ -144,26 +202,11 @@ impl Workdir {
         })
     }
 
-    /// Returns the earlier bases of `record`, for which release 0.2.0 recorded only that there were some.
-    pub(super) fn complete_earlier_bases(
-        &self,
-        tree: &Tree,
-        record: &Record,
-    ) -> Result<EarlierBases> {
-        if !record.earlier_bases.iter().any(<[_]>::is_empty) {
-            return Ok(record.earlier_bases.clone());
-        }
-        let graph = self.repository.load_version_graph(tree, &record.base)?;
-        let parents = (record.base.versions.iter()).flat_map(|version| graph.get_parents(version));
-        let parents = Vec::from_iter(parents.copied());
-        Ok(EarlierBases::default().with_replaced(&parents, false))
-    }
-
     /// Returns the roots that [`Self::find_stale_base`] would read for the next save of each file.
     pub(super) fn list_compared_roots(&self) -> Result<HashSet<BlockId>> {
         let (tree, mut roots) = (self.repository.get_tree()?, HashSet::new());
         self.state.try_for_each_record(|_, record| -> Result<()> {
-            if record.earlier_bases.is_empty()
+            if !record.earlier_bases.has_known_base()
                 || record.stat.size > MAX_COMPARED_BYTES
                 || record.stat.is_omitted()
             {
@@ -211,14 +254,24 @@ impl Workdir {
         &self,
         task: &Task,
         entry: &FileEntry,
+        displacement: Option<Displacement>,
     ) -> Result<(EarlierBases, bool)> {
+        let unknown_base = displacement
+            .filter(|displacement| displacement.has_removal || task.record.is_none())
+            .filter(|_| entry.base.source_path == task.path)
+            .map(|displacement| displacement.unknown_base);
+        let add_unknown_base = |bases| {
+            unknown_base
+                .into_iter()
+                .fold(bases, EarlierBases::with_unknown_base)
+        };
         if let Some(old) = &task.record {
             let is_unread = self.is_unread(&task.path, old);
             let bases = (old.earlier_bases.clone()).with_replaced(&old.base.versions, is_unread);
-            return Ok((bases, false));
+            return Ok((add_unknown_base(bases), false));
         }
         Ok(match self.state.get_removed_file(&task.path)? {
-            None => Default::default(),
+            None => (add_unknown_base(EarlierBases::default()), false),
             // The same version returns, as after `restore` or `pin`. It is no earlier base of itself.
             Some((old, is_unread))
                 if old.base.overlaps(&entry.base)
@@ -227,16 +280,15 @@ impl Workdir {
                 (old.earlier_bases, !is_unread)
             }
             // An editor may still have the file that was removed from this path.
-            Some((old, _)) if old.base.source_path == entry.base.source_path => (
-                (old.earlier_bases).with_replaced(&old.base.versions, false),
-                false,
-            ),
-            // See `store_rename_sources`.
+            Some((old, is_unread)) if old.base.source_path == entry.base.source_path => {
+                let bases = (old.earlier_bases).with_replaced(&old.base.versions, is_unread);
+                (add_unknown_base(bases), false)
+            }
+            // See `store_displaced_bases`.
             Some((source, _)) => {
                 let mut bases = source.earlier_bases;
                 let is_loaded = source.content.get_digest() == entry.content.get_digest()
-                    && (bases.remove_newest(&source.base.versions)
-                        || bases.remove_newest(&entry.base.versions));
+                    && bases.remove_newest(&source.base.versions);
                 (bases, is_loaded)
             }
         })

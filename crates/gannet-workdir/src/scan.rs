@@ -17,6 +17,7 @@ use super::{
     omitted::{Move, OmittedFile, OmittedStatExt, find_moved_files, find_renamed_directories},
     record::Record,
     scope::Scope,
+    unread_links::LinkState,
     walk::{FoundFile, Listing, MountPoint, SkipReason, SkippedPath, walk},
 };
 use crate::Result;
@@ -47,6 +48,10 @@ pub(super) struct Scan {
     pub directory_ids: DirectoryIds,
     /// The directories whose local ignore file has received rules that alone ignore nothing in the scope.
     pub unused_rule_directories: Vec<String>,
+    /// The unchanged files that have another name, and that something has read.
+    pub read_linked_files: Vec<(TreePath, FileStat)>,
+    /// Whether an unchanged file has another name, and nothing has read it.
+    pub has_unread_links: bool,
 }
 
 impl Scan {
@@ -178,6 +183,13 @@ impl Workdir {
             unchanged.iter().chain(&changed).copied(),
         );
         unchanged.retain(|file| is_known(&file.path));
+        for file in &unchanged {
+            match file.link_state {
+                LinkState::Unlinked => {}
+                LinkState::Unread => scan.has_unread_links = true,
+                LinkState::Read => scan.read_linked_files.push((file.path.clone(), file.stat)),
+            }
+        }
         changed.extend(self.find_hidden_edits(unchanged, &listing.mount_points)?);
         changed.retain(|file| is_known(&file.path));
         changed.sort_by_key(|file| &file.path);

@@ -44,6 +44,8 @@ const SCHEMA: Schema = Schema {
              CREATE INDEX directories_by_state ON directories (state);",
         ),
         Migration::Sql("CREATE TABLE removed_files (path TEXT UNIQUE NOT NULL, record BLOB NOT NULL);"),
+        // Variable 30 had samples of removed files. Release 0.4.0 would also ignore local ignore files and unknown bases.
+        Migration::Sql("DELETE FROM variables WHERE name = 30;"),
     ],
     is_durable: false,
 };
@@ -88,8 +90,8 @@ pub(super) enum Variable {
     CommitNotices = 23,
     /// The files that the last commit of their path skipped for a secret.
     SecretPaths = 37,
-    /// The removed or replaced files that a new file may continue once its content is here.
-    PendingRenameSources = 30,
+    /// Present from a checkout that displaces a loaded file until no file is left to write.
+    Displacement = 32,
     /// The hashes of the paths that a notice counts as deleted, until the checkout that removes them has ended.
     CountedDeletions = 31,
 }
@@ -108,8 +110,10 @@ pub(super) enum DirectoryState {
 pub(super) struct StateUpdate {
     /// Records to write, or with `None` to remove.
     pub records: Vec<(TreePath, Option<Record>)>,
-    /// Paths whose link proved that nothing had read them, before the checks for their removal did.
+    /// Paths that provably nothing had read, before the checks for their removal did.
     pub unread_paths: HashSet<TreePath>,
+    /// Paths whose record is removed, and whose file returns because its deletion leaves its update alone.
+    pub refused_deletions: HashSet<TreePath>,
     /// By new path, the record of a file whose rename is about to be checked out. [`State::get_removed_record`] returns it.
     pub rename_sources: Vec<(TreePath, Record)>,
     /// Paths that the next checkout must examine, each with the reason that stopped the last one.
@@ -214,6 +218,34 @@ impl State {
             bytes
                 .map(|bytes| Ok((decode_record(path, bytes)?, is_unread)))
                 .transpose()
+        })
+    }
+
+    /// Returns an id that is higher than that of each removed record, and no higher than that of any later one.
+    pub fn get_next_removal_id(&self) -> Result<u64> {
+        self.database.read(|connection| {
+            let sql = "SELECT coalesce(max(rowid), 0) + 1 FROM removed_files";
+            Ok(connection.query_row(sql, [], |row| row.get::<_, i64>(0))? as u64)
+        })
+    }
+
+    /// Visits each removed record from `first_id` on, unless provably nothing had read its file.
+    pub fn for_each_removed_record(
+        &self,
+        first_id: u64,
+        mut visit: impl FnMut(&str, Record),
+    ) -> Result<()> {
+        self.database.read(|connection| {
+            let mut query = connection
+                .prepare_cached("SELECT path, record FROM removed_files WHERE rowid >= ?")?;
+            let mut rows = query.query([first_id as i64])?;
+            while let Some(row) = rows.next()? {
+                let (path, record) = get_columns(row)?;
+                if !is_removed_unread(record) {
+                    visit(path, decode_record(path, record.to_vec())?);
+                }
+            }
+            Ok(())
         })
     }
 
@@ -463,13 +495,19 @@ impl State {
         let records = self.get_records(paths.iter().map(|path| path.as_str()))?;
         // After an I/O error, a conflict is better than a save that replaces the update.
         let is_unread = |(path, record): &(&TreePath, Record)| {
-            !record.earlier_bases.is_empty()
-                && (update.unread_paths.contains(*path)
-                    || (self.unread_links.is_unread(path, &record.stat)).unwrap_or(true))
+            update.unread_paths.contains(*path)
+                || !record.earlier_bases.is_empty()
+                    && (self.unread_links.is_unread(path, &record.stat)).unwrap_or(true)
         };
         Ok((paths.into_iter().zip(records))
             .filter_map(|(path, record)| Some((path, record?)))
             .filter(is_unread)
+            .map(|(path, mut record)| {
+                if update.refused_deletions.contains(path) {
+                    record.earlier_bases.mark_deletion_refused();
+                }
+                (path, record)
+            })
             .collect())
     }
 

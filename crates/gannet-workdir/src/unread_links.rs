@@ -8,22 +8,24 @@
 
 use std::{
     collections::HashSet,
-    ffi::OsString,
     fs::{self, Metadata},
     io,
     path::{Path, PathBuf},
 };
 
 use gannet_model::TreePath;
-use gannet_platform::run_exclusively;
+use gannet_platform::{LinkStat, get_link_count, run_exclusively};
+use gannet_workdir_rules::{EarlierBases, UnknownBase};
 
 use super::{
     Locked, Workdir,
-    access_times::{has_unread_mark, upgrade_unread_mark},
+    access_times::{has_unread_mark, is_unread_at},
     database::{convert_absence, has_database_header, is_database_size},
     filesystem::{Directory, DirectoryCache, FileStat, Node},
     plan::Task,
     record::Record,
+    scan::Scan,
+    scope::Scope,
 };
 use crate::Result;
 
@@ -31,6 +33,25 @@ pub(super) const LINK_DIRECTORY_NAME: &str = "unread";
 const MARKER_EXTENSION: &str = "deleted";
 /// That of a link directory which another user created, and which only that user can empty.
 const FOREIGN_EXTENSION: &str = "foreign";
+
+/// What the metadata of a working file shows about its link.
+#[derive(Clone, Copy)]
+pub(super) enum LinkState {
+    /// It has no other name.
+    Unlinked,
+    Unread,
+    Read,
+}
+
+impl LinkState {
+    pub fn new(stat: &FileStat, links: LinkStat) -> Self {
+        match links.link_count {
+            0 | 1 => Self::Unlinked,
+            _ if is_unread_at(stat, links.atime_ns) => Self::Unread,
+            _ => Self::Read,
+        }
+    }
+}
 
 /// The link directory. It has at most one link for each tracked path, named by the hash of that path.
 pub(super) struct UnreadLinks {
@@ -76,6 +97,25 @@ impl UnreadLinks {
         match self.read_metadata(path, checked_out.inode)? {
             Some(metadata) => Ok(has_unread_mark(&metadata, checked_out)),
             None => self.has_deletion_marker(path),
+        }
+    }
+
+    /// Like [`Self::is_unread`], and whether no other name, as after a rename, still has the bytes of that file.
+    pub fn is_last_unread_copy(&self, path: &str, checked_out: &FileStat) -> io::Result<bool> {
+        let Some(metadata) = self.read_metadata(path, checked_out.inode)? else {
+            return self.has_deletion_marker(path);
+        };
+        // The mark keeps its distance to the modification time until a write.
+        let has_other_copy =
+            get_link_count(&metadata) > 1 && super::access_times::is_unread(&metadata);
+        Ok(has_unread_mark(&metadata, checked_out) && !has_other_copy)
+    }
+
+    /// Returns the earlier bases of a file at `path` whose record was lost. A link to its `inode` shows that it had some.
+    pub fn recover_earlier_bases(&self, path: &str, inode: u64) -> EarlierBases {
+        match self.is_absent(path, inode) {
+            true => EarlierBases::default(),
+            false => EarlierBases::default().with_unknown_base(UnknownBase::OF_NO_REMOVED_FILE),
         }
     }
 
@@ -125,7 +165,7 @@ impl UnreadLinks {
                 let _ = fs::remove_file(self.get_marker_path(path));
             }
             let is_current = record.as_ref().is_some_and(|record| {
-                (needs_link(record) || record.is_database())
+                (!record.earlier_bases.is_empty() || record.is_database())
                     && !self.is_absent(path, record.stat.inode)
             });
             if !is_current {
@@ -166,7 +206,7 @@ impl Workdir {
     /// Links the staged file `slot` within the staging directory if its `record` needs a link, and
     /// returns whether it does. Only a full disk is an error, since some file systems have no hard links.
     pub(super) fn stage_unread_link(&self, slot: &str, record: &Record) -> io::Result<bool> {
-        if !self.should_link(record) {
+        if !self.should_link(&record.earlier_bases) {
             return Ok(false);
         }
         let result = fs::hard_link(
@@ -187,7 +227,7 @@ impl Workdir {
             .insert(path, &self.get_staged_link_path(slot))
             .is_err()
         {
-            self.link_unread_file(path, record.stat.inode, record);
+            self.link_unread_file(path, record.stat.inode, &record.earlier_bases);
         }
     }
 
@@ -202,65 +242,42 @@ impl Workdir {
         (self.get_staging_path().join(slot)).with_extension(LINK_DIRECTORY_NAME)
     }
 
-    /// Links the working file `path`, which has `inode`, if its `record` needs a link.
-    pub(super) fn link_unread_file(&self, path: &str, inode: u64, record: &Record) {
+    /// Links the working file `path`, which has `inode`, if an editor may have one of its `earlier_bases`.
+    pub(super) fn link_unread_file(&self, path: &str, inode: u64, earlier_bases: &EarlierBases) {
         let links = &self.state.unread_links;
-        if self.should_link(record) && links.is_absent(path, inode) {
+        if self.should_link(earlier_bases) && links.is_absent(path, inode) {
             links.remove(path);
             let _ = (links.create_directory())
                 .and_then(|_| fs::hard_link(self.root_path.join(path), links.get_link_path(path)));
         }
     }
 
-    /// Converts the marks of release 0.2.0 and its links, which are named by inode. It changes ctimes.
-    pub(super) fn upgrade_unread_files(&self) -> Result<()> {
-        let links = &self.state.unread_links;
-        let link_directory = Directory::open(&links.directory).ok();
-        let mut directories = DirectoryCache::new(&self.root);
-        Ok(self.state.for_each_record(|path, record| {
-            // That release recorded an earlier base without its versions.
-            if record.is_database() || record.earlier_bases.iter().next() != Some(&[]) {
-                return;
-            }
-            let (inode, link_name) = (record.stat.inode, record.stat.inode.to_string());
-            let upgrade_mark = |file: &fs::File| {
-                FileStat::read(file).is_ok_and(|stat| stat.inode == inode)
-                    && upgrade_unread_mark(file, &record.stat).unwrap_or(false)
-            };
-            // Either step suffices unless the file was replaced, so the second also covers a failure of the first.
-            if (link_directory.as_ref())
-                .and_then(|directory| directory.open_file(&link_name).ok())
-                .is_some_and(|(file, _)| upgrade_mark(&file))
-            {
-                let _ = links.insert(&path, &links.directory.join(link_name));
-            }
-            if (directories.open_parent(&path))
-                .and_then(|(directory, _)| self.open_guarded(directory, &path))
-                .is_ok_and(|file| upgrade_mark(&file))
-            {
-                self.link_unread_file(&path, inode, &record);
-            }
-        })?)
+    /// Like [`Self::link_unread_file`] for a file that was renamed to `path`, if it is still unread.
+    pub(super) fn link_renamed_file(&self, path: &str, inode: u64, earlier_bases: &EarlierBases) {
+        let metadata = self.root_path.join(path).symlink_metadata();
+        if metadata.is_ok_and(|metadata| super::access_times::is_unread(&metadata)) {
+            self.link_unread_file(path, inode, earlier_bases);
+        }
     }
 
-    /// Returns whether `record`, which a checkout is about to give to `path`, follows a removed file
-    /// that had other content, or that nothing had read.
-    pub(super) fn is_unread_after_removal(&self, path: &str, record: &Record) -> bool {
-        let is_unread = |(removed, was_unread): (Record, bool)| {
-            was_unread || removed.content.get_digest() != record.content.get_digest()
-        };
-        needs_link(record)
-            && (self.state.get_removed_file(path)).map_or(true, |file| file.is_some_and(is_unread))
-    }
-
-    /// Returns the databases that `tasks` remove, and whose link proves that nothing read them.
+    /// Returns the files that `tasks` remove, and that provably nothing has read.
     /// It must precede their inspection, since SQLite's reads update the access time.
-    pub(super) fn list_unread_databases(&self, tasks: &[Task]) -> HashSet<TreePath> {
+    pub(super) fn list_unread_removals(&self, tasks: &[Task]) -> HashSet<TreePath> {
         let links = &self.state.unread_links;
         let is_unread = |task: &&Task| {
-            task.record.as_ref().is_some_and(|record| {
-                record.is_database() && links.is_unread(&task.path, &record.stat).unwrap_or(true)
-            })
+            task.record
+                .as_ref()
+                .is_some_and(|record| match record.earlier_bases.is_empty() {
+                    true => {
+                        (self.root_path.join(&*task.path).symlink_metadata())
+                            .is_ok_and(|metadata| has_unread_mark(&metadata, &record.stat))
+                            && self.has_access_times().unwrap_or(false)
+                    }
+                    false => {
+                        record.is_database()
+                            && links.is_unread(&task.path, &record.stat).unwrap_or(true)
+                    }
+                })
         };
         (tasks.iter().filter(|task| task.entry.is_none()))
             .filter(is_unread)
@@ -268,9 +285,9 @@ impl Workdir {
             .collect()
     }
 
-    fn should_link(&self, record: &Record) -> bool {
+    fn should_link(&self, earlier_bases: &EarlierBases) -> bool {
         gannet_platform::READS_KEEP_ACCESS_TIMES
-            && needs_link(record)
+            && !earlier_bases.is_empty()
             && self.has_access_times().unwrap_or(true)
     }
 
@@ -306,71 +323,98 @@ impl Workdir {
 }
 
 impl Locked<'_> {
-    /// Removes the links whose files were read or have no other name, and those without a record.
-    /// Returns the missing paths whose link proved that nothing had read them.
-    pub(super) fn remove_unneeded_links(&self) -> Result<HashSet<String>> {
-        let (state, links) = (&self.workdir.state, &self.workdir.state.unread_links);
+    /// Removes the links of the files that the complete `scan` found read, changed or missing, unless they still prove
+    /// something. Its cost is independent of the number of unread files.
+    pub(super) fn remove_unneeded_links(&self, scan: &mut Scan) -> Result<()> {
+        let (workdir, links) = (self.workdir, &self.workdir.state.unread_links);
         let Ok(entries) = links.read_directory() else {
-            return Ok(HashSet::new());
+            return Ok(());
         };
-        let mut unread_paths = HashSet::new();
-        let mut unneeded_names: HashSet<_> =
-            entries.flatten().map(|entry| entry.file_name()).collect();
-        let mut directories = DirectoryCache::new(&self.workdir.root);
-        state.for_each_stat("", |path, stat| {
-            let name = OsString::from(format_link_name(path));
-            unneeded_names.remove(
-                Path::new(&name)
-                    .with_extension(MARKER_EXTENSION)
-                    .as_os_str(),
-            );
-            if !unneeded_names.contains(&name) {
-                return;
+        let changed = (scan.candidates.iter())
+            .filter_map(|file| Some((&file.path, file.record.as_ref()?.stat)));
+        let files = (scan
+            .read_linked_files
+            .iter()
+            .map(|(path, stat)| (path, *stat)))
+        .chain(changed)
+        .chain(
+            scan.missing
+                .iter()
+                .map(|(path, record)| (path, record.stat)),
+        )
+        .chain(scan.omitted.iter().map(|file| (&file.path, file.stat)));
+        let (mut directories, mut unlinked_paths) =
+            (DirectoryCache::new(&workdir.root), HashSet::new());
+        for (path, stat) in files {
+            if workdir.remove_unneeded_link(&mut directories, path, &stat) {
+                unlinked_paths.insert(path.clone());
             }
-            let metadata = match links.read_metadata(path, stat.inode) {
-                Ok(Some(metadata)) => metadata,
-                Ok(None) => return,
-                Err(_) => {
-                    unneeded_names.remove(&name);
-                    return;
-                }
-            };
-            let (node, is_unread) = (
-                directories.get_node(path),
-                has_unread_mark(&metadata, &stat),
-            );
-            let is_missing = matches!(node, Ok(None));
-            let is_in_place =
-                matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
-            let has_other_name = gannet_platform::get_link_count(&metadata) > 1;
-            if is_missing && is_unread {
-                unread_paths.insert(path.to_owned());
-            }
-            // A file that was moved keeps its link, since it may be read or return before its deletion is committed.
-            if is_unread && !has_other_name && node.is_ok() && !is_in_place {
-                links.replace_with_marker(path, is_missing);
-            }
-            // The link of a renamed database goes with its record, once the commit has paired its side files.
-            let is_renamed = has_other_name && !is_in_place;
-            if is_unread
-                || is_database_size(metadata.len())
-                    && (is_renamed || self.workdir.remove_database_link(&mut directories, path))
-            {
-                unneeded_names.remove(&name);
-            }
-        })?;
-        for name in unneeded_names {
-            let _ = fs::remove_file(links.directory.join(name));
         }
-        // This fails while a link remains. Without the directory, commits skip all of the above.
-        let _ = fs::remove_dir(&links.directory);
-        Ok(unread_paths)
+        if !scan.has_unread_links {
+            // Only an error or a lost state leaves a link without a record.
+            let mut names: HashSet<_> = entries.flatten().map(|entry| entry.file_name()).collect();
+            if !names.is_empty() {
+                workdir.state.for_each_stat("", |path, _| {
+                    let name = PathBuf::from(format_link_name(path));
+                    names.remove(name.with_extension(MARKER_EXTENSION).as_os_str());
+                    names.remove(name.as_os_str());
+                })?;
+            }
+            for name in names {
+                let _ = fs::remove_file(links.directory.join(name));
+            }
+            // This fails while a link remains. Without the directory, commits skip all of the above.
+            let _ = fs::remove_dir(&links.directory);
+        }
+        if !unlinked_paths.is_empty() {
+            // Unlinking changes a file's ctime, which the commit then records.
+            let scope = Scope::from_paths(unlinked_paths.iter().map(TreePath::as_str));
+            let mut changed = workdir.scan(&scope, &Default::default())?.candidates;
+            changed.retain(|file| unlinked_paths.contains(&file.path));
+            changed.append(&mut scan.candidates);
+            changed.sort_by(|left, right| left.path.cmp(&right.path));
+            changed.dedup_by(|left, right| left.path == right.path);
+            scan.candidates = changed;
+        }
+        Ok(())
     }
 }
 
-/// Returns whether an editor may hold an earlier version than that of `record`.
-fn needs_link(record: &Record) -> bool {
-    !record.earlier_bases.is_empty()
+impl Workdir {
+    /// Removes the link of `path`, whose record has `stat`, if its file was read or has no other name.
+    /// Returns whether that may have changed the ctime of the file at `path`.
+    fn remove_unneeded_link(
+        &self,
+        directories: &mut DirectoryCache,
+        path: &str,
+        stat: &FileStat,
+    ) -> bool {
+        let links = &self.state.unread_links;
+        let metadata = match links.read_metadata(path, stat.inode) {
+            Ok(Some(metadata)) => metadata,
+            // A link to another inode, as in a copy of the working directory, proves nothing.
+            Ok(None) => return fs::remove_file(links.get_link_path(path)).is_ok(),
+            Err(_) => return false,
+        };
+        let node = directories.get_node(path);
+        let is_in_place = matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
+        let has_other_name = get_link_count(&metadata) > 1;
+        if has_unread_mark(&metadata, stat) {
+            // A file that was moved keeps its link, since it may be read or return before its deletion is committed.
+            if !has_other_name && node.is_ok() && !is_in_place {
+                links.replace_with_marker(path, matches!(node, Ok(None)));
+            }
+            return false;
+        }
+        // The link of a renamed database goes with its record, once the commit has paired its side files.
+        let is_renamed = has_other_name && !is_in_place;
+        if !(is_database_size(metadata.len())
+            && (is_renamed || self.remove_database_link(directories, path)))
+        {
+            links.remove(path);
+        }
+        is_in_place
+    }
 }
 
 /// Returns the metadata of the link or marker at `path`, if there is one.

@@ -4,6 +4,7 @@ use std::{fmt, io};
 
 use gannet_local::home::{HOME_LOCK_FILE_NAME, KEY_FILE_NAME, read_key_file};
 use gannet_model::{DIRECTORY_MARKER_NAME, PathViolation, STATE_DIRECTORY_NAME, TreePath};
+use gannet_platform::LinkStat;
 use gannet_store::StoreError;
 use rayon::prelude::*;
 
@@ -17,6 +18,7 @@ use super::{
     mounts::read_mount_id,
     scope::Scope,
     spellings::Spellings,
+    unread_links::LinkState,
 };
 
 /// The fewest entries of one directory that are worth a task of their own.
@@ -114,6 +116,7 @@ pub(super) struct FoundFile {
     pub stat: FileStat,
     /// An ignored file is committed only if it is already tracked.
     pub verdict: Verdict,
+    pub link_state: LinkState,
 }
 
 /// The result of a walk.
@@ -201,6 +204,7 @@ struct Visit<'a> {
 struct Entry {
     path: TreePath,
     node: io::Result<Option<Node>>,
+    links: LinkStat,
 }
 
 impl Visit<'_> {
@@ -242,6 +246,7 @@ impl Visit<'_> {
                 Ok(path) => entries.push(Entry {
                     path,
                     node: Ok(is_directory.then_some(Node::Directory)),
+                    links: LinkStat::default(),
                 }),
                 Err(error) => {
                     let path = format!("{prefix}{}", String::from_utf8_lossy(name));
@@ -280,7 +285,13 @@ impl Visit<'_> {
             .with_min_len(MIN_ENTRIES_PER_TASK)
             .for_each(|entry| {
                 if !entry.is_directory() {
-                    entry.node = directory.get_node(&entry.path[prefix.len()..]);
+                    let found = directory.get_node_and_links(&entry.path[prefix.len()..]);
+                    entry.node = found.map(|found| {
+                        found.map(|(node, links)| {
+                            entry.links = links;
+                            node
+                        })
+                    });
                 }
             });
         // An entry that vanished since its listing counts as deleted, so it must not count as content.
@@ -349,7 +360,7 @@ impl Visit<'_> {
             .collect::<Result<Vec<_>, _>>()?
             .into_iter();
         let mut files = Vec::with_capacity(entries.len() - sublistings.len());
-        for Entry { path, node } in entries {
+        for Entry { path, node, links } in entries {
             let reason = match node {
                 Ok(Some(Node::File(_))) if let Some(reason) = check_key_file(directory, &path) => {
                     reason
@@ -361,6 +372,7 @@ impl Visit<'_> {
                             path,
                             stat,
                             verdict,
+                            link_state: LinkState::new(&stat, links),
                         });
                     }
                     continue;

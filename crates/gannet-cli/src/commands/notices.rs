@@ -38,6 +38,9 @@ pub fn format_notice(notice: &Notice, root: &Path) -> String {
                 "{notice}; if that was not intended, `gannet restore {path} --at {operation_id:.12}` in {root} brings the received version back"
             )
         }
+        Notice::DeletedUpdatesKept { .. } => {
+            format!("{notice}; to drop such a change, delete its file again after the next sync")
+        }
         Notice::IgnoredFilesKept { .. } => format!("{notice}; `gannet restore PATH` undoes that"),
     }
 }

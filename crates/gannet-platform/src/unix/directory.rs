@@ -12,7 +12,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{FileStat, Node, format_displaced_name, has_writer};
+use crate::{FileStat, LinkStat, Node, format_displaced_name, has_writer};
 
 /// Keeps a read out of the access time, which then shows whether a program has read the file.
 const KEEP_ACCESS_TIME: OFlags = cfg_select! {
@@ -36,16 +36,18 @@ impl FileStat {
     // The field types of `Stat` differ between platforms.
     #[allow(clippy::unnecessary_cast)]
     fn from_stat(stat: &Stat) -> Self {
-        let to_ns =
-            |seconds: i64, ns: i64| seconds.saturating_mul(1_000_000_000).saturating_add(ns);
         Self {
             size: stat.st_size as u64,
-            mtime_ns: to_ns(stat.st_mtime as i64, stat.st_mtime_nsec as i64),
-            ctime_ns: to_ns(stat.st_ctime as i64, stat.st_ctime_nsec as i64),
+            mtime_ns: convert_to_ns(stat.st_mtime as i64, stat.st_mtime_nsec as i64),
+            ctime_ns: convert_to_ns(stat.st_ctime as i64, stat.st_ctime_nsec as i64),
             inode: stat.st_ino as u64,
             executable: stat.st_mode & 0o100 != 0,
         }
     }
+}
+
+fn convert_to_ns(seconds: i64, ns: i64) -> i64 {
+    seconds.saturating_mul(1_000_000_000).saturating_add(ns)
 }
 
 impl Directory {
@@ -96,16 +98,28 @@ impl Directory {
 
     /// Returns what `name` refers to, or `None` if it does not exist.
     pub fn get_node(&self, name: &str) -> io::Result<Option<Node>> {
+        Ok(self.get_node_and_links(name)?.map(|(node, _)| node))
+    }
+
+    /// Like [`Self::get_node`], with further metadata from the same call.
+    // The field types of `Stat` differ between platforms.
+    #[allow(clippy::unnecessary_cast)]
+    pub fn get_node_and_links(&self, name: &str) -> io::Result<Option<(Node, LinkStat)>> {
         let stat = match rustix::fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW) {
             Err(Errno::NOENT) => return Ok(None),
             result => result?,
         };
-        Ok(Some(match FileType::from_raw_mode(stat.st_mode) {
+        let node = match FileType::from_raw_mode(stat.st_mode) {
             FileType::RegularFile => Node::File(FileStat::from_stat(&stat)),
             FileType::Directory => Node::Directory,
             FileType::Symlink => Node::Symlink,
             _ => Node::Special,
-        }))
+        };
+        let links = LinkStat {
+            atime_ns: convert_to_ns(stat.st_atime as i64, stat.st_atime_nsec as i64),
+            link_count: stat.st_nlink as u64,
+        };
+        Ok(Some((node, links)))
     }
 
     /// Opens the regular file `name` for reading. It does not block if a FIFO has taken its place.

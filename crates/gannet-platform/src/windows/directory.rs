@@ -139,6 +139,10 @@ impl Directory {
         }))
     }
 
+    pub fn get_node_and_links(&self, name: &str) -> io::Result<Option<(Node, crate::LinkStat)>> {
+        Ok(self.get_node(name)?.map(|node| (node, Default::default())))
+    }
+
     pub fn open_file(&self, name: &str) -> io::Result<(File, FileStat)> {
         self.check_name(name)?;
         let mut file = self.open_for_reading(name, GENERIC_READ)?;

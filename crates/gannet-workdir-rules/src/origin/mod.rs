@@ -10,7 +10,6 @@ mod office;
 mod records;
 mod reduction;
 mod rows;
-mod sample;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -19,16 +18,13 @@ use std::io::Read;
 use flate2::bufread::{DeflateDecoder, MultiGzDecoder};
 use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive};
 
+pub use self::reduction::reduce_texts;
 use self::{
     columns::Tables,
     comparison::Comparison,
     image::Image,
     records::{Format, Label, Records, has_only_new_rows},
     rows::RowComparison,
-};
-pub use self::{
-    reduction::reduce_texts,
-    sample::{RecordHashes, RecordSample, SampleIndex},
 };
 
 /// The largest content whose records are compared.

@@ -130,10 +130,6 @@ impl Record {
     pub fn new(content: &[u8]) -> Self {
         Self(xxh3_64(content))
     }
-
-    pub fn to_short_hash(self) -> u32 {
-        self.0 as u32
-    }
 }
 
 impl Row {

@@ -51,7 +51,10 @@ impl RenameTargets {
     /// Returns why the new name of the missing file `path`, which has `record`, was skipped.
     fn find_reason(&self, path: &TreePath, record: &Record) -> Option<&SkipReason> {
         let stat = &record.stat;
-        let sibling_key = (!record.earlier_bases.is_empty()).then(|| RenameKey::from_sibling(path));
+        let sibling_key = record
+            .earlier_bases
+            .has_known_base()
+            .then(|| RenameKey::from_sibling(path));
         let keys = [
             RenameKey::Inode(stat.inode),
             RenameKey::Name(path.get_name().to_owned()),
@@ -132,7 +135,7 @@ impl Committer<'_> {
             self.batch.update.records.push((path, None));
         }
         self.hold_mass_deletion(&mut deletions)?;
-        self.rebase_renamed_saves(&mut deletions)?;
+        self.rebase_deletions(&mut deletions)?;
         for (path, record) in deletions {
             self.batch.update.records.push((path.clone(), None));
             self.batch.edits.push(Edit {

@@ -417,7 +417,11 @@ impl Database<'_> {
             set_mtime(&database.file, record.stat.mtime_ns)?;
             if is_unread {
                 mark_unread(&database.file)?;
-                (database.workdir).link_unread_file(database.path, database.stat.inode, record);
+                (database.workdir).link_unread_file(
+                    database.path,
+                    database.stat.inode,
+                    &record.earlier_bases,
+                );
             }
             Ok(())
         })?

@@ -34,6 +34,8 @@ pub(super) struct Device {
     pub versions: BTreeMap<(TreePath, VersionRef), Version>,
     /// The base and the update of each open database for which the version graph allowed an update in the current step.
     pub linear_updates: Vec<[Base; 2]>,
+    /// The paths whose file was deleted unread since the last commit.
+    pub unread_deletions: BTreeSet<TreePath>,
     removed_records: BTreeMap<TreePath, Record>,
 }
 
@@ -83,6 +85,7 @@ impl Device {
             cases: Vec::new(),
             versions: BTreeMap::new(),
             linear_updates: Vec::new(),
+            unread_deletions: BTreeSet::new(),
             removed_records: BTreeMap::new(),
         }
     }
@@ -130,13 +133,18 @@ impl Device {
                 edits.push(create_edit(&path, Some(&self.files[&path].blob), base));
             }
         }
-        for (path, record) in self
+        let unread_deletions = std::mem::take(&mut self.unread_deletions);
+        for (path, mut record) in self
             .records
             .extract_if(.., |path, _| !self.files.contains_key(path))
         {
-            edits.extend(
-                is_live(&record.base).then(|| create_edit(&path, None, Some(record.base.clone()))),
-            );
+            let mut base = record.base.clone();
+            if unread_deletions.contains(&path) && record.earlier_bases.protects_from_deletion() {
+                base.versions = record.earlier_bases.get_superseded(0).to_vec();
+                record.earlier_bases.mark_deletion_refused();
+                self.cases.push("commit: deletion of an unread update");
+            }
+            edits.extend(is_live(&record.base).then(|| create_edit(&path, None, Some(base))));
             self.removed_records.insert(path, record);
         }
         let Ok(rewritten_paths) =
@@ -338,6 +346,7 @@ impl Device {
         let earlier_bases = match old {
             Some(old) if old.blob.root == blob.root => old.earlier_bases,
             old => {
+                self.unread_deletions.remove(&path);
                 let is_unread = self.has_access_times && !self.uses.contains_key(&path);
                 let file = File {
                     blob: blob.clone(),
@@ -346,13 +355,14 @@ impl Device {
                 };
                 let was_unread =
                     (self.files.insert(path.clone(), file)).is_some_and(|file| file.is_unread);
-                (old.or_else(|| self.removed_records.remove(&path))).map_or_else(
-                    EarlierBases::default,
-                    |old| {
+                match old.or_else(|| self.removed_records.remove(&path)) {
+                    None => EarlierBases::default(),
+                    // The same version returns.
+                    Some(old) if old.blob.root == blob.root && old.base.overlaps(&base) => {
                         old.earlier_bases
-                            .with_replaced(&old.base.versions, was_unread)
-                    },
-                )
+                    }
+                    Some(old) => (old.earlier_bases).with_replaced(&old.base.versions, was_unread),
+                }
             }
         };
         self.records.insert(
@@ -372,6 +382,10 @@ impl Device {
 }
 
 impl Record {
+    pub fn protects_from_deletion(&self) -> bool {
+        self.earlier_bases.protects_from_deletion()
+    }
+
     pub fn has_earlier_base(&self) -> bool {
         !self.earlier_bases.is_empty()
     }

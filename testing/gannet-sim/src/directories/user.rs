@@ -70,6 +70,7 @@ impl Session<'_> {
             (14..18, true) => self.close_application(&path),
             (0..8, false) => self.open_application(&path),
             (8..15, false) => _ = self.edit_file(&path),
+            (15..17, false) if self.has_unread_update(&path) => self.delete_unread_file(&path),
             (15..17, false) => self.move_file(&path, None),
             (17, false) => {
                 let target = match path.split_once(CONFLICT_MARKER).zip(path.rsplit_once('.')) {
@@ -238,6 +239,26 @@ impl Session<'_> {
     fn create_record(&mut self) -> u32 {
         self.ledger.record_count += 1;
         self.ledger.record_count - 1
+    }
+
+    fn has_unread_update(&self, path: &TreePath) -> bool {
+        !path.contains(CONFLICT_MARKER)
+            && list_parts(path).into_iter().all(|part| {
+                (self.device.files.get(&part)).is_some_and(|file| file.is_unread)
+                    && !self.device.is_edited(&part)
+                    && (self.device.records.get(&part))
+                        .is_some_and(|record| record.protects_from_deletion())
+            })
+    }
+
+    /// Deletes the file at `path` without seeing its records, so that all of them must stay.
+    fn delete_unread_file(&mut self, path: &TreePath) {
+        self.user.origins.remove(path);
+        self.ledger.names.insert(path.clone(), true);
+        for part in list_parts(path) {
+            self.device.files.remove(&part);
+            self.device.unread_deletions.insert(part);
+        }
     }
 
     /// Deletes the file at `path`, or renames it to `target`. A user sees what a deletion or a rename removes.

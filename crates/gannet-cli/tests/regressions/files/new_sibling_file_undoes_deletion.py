@@ -4,6 +4,7 @@
 
 The users take turns, and nothing is renamed. --control commits the deletion before the new file exists.
 With --plain-rename the new file is a renamed one, --other-directory gives it the same name elsewhere, and --unread deletes the update unread.
+An unread update must return once, in a conflict, and a second deletion must end that.
 """
 
 from harness import *
@@ -19,7 +20,7 @@ if "--plain-rename" in sys.argv:
 sync_devices(bob, alice)
 alice.write_file("day1.csv", HEADER + "".join(f"north-{index},gull,{index * 7}\n" for index in range(10)))
 sync_devices(alice, bob)
-if "--unread" not in sys.argv and "--plain-rename" not in sys.argv:
+if "--unread" not in sys.argv:
     require_condition(b"north-9" in bob.read_file("day1.csv"), "bob did not receive the rows")
 (bob.directory / "day1.csv").unlink()
 if IS_CONTROL:
@@ -29,6 +30,11 @@ if "--plain-rename" in sys.argv:
 else:
     bob.write_file(name, TABLE)
 sync_devices(bob, alice)
+if "--unread" in sys.argv:
+    if bob.list_files() != ["day1.csv", name] or b"north-9" not in alice.read_file("day1.csv") or not alice.list_conflicts():
+        report_result(False, "the unread update stays, in a conflict", (bob.list_files(), alice.get_status()))
+    (bob.directory / "day1.csv").unlink()
+    sync_devices(bob, alice)
 actual = [(device.list_files(), device.get_status()) for device in (alice, bob)]
 expected = [([name], ("safe", []))] * 2
 report_result(actual == expected, expected, actual)

@@ -42,7 +42,7 @@ if "fetched-later" in variant:
 sync_devices(bob)
 if IS_CONTROL:
     buffers = [bob.read_file(path) for path in new_paths]
-    bob.write_file(f"unrelated.{extension}", encode(create_table("other").replace(b"other-1,7\n", b"")))
+    bob.write_file(f"unrelated.{extension}", encode(decode(bob.read_file(f"unrelated.{extension}")).replace(b"other-1,7\n", b"")))
 for index in indexes:
     save_by_rename(bob.directory / new_paths[index], encode(decode(buffers[index]) + b"tide%d,table\n" % index))
 sync_devices(bob, alice)

@@ -29,6 +29,8 @@ def main():
             editor = bob if "--colleague-edit" in sys.argv else alice
             append_features(editor, create_nests("shed"), layer="huts", path="huts.gpkg")
     alice.run("commit")
+    # The deletion of an unread update would leave it alone.
+    (bob.directory / GEOPACKAGE).read_bytes()
     (bob.directory / GEOPACKAGE).unlink()
     sync_devices(bob, alice, bob)
     results = [(GEOPACKAGE in list_files(device), len(list_conflicts(device))) for device in devices]

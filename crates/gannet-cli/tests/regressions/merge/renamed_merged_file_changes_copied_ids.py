@@ -24,6 +24,8 @@ def main():
         bob.run("commit")
     is_deleted = "--deleted" in sys.argv and not IS_CONTROL
     if is_deleted:
+        # The deletion of an unread update would leave it alone.
+        (bob.directory / GEOPACKAGE).read_bytes()
         (bob.directory / GEOPACKAGE).unlink()
     elif "--copied" in sys.argv and not IS_CONTROL:
         bob.write("season.gpkg", (bob.directory / GEOPACKAGE).read_bytes())

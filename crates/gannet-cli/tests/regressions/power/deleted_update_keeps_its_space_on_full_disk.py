@@ -3,6 +3,7 @@
 
 The link in .gannet/unread stays until the deletion is committed. That waits for a new file with the same extension,
 which waits for space.
+The new file must arrive, and the unread update must stay in a conflict.
 With --control, the update is read before it is deleted.
 """
 
@@ -45,7 +46,11 @@ def main():
         result = author.run("sync", expected=None)
         colleague.run("sync")
     print(f"sync exited {result.returncode} with {shutil.disk_usage(disk_path).free // MIB} MiB free: {result.stderr.decode()}")
-    return compare_values("files of the colleague", ["new.tif"], list(read_files(colleague)))
+    conflicts = colleague.get_json("status", expected=None)["deletion_conflicts"]
+    is_recorded = compare_values("deletion conflicts", [] if IS_CONTROL else ["old.tif"], conflicts)
+    return is_recorded and compare_values(
+        "files of the colleague", ["new.tif"] if IS_CONTROL else ["new.tif", "old.tif"], sorted(read_files(colleague))
+    )
 
 
 run_main(main)

@@ -3,6 +3,7 @@
 """Deleting an unread update frees no space on a full working disk, so every sync fails (WD-17, CU-7).
 
 The link in .gannet/unread stays until the deletion is committed, which needs space for state.sqlite.
+The deletion must be committed. The update then stays in a conflict, and waits for space.
 With --mass-deletion, 30 updates are deleted, and their space must be free while the deletion awaits confirmation.
 With --control, the updates are read before they are deleted.
 """
@@ -45,7 +46,9 @@ def main():
         result = author.run("sync", expected=None)
     free_bytes = shutil.disk_usage(disk_path).free
     print(f"sync exited {result.returncode} with {free_bytes} bytes free: {result.stderr.decode()}")
-    return compare_values("space was freed", True, free_bytes > len(names) * MIB // 2) and (is_mass_deletion or result.returncode == 0)
+    colleague.run("sync")
+    is_committed = result.returncode == 0 if IS_CONTROL else colleague.get_json("status", expected=None)["deletion_conflicts"] == names
+    return compare_values("space was freed", True, free_bytes > len(names) * MIB // 2) and (is_mass_deletion or is_committed)
 
 
 run_main(main)

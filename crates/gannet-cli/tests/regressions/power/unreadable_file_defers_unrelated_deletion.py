@@ -28,6 +28,8 @@ def main():
     colleague.write("nests.csv", b"id,count\n1,4\n2,7\n")
     colleague.run("sync")
     sync_author()
+    # The deletion of an unread update would leave it alone.
+    (author.directory / "nests.csv").read_bytes()
     (author.directory / "nests.csv").unlink()
     for _ in range(3):
         result = sync_author()

@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use gannet_core::{BlockId, RepositoryId, StorageError};
 use gannet_sync::session::{ExchangeError, MAX_SENT_ROOTS};
-use tokio::sync::Semaphore;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::{
     ChangeFeed, ConnectionError, PartyKind, Replica, SiteService, accounting::Accounting,
@@ -68,7 +68,11 @@ impl Node {
             accepts_streams: Box::new(move |_| kind == PartyKind::Relay),
             changes: ChangeFeed::default(),
             accounting: Accounting::default(),
-            scheduler: Scheduler::new(),
+            scheduler: Scheduler::new(
+                Handle::try_current()
+                    .ok()
+                    .filter(|_| kind == PartyKind::Relay),
+            ),
             turns: Turns::default(),
             site: None,
             bulk_write_budget: Arc::new(Semaphore::new(MAX_BULK_WRITE_BYTES)),

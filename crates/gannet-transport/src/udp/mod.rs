@@ -5,6 +5,7 @@
 
 mod activity;
 mod address_token;
+mod connections;
 mod endpoint;
 mod flow;
 #[cfg(fuzzing)]
@@ -32,6 +33,7 @@ use super::{
     early_data::Attempt, noise::Initiator, port_sharing::PortSharing,
 };
 use address_token::{AddressToken, AnswerPermit};
+pub use connections::UdpConnections;
 use endpoint::{Endpoint, Path, Validation};
 pub use flow::IDLE_TIMEOUT;
 pub(super) use flow::{LinkExpectation, Throttling};

@@ -228,6 +228,9 @@ async fn run_initiator(
         backoff: context.create_backoff(),
         refusal_delay: SLOW_RETRY_DELAY,
     };
+    if node.kind == PartyKind::Relay {
+        client.runner.mark_mirror();
+    }
     let stored_info = client.read_store(read_remote_info).await?;
     client.set_kind(stored_info.kind);
     if client.is_device_at_relay() {
@@ -491,7 +494,9 @@ impl Client<'_> {
 
     fn set_kind(&mut self, kind: Option<PartyKind>) {
         self.kind = kind;
-        if kind == Some(PartyKind::Relay) && self.context.node.kind == PartyKind::Device {
+        let can_summarize =
+            self.context.node.kind == PartyKind::Device || self.context.plan.is_full_mirror;
+        if kind == Some(PartyKind::Relay) && can_summarize {
             let salt = getrandom::u64().unwrap_or_default();
             self.runner
                 .get_session()

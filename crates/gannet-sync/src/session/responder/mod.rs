@@ -7,7 +7,7 @@ mod staging;
 mod updates;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque, hash_map::Entry},
     sync::Arc,
 };
 
@@ -44,6 +44,8 @@ pub enum ResponderEvent {
     WatchAll,
     /// The initiator had a cursor of this replica that it no longer has.
     CursorLost(RepositoryPrefix),
+    /// The initiator, a mirror, has compared all its repositories but these.
+    Remaining(Vec<RepositoryPrefix>),
     /// An exchange ended with `Done`.
     Completed(RepositoryId),
     /// An exchange was refused or failed.
@@ -70,6 +72,8 @@ pub struct Responder {
     /// The position of each repository's latest `Update` that allowed a stream. An `Open` that crosses
     /// that `Update` has an older cursor, so its exchange repeats the segments, but not their blocks.
     streamed_positions: HashMap<RepositoryId, u64>,
+    /// The repositories that a mirror's `Summary` has authorized, until their first notice.
+    summarized: HashSet<RepositoryId>,
     /// `Some(is_all)` after a `Watch`.
     watch: Option<bool>,
     changed: BTreeSet<RepositoryId>,
@@ -99,6 +103,7 @@ impl Responder {
             authorized: HashMap::new(),
             subscriptions: HashMap::new(),
             streamed_positions: HashMap::new(),
+            summarized: HashSet::new(),
             watch: None,
             changed: BTreeSet::new(),
             notified: BTreeSet::new(),
@@ -115,11 +120,10 @@ impl Responder {
         self.can_stream = true;
     }
 
-    /// Returns whether an exchange waits for [`Policy::is_catching_up`] to end. Each `poll_frame` checks again.
-    pub fn has_postponed_exchange(&self) -> bool {
-        self.exchanges
-            .values()
-            .any(|exchange| exchange.is_postponed)
+    /// Lists the repositories whose exchanges wait for [`Policy::is_catching_up`] to end. Each `poll_frame` checks again.
+    pub fn list_postponed_repositories(&self) -> Vec<RepositoryId> {
+        let postponed = (self.exchanges.values()).filter(|exchange| exchange.is_postponed);
+        Vec::from_iter(postponed.map(|exchange| exchange.get_repository()))
     }
 
     /// Returns whether the initiator has stated operations that have not all arrived.
@@ -192,6 +196,9 @@ impl Responder {
                 }
             }
             Message::Summary(digests) if channel == 0 => self.answer_summary(history, &digests),
+            Message::Remaining(prefixes) if self.watch == Some(true) => {
+                self.events.push_back(ResponderEvent::Remaining(prefixes))
+            }
             Message::ListGrants if !self.has_listed_grants => self.list_grants(history),
             Message::Blocks(message) if channel == 0 => self.stream_messages.push(message),
             Message::Subscribe => {
@@ -235,9 +242,12 @@ impl Responder {
     /// Also authorizes every listed repository, since the equal ones get no exchange.
     fn answer_summary(&mut self, history: &dyn History, digests: &BucketDigests) {
         let mut repositories = Vec::new();
-        for (repository, totals) in self.policy.list_memberships(history, &self.peer) {
+        for (repository, totals) in self.policy.list_summarized(history, &self.peer) {
             if !self.policy.is_catching_up(&repository) {
                 self.authorize_repository(repository, totals.cursor);
+                if self.watch == Some(true) {
+                    self.summarized.insert(repository);
+                }
                 repositories.push((repository, totals.checksum, totals.cursor));
             }
         }
@@ -285,13 +295,7 @@ impl Responder {
         history: &dyn History,
         open: &Open,
     ) -> Result<(Arc<RepositoryState>, Cursor, Option<Ticket>), Stop> {
-        let (repository, cursor) = match open.name {
-            RepositoryName::Id(repository) => (repository, Cursor::default()),
-            RepositoryName::Prefix(prefix, cursor) => (
-                history.find_repository(&prefix)?.ok_or(Stop::Reset)?,
-                cursor,
-            ),
-        };
+        let (repository, cursor) = resolve_name(history, open.name)?;
         self.notified.remove(&repository);
         self.subscriptions.remove(&repository);
         let is_catching_up = self.policy.is_catching_up(&repository);
@@ -360,11 +364,11 @@ impl Responder {
         Ok(())
     }
 
-    /// Returns the next frame, with segments from `cache` if there is one.
+    /// Returns the next frame. If `history` is a cache, the work whose read fails is left to the next call.
     fn produce_frame(
         &mut self,
         history: &dyn History,
-        cache: Option<&dyn History>,
+        is_cache: bool,
     ) -> Result<Option<Bytes>, CacheMiss> {
         // Acknowledgements go first, then the segments of the repository with the least left to send.
         let mut order = Vec::with_capacity(self.exchanges.len());
@@ -378,28 +382,32 @@ impl Responder {
                 Err(stop) => stops.push((channel, stop)),
             }
         }
-        self.answer_followers(history);
-        self.updated.clear();
+        stops.extend(self.answer_followers(history));
+        let mut has_miss = false;
         for (channel, stop) in stops {
-            self.stop_exchange(channel, stop);
+            match is_cache && stop.is_storage_error() {
+                true => has_miss = true,
+                false => self.stop_exchange(channel, stop),
+            }
         }
         self.outbox.end_frame();
+        if has_miss {
+            return self.outbox.take_frame().map(Some).ok_or(CacheMiss);
+        }
+        self.updated.clear();
         order.sort_unstable();
         for (_, channel) in order {
             let Some(exchange) = self.exchanges.get_mut(&channel) else {
                 continue;
             };
-            let source = cache.unwrap_or(history);
-            match exchange.send_segments(source, channel, &mut self.outbox, &mut self.statistics) {
+            match exchange.send_segments(history, channel, &mut self.outbox, &mut self.statistics) {
                 Ok(()) => {}
-                Err(Stop::Failed(ExchangeError::Storage(_))) if cache.is_some() => {
-                    return Err(CacheMiss);
-                }
+                Err(stop) if is_cache && stop.is_storage_error() => return Err(CacheMiss),
                 Err(stop) => self.stop_exchange(channel, stop),
             }
         }
         if !self.outbox.has_full_frame() {
-            self.send_notices(history);
+            self.send_notices(history, is_cache)?;
         }
         Ok(self.outbox.take_frame())
     }
@@ -487,6 +495,20 @@ impl Responder {
     }
 }
 
+/// Returns the repository that `name` refers to, and the initiator's cursor.
+fn resolve_name(
+    history: &dyn History,
+    name: RepositoryName,
+) -> Result<(RepositoryId, Cursor), Stop> {
+    match name {
+        RepositoryName::Id(repository) => Ok((repository, Cursor::default())),
+        RepositoryName::Prefix(prefix, cursor) => {
+            let repository = history.find_repository(&prefix)?;
+            Ok((repository.ok_or(Stop::Reset)?, cursor))
+        }
+    }
+}
+
 impl Session for Responder {
     type Event = ResponderEvent;
 
@@ -498,15 +520,26 @@ impl Session for Responder {
     }
 
     fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes> {
-        self.produce_frame(history, None).unwrap_or_default()
+        self.produce_frame(history, false).unwrap_or_default()
     }
 
-    fn poll_cached_frame(
-        &mut self,
-        history: &dyn History,
-        cache: &dyn History,
-    ) -> Result<Option<Bytes>, CacheMiss> {
-        self.produce_frame(history, Some(cache))
+    fn is_input_cached(&self, cache: &dyn History, frame: &Bytes) -> bool {
+        let is_open_cached = |open: &Open| {
+            let (repository, cursor) = resolve_name(cache, open.name).ok()?;
+            let state = cache.get_state(&repository).ok()??;
+            state.has_cursor(cache, &cursor).ok()
+        };
+        let mut messages = Message::decode_frame(frame.clone()).map_while(Result::ok);
+        messages.all(|(_, message)| match message {
+            Message::Open(open) => is_open_cached(&open).is_some(),
+            Message::Follow(follow) => is_open_cached(&follow.open).is_some(),
+            Message::Summary(_) | Message::ListGrants => false,
+            _ => true,
+        })
+    }
+
+    fn poll_cached_frame(&mut self, cache: &dyn History) -> Result<Option<Bytes>, CacheMiss> {
+        self.produce_frame(cache, true)
     }
 
     fn poll_writes(&mut self, history: &dyn History) -> Vec<Write> {

@@ -15,6 +15,9 @@ pub struct Arguments {
     /// Print the result as one JSON object, on the last line of stdout
     #[arg(long, global = true)]
     pub json: bool,
+    /// Also print each group's phases, its samples by condition, and its slowest 1%
+    #[arg(long, global = true)]
+    pub breakdown: bool,
     /// The `gannet` binary [default: the one beside this program]
     #[arg(long, global = true, value_name = "FILE")]
     pub gannet: Option<PathBuf>,
@@ -26,6 +29,18 @@ pub enum Command {
     Run(RunArguments),
     /// Time a catch-up, small reconnects and a large file between real processes
     Shapes(ShapesArguments),
+    /// Print the size of a workload, and the largest share of one host, as JSON
+    Size {
+        /// The workload file
+        #[arg(value_name = "WORKLOAD.toml")]
+        workload: PathBuf,
+        /// Override a key, as in `run`
+        #[arg(long = "set", value_name = "KEY=VALUE")]
+        overrides: Vec<String>,
+        /// The number of hosts that run devices
+        #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+        host_count: u16,
+    },
     /// Write one relay's share of a workload's history, and print the command that serves it
     PrepareRelay(PrepareRelayArguments),
     /// Run one host's share of a workload's devices against relays on other hosts

@@ -3,6 +3,7 @@
 mod arguments;
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -45,6 +46,14 @@ fn run_command(global: &Arguments) -> Result<usize> {
         Command::Merge(arguments) => return merge_records(global, arguments),
         Command::Pool { records } => return pool_records(global, records),
         Command::Shapes(arguments) => run_shapes(global, arguments)?,
+        Command::Size {
+            workload,
+            overrides,
+            host_count,
+        } => print_size(
+            &Plan::new(Workload::load(workload, overrides)?),
+            (*host_count).into(),
+        )?,
         Command::PrepareRelay(arguments) => prepare_relay(global, arguments)?,
         Command::Saturate(arguments) => run_saturation(arguments)?,
         Command::MergeSaturation { records } => {
@@ -195,13 +204,39 @@ fn report_record(
         fs::write(path, render_plot(&names, &record.samples))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
+    let text = match global.breakdown {
+        true => format!("{report:#}"),
+        false => report.to_string(),
+    };
     if global.json {
-        eprintln!("{report}");
+        eprintln!("{text}");
         println!("{}", serde_json::to_string(&report)?);
     } else {
-        println!("{report}");
+        println!("{text}");
     }
     Ok(report.violations)
+}
+
+/// Prints each figure of the plan's size: its total, and its highest value on a host with that host's index.
+fn print_size(plan: &Plan, host_count: usize) -> Result<()> {
+    let mut figures = BTreeMap::<String, BTreeMap<&str, u64>>::new();
+    for host_index in 0..host_count {
+        let share = Share {
+            host_index: Some(host_index),
+            host_count,
+            ..Share::for_one_host()
+        };
+        let size = serde_json::to_value(plan.measure_sites(share.list_sites(plan)))?;
+        for (name, value) in serde_json::from_value::<BTreeMap<String, u64>>(size)? {
+            let figure = figures.entry(name).or_default();
+            *figure.entry("total").or_default() += value;
+            if figure.get("host_max") < Some(&value) {
+                figure.extend([("host_max", value), ("host_index", host_index as u64)]);
+            }
+        }
+    }
+    println!("{}", serde_json::to_string(&figures)?);
+    Ok(())
 }
 
 fn run_shapes(global: &Arguments, arguments: &ShapesArguments) -> Result<()> {

@@ -6,6 +6,7 @@ mod documents;
 mod history;
 mod media;
 mod schedule;
+mod size;
 
 use std::{ops, time::Duration};
 
@@ -16,6 +17,7 @@ pub use documents::DocumentPlan;
 pub use history::Batch;
 pub use media::{MEDIA_DIRECTORY, MediaPlan};
 pub use schedule::{PlannedFault, Window};
+pub use size::PlanSize;
 
 use crate::{
     random::{WeightedSampler, compute_zipf_weights, derive_stream, draw_range, shuffle_items},

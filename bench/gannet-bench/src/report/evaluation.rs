@@ -56,6 +56,11 @@ impl Record {
             let mut busy_until_s = f64::NEG_INFINITY;
             for sample in samples {
                 let open_s = timelines.complete_sample(sample);
+                if let Some(load) = self.host_loads.get(&sample.host_index) {
+                    let close_s = sample.start_s + sample.window_length_s;
+                    sample.host_load =
+                        load.compute_mean(open_s..sample.end_s.unwrap_or(close_s).min(close_s));
+                }
                 sample.is_overlapping = open_s < busy_until_s;
                 if !sample.is_overlapping {
                     busy_until_s = sample.end_s.unwrap_or(f64::INFINITY);

@@ -1,5 +1,6 @@
 //! What a run records, and the report that is derived from one or several hosts' records.
 
+mod breakdown;
 mod convergence;
 mod evaluation;
 mod files;
@@ -23,6 +24,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+pub use breakdown::{Breakdown, Percentiles};
 pub use convergence::{FinalDirectory, FinalState};
 pub use files::{FileReport, FileTransfer, SourceTraffic};
 pub use media::{MediaSample, MediaSummary};
@@ -32,11 +34,13 @@ pub use pool::PooledReport;
 pub use samples::{DeviceTraffic, DocumentChange, GroupReport, Sample, Summary};
 pub use timeline::{Item, OnlinePeriod, Save, TimeTotals, Timeline, add_totals};
 
-use crate::{plan::Plan, workload::Workload};
+use crate::{
+    plan::Plan,
+    system::load::{HostLoad, Load},
+    workload::Workload,
+};
 
-/// Timings are invalid above this utilization of the cores outside the relay.
-const MAX_VALID_UTILIZATION: f64 = 0.8;
-/// They are also invalid if a larger share of the transport baseline's packets was late.
+/// Timings are invalid if a larger share of the transport baseline's packets was late.
 const MAX_VALID_BASELINE_LATE_FRACTION: f64 = 0.05;
 
 /// Everything that one host measured. It is saved as `record.json`.
@@ -53,6 +57,8 @@ pub struct Record {
     pub host_count: usize,
     /// How the host coped.
     pub conditions: Conditions,
+    /// The load on each host, by its index.
+    pub host_loads: BTreeMap<usize, HostLoad>,
     /// The relay's resources, if it ran on this host.
     pub relay: RelayFigures,
     /// The number of broken promises.
@@ -98,6 +104,15 @@ pub struct Conditions {
     pub measured_seconds: f64,
     /// The highest mean utilization of the cores outside the relay in any 5 s.
     pub max_core_utilization: f64,
+    /// The highest share of the cores' time that a hypervisor took in any 5 s.
+    #[serde(default)]
+    pub max_steal_fraction: f64,
+    /// The highest utilization of one of the generator's threads in any 5 s.
+    #[serde(default)]
+    pub max_thread_utilization: f64,
+    /// The name of that thread.
+    #[serde(default)]
+    pub busiest_thread_name: String,
     /// The longest delay with which the generator opened a window.
     pub max_window_lateness_ms: u64,
     /// The share of packets that the emulator delivered more than 2 ms late.
@@ -143,6 +158,9 @@ pub struct Report {
     pub simulated_device_count: usize,
     pub not_enforced: BTreeSet<String>,
     pub are_timings_valid: bool,
+    pub overloaded_host_count: usize,
+    pub host_core_utilization: Percentiles,
+    pub host_steal_fraction: Percentiles,
     #[serde(flatten)]
     pub conditions: Conditions,
     #[serde(flatten)]
@@ -157,6 +175,21 @@ pub struct Report {
 }
 
 impl Record {
+    /// Adds this host's load, and its peaks to the conditions.
+    pub fn add_host_load(&mut self, load: HostLoad) {
+        let (conditions, peak) = (&mut self.conditions, load.find_peak());
+        conditions.max_core_utilization = peak.core_utilization;
+        conditions.max_steal_fraction = peak.steal_fraction;
+        conditions.max_thread_utilization = peak.thread_utilization;
+        conditions
+            .busiest_thread_name
+            .clone_from(&load.busiest_thread_name);
+        for sample in &mut self.samples {
+            sample.host_index = self.host_index;
+        }
+        self.host_loads.insert(self.host_index, load);
+    }
+
     /// Writes the record to `path`, which has the old record or the new one at any time.
     pub fn write_file(&self, path: &Path) -> Result<()> {
         let partial_path = path.with_extension("partial");
@@ -238,6 +271,7 @@ impl Record {
                 *merged.sync_errors.entry(message).or_default() += count;
             }
             merged.samples.extend(record.samples);
+            merged.host_loads.extend(record.host_loads);
             merged.timelines.extend(record.timelines);
             merged.patch_sizes.add_sizes(record.patch_sizes);
             merged.traffic.extend(record.traffic);
@@ -261,6 +295,8 @@ impl Record {
             .iter()
             .filter(|entry| plan.devices[entry.device_index].is_full)
             .count();
+        let loads = || self.host_loads.values();
+        let means = || loads().map(|load| load.compute_mean(0.0..f64::INFINITY));
         Report {
             seed: self.workload.seed,
             scale: self.workload.scale,
@@ -272,6 +308,11 @@ impl Record {
             simulated_device_count: self.traffic.len() - full_device_count,
             not_enforced: self.not_enforced.clone(),
             are_timings_valid: self.conditions.are_timings_valid(),
+            overloaded_host_count: loads()
+                .filter(|load| load.find_peak().is_overloaded())
+                .count(),
+            host_core_utilization: means().map(|mean| mean.core_utilization).collect(),
+            host_steal_fraction: means().map(|mean| mean.steal_fraction).collect(),
             conditions: self.conditions.clone(),
             relay: self.relay.clone(),
             groups: samples::summarize_groups(plan, self),
@@ -287,7 +328,12 @@ impl Record {
 
 impl Conditions {
     fn are_timings_valid(&self) -> bool {
-        self.max_core_utilization <= MAX_VALID_UTILIZATION
+        let peak = Load {
+            core_utilization: self.max_core_utilization,
+            steal_fraction: self.max_steal_fraction,
+            thread_utilization: self.max_thread_utilization,
+        };
+        !peak.is_overloaded()
             && self.baseline_late_packet_fraction <= MAX_VALID_BASELINE_LATE_FRACTION
     }
 
@@ -296,6 +342,12 @@ impl Conditions {
         self.is_setup_cached &= other.is_setup_cached;
         self.measured_seconds = self.measured_seconds.max(other.measured_seconds);
         self.max_core_utilization = self.max_core_utilization.max(other.max_core_utilization);
+        self.max_steal_fraction = self.max_steal_fraction.max(other.max_steal_fraction);
+        if other.max_thread_utilization > self.max_thread_utilization {
+            self.max_thread_utilization = other.max_thread_utilization;
+            self.busiest_thread_name
+                .clone_from(&other.busiest_thread_name);
+        }
         self.max_window_lateness_ms = self
             .max_window_lateness_ms
             .max(other.max_window_lateness_ms);

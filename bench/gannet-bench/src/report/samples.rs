@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    MediaSample, MediaSummary, Record, TimeTotals,
+    Breakdown, MediaSample, MediaSummary, Record, TimeTotals,
     media::summarize_media,
     patches::PatchKey,
     statistics::{Distribution, MIN_P99_SAMPLE_COUNT, compute_fraction},
     time_shares::compute_typical_shares,
 };
-use crate::plan::Plan;
+use crate::{plan::Plan, system::load::Load};
 
 /// The storm target: sync time is at most this multiple of the baseline, and work time of its floor, plus [`TARGET_SLACK_MS`].
 const TARGET_RATIO: f64 = 1.5;
@@ -30,6 +30,10 @@ pub struct Sample {
     pub device_index: usize,
     /// Index of the device's group.
     pub group_index: usize,
+    /// Index of the device's host.
+    pub host_index: usize,
+    /// The load on that host during the sample's first window.
+    pub host_load: Load,
     /// Whether the device is a real process.
     pub is_full: bool,
     /// Index of the site's window in which the sample started.
@@ -135,6 +139,8 @@ pub struct GroupReport {
     pub full: Option<Summary>,
     /// Simulated devices only: lower bounds that measure the relay and the link.
     pub simulated: Option<Summary>,
+    /// Where the time of all its devices went.
+    pub breakdown: Breakdown,
 }
 
 /// Statistics of a set of samples. A percentile is `None` if it is infinite or has no sample.
@@ -220,7 +226,19 @@ pub fn summarize_groups(plan: &Plan, record: &Record) -> Vec<GroupReport> {
                 )
             };
             let has_devices = |summary: &Summary| summary.device_count > 0;
+            let devices = &plan.group_devices[group_index];
             GroupReport {
+                breakdown: Breakdown::new(
+                    plan,
+                    samples
+                        .iter()
+                        .filter(|sample| devices.contains(&sample.device_index))
+                        .collect(),
+                    media_samples
+                        .iter()
+                        .filter(|sample| devices.contains(&sample.device_index))
+                        .collect(),
+                ),
                 name: group.name.clone(),
                 pooled: summarize(&[true, false]),
                 full: Some(summarize(&[true])).filter(has_devices),
@@ -298,9 +316,9 @@ pub(super) fn summarize_samples(
         work_floor_p99_ms: collect(|sample| Some(sample.work_floor_ms)).get_p99(),
         work_floor_ratio_p50: work_ratio.get_p50(),
         work_floor_ratio_p99: work_ratio.get_p99(),
-        work_within_target_fraction: compute_fraction(samples.iter().map(|sample| {
-            sample.get_work_ms() <= TARGET_RATIO * sample.work_floor_ms + TARGET_SLACK_MS
-        })),
+        work_within_target_fraction: compute_fraction(
+            samples.iter().map(|sample| sample.is_within_target()),
+        ),
         work_outlier_count: samples
             .iter()
             .filter(|sample| {
@@ -341,7 +359,7 @@ fn summarize_stages(samples: &[&Sample]) -> BTreeMap<String, f64> {
 
 impl Sample {
     /// Iterates over the stages that the device printed and those that the generator observed.
-    fn iter_stages(&self) -> impl Iterator<Item = (&str, f64)> {
+    pub(super) fn iter_stages(&self) -> impl Iterator<Item = (&str, f64)> {
         let find_last_ms = |is_upload: bool| {
             let changes = self
                 .document_changes
@@ -367,6 +385,11 @@ impl Sample {
                 .into_iter()
                 .filter_map(|(name, time)| Some((name, time?))),
         )
+    }
+
+    /// Returns whether the work time meets the storm's target.
+    pub(super) fn is_within_target(&self) -> bool {
+        self.get_work_ms() <= TARGET_RATIO * self.work_floor_ms + TARGET_SLACK_MS
     }
 
     /// Returns the work time; infinite if the sample is unfinished.

@@ -47,9 +47,20 @@ const MEDIA_COLUMN_TITLES: [&str; 11] = [
     "1st win",
 ];
 
+/// The alternate form starts with the breakdown of each group.
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let (conditions, relay) = (&self.conditions, &self.relay);
+        for group in self
+            .groups
+            .iter()
+            .filter(|_| formatter.alternate())
+            .collect::<Vec<_>>()
+        {
+            group
+                .breakdown
+                .write_tables(formatter, &group.name.escape_debug().to_string())?;
+        }
         writeln!(
             formatter,
             "scale {}, {} full and {} simulated devices, overrides {:?}; setup {:.1} s, measured {:.1} s",
@@ -129,17 +140,38 @@ impl Display for Report {
         )?;
         writeln!(
             formatter,
-            "timings {}: core utilization up to {:.0}%, windows up to {} ms late, {:.2}% of packets late ({:.2}% in the baseline)",
+            "timings {}: core utilization up to {:.0}%, stolen time up to {:.0}%, thread {:?} up to {:.0}%, windows up to {} ms late, {:.2}% of packets late ({:.2}% in the baseline)",
             if self.are_timings_valid {
                 "valid"
             } else {
                 "INVALID"
             },
             conditions.max_core_utilization * 100.0,
+            conditions.max_steal_fraction * 100.0,
+            conditions.busiest_thread_name,
+            conditions.max_thread_utilization * 100.0,
             conditions.max_window_lateness_ms,
             conditions.late_packet_fraction * 100.0,
             conditions.baseline_late_packet_fraction * 100.0,
         )?;
+        if self.host_count > 1 {
+            let title = format!("{} hosts overloaded; means", self.overloaded_host_count);
+            write_row(
+                formatter,
+                &title,
+                ["hosts", "p50", "p90", "p99", "max"].map(String::from),
+            )?;
+            write_row(
+                formatter,
+                "core utilization",
+                self.host_core_utilization.format_cells(3),
+            )?;
+            write_row(
+                formatter,
+                "stolen time",
+                self.host_steal_fraction.format_cells(3),
+            )?;
+        }
         for (title, indexes) in [
             ("lost", &self.lost_host_indexes),
             ("not verified", &self.unverified_host_indexes),

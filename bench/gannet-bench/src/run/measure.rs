@@ -1,8 +1,11 @@
 //! The measured phase: one thread per site, and this one for faults and monitoring.
 
 use std::{
-    collections::{HashMap, VecDeque},
-    sync::{atomic::Ordering, mpsc::Receiver},
+    collections::HashMap,
+    sync::{
+        atomic::Ordering,
+        mpsc::{self, Receiver, RecvTimeoutError},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -16,13 +19,14 @@ use super::{
 };
 use crate::{
     report::Record,
-    system::cores::{CoreAssignment, CoreTicks},
+    system::{
+        cores::CoreAssignment,
+        load::{HostLoad, LoadMonitor},
+    },
 };
 
 /// How often files and the end of the phase are checked.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The period over which core utilization is averaged, in seconds. It is sampled once a second.
-const UTILIZATION_PERIOD_S: usize = 5;
 /// How often progress is printed, in seconds.
 const PROGRESS_INTERVAL_S: u64 = 60;
 
@@ -46,17 +50,22 @@ pub fn measure_sites(
         let mut threads = Vec::new();
         for (site, receiver) in sites.iter_mut() {
             let receiver = receiver.take().expect("a site runs once");
-            threads.push(scope.spawn(move || {
+            let builder = std::thread::Builder::new().name("site".to_owned());
+            let thread = builder.spawn_scoped(scope, move || {
                 site.run_windows(run, &receiver)
                     .map(|()| site.collect_results(run))
-            }));
+            });
+            threads.push(thread.expect("a thread starts"));
         }
         run.clock.start_at(compute_origin(run));
         std::thread::sleep(run.clock.compute_time_until(0.0));
         let mut schedule = FaultSchedule::new(run);
         let has_failed = || threads.iter().any(|thread| thread.is_finished());
-        let result = monitor_phase(run, &mut schedule, &mut targets, cores, record, has_failed);
+        let (running_sender, running_receiver) = mpsc::channel();
+        let load_thread = scope.spawn(move || record_load(run, cores, &running_receiver));
+        let result = monitor_phase(run, &mut schedule, &mut targets, has_failed);
         record.conditions.measured_seconds = run.clock.read_seconds();
+        drop(running_sender);
         if let Some(relay) = &mut targets.relay {
             record.relay = relay.read_figures(run);
         }
@@ -79,6 +88,7 @@ pub fn measure_sites(
             record.traffic.extend(traffic);
             record.timelines.extend(timelines);
         }
+        record.add_host_load(load_thread.join().expect("the monitor does not panic")?);
         record.conditions.max_window_lateness_ms = run.clock.get_max_lateness_ms();
         result
     })
@@ -112,40 +122,36 @@ fn compute_origin(run: &Run) -> Instant {
     }
 }
 
-/// Applies faults and watches files and cores until the phase is over.
+/// Records the host's load each second, and prints progress, until the sender of `running` is dropped.
+fn record_load(run: &Run, cores: &CoreAssignment, running: &Receiver<()>) -> Result<HostLoad> {
+    let mut monitor = LoadMonitor::start(&cores.other_cores, &cores.relay_cores)?;
+    for elapsed_s in 1.. {
+        let result = running.recv_timeout(run.clock.compute_time_until(elapsed_s as f64));
+        let is_last = result == Err(RecvTimeoutError::Disconnected);
+        monitor.record_second(is_last)?;
+        if is_last {
+            break;
+        }
+        if elapsed_s % PROGRESS_INTERVAL_S == 0 {
+            let site_count = run.busy_site_count.load(Ordering::SeqCst);
+            eprintln!("measured phase: {elapsed_s} s, {site_count} sites remain");
+        }
+    }
+    Ok(monitor.load)
+}
+
+/// Applies faults and watches files until the phase is over.
 fn monitor_phase(
     run: &Run,
     schedule: &mut FaultSchedule,
     targets: &mut FaultTargets,
-    cores: &CoreAssignment,
-    record: &mut Record,
     has_failed: impl Fn() -> bool,
 ) -> Result<()> {
     let end_s = run.plan.workload.run_duration_s;
-    let mut ticks = VecDeque::new();
-    let mut elapsed_s = 0;
     let mut idle_poll_count = 0;
     while run.clock.read_seconds() < end_s && !has_failed() {
         schedule.apply_due_steps(run, targets)?;
         run.files.check_working_directories(run);
-        if run.clock.read_seconds() >= elapsed_s as f64 {
-            let now = CoreTicks::read(&cores.other_cores)?;
-            ticks.push_back(now);
-            if ticks.len() > UTILIZATION_PERIOD_S {
-                let utilization = ticks
-                    .pop_front()
-                    .map_or(0.0, |earlier| now.compute_utilization(&earlier));
-                record.conditions.max_core_utilization =
-                    record.conditions.max_core_utilization.max(utilization);
-            }
-            if elapsed_s > 0 && elapsed_s % PROGRESS_INTERVAL_S == 0 {
-                eprintln!(
-                    "measured phase: {elapsed_s} s, {} sites remain",
-                    run.busy_site_count.load(Ordering::SeqCst)
-                );
-            }
-            elapsed_s += 1;
-        }
         // Two idle polls give a site the time to act on the end of the last fault.
         let is_idle =
             schedule.get_next_time_s().is_none() && run.busy_site_count.load(Ordering::SeqCst) == 0;
@@ -157,14 +163,6 @@ fn monitor_phase(
         }
         let next_s = schedule.get_next_time_s().unwrap_or(end_s).min(end_s);
         std::thread::sleep(POLL_INTERVAL.min(run.clock.compute_time_until(next_s)));
-    }
-    // A phase shorter than one period is averaged as a whole.
-    if let Some(first) = ticks
-        .front()
-        .filter(|_| elapsed_s <= UTILIZATION_PERIOD_S as u64)
-    {
-        record.conditions.max_core_utilization =
-            CoreTicks::read(&cores.other_cores)?.compute_utilization(first);
     }
     Ok(())
 }

@@ -70,6 +70,7 @@ pub fn run_on_cores<T>(cores: &[usize], function: impl FnOnce() -> T) -> io::Res
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CoreTicks {
     idle_count: u64,
+    steal_count: u64,
     total_count: u64,
 }
 
@@ -89,10 +90,17 @@ impl CoreTicks {
                     .filter_map(|field| field.parse().ok())
                     .collect();
                 ticks.idle_count += counts.iter().skip(3).take(2).sum::<u64>();
+                ticks.steal_count += counts.get(7).unwrap_or(&0);
                 ticks.total_count += counts.iter().sum::<u64>();
             }
         }
         Ok(ticks)
+    }
+
+    /// Returns the share of the time since `earlier` that a hypervisor gave to others.
+    pub fn compute_steal_fraction(&self, earlier: &Self) -> f64 {
+        let total_count = self.total_count.saturating_sub(earlier.total_count);
+        self.steal_count.saturating_sub(earlier.steal_count) as f64 / total_count.max(1) as f64
     }
 
     /// Returns the mean utilization since `earlier`, from 0 to 1.

@@ -220,13 +220,10 @@ fn report_record(
 /// Prints each figure of the plan's size: its total, and its highest value on a host with that host's index.
 fn print_size(plan: &Plan, host_count: usize) -> Result<()> {
     let mut figures = BTreeMap::<String, BTreeMap<&str, u64>>::new();
-    for host_index in 0..host_count {
-        let share = Share {
-            host_index: Some(host_index),
-            host_count,
-            ..Share::for_one_host()
-        };
-        let size = serde_json::to_value(plan.measure_sites(share.list_sites(plan)))?;
+    for (host_index, site_indexes) in plan.assign_sites(host_count).into_iter().enumerate() {
+        let host_size = plan.measure_sites(site_indexes);
+        let mut size = serde_json::to_value(host_size)?;
+        size["device_disk_bytes"] = host_size.estimate_disk_bytes().into();
         for (name, value) in serde_json::from_value::<BTreeMap<String, u64>>(size)? {
             let figure = figures.entry(name).or_default();
             *figure.entry("total").or_default() += value;

@@ -1,8 +1,14 @@
 //! What a plan asks of the machines that run it.
 
+use std::cmp::Reverse;
+
 use serde::Serialize;
 
 use super::Plan;
+
+/// The approximate disk space of an operation in a home, and of its file in a working directory.
+const OPERATION_BYTES: u64 = 450;
+const CHECKOUT_FILE_BYTES: u64 = 4300;
 
 /// The size of the whole plan, or of one host's sites.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -23,7 +29,46 @@ pub struct PlanSize {
     pub fetched_media_bytes: u64,
 }
 
+impl PlanSize {
+    /// Returns the approximate disk space of the devices. Each stores its media twice.
+    pub fn estimate_disk_bytes(&self) -> u64 {
+        self.stored_operation_count * OPERATION_BYTES
+            + self.checkout_file_count * CHECKOUT_FILE_BYTES
+            + 2 * (self.saved_media_bytes + self.fetched_media_bytes)
+    }
+}
+
 impl Plan {
+    /// Returns the connecting sites of each of `host_count` hosts, ascending.
+    ///
+    /// Hosts get equally many sites of each group. The larger ones go to the hosts that store least, since a run
+    /// waits for its slowest setup.
+    pub fn assign_sites(&self, host_count: usize) -> Vec<Vec<usize>> {
+        let connecting = (0..self.sites.len())
+            .filter(|&index| self.is_connecting(self.sites[index].devices.start));
+        let mut sites = Vec::from_iter(connecting.map(|index| {
+            let disk_bytes = self.measure_sites([index]).estimate_disk_bytes();
+            (self.sites[index].group_index, Reverse(disk_bytes), index)
+        }));
+        sites.sort();
+        let groups = sites.chunk_by(|left, right| left.0 == right.0);
+        let mut batches = Vec::from_iter(groups.flat_map(|sites| sites.chunks(host_count)));
+        batches.sort_by_key(|batch| batch[0].1);
+
+        let mut hosts = vec![(0, Vec::new()); host_count];
+        for batch in batches {
+            let mut order = Vec::from_iter(&mut hosts);
+            order.sort_by_key(|(disk_bytes, indexes)| (*disk_bytes, indexes.len()));
+            for ((disk_bytes, indexes), &(_, Reverse(site_bytes), index)) in
+                order.into_iter().zip(batch)
+            {
+                *disk_bytes += site_bytes;
+                indexes.insert(indexes.partition_point(|&other| other < index), index);
+            }
+        }
+        hosts.into_iter().map(|(_, indexes)| indexes).collect()
+    }
+
     /// Returns the size of the sites `site_indexes`.
     pub fn measure_sites(&self, site_indexes: impl IntoIterator<Item = usize>) -> PlanSize {
         let mut size = PlanSize::default();
@@ -56,5 +101,25 @@ impl Plan {
             }
         }
         size
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Workload;
+
+    #[test]
+    fn hosts_share_all_sites_and_store_about_the_same() {
+        let text = "repository_count = 200\n[[group]]\ndevice_count = 400\nfull_device_count = 400";
+        let plan = Plan::new(Workload::parse(text, &[]).unwrap());
+        let hosts = plan.assign_sites(20);
+        let mut indexes = hosts.concat();
+        indexes.sort();
+        assert_eq!(indexes, Vec::from_iter(0..400));
+        let sizes = hosts
+            .into_iter()
+            .map(|sites| plan.measure_sites(sites).estimate_disk_bytes());
+        assert!(sizes.clone().max().unwrap() * 100 < sizes.min().unwrap() * 105);
     }
 }

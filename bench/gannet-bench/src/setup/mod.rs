@@ -27,8 +27,7 @@ use crate::{
 /// The part of a workload that runs on this host.
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Share {
-    /// This host runs the sites whose rank among the connecting sites, modulo `host_count`, is this
-    /// index; `None` runs no site.
+    /// This host runs the sites that [`Plan::assign_sites`] gives to this index; `None` runs no site.
     pub host_index: Option<usize>,
     /// The number of hosts that run sites.
     pub host_count: usize,
@@ -111,12 +110,9 @@ impl Share {
 
     /// Returns the indexes of the sites that run on this host.
     pub fn list_sites(&self, plan: &Plan) -> Vec<usize> {
-        let connecting = (0..plan.sites.len())
-            .filter(|&index| plan.is_connecting(plan.sites[index].devices.start));
-        let ranked = connecting
-            .enumerate()
-            .filter(|(rank, _)| Some(rank % self.host_count) == self.host_index);
-        ranked.map(|(_, index)| index).collect()
+        self.host_index.map_or_else(Vec::new, |index| {
+            plan.assign_sites(self.host_count).swap_remove(index)
+        })
     }
 }
 

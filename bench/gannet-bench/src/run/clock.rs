@@ -1,8 +1,10 @@
 //! The time of the measured phase.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// Seconds since time 0, and how far the generator fell behind its schedule.
 #[derive(Default)]
@@ -36,6 +38,17 @@ impl Clock {
     /// Returns the seconds since time 0.
     pub fn read_seconds(&self) -> f64 {
         self.convert_to_seconds(Instant::now())
+    }
+
+    /// Returns when the file at `path` appeared, if it exists and was not there at `absent_s`.
+    ///
+    /// That is its change time, since the generator may have been busy between two polls.
+    pub fn find_change_time(&self, path: &Path, absent_s: f64) -> Option<f64> {
+        let metadata = path.metadata().ok()?;
+        let change_time =
+            UNIX_EPOCH + Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
+        let age_s = change_time.elapsed().unwrap_or_default().as_secs_f64();
+        Some((self.read_seconds() - age_s).max(absent_s))
     }
 
     /// Returns how long it is until `time_s`, or zero if that has passed.

@@ -59,7 +59,8 @@ pub fn list_checked_media(
         .collect()
 }
 
-fn get_media_path(run: &Run, device_index: usize, media_index: usize) -> PathBuf {
+/// Returns the path of the file `media_index` in a device's working directory.
+pub fn get_media_path(run: &Run, device_index: usize, media_index: usize) -> PathBuf {
     let repository_index = run.plan.media[media_index].repository_index;
     let directory = run
         .options

@@ -53,6 +53,10 @@ struct OpenSample {
     initial_holdings: Vec<Holdings>,
     /// After the sync, the files of its operations that have not been seen in their working directories.
     absent_paths: Vec<PathBuf>,
+    /// When the sync ended, or the last of the other files appeared.
+    end_s: f64,
+    /// When the last of `absent_paths` was last found absent.
+    absent_s: f64,
 }
 
 impl Member {
@@ -135,6 +139,8 @@ impl Member {
             marker: run.relay.get_marker(),
             initial_holdings: self.holdings.clone(),
             absent_paths: Vec::new(),
+            end_s: 0.0,
+            absent_s: 0.0,
         };
         for (offset, membership) in run.plan.get_site(self.index).memberships.iter().enumerate() {
             let ledger = run.get_ledger(membership.repository_index);
@@ -218,8 +224,10 @@ impl Member {
             SyncEvent::Pushed => self.check_push(run, time_s, false)?,
             SyncEvent::Synced => {
                 self.check_push(run, time_s, true)?;
+                // The check of the sync takes a while, which must not add to the time of an acknowledgement.
+                self.tracker.poll_items(run, &*self.device)?;
                 self.check_sync(run, time_s, counted)?;
-                return Ok(self.take_finished_sample(time_s));
+                return Ok(self.take_finished_sample());
             }
             SyncEvent::Ended(Some(error)) => {
                 self.is_syncing = false;
@@ -252,16 +260,22 @@ impl Member {
         else {
             return Ok(None);
         };
-        while sample.absent_paths.pop_if(|path| path.exists()).is_some() {}
-        let time_s = run.clock.read_seconds();
+        let poll_s = run.clock.read_seconds();
+        while let Some(time_s) = (sample.absent_paths.last())
+            .and_then(|path| run.clock.find_change_time(path, sample.absent_s))
+        {
+            sample.end_s = sample.end_s.max(time_s);
+            sample.absent_paths.pop();
+        }
+        sample.absent_s = poll_s;
         if sample.absent_paths.is_empty() {
             sample.record.checkout_ms = Some(
                 self.tracker
                     .timeline
-                    .compute_online_ms(sample.record.window_index, time_s),
+                    .compute_online_ms(sample.record.window_index, sample.end_s),
             );
         }
-        Ok(self.take_finished_sample(time_s))
+        Ok(self.take_finished_sample())
     }
 
     /// Saves and commits the next version of each of `document_indexes`, in order.
@@ -487,6 +501,7 @@ impl Member {
                 )?);
             }
         }
+        sample.end_s = time_s;
         sample.record.checkout_file_count = sample.absent_paths.len();
         let (timeline, window_index) = (&self.tracker.timeline, sample.record.window_index);
         sample.record.sync_ms = Some(
@@ -498,12 +513,12 @@ impl Member {
         Ok(())
     }
 
-    fn take_finished_sample(&mut self, time_s: f64) -> Option<Sample> {
+    fn take_finished_sample(&mut self) -> Option<Sample> {
         let sample = self
             .sample
             .take_if(|sample| sample.record.sync_ms.is_some() && sample.absent_paths.is_empty())?;
         Some(Sample {
-            operations_end_s: Some(time_s),
+            operations_end_s: Some(sample.end_s),
             ..sample.record
         })
     }

@@ -1,13 +1,13 @@
 //! Follows one device's documents and media, and records its timeline.
 
-use std::time::Instant;
+use std::{path::PathBuf, time::Instant};
 
 use anyhow::Result;
 
 use super::{
     Run,
-    documents::{VisibleDocuments, check_document},
-    media::{check_media_content, is_media_visible},
+    documents::{VisibleDocuments, check_document, get_document_path},
+    media::{check_media_content, get_media_path, is_media_visible},
     observer::SavedContent,
 };
 use crate::{
@@ -26,6 +26,8 @@ pub struct Tracker {
     absent_media: Vec<usize>,
     /// The items that the relay held and the device lacked when the window opened, as far as this host knows.
     awaited_items: Vec<Item>,
+    /// When the last poll began.
+    last_poll_s: f64,
     /// The number of arrivals whose content was compared.
     checked_count: usize,
     /// The start of the sync of the last time account, and the sum of the accounts of earlier syncs.
@@ -44,6 +46,7 @@ impl Tracker {
             unheld_saves: Vec::new(),
             absent_media: run.plan.list_selected_media(device_index).collect(),
             awaited_items: Vec::new(),
+            last_poll_s: 0.0,
             checked_count: 0,
             last_sync: None,
         }
@@ -130,22 +133,28 @@ impl Tracker {
                 .is_none()
         });
 
+        let absent_s = std::mem::replace(&mut self.last_poll_s, run.clock.read_seconds());
+        let find_time = |path: PathBuf| {
+            (run.clock.find_change_time(&path, absent_s))
+                .unwrap_or_else(|| run.clock.read_seconds())
+        };
         for index in Vec::from_iter(self.list_foreign_documents(run)) {
             let version = self.documents.read_version(run, device_index, index);
             let item = Item::Version(index, version);
             if version > 0 && self.timeline.find_arrival_time(item).is_none() {
                 self.timeline
                     .arrivals
-                    .push((item, run.clock.read_seconds()));
+                    .push((item, find_time(get_document_path(run, device_index, index))));
             }
         }
         for index in self
             .absent_media
             .extract_if(.., |index| is_media_visible(run, device_index, *index))
         {
-            self.timeline
-                .arrivals
-                .push((Item::Media(index), run.clock.read_seconds()));
+            self.timeline.arrivals.push((
+                Item::Media(index),
+                find_time(get_media_path(run, device_index, index)),
+            ));
         }
         self.awaited_items
             .retain(|&item| self.timeline.find_arrival_time(item).is_none());

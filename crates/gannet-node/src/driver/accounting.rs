@@ -5,7 +5,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gannet_core::codec::{DecodeError, Reader, Writer};
+use gannet_core::{
+    PeerKey,
+    codec::{DecodeError, Reader, Writer},
+};
 use gannet_platform::ThreadClock;
 use gannet_transport::{CauseTimes, Dialer, Stopwatch, TimeCause, Timeline};
 use parking_lot::Mutex;
@@ -35,6 +38,8 @@ pub(super) struct Accounting {
 /// The probe with which a sync starts.
 #[derive(Clone, Copy, Debug)]
 pub struct AnsweredProbe {
+    /// The remote that answered.
+    pub remote: PeerKey,
     /// When it left.
     pub send_time: Instant,
     /// The time from the previous probe of its route, if there was one.
@@ -114,11 +119,15 @@ impl Accounting {
         self.connection_totals.is_some()
     }
 
-    /// Records the probe that `dialer` has just had answered.
-    pub fn record_probe(&self, dialer: &Dialer) {
+    /// Records the probe of `dialer` that `remote` has just answered.
+    pub fn record_probe(&self, remote: PeerKey, dialer: &Dialer) {
         if let Some((send_time, gap)) = dialer.get_probe_times() {
             self.timeline.record_since(TimeCause::RoundTrip, send_time);
-            *self.latest_probe.lock() = Some(AnsweredProbe { send_time, gap });
+            *self.latest_probe.lock() = Some(AnsweredProbe {
+                remote,
+                send_time,
+                gap,
+            });
         }
     }
 

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use gannet_core::PeerKey;
 use gannet_node::driver::{ConnectionState, Node, Remote};
 pub use gannet_transport::{CauseTimes, TimeCause};
 use parking_lot::Mutex;
@@ -87,10 +88,11 @@ impl Engine {
         let probe = self.node.take_answered_probe();
         let connections = self.list_connections();
         match probe {
-            Some(probe) if connections.is_empty() => {
+            // The probed remote may have connected before this call.
+            Some(probe) if connections.iter().all(|(key, _)| *key == probe.remote) => {
                 self.restart_sync_clock(SyncStart::new(probe.send_time, probe.gap));
             }
-            _ if connections.contains(&true) => self.start_sync_clock(),
+            _ if connections.iter().any(|(_, is_due)| *is_due) => self.start_sync_clock(),
             _ => {}
         }
     }
@@ -143,12 +145,12 @@ impl Engine {
         self.sync_clock.has_started.notify_one();
     }
 
-    /// Returns for each connected, configured remote whether it has an exchange to do.
-    fn list_connections(&self) -> Vec<bool> {
+    /// Returns the key of each connected, configured remote, and whether it has an exchange to do.
+    fn list_connections(&self) -> Vec<(PeerKey, bool)> {
         let describe = |remote: &Remote| {
             let status = remote.get_status();
             (!remote.get_plan().is_member_only && status.state == ConnectionState::Connected)
-                .then(|| !status.pending.is_empty())
+                .then(|| (remote.get_plan().url.pin, !status.pending.is_empty()))
         };
         Vec::from_iter(self.remotes.map_remotes(describe).into_iter().flatten())
     }

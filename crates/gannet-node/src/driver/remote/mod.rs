@@ -457,7 +457,9 @@ impl RemoteContext {
                 return;
             }
             if !self.plan.is_member_only {
-                self.node.accounting.record_probe(&dialer);
+                self.node
+                    .accounting
+                    .record_probe(self.plan.url.pin, &dialer);
             }
             self.update_status(|status| {
                 status.attempt_count += 1;

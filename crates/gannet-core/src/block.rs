@@ -48,6 +48,17 @@ pub struct VerifiedBlock {
 }
 
 impl VerifiedBlock {
+    /// Returns the links of this root block, without its base.
+    pub fn list_subtrees(&self) -> Vec<BlockLink> {
+        (self.list_links(None)).split_off(usize::from(self.get_base().is_some()))
+    }
+
+    /// Returns the length of this root block and its subtrees, without its base.
+    pub fn count_own_bytes(&self) -> u64 {
+        let links = self.list_subtrees();
+        self.as_bytes().len() as u64 + links.iter().map(|link| link.tree_bytes).sum::<u64>()
+    }
+
     /// Hashes `bytes`, which start with the output of [`write_header`], and names them by the result.
     pub fn new(bytes: impl Into<Bytes>) -> Result<Self, BlockError> {
         let bytes = bytes.into();

@@ -50,10 +50,18 @@ macro_rules! forward_reads {
 }
 
 /// Implements every method of [`BlockStorage`](crate::transfer::BlockStorage) except `read_block` and
-/// `get_quota` by calling it on an expression of `self`, which may use `?`.
+/// `get_quota` by calling it on an expression of `self`, which may use `?`. With `@without_wants` it
+/// also leaves out `list_wants`.
 #[macro_export]
 macro_rules! forward_block_storage {
     ($self:ident => $inner:expr) => {
+        $crate::forward_block_storage!(@without_wants $self => $inner);
+        $crate::forward_block_storage! { @define $self, $inner;
+            list_wants(repository: &$crate::RepositoryId, after: Option<$crate::transfer::WantKey>, limit: usize)
+                -> Vec<$crate::transfer::Want>;
+        }
+    };
+    (@without_wants $self:ident => $inner:expr) => {
         $crate::forward_block_storage! { @define $self, $inner;
             contains_blocks(repository: &$crate::RepositoryId, ids: &[$crate::BlockId]) -> Vec<bool>;
             read_partial_blocks(repository: &$crate::RepositoryId, ids: &[$crate::BlockId])
@@ -62,8 +70,6 @@ macro_rules! forward_block_storage {
                 -> Vec<$crate::transfer::RootState>;
             find_complete_roots(repository: &$crate::RepositoryId, prefixes: &[$crate::transfer::RootPrefix])
                 -> Vec<Option<$crate::BlockId>>;
-            list_wants(repository: &$crate::RepositoryId, after: Option<$crate::transfer::WantKey>, limit: usize)
-                -> Vec<$crate::transfer::Want>;
             sum_wants(repository: &$crate::RepositoryId) -> u64;
             list_unacknowledged(remote: &$crate::PeerKey, repository: &$crate::RepositoryId, after: u64, limit: usize)
                 -> (Vec<$crate::transfer::Root>, u64);

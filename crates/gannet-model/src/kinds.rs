@@ -70,6 +70,13 @@ pub const EVICTION_REPORT: ExtensionKind = ExtensionKind {
     is_critical: false,
 };
 
+/// Eight bytes for each version that its author asks the holders to send first.
+pub const CONTENT_REQUEST: ExtensionKind = ExtensionKind {
+    number: 25,
+    role: Role::Reader,
+    is_critical: false,
+};
+
 /// The kinds of [`Body::Extension`].
 const BODY_KINDS: &[ExtensionKind] = &[
     KEY_BINDING,
@@ -90,6 +97,7 @@ const BODY_KINDS: &[ExtensionKind] = &[
     INVITATION_SUCCESSOR,
     EVICTION_REPORT,
     CUTOFF_SCOPE,
+    CONTENT_REQUEST,
 ];
 
 /// What a token delta patches. Its value is the number of an empty record, which says that a root of the operation needs it.

@@ -2,6 +2,7 @@
 
 pub mod author;
 pub mod change;
+pub mod content_tags;
 pub mod custody;
 mod error;
 mod file_set;

@@ -100,7 +100,7 @@ pub use self::{
         RowConflict, ToolFiles, has_rows,
     },
     notices::Notice,
-    priorities::{Priorities, PriorityRule},
+    priorities::{ContentRequests, Priorities, PriorityRule},
     restore::RestoreReport,
     scope::Scope,
     selection::{Selection, SelectionRule},

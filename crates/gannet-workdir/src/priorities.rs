@@ -4,11 +4,14 @@ use std::collections::{HashMap, HashSet};
 
 use gannet_core::{BlockId, TransferClass, TransferMark};
 use gannet_local::FileEntry;
-use gannet_model::FileSet;
+use gannet_model::{
+    ContentRef, FileSet,
+    content_tags::{ContentTag, TagList},
+};
 use ignore::gitignore::Gitignore;
 use serde::{Deserialize, Serialize};
 
-use super::selection::{compile_patterns, find_last_rule};
+use super::selection::{Selection, compile_patterns, find_last_rule};
 use crate::{FileManager, Result};
 
 pub(super) const PRIORITIES_EXTENSION: &str = "priorities";
@@ -39,6 +42,18 @@ enum StoredMark {
     Hold,
 }
 
+/// The versions that current members have asked for.
+#[derive(Clone, Debug)]
+pub struct ContentRequests(HashSet<ContentTag>);
+
+impl ContentRequests {
+    /// Returns whether `content` is one of them.
+    pub fn contains(&self, content: &ContentRef) -> bool {
+        !self.0.is_empty()
+            && (TagList::REQUESTS.compute_tag(content)).is_some_and(|tag| self.0.contains(&tag))
+    }
+}
+
 impl Priorities {
     /// Returns the rules, oldest first.
     pub fn get_rules(&self) -> &[PriorityRule] {
@@ -57,9 +72,13 @@ impl Priorities {
     }
 
     /// Returns the class in which this device fetches `entry`. A conflict copy follows the path that it is a copy of.
-    pub fn classify_download(&self, entry: &FileEntry) -> TransferClass {
+    pub fn classify_download(&self, entry: &FileEntry, selection: &Selection) -> TransferClass {
         let path = &entry.base.source_path;
-        TransferClass::classify_file(path, entry.size, self.get_mark(path), false)
+        let mark = match selection.is_demanded(&entry.path) {
+            true => TransferMark::First,
+            false => self.get_mark(path),
+        };
+        TransferClass::classify_file(path, entry.size, mark, false)
     }
 
     /// Returns the class in which this device sends `entry`, or `None` if it is on hold.
@@ -105,6 +124,14 @@ impl FileManager<'_> {
         self.update_wants().map(|()| priorities)
     }
 
+    /// Returns the requests in the history. They end when their author is removed.
+    pub fn read_content_requests(&self) -> Result<ContentRequests> {
+        let state = self.repository.get_state()?;
+        let tags = TagList::REQUESTS.list_tags(&state).into_iter();
+        let tags = tags.filter(|(author, _)| state.get_membership().is_member(author));
+        Ok(ContentRequests(tags.map(|(_, tag)| tag).collect()))
+    }
+
     /// Returns the class in which this device sends each of `roots`, or `None` for one that is on hold.
     /// It reads only the part of the tree that has changed since the oldest of them was written.
     pub fn classify_roots(&self, roots: &[BlockId]) -> Result<Vec<Option<TransferClass>>> {
@@ -117,6 +144,7 @@ impl FileManager<'_> {
             device.get_store()?.find_roots(&id, roots)?,
         );
         let (listed, mut classes) = (HashSet::<_>::from_iter(roots), HashMap::new());
+        let requests = self.read_content_requests()?;
         if let Some(position) = positions.iter().flatten().min() {
             for entry in (self.repository.get_tree()?).iter_block_files_after(position - 1)? {
                 let entry = entry?;
@@ -125,7 +153,8 @@ impl FileManager<'_> {
                     .get_root()
                     .filter(|root| listed.contains(root))
                 {
-                    let class = priorities.classify_upload(&entry, false);
+                    let class =
+                        priorities.classify_upload(&entry, requests.contains(&entry.content));
                     // Equal files share a root, which takes the soonest of their classes.
                     let other = classes.get(&root).copied().flatten();
                     classes.insert(root, class.into_iter().chain(other).min());

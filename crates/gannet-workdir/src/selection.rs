@@ -42,6 +42,9 @@ struct StoredSelection {
     /// Whether a checked-out file needs no blocks.
     is_compact: bool,
     rules: Vec<SelectionRule>,
+    /// The files that the user has asked for and that have not been checked out since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    demanded_paths: BTreeSet<String>,
 }
 
 impl Selection {
@@ -75,14 +78,19 @@ impl Selection {
 
     /// Returns whether every file is selected because there is no rule.
     pub fn is_everything(&self) -> bool {
-        self.stored.rules.is_empty()
+        self.stored.rules.is_empty() && !self.stored.is_pinned_only
+    }
+
+    /// Returns whether the user has asked for `path`, which is then selected whatever the rules say, and fetched first.
+    pub fn is_demanded(&self, path: &str) -> bool {
+        self.stored.demanded_paths.contains(path)
     }
 
     /// Returns whether the rules select `entry`. A conflict copy follows the path that it is a copy of.
     ///
     /// An ignore file is always selected: without it, the next commit would publish what it excludes.
     pub fn contains(&self, entry: &FileEntry) -> bool {
-        if is_ignore_file(&entry.path) {
+        if is_ignore_file(&entry.path) || self.is_demanded(&entry.path) {
             return true;
         }
         let (path, rules) = (&entry.base.source_path, &self.stored.rules);
@@ -137,7 +145,8 @@ impl FileManager<'_> {
     /// that matches one of them decides for all.
     pub fn is_selected_by_rules(&self, selection: &Selection, entry: &FileEntry) -> Result<bool> {
         let (path, rules) = (&entry.base.source_path, selection.get_rules());
-        let Some(set) = FileSet::find(path).filter(|_| !rules.is_empty()) else {
+        let is_decided = selection.is_everything() || selection.is_demanded(&entry.path);
+        let Some(set) = FileSet::find(path).filter(|_| !is_decided) else {
             return Ok(selection.contains(entry));
         };
         let parts = self.repository.get_tree()?.list_set_parts(&set)?;
@@ -174,6 +183,64 @@ impl FileManager<'_> {
             ));
         }
         self.add_selection_rules(&patterns, false)
+    }
+
+    /// Returns the files that match `pattern`, and the other parts of their sets.
+    pub fn list_matching_files(&self, pattern: &str) -> Result<Vec<FileEntry>> {
+        let matcher = Selection::from_pattern(pattern)?;
+        let other_parts = self.list_other_parts(&matcher)?;
+        let mut files = self.repository.get_tree()?.list_files(None)?;
+        files.retain(|file| {
+            matcher.apply_rules(&file.path).is_some() || other_parts.contains(&file.path)
+        });
+        Ok(files)
+    }
+
+    /// Selects `paths` and has them fetched in class 1, until they are checked out. If all content was
+    /// deferred, then from now on only these and pinned files are fetched.
+    pub fn demand_files(&self, paths: &[TreePath]) -> Result<()> {
+        let defers_content = self.repository.get_config()?.defers_content;
+        self.repository
+            .update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
+                stored.is_pinned_only |= defers_content;
+                (stored.demanded_paths).extend(paths.iter().map(ToString::to_string));
+                Ok(())
+            })?;
+        match defers_content {
+            true => self.set_content_deferred(false),
+            false => self.update_wants(),
+        }
+    }
+
+    /// Forgets the demands for the files that are checked out, which stay selected, and for deleted ones.
+    pub fn forget_met_demands(&self) -> Result<()> {
+        let selection = self.get_selection()?;
+        if selection.stored.demanded_paths.is_empty() {
+            return Ok(());
+        }
+        let (tree, workdir) = (
+            self.repository.get_tree()?,
+            Workdir::open_configured(self.repository)?,
+        );
+        let mut met = BTreeSet::new();
+        for path in &selection.stored.demanded_paths {
+            let entry =
+                TreePath::new(path.clone()).map_or(Ok(None), |path| tree.get_file(&path))?;
+            let is_met = match (entry, &workdir) {
+                (Some(entry), Some(workdir)) => workdir.has_file(&entry)?,
+                (entry, _) => entry.is_none(),
+            };
+            met.extend(is_met.then_some(path));
+        }
+        if met.is_empty() {
+            return Ok(());
+        }
+        Ok(self
+            .repository
+            .update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
+                stored.demanded_paths.retain(|path| !met.contains(path));
+                Ok(())
+            })?)
     }
 
     /// Returns the files that `matcher` does not match, of each file set of which it matches a part.
@@ -215,6 +282,9 @@ impl FileManager<'_> {
             SELECTION_EXTENSION,
             |stored: &mut StoredSelection| {
                 stored.is_pinned_only |= is_pinned && stored.rules.is_empty();
+                let matcher = compile_patterns(patterns.iter().map(String::as_str))?;
+                (stored.demanded_paths)
+                    .retain(|path| is_pinned || find_last_rule(&matcher, path).is_none());
                 stored
                     .rules
                     .retain(|rule| !patterns.contains(&rule.pattern));

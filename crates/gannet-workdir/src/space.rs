@@ -7,7 +7,7 @@ use gannet_local::FileEntry;
 use gannet_model::{FileSet, TreePath};
 use gannet_store::filesystem::DiskSpace;
 
-use super::{Priorities, Workdir};
+use super::{Priorities, Selection, Workdir};
 use crate::{FileManager, Result};
 
 /// What one copy of a file takes beyond its size: its last file system block, and its rows in indexes.
@@ -40,12 +40,12 @@ struct Budget {
 
 impl SelectedFile {
     /// Returns `None` if the content of `entry` is inline.
-    pub fn new(entry: &FileEntry, priorities: &Priorities) -> Option<Self> {
+    pub fn new(entry: &FileEntry, priorities: &Priorities, selection: &Selection) -> Option<Self> {
         Some(Self {
             path: entry.path.clone(),
             root: entry.content.get_root()?,
             size: entry.size,
-            class: priorities.classify_download(entry),
+            class: priorities.classify_download(entry, selection),
         })
     }
 }
@@ -94,11 +94,12 @@ impl FileManager<'_> {
         tree: &gannet_local::Tree,
         paths: &[TreePath],
     ) -> Result<HashSet<TreePath>> {
-        let (mut files, priorities) = (Vec::new(), self.get_priorities()?);
+        let (mut files, priorities, selection) =
+            (Vec::new(), self.get_priorities()?, self.get_selection()?);
         for path in paths {
             files.extend(
                 tree.get_file(path)?
-                    .and_then(|entry| SelectedFile::new(&entry, &priorities)),
+                    .and_then(|entry| SelectedFile::new(&entry, &priorities, &selection)),
             );
         }
         let (mut fitting, mut others) = self.split_by_space(files)?;

@@ -105,7 +105,9 @@ impl FileManager<'_> {
                 released.extend(root);
             }
             let Some(workdir) = &workdir else {
-                selected.extend(SelectedFile::new(&entry, &priorities).filter(|_| is_matched));
+                selected.extend(
+                    SelectedFile::new(&entry, &priorities, &selection).filter(|_| is_matched),
+                );
                 return Ok(());
             };
             let record = (selection
@@ -118,7 +120,7 @@ impl FileManager<'_> {
             {
                 Some(record) if record.has_content_of(&entry) => released.extend(root),
                 record if workdir.is_selected_after_checkout(&tree, &selection, &entry)? => {
-                    selected.extend(SelectedFile::new(&entry, &priorities));
+                    selected.extend(SelectedFile::new(&entry, &priorities, &selection));
                     if let Some(record) = record
                         && !self.repository.is_content_complete(&entry.content)?
                     {

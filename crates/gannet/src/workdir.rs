@@ -5,8 +5,9 @@ pub use gannet_workdir::{
     ComparedFile, ConflictDetails, ConflictKind, Difference, EvictOptions, EvictReport,
     FileManager, FileProgress, FileState, HeldDeletion, IGNORE_FILE_NAME, LOCAL_IGNORE_FILE_NAME,
     LastDeletion, LostBasePolicy, MAX_MERGED_BYTES, MERGE_FILE_NAME, MergeChoices, MergeError,
-    Notice, PendingFiles, ProgressCallback, RestoreReport, RowChange, RowChangeKind, RowConflict,
-    Scope, Selection, SelectionRule, SideFile, SideFileProblem, SkipReason, SkippedPath, ToolFiles,
-    UncommittedChange, UncommittedChanges, Workdir, WorkdirError, declare_foreign_sqlite, has_rows,
-    is_database_size, resolve_directory, split_side_file_path,
+    Notice, PendingFiles, Priorities, PriorityRule, ProgressCallback, RestoreReport, RowChange,
+    RowChangeKind, RowConflict, Scope, Selection, SelectionRule, SideFile, SideFileProblem,
+    SkipReason, SkippedPath, ToolFiles, UncommittedChange, UncommittedChanges, Workdir,
+    WorkdirError, declare_foreign_sqlite, has_rows, is_database_size, resolve_directory,
+    split_side_file_path,
 };

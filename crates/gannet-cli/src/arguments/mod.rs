@@ -193,6 +193,15 @@ pub enum DeviceCommand {
     Pin(PatternArguments),
     /// Stop fetching the content of matching files; what is here stays until `gannet evict`
     Unpin(PatternArguments),
+    /// Fetch matching files now, ahead of all others, and wait for them
+    ///
+    /// They are kept up to date afterwards, whatever the pins say. If no remote holds a file, its
+    /// author is asked to send it first, and the exit status is 3.
+    Get(GetArguments),
+    /// Order this device's transfers, or without arguments, list the files that wait
+    ///
+    /// Documents go before media without any rule. Later rules override earlier ones.
+    Priority(PriorityArguments),
     /// Free the disk space of matching files, which stay listed and are deleted nowhere else
     ///
     /// Refuses to drop the only known copy. Content that this device or a removed one wrote

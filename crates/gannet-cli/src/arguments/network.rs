@@ -42,6 +42,40 @@ pub struct SyncArguments {
 }
 
 #[derive(Debug, Args)]
+pub struct GetArguments {
+    /// Gitignore patterns, such as `photos/IMG_0412.JPG` or `*.gpkg`, relative to the repository root unless they start with `./`
+    #[arg(required = true, value_name = "PATTERN")]
+    pub patterns: Vec<String>,
+    /// Only the files modified since this local date or time, such as `2027-03-14` or `2027-03-14T08:30`
+    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    pub since: Option<i64>,
+    /// Stop after this long, keeping what has arrived, and exit with status 3
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
+    pub timeout: Option<Duration>,
+}
+
+#[derive(Debug, Args)]
+pub struct PriorityArguments {
+    /// A gitignore pattern, such as `videos/` or `*.pdf`, relative to the repository root unless it starts with `./`
+    #[arg(requires = "priority")]
+    pub pattern: Option<String>,
+    /// When the matching files are transferred
+    pub priority: Option<Priority>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Priority {
+    /// Before documents and media, and from the reserve of a daily budget too
+    First,
+    /// By their type and size
+    Normal,
+    /// After all other files
+    Last,
+    /// Their content is not sent until this is changed; their names and files up to 4 KiB still are
+    Hold,
+}
+
+#[derive(Debug, Args)]
 pub struct TransferArguments {
     /// Transfer operations only; files above 4 KiB stay pending
     #[arg(long)]
@@ -312,6 +346,19 @@ pub struct DemoArguments {
     /// The number of relays; with several, the first is stopped halfway
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=8))]
     pub relays: u16,
+}
+
+/// Returns the Unix time of a date or time, which is local unless it has an offset.
+fn parse_date(text: &str) -> Result<i64, String> {
+    let parse_local = || {
+        text.parse::<jiff::civil::DateTime>()?
+            .to_zoned_datetime(jiff::tz::TimeZone::system())
+    };
+    let time =
+        (text.parse::<jiff::Timestamp>()).or_else(|_| parse_local().map(|time| time.timestamp()));
+    (time.map(|time| time.as_second())).map_err(|_| {
+        "expected a date such as 2027-03-14, or a time such as 2027-03-14T08:30".into()
+    })
 }
 
 fn parse_timeout(text: &str) -> Result<Duration, String> {

@@ -59,6 +59,7 @@ fn describe_event(event: &LogEvent) -> (&'static str, String) {
         LogEvent::Released => ("release", "Released versions for erasure".to_owned()),
         LogEvent::ReleasesApproved => ("release", "Approved releases".to_owned()),
         LogEvent::EvictionReported => ("relay", "Reported files that it evicted".to_owned()),
+        LogEvent::ContentRequested => ("relay", "Asked for files to be sent first".to_owned()),
         LogEvent::DeviceReported => ("relay", "Reported its name and activity".to_owned()),
         LogEvent::OrganizationKeyRevealed => {
             ("organization", "Named a key of the organization".to_owned())

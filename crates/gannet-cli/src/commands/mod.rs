@@ -26,6 +26,7 @@ mod servers;
 mod status;
 mod sync;
 mod time_shares;
+mod transfers;
 mod whereis;
 
 use anyhow::Result;
@@ -92,6 +93,8 @@ fn run_device_command(context: &mut Context, command: DeviceCommand) -> Result<(
         Verify(arguments) => repositories::verify_device(context, &arguments),
         Pin(arguments) => selection::pin_files(context, &arguments.pattern),
         Unpin(arguments) => selection::unpin_files(context, &arguments.pattern),
+        Get(arguments) => transfers::fetch_files(context, &arguments),
+        Priority(arguments) => transfers::run_priority_command(context, &arguments),
         Evict(arguments) => selection::evict_files(context, &arguments),
         Compact(arguments) => selection::compact_store(context, &arguments),
         Purge(arguments) => releases::purge_path(context, &arguments),

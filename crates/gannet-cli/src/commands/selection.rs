@@ -150,7 +150,7 @@ pub fn compact_store(context: &mut Context, arguments: &CompactArguments) -> Res
 }
 
 /// Anchors `.`, and a pattern that starts with `./`, at the current directory.
-fn resolve_pattern(target: &Target, pattern: &str) -> Result<String> {
+pub fn resolve_pattern(target: &Target, pattern: &str) -> Result<String> {
     let is_relative = pattern == "." || pattern.starts_with("./");
     let Some(directory) = target.resolve_prefix(is_relative.then_some("."))? else {
         return Ok(pattern.to_owned());

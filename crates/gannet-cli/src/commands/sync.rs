@@ -410,7 +410,7 @@ fn print_report(context: &mut Context, report: &SyncReport, mut json: Value) -> 
     })
 }
 
-fn format_problem(problem: &SyncProblem) -> String {
+pub fn format_problem(problem: &SyncProblem) -> String {
     let causes = Vec::from_iter(anyhow::Chain::new(problem).map(ToString::to_string)).join(": ");
     match find_sync_hint(problem) {
         Some(hint) => format!("{causes}; {hint}"),

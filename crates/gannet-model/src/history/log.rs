@@ -65,6 +65,8 @@ pub enum LogEvent {
     DeviceReported,
     /// A device named versions that it wrote and no longer holds.
     EvictionReported,
+    /// A device asked for the content of versions that no remote held.
+    ContentRequested,
     /// It released versions, so that their content can be erased.
     Released,
     /// It approved releases.
@@ -122,6 +124,7 @@ pub fn create_log_entry(
             SUCCESSION => LogEvent::OrganizationKeyRevealed,
             ORGANIZATION_ADMINS => LogEvent::AdminsNamed,
             EVICTION_REPORT => LogEvent::EvictionReported,
+            kinds::CONTENT_REQUEST => LogEvent::ContentRequested,
             DEVICE_REPORT => LogEvent::DeviceReported,
             RELEASE | PURGE | REPLACEMENT => LogEvent::Released,
             COUNTERSIGNATURE => LogEvent::ReleasesApproved,

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
     BlockId, RepositoryId, TransferClass,
-    block::MAX_TREE_BYTES,
+    block::{BlockLink, MAX_TREE_BYTES},
     transfer::{WantKey, WantedRoot},
 };
 use rusqlite::{Connection, Row};
@@ -96,6 +96,34 @@ impl BlockStore {
             }
             (added.iter()).try_for_each(|root| insert_want(connection, number, root))
         })
+    }
+
+    /// Returns the bytes of the blocks of `root` that are not held, or `None` without its top block.
+    /// A missing manifest or base counts with its whole tree.
+    pub fn measure_missing_bytes(
+        &self,
+        repository: &RepositoryId,
+        root: BlockId,
+    ) -> Result<Option<u64>, StoreError> {
+        let (mut stack, mut visited) = (vec![BlockLink::for_root(root, 0)], HashSet::new());
+        let mut missing_bytes = 0u64;
+        while let Some(link) = stack.pop() {
+            if !visited.insert(link.id) {
+                continue;
+            }
+            let is_held = match link.is_leaf() {
+                true => self.has_block(repository, &link.id)?,
+                false => (self.read_intact_block(repository, &link.id)?)
+                    .map(|block| stack.extend(block.list_links(link.level)))
+                    .is_some(),
+            };
+            match is_held {
+                false if link.id == root => return Ok(None),
+                false => missing_bytes = missing_bytes.saturating_add(link.tree_bytes),
+                true => {}
+            }
+        }
+        Ok(Some(missing_bytes))
     }
 
     /// Returns the roots of `repository` that are wanted, but not as damaged content.

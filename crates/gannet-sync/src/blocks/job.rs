@@ -21,7 +21,7 @@ use super::{
     limits::MAX_MESSAGE_ENTRIES,
     message::{Holding, Message, OfferResult, compute_root_digest},
     offers::Offer,
-    plan::{Plan, SizedIds, count_own_bytes},
+    plan::{Plan, SizedIds},
     writer::WriteResult,
 };
 
@@ -309,7 +309,7 @@ pub(super) fn classify_offers(
             && bytes > MAX_DOCUMENT_BYTES
             && let Some(block) = read_verified(storage, &repository, &id)?
         {
-            class = class.map(|class| get_stated_class(class, count_own_bytes(&block)));
+            class = class.map(|class| get_stated_class(class, block.count_own_bytes()));
         }
         offers.push(Offer { id, bytes, class });
     }

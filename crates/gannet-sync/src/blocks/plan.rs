@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
     BlockId, RepositoryId, TransferClass,
-    block::{BlockLink, MAX_TREE_BYTES, VerifiedBlock},
+    block::{MAX_TREE_BYTES, VerifiedBlock},
     codec::Writer,
     transfer::{BlockStorage, BlockStorageError, RootState, StoreRevision, read_verified},
 };
@@ -226,7 +226,7 @@ impl<'a> BoundedReader<'a> {
                     blocks.extend(block.filter(|_| is_new));
                 }
             }
-            let lengths = blocks.iter().map(count_own_bytes);
+            let lengths = blocks.iter().map(VerifiedBlock::count_own_bytes);
             chains.push(Chain {
                 new_bytes: lengths.fold(0, u64::saturating_add),
                 blocks,
@@ -255,11 +255,11 @@ impl<'a> BoundedReader<'a> {
         root: &VerifiedBlock,
         free_bytes: usize,
     ) -> Result<Vec<VerifiedBlock>, BlockStorageError> {
-        if count_own_bytes(root) > free_bytes as u64 {
+        if root.count_own_bytes() > free_bytes as u64 {
             return Ok(Vec::new());
         }
         let (mut blocks, mut cost) = (vec![root.clone()], count_cost(root));
-        let mut links = list_subtrees(root);
+        let mut links = root.list_subtrees();
         while cost <= free_bytes {
             let Some(link) = links.pop() else {
                 return Ok(blocks);
@@ -283,19 +283,6 @@ fn append_version(payload: &mut Vec<u8>, blocks: &[VerifiedBlock]) -> u64 {
         payload.write_raw(block.as_bytes());
     }
     (blocks.iter().map(|block| block.as_bytes().len() as u64)).sum()
-}
-
-/// Returns the links of the root `block`, without its base.
-fn list_subtrees(block: &VerifiedBlock) -> Vec<BlockLink> {
-    block
-        .list_links(None)
-        .split_off(usize::from(block.get_base().is_some()))
-}
-
-/// Returns the length of `block` and its subtrees, without its base.
-pub(super) fn count_own_bytes(block: &VerifiedBlock) -> u64 {
-    let links = list_subtrees(block);
-    block.as_bytes().len() as u64 + links.iter().map(|link| link.tree_bytes).sum::<u64>()
 }
 
 fn count_cost(block: &VerifiedBlock) -> usize {

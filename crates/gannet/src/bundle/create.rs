@@ -8,7 +8,7 @@ use std::{
 };
 
 use gannet_core::{
-    BlockId, Coverage, SegmentEncoder,
+    BlockId, Coverage, SegmentEncoder, TransferClass,
     block::{BlockLink, VerifiedBlock},
     scan_segments,
     transfer::Root,
@@ -120,9 +120,18 @@ impl Creation<'_> {
         let coverage = excluded.compute_coverage(repository.get_history()?, &state)?;
         self.write_segments(&coverage, state.get_position())?;
 
-        let (old_roots, new_roots): (Vec<_>, Vec<_>) = roots
+        let (old_roots, mut new_roots): (Vec<_>, Vec<_>) = roots
             .into_iter()
             .partition(|root| excluded.has_root(&root.id));
+        // The first parts of a bundle then have the documents. A hold concerns only links, so its files come last.
+        let ids = Vec::from_iter(new_roots.iter().map(|root| root.id));
+        let classes = HashMap::<_, _>::from_iter(
+            ids.iter()
+                .zip(repository.manage_files().classify_roots(&ids)?),
+        );
+        new_roots.sort_by_key(|root| {
+            classes[&root.id].map_or(TransferClass::Last, |class| class.refine(root.tree_bytes))
+        });
         let usage_bytes = blocks.get_repository_usage(&id)?.byte_count;
         let tree_bytes = new_roots.iter().map(|root| root.tree_bytes);
         self.report.total_bytes += usage_bytes.min(tree_bytes.fold(0, u64::saturating_add));

@@ -62,9 +62,15 @@ impl Backlog {
 
     fn add_content(&mut self, repository: &Repository, relay: &PeerKey) -> Result<()> {
         let store = repository.get_device().get_block_store()?;
-        let (roots, _) = store
+        let (mut roots, _) = store
             .list_unacknowledged(relay, &repository.get_id(), 0, MAX_MEASURED_ROOTS)
             .unwrap_or_default();
+        let files = repository.manage_files();
+        if files.get_priorities()?.has_hold() {
+            let ids = Vec::from_iter(roots.iter().map(|root| root.id));
+            let mut classes = files.classify_roots(&ids)?.into_iter();
+            roots.retain(|_| classes.next().flatten().is_some());
+        }
         self.content_bytes = (roots.iter()).fold(self.content_bytes, |sum, root| {
             sum.saturating_add(root.tree_bytes)
         });

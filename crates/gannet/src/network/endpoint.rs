@@ -1,11 +1,11 @@
 //! A device as a network node.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use bytes::Bytes;
 use gannet_core::{
     BlockId, PeerKey, RepositoryId, TransferClass, forward_block_storage,
-    transfer::{BlockStorage, BlockStorageError, Quota, Root},
+    transfer::{BlockStorage, BlockStorageError, Quota, Root, Want, WantKey},
 };
 use gannet_node::{
     blocks::BlockService,
@@ -15,8 +15,20 @@ use gannet_transport::Identity;
 
 use crate::{Device, Repository, Result};
 
+/// The content that a sync transfers.
+#[derive(Clone, Debug, Default)]
+pub enum ContentScope {
+    /// Everything that is due, in both directions.
+    #[default]
+    All,
+    /// It fetches only those of these roots that are wanted, and sends no content.
+    Fetch(Arc<HashSet<BlockId>>),
+    /// It only learns which remotes hold those of these roots that are wanted.
+    Query(Arc<HashSet<BlockId>>),
+}
+
 /// Opens the device's block store in the first storage job, so that its fsync does not delay the first packet.
-struct LazyBlockStorage(Device);
+struct LazyBlockStorage(Device, ContentScope);
 
 impl LazyBlockStorage {
     fn get_store(&self) -> Result<&dyn BlockStorage, BlockStorageError> {
@@ -28,7 +40,28 @@ impl LazyBlockStorage {
 }
 
 impl BlockStorage for LazyBlockStorage {
-    forward_block_storage!(self => self.get_store()?);
+    forward_block_storage!(@without_wants self => self.get_store()?);
+
+    fn list_wants(
+        &self,
+        repository: &RepositoryId,
+        after: Option<WantKey>,
+        limit: usize,
+    ) -> Result<Vec<Want>, BlockStorageError> {
+        let (ContentScope::Fetch(roots) | ContentScope::Query(roots)) = &self.1 else {
+            return self.get_store()?.list_wants(repository, after, limit);
+        };
+        let mut wants = self
+            .get_store()?
+            .list_wants(repository, after, usize::MAX)?;
+        wants.retain(|want| roots.contains(&want.root.id));
+        wants.truncate(limit);
+        if matches!(self.1, ContentScope::Query(_)) {
+            // A fallback whose successor is not wanted is queried, and never requested.
+            (wants.iter_mut()).for_each(|want| want.root.successor = Some(BlockId::ZERO));
+        }
+        Ok(wants)
+    }
 
     fn read_block(
         &self,
@@ -44,6 +77,9 @@ impl BlockStorage for LazyBlockStorage {
         repository: &RepositoryId,
         ids: &[BlockId],
     ) -> Result<Vec<Option<TransferClass>>, BlockStorageError> {
+        if !matches!(self.1, ContentScope::All) {
+            return Ok(vec![None; ids.len()]);
+        }
         let repository = Repository::new(self.0.clone(), *repository);
         let files = repository.manage_files();
         Ok(files.classify_roots(ids).unwrap_or_else(|error| {
@@ -77,7 +113,8 @@ impl BlockStorage for LazyBlockStorage {
 }
 
 /// Creates the node of `device` on the current runtime. It does not open the block store.
-pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Node> {
+/// Without a `scope` it transfers no content.
+pub(super) fn create_node(device: &Device, scope: Option<&ContentScope>) -> Result<Node> {
     let identity = Identity::from_seed(&device.get_secret()?.get_signing_seed());
     let node = Node::new(
         PartyKind::Device,
@@ -85,24 +122,29 @@ pub(super) fn create_node(device: &Device, has_blocks: bool) -> Result<Node> {
         device.local.get_replica()?.clone(),
     )
     .with_link_records(device.get_link_records());
-    if !has_blocks {
-        let storage = Arc::new(LazyBlockStorage(device.clone()));
+    let storage = Arc::new(LazyBlockStorage(
+        device.clone(),
+        scope.cloned().unwrap_or_default(),
+    ));
+    let Some(scope) = scope else {
         return Ok(node.with_acknowledgement_checks(BlockService::new(storage, PartyKind::Device)));
-    }
+    };
+    let takes_all = matches!(scope, ContentScope::All);
     let selector = device.clone();
     let node = node.with_streams(move |id| {
         let repository = selector.get_repository(id).ok().flatten();
-        repository.is_some_and(|repository| {
-            repository
-                .manage_files()
-                .get_selection()
-                .is_ok_and(|selection| selection.is_everything())
-                && repository
-                    .get_config()
-                    .is_ok_and(|config| !config.defers_content)
-        })
+        takes_all
+            && repository.is_some_and(|repository| {
+                repository
+                    .manage_files()
+                    .get_selection()
+                    .is_ok_and(|selection| selection.is_everything())
+                    && repository
+                        .get_config()
+                        .is_ok_and(|config| !config.defers_content)
+            })
     });
-    let (storage, device) = (Arc::new(LazyBlockStorage(device.clone())), device.clone());
+    let device = device.clone();
     let hook = move |repository: &RepositoryId| {
         update_tree(&device, repository).map_err(|error| BlockStorageError(error.to_string()))
     };

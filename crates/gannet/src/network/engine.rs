@@ -530,7 +530,7 @@ mod tests {
         let repository = device.list_repositories().unwrap().remove(0);
         let (id, index_path) = (repository.get_id(), repository.local.get_index_path());
         let (node, recorder) = (
-            create_node(&device, true).unwrap(),
+            create_node(&device, Some(&Default::default())).unwrap(),
             Arc::<Recorder>::default(),
         );
         let engine = Engine::new(&device, node, vec![id], None, recorder.clone());

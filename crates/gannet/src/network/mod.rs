@@ -7,6 +7,7 @@ mod contacts;
 mod endpoint;
 mod engine;
 mod estimate;
+mod fetch;
 mod live;
 mod other_key;
 mod outstanding;
@@ -29,8 +30,10 @@ pub(crate) use self::{
     other_key::{exchange_as, push_operations},
 };
 pub use clone::{CloneTarget, clone_repository, clone_repository_async};
+pub use endpoint::ContentScope;
 pub use engine::{LiveEvent, SyncObserver};
 pub use estimate::TransferEstimate;
+pub use fetch::{FetchOptions, FetchReport};
 use gannet_core::RepositoryId;
 pub use gannet_node::driver::{ConnectionError, RepositoryError};
 pub use gannet_sync::session::{ExchangeError, Refusal};
@@ -67,6 +70,12 @@ pub enum NetworkError {
         repository: RepositoryId,
         /// Its working directory.
         path: PathBuf,
+    },
+    /// A pattern of [`Repository::fetch_files`](crate::Repository::fetch_files) matches no file.
+    #[error("no file matches {pattern:?}; `gannet ls` lists the files")]
+    NoMatch {
+        /// The pattern.
+        pattern: String,
     },
     /// The listening address cannot be used.
     #[error(transparent)]

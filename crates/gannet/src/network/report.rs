@@ -153,11 +153,29 @@ pub enum SyncProblem {
         /// The number of files.
         count: u64,
     },
+    /// No relay holds files that the user has put on hold.
+    #[error(
+        "no relay holds {} of repository {repository:.12} on hold; `gannet priority` lists them, and `gannet priority PATTERN normal` sends them", format_file_count(*count)
+    )]
+    FilesOnHold {
+        /// The repository.
+        repository: RepositoryId,
+        /// The number of files.
+        count: u64,
+    },
     /// A remote exchanged only operations, because its daily budget is used up.
     #[error(
         "the daily budget for {remote} is used up, so only operations were synced; content continues at midnight UTC, or with a higher budget"
     )]
     OverBudget {
+        /// The remote's host and port.
+        remote: String,
+    },
+    /// Media waits, because only the reserve of a remote's daily budget is left.
+    #[error(
+        "only the last fifth of the daily budget for {remote} is left, which is kept for documents; media continues at midnight UTC, with a higher budget, or after `gannet priority PATTERN first`"
+    )]
+    BudgetReserved {
         /// The remote's host and port.
         remote: String,
     },
@@ -382,8 +400,10 @@ impl SyncReport {
                     .repositories
                     .is_subset(&outcome.plan.operations_only)
             {
-                self.problems.push(SyncProblem::OverBudget {
-                    remote: remote.clone(),
+                let remote = remote.clone();
+                self.problems.push(match outcome.status.is_over_budget {
+                    true => SyncProblem::OverBudget { remote },
+                    false => SyncProblem::BudgetReserved { remote },
                 });
             }
             if let count @ 1.. = outcome.blocks.refused_root_count {
@@ -420,7 +440,9 @@ impl SyncProblem {
             Self::Repository { error, .. } => error.is_retryable(),
             Self::ContentRefused { .. }
             | Self::FilesNotHeld { .. }
+            | Self::FilesOnHold { .. }
             | Self::OverBudget { .. }
+            | Self::BudgetReserved { .. }
             | Self::FilesPending { .. }
             | Self::FilesBlocked { .. }
             | Self::FilesDeferred { .. } => true,

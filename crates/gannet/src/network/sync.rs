@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
-    CancellationToken, CommitRequest, LiveEvent, PassReport, SyncEvent, SyncObserver, SyncPhase,
-    SyncProblem, SyncProgress, SyncReport, TimeShares,
+    CancellationToken, CommitRequest, ContentScope, LiveEvent, PassReport, SyncEvent, SyncObserver,
+    SyncPhase, SyncProblem, SyncProgress, SyncReport, TimeShares,
     backlog::Backlog,
     contacts::{list_contact_results, record_contact_results},
     endpoint::create_node,
@@ -49,6 +49,8 @@ pub struct SyncOptions {
     pub allow_mass_deletion: bool,
     /// Whether deferred content stays deferred, and even remotes for operations only are asked which content they hold.
     pub is_inquiry: bool,
+    /// The content that is transferred.
+    pub content_scope: ContentScope,
     /// Ends the transfers early, as `timeout` does.
     pub cancellation: CancellationToken,
 }
@@ -70,6 +72,7 @@ impl Default for SyncOptions {
             wait_for_remote: false,
             allow_mass_deletion: false,
             is_inquiry: false,
+            content_scope: ContentScope::All,
             cancellation: CancellationToken::default(),
         }
     }
@@ -217,7 +220,8 @@ async fn run_engine(
     };
     let ids = Vec::from_iter(repositories.iter().map(Repository::get_id));
     let job = timeline.start_job(gannet_transport::Stopwatch::start);
-    let node = create_node(device, has_blocks)?.with_timeline(timeline);
+    let node =
+        create_node(device, has_blocks.then_some(&options.content_scope))?.with_timeline(timeline);
     drop(job);
     let engine = Engine::new(
         device,
@@ -336,7 +340,18 @@ impl SyncReport {
         };
         match repository.count_unsent_files(&relay.plan.url.pin) {
             Ok(0) => {}
-            Ok(count) => {
+            Ok(mut count) => {
+                let held_count = repository.count_files_on_hold().unwrap_or(0).min(count);
+                if held_count > 0 {
+                    self.problems.push(SyncProblem::FilesOnHold {
+                        repository: id,
+                        count: held_count,
+                    });
+                    count -= held_count;
+                }
+                if count == 0 {
+                    return false;
+                }
                 self.problems.push(SyncProblem::FilesNotHeld {
                     repository: id,
                     count,

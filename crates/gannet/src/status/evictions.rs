@@ -2,48 +2,26 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use gannet_core::{Body, Extension, PeerKey, RepositoryState};
-use gannet_model::kinds::EVICTION_REPORT;
+use gannet_core::{PeerKey, RepositoryState};
+use gannet_model::content_tags::{ContentTag, TagList};
 
 use crate::{ContentRef, FileEntry, Repository, Result, workdir::Workdir};
-
-/// The most tags that fit in one [`EVICTION_REPORT`] body.
-const MAX_REPORTED_TAGS: usize = 7000;
-
-/// Identifies content to those who have its key, and not to a relay.
-type ContentTag = [u8; 8];
 
 /// The content that each device has reported as evicted.
 pub(super) struct Evictions(HashSet<(PeerKey, ContentTag)>);
 
 impl Evictions {
     pub fn read(state: &RepositoryState) -> Self {
-        let mut evictions = HashSet::new();
-        for record in state.get_membership_records().iter() {
-            if let Body::Extension(body) = &record.body
-                && body.kind == EVICTION_REPORT
-                && let Some(author) = state.get_branch_author(record.point.branch)
-            {
-                evictions.extend(body.data.as_chunks().0.iter().map(|tag| (author, *tag)));
-            }
-        }
-        Self(evictions)
+        Self(HashSet::from_iter(TagList::EVICTIONS.list_tags(state)))
     }
 
     /// Returns whether `device` has reported that it evicted `content`.
     pub fn contains(&self, device: &PeerKey, content: &ContentRef) -> bool {
         !self.0.is_empty()
-            && compute_content_tag(content).is_some_and(|tag| self.0.contains(&(*device, tag)))
+            && TagList::EVICTIONS
+                .compute_tag(content)
+                .is_some_and(|tag| self.0.contains(&(*device, tag)))
     }
-}
-
-/// Returns `None` for inline content, which every member holds.
-fn compute_content_tag(content: &ContentRef) -> Option<ContentTag> {
-    let ContentRef::Blocks(content) = content else {
-        return None;
-    };
-    let hash = blake3::derive_key("gannet 2 eviction tag", &*content.key);
-    hash.first_chunk().copied()
 }
 
 impl Repository {
@@ -80,19 +58,16 @@ impl Repository {
                 && !is_kept(&entry)?
                 && !self.local.is_content_complete(&entry.content)?
             {
-                tags.extend(compute_content_tag(&entry.content));
+                tags.extend(TagList::EVICTIONS.compute_tag(&entry.content));
             }
         }
         drop((tree, is_kept));
         if tags.is_empty() {
             return Ok(false);
         }
-        let tags = Vec::from_iter(tags);
         self.lock()?.run_transaction(|transaction| {
-            tags.chunks(MAX_REPORTED_TAGS).try_for_each(|tags| {
-                let (kind, data) = (EVICTION_REPORT, tags.concat().into());
-                Ok(_ = transaction.push_body(Body::Extension(Extension { kind, data }))?)
-            })
+            let mut bodies = TagList::EVICTIONS.create_bodies(tags).into_iter();
+            bodies.try_for_each(|body| Ok(_ = transaction.push_body(body)?))
         })?;
         Ok(true)
     }

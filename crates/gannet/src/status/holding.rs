@@ -11,7 +11,11 @@ use serde::Serialize;
 use super::{
     AuthorIndex, Problem, ProblemFile, ProblemKind, Status, serialization::serialize_text,
 };
-use crate::{FileEntry, Repository, Result, Tree, network::FailureKind, workdir::Workdir};
+use crate::{
+    FileEntry, Repository, Result, Tree,
+    network::FailureKind,
+    workdir::{Priorities, Workdir},
+};
 
 /// The files whose acknowledgements are read at once.
 const PAGE_LENGTH: usize = 4096;
@@ -131,6 +135,7 @@ impl Repository {
             status,
             authors: self.local.create_author_index()?,
             relay_keys,
+            priorities: self.manage_files().get_priorities()?,
             unheld_depths: HashMap::new(),
         };
         let position = coverages
@@ -193,6 +198,7 @@ struct Examination<'a> {
     status: &'a mut Status,
     authors: AuthorIndex<'a>,
     relay_keys: Vec<PeerKey>,
+    priorities: Priorities,
     /// By the position of a segment, the depth of its first operation that no relay holds.
     unheld_depths: HashMap<u64, u64>,
 }
@@ -263,8 +269,11 @@ impl Examination<'_> {
             if !is_held {
                 self.status.files_not_held += 1;
                 self.status.bytes_not_held = self.status.bytes_not_held.saturating_add(entry.size);
-                self.status
-                    .add_files(kind, [ProblemFile::new(&entry.path, entry.size)]);
+                let mut file = ProblemFile::new(&entry.path, entry.size);
+                if !is_content_held && self.priorities.classify_upload(entry, false).is_none() {
+                    file = file.with_detail("on hold; `gannet priority PATTERN normal` sends it");
+                }
+                self.status.add_files(kind, [file]);
             }
         }
         Ok(())

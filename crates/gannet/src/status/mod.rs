@@ -11,6 +11,7 @@ mod locations;
 mod members;
 mod pending;
 mod problem;
+mod queue;
 mod serialization;
 
 use std::{path::PathBuf, time::SystemTime};
@@ -24,6 +25,7 @@ pub use self::{
     listing::{DeletedEntry, ListedDirectory, ListedFile, Listing, ListingOptions, to_sort_key},
     locations::{FileLocation, Holder},
     problem::{Problem, ProblemFile, ProblemKind, Verdict},
+    queue::{QueuedFile, TransferDirection},
 };
 use gannet_model::history::Effectiveness;
 

@@ -19,10 +19,29 @@ impl Repository {
         let paths_without_space = self
             .manage_files()
             .list_files_without_space(tree, &pending.waiting)?;
-        let is_over_budget = !pending.waiting.is_empty() && self.is_stopped_by_budget()?;
+        let budget = (!pending.waiting.is_empty()).then(|| self.find_remaining_budget());
+        let budget = budget.transpose()?.flatten();
+        let (priorities, selection) = (
+            self.manage_files().get_priorities()?,
+            self.manage_files().get_selection()?,
+        );
+        let is_over_budget = |path: &TreePath| -> Result<_> {
+            Ok(match budget {
+                Some((0, _)) => true,
+                Some((remaining_bytes, reserve_bytes)) if remaining_bytes <= reserve_bytes => {
+                    tree.get_file(path)?.is_some_and(|entry| {
+                        !(priorities
+                            .classify_download(&entry, &selection)
+                            .refine(entry.size))
+                        .can_spend_reserve()
+                    })
+                }
+                _ => false,
+            })
+        };
         let mut files = Vec::new();
         for path in &pending.waiting {
-            let kind = match (paths_without_space.contains(path), is_over_budget) {
+            let kind = match (paths_without_space.contains(path), is_over_budget(path)?) {
                 (true, _) => ProblemKind::WaitingForSpace,
                 (false, true) => ProblemKind::OverBudget,
                 (false, false) => ProblemKind::WaitingForContent,

@@ -181,6 +181,50 @@ fn document_is_sent_after_photographs_have_used_their_part_of_the_budget() {
 }
 
 #[test]
+fn running_daemon_sends_a_requested_photograph_next_and_obeys_a_new_mark() {
+    let Some(camp) = Camp::start(create_link(20, [8000; 2]), LinkProfile::default()) else {
+        return;
+    };
+    write_photographs(&camp.hut, 300, 300_000);
+    let contents = ["requested.jpg", "marked.jpg"].map(|path| {
+        let content = generate_bytes(path.len() as u64, 900_000);
+        camp.hut.write_file(path, &content);
+        content
+    });
+    let _daemons = camp.start_daemons();
+    wait_until("a photograph has arrived", || {
+        count_photographs(&camp.office) > 0
+    });
+    let result = camp
+        .office
+        .run(&["get", "requested.jpg", "--json"])
+        .assert_status(3);
+    assert_eq!(result.parse_json()["requested"][0], "requested.jpg");
+    camp.office.wait_for_file("requested.jpg", &contents[0]);
+    camp.hut.run_ok(&["priority", "marked.jpg", "first"]);
+    camp.office.wait_for_file("marked.jpg", &contents[1]);
+    assert!(count_photographs(&camp.office) < 250);
+}
+
+#[test]
+fn get_waits_for_a_daemon_that_fetches_the_file_ahead_of_others() {
+    let Some(camp) = Camp::start(create_link(20, [8000; 2]), LinkProfile::default()) else {
+        return;
+    };
+    write_photographs(&camp.office, 300, 300_000);
+    let content = generate_bytes(1, 1_500_000);
+    camp.office.write_file("nest.jpg", &content);
+    camp.office.run_ok(&["sync"]);
+    let _daemon = camp.hut.start_daemon(&DAEMON_ARGUMENTS);
+    wait_until("a photograph has arrived", || {
+        count_photographs(&camp.hut) > 0
+    });
+    camp.hut.run_ok(&["get", "nest.jpg"]);
+    assert_eq!(camp.hut.read_file("nest.jpg"), Some(content));
+    assert!(count_photographs(&camp.hut) < 250);
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn measure_save_during_photographs() {
     let measure_case = |name: &str, is_upload, photograph_count| {

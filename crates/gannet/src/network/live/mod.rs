@@ -168,7 +168,7 @@ impl LiveNetwork {
             .measures_time()
             .then(Timeline::new)
             .unwrap_or_default();
-        let node = create_node(device, true)?
+        let node = create_node(device, Some(&Default::default()))?
             .with_timeline(timeline)
             .with_site_sharing();
         let ids = device.get_registry().load()?.keys().copied().collect();

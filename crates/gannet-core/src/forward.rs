@@ -70,6 +70,9 @@ macro_rules! forward_block_storage {
                 -> Vec<$crate::transfer::RootState>;
             find_complete_roots(repository: &$crate::RepositoryId, prefixes: &[$crate::transfer::RootPrefix])
                 -> Vec<Option<$crate::BlockId>>;
+            list_watches(repository: &$crate::RepositoryId) -> Vec<($crate::PeerKey, $crate::transfer::RootCursor)>;
+            list_completions(repository: &$crate::RepositoryId, cursor: &$crate::transfer::RootCursor, limit: usize)
+                -> Option<$crate::transfer::Completions>;
             sum_wants(repository: &$crate::RepositoryId) -> u64;
             list_unacknowledged(remote: &$crate::PeerKey, repository: &$crate::RepositoryId, after: u64, limit: usize)
                 -> (Vec<$crate::transfer::Root>, u64);

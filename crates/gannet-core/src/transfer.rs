@@ -70,6 +70,25 @@ pub trait BlockStorage: Send + Sync {
         limit: usize,
     ) -> Result<Vec<Want>, BlockStorageError>;
 
+    /// Lists the remotes that lack wanted roots of `repository`, each with its cursor as of which it lacks them.
+    fn list_watches(
+        &self,
+        _repository: &RepositoryId,
+    ) -> Result<Vec<(PeerKey, RootCursor)>, BlockStorageError> {
+        Ok(Vec::new())
+    }
+
+    /// Returns the prefixes of the roots of `repository` that became complete after `cursor`, and the latest cursor.
+    /// Returns `None` if there are more than `limit`, or this storage does not contain `cursor`.
+    fn list_completions(
+        &self,
+        _repository: &RepositoryId,
+        _cursor: &RootCursor,
+        _limit: usize,
+    ) -> Result<Option<Completions>, BlockStorageError> {
+        Ok(None)
+    }
+
     /// Returns the total size of the wanted roots.
     fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, BlockStorageError>;
 
@@ -212,7 +231,14 @@ pub struct Want {
     pub root: WantedRoot,
     /// The remotes without a ban record that stated that they hold the root.
     pub holders: Vec<PeerKey>,
+    /// The remotes that lack it as of their cursors in [`BlockStorage::list_watches`].
+    pub lacking_remotes: Vec<PeerKey>,
+    /// Whether it is the successor of another want.
+    pub has_fallback: bool,
 }
+
+/// The prefixes of the roots that became complete up to a cursor, and that cursor.
+pub type Completions = (Vec<RootPrefix>, RootCursor);
 
 /// The unverified leading bytes of a block.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -361,6 +387,21 @@ pub enum TransferUpdate {
         repository: RepositoryId,
         roots: Vec<BlockId>,
         is_held: bool,
+    },
+    /// Records that `remote` lacked the wanted `roots` at `cursor`, and lowers the cursor of its watch to that.
+    Watch {
+        remote: PeerKey,
+        repository: RepositoryId,
+        roots: Vec<BlockId>,
+        cursor: RootCursor,
+    },
+    /// Forgets that `remote` lacks the roots that it has completed since `cursor`, or without `completions`, any root.
+    /// The watch advances only if it has not been lowered below `cursor`.
+    AdvanceWatch {
+        remote: PeerKey,
+        repository: RepositoryId,
+        cursor: RootCursor,
+        completions: Option<Completions>,
     },
     /// Stores the revision of `remote` as [`StoreRevision::merge`] decides. `checked` is the revision that this
     /// connection loaded or stored last.

@@ -15,11 +15,11 @@ use gannet_core::{
     BlockId, PeerKey, ReleasedRoot, ReleasedRoots, RepositoryId, TransferClass,
     block::VerifiedBlock,
     transfer::{
-        BlockStorage, BlockStorageError, PartialBlock, Quota, RELEASED_TREE_BYTES, RemoteRecord,
-        Root, RootCursor, RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate,
-        Usage, Want, compute_loss_tag, finish_root_page, measure_stored_tree,
+        BlockStorage, BlockStorageError, Completions, PartialBlock, Quota, RELEASED_TREE_BYTES,
+        RemoteRecord, Root, RootCursor, RootPrefix, RootState, StoreRevision, TransferBatch,
+        TransferUpdate, Usage, Want, WantKey, WantedRoot, compute_loss_tag, finish_root_page,
+        get_root_prefix, measure_stored_tree,
     },
-    transfer::{WantKey, WantedRoot},
 };
 
 pub use self::{plain_tree::build_plain_tree, replica::MemoryReplica};
@@ -46,6 +46,8 @@ struct State {
     ordered_wants: BTreeMap<(RepositoryId, WantKey), WantedRoot>,
     /// The roots whose class is not the default. One without a class is on hold.
     classes: HashMap<BlockKey, Option<TransferClass>>,
+    /// By repository and remote, a cursor and the wanted roots that the remote lacked at it.
+    watches: BTreeMap<(RepositoryId, PeerKey), (RootCursor, BTreeSet<BlockId>)>,
     lost_roots: BTreeMap<BlockKey, u64>,
     loss_cursor: u64,
     withdrawn: HashMap<RepositoryId, ReleasedRoots>,
@@ -266,6 +268,32 @@ impl State {
                     None => self.partials.remove(&(repository, id)),
                 };
             }
+            TransferUpdate::Watch {
+                remote,
+                repository,
+                roots,
+                cursor,
+            } => {
+                let watch = self
+                    .watches
+                    .entry((repository, remote))
+                    .or_insert((cursor, BTreeSet::new()));
+                watch.0 = watch.0.min(cursor);
+                watch.1.extend(roots);
+            }
+            TransferUpdate::AdvanceWatch {
+                remote,
+                repository,
+                cursor,
+                completions,
+            } => {
+                let (watch, (prefixes, latest)) =
+                    (self.watches.remove(&(repository, remote))).zip(completions)?;
+                let (stored, mut roots) = watch;
+                roots.retain(|id| !prefixes.contains(&get_root_prefix(id)));
+                let cursor = if stored >= cursor { latest } else { stored };
+                self.watches.insert((repository, remote), (cursor, roots));
+            }
             TransferUpdate::Ban { remote, ban } => {
                 self.remotes.entry(remote).or_default().ban = Some(ban)
             }
@@ -400,11 +428,18 @@ impl BlockStorage for MemoryStorage {
                 .map(|(remote, _)| *remote)
                 .collect()
         };
+        let successors =
+            BTreeSet::from_iter(state.wants.values().filter_map(|root| root.successor));
         let wants = state.iterate_wants(*repository, after).take(limit);
         Ok(wants
             .map(|root| Want {
                 root,
                 holders: list_holders(root.id),
+                has_fallback: successors.contains(&root.id),
+                lacking_remotes: (state.watches.iter())
+                    .filter(|(key, watch)| key.0 == *repository && watch.1.contains(&root.id))
+                    .map(|(key, _)| key.1)
+                    .collect(),
             })
             .collect())
     }
@@ -417,6 +452,29 @@ impl BlockStorage for MemoryStorage {
         let (classes, default) = (&self.lock().classes, Some(TransferClass::default()));
         let get_class = |id: &BlockId| *classes.get(&(*repository, *id)).unwrap_or(&default);
         Ok(ids.iter().map(get_class).collect())
+    }
+
+    fn list_watches(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<Vec<(PeerKey, RootCursor)>, BlockStorageError> {
+        let state = self.lock();
+        let watches = state.watches.iter().filter(|(key, _)| key.0 == *repository);
+        Ok(watches.map(|(key, watch)| (key.1, watch.0)).collect())
+    }
+
+    fn list_completions(
+        &self,
+        repository: &RepositoryId,
+        cursor: &RootCursor,
+        limit: usize,
+    ) -> Result<Option<Completions>, BlockStorageError> {
+        let (latest, state) = (self.issue_revision()?.cursor, self.lock());
+        let roots = (state.roots.iter())
+            .filter(|(key, sequence)| key.0 == *repository && **sequence > cursor.sequence);
+        let prefixes = BTreeSet::from_iter(roots.map(|(key, _)| get_root_prefix(&key.1)));
+        let is_known = state.issued_cursors.contains(cursor) && prefixes.len() <= limit;
+        Ok(is_known.then(|| (Vec::from_iter(prefixes), latest)))
     }
 
     fn sum_wants(&self, repository: &RepositoryId) -> Result<u64, BlockStorageError> {

@@ -207,7 +207,7 @@ pub struct DaemonArguments {
     /// Do not use mDNS, which otherwise finds members on the networks that --listen covers
     #[arg(long)]
     pub no_discovery: bool,
-    /// Print {"event": "pushed"}, "synced" and "complete" on stderr for each sync with a relay
+    /// Print {"event": "pushed"}, "synced", "work_complete" and "complete" on stderr for each sync with a relay
     #[arg(long)]
     pub events: bool,
     /// The loopback port of the status page [default: the same as last time]

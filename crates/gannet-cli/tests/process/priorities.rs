@@ -107,3 +107,24 @@ fn get_fetches_only_the_matching_files_and_keeps_them_up_to_date_until_they_are_
     reader.run_ok(&["sync"]);
     assert!(list_paths(&reader).is_empty());
 }
+
+#[test]
+fn files_that_wait_for_content_cost_an_unchanged_sync_no_traffic() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    for index in 0..512 {
+        alice.write_file(&format!("photos/{index}.jpg"), generate_bytes(index, 5000));
+    }
+    alice.run_ok(&["priority", "photos/", "hold"]);
+    alice.run(&["sync"]).assert_status(3);
+    let [first, second] = [(); 2].map(|()| {
+        let result = bob.run(&["sync", "--json"]).assert_status(3).parse_json();
+        result["bytes_sent"].as_u64().unwrap()
+    });
+    assert!(second < first / 4, "{first} and then {second} bytes");
+    alice.run_ok(&["priority", "photos/7.jpg", "normal"]);
+    alice.run(&["sync"]).assert_status(3);
+    bob.run(&["sync"]).assert_status(3);
+    assert_eq!(list_paths(&bob), ["photos/7.jpg"]);
+}

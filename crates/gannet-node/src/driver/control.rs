@@ -114,7 +114,7 @@ impl Capabilities {
     pub const STREAMS: Self = Self(1);
     /// The responder answers `ShortOffer`.
     pub const SHORT_OFFERS: Self = Self(8);
-    /// The responder orders offers by their class, and takes `Reclassify`.
+    /// The responder orders offers by their class, and takes `Reclassify` and `Watch`.
     pub const CLASSES: Self = Self(16);
     /// What a responder that transfers blocks states.
     pub const BLOCKS: Self = Self(Self::STREAMS.0 | Self::SHORT_OFFERS.0 | Self::CLASSES.0);

@@ -57,6 +57,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(dropped::VERSION_5_UPGRADE),
         Migration::Sql(dropped::VERSION_6_UPGRADE),
         Migration::Sql(transfer::wants::CLASS_UPGRADE),
+        Migration::Sql(transfer::watches::WATCH_UPGRADE),
     ],
     is_durable: true,
 };

@@ -10,6 +10,7 @@ mod released;
 mod remotes;
 mod roots;
 pub(crate) mod wants;
+pub(crate) mod watches;
 pub(crate) mod withdrawn;
 
 use std::collections::BTreeMap;
@@ -18,8 +19,9 @@ use bytes::Bytes;
 use gannet_core::{
     BlockId, PeerKey, RepositoryId,
     transfer::{
-        BlockStorage, BlockStorageError, PartialBlock, Quota, RemoteRecord, Root, RootCursor,
-        RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate, Usage, Want, WantKey,
+        BlockStorage, BlockStorageError, Completions, PartialBlock, Quota, RemoteRecord, Root,
+        RootCursor, RootPrefix, RootState, StoreRevision, TransferBatch, TransferUpdate, Usage,
+        Want, WantKey,
     },
 };
 use rusqlite::{Connection, OptionalExtension};
@@ -158,6 +160,34 @@ impl BlockStore {
                         *is_held,
                     )?;
                 }
+                TransferUpdate::Watch {
+                    remote,
+                    repository,
+                    roots,
+                    cursor,
+                } => {
+                    watches::watch_roots(
+                        connection,
+                        remote,
+                        get_number(repository)?,
+                        roots,
+                        cursor,
+                    )?;
+                }
+                TransferUpdate::AdvanceWatch {
+                    remote,
+                    repository,
+                    cursor,
+                    completions,
+                } => {
+                    watches::advance_watch(
+                        connection,
+                        remote,
+                        get_number(repository)?,
+                        cursor,
+                        completions.as_ref(),
+                    )?;
+                }
                 TransferUpdate::StoreRevision {
                     remote,
                     revision,
@@ -253,9 +283,31 @@ impl BlockStorage for BlockStore {
                     Ok(Want {
                         root,
                         holders: remotes::list_holders(connection, number, &root.id, false)?,
+                        lacking_remotes: watches::list_lacking_remotes(
+                            connection, number, &root.id,
+                        )?,
+                        has_fallback: wants::has_fallback(connection, number, &root.id)?,
                     })
                 })
                 .collect()
+        })?)
+    }
+
+    fn list_watches(
+        &self,
+        repository: &RepositoryId,
+    ) -> Result<Vec<(PeerKey, RootCursor)>, BlockStorageError> {
+        Ok(self.read_repository(repository, watches::list_watches)?)
+    }
+
+    fn list_completions(
+        &self,
+        repository: &RepositoryId,
+        cursor: &RootCursor,
+        limit: usize,
+    ) -> Result<Option<Completions>, BlockStorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            watches::list_completions(connection, number, cursor, limit)
         })?)
     }
 

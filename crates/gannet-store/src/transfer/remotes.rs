@@ -260,6 +260,9 @@ pub(super) fn drop_acknowledgements(
     loss_cursor: Option<u64>,
 ) -> Result<(), StoreError> {
     let remote = insert_remote(connection, remote)?;
+    if tags.is_none() {
+        super::watches::drop_watches(connection, remote, None)?;
+    }
     let repositories: Vec<(i64, [u8; 32])> = connection
         .prepare_cached("SELECT number, id FROM offer_cursors CROSS JOIN block_repositories ON number = repository WHERE remote = ?1")?
         .query_map([remote], |row| row.try_into())?
@@ -342,7 +345,7 @@ fn find_remote(connection: &Connection, remote: &PeerKey) -> Result<i64, StoreEr
         .unwrap_or(-1))
 }
 
-fn insert_remote(connection: &Connection, remote: &PeerKey) -> Result<i64, StoreError> {
+pub(super) fn insert_remote(connection: &Connection, remote: &PeerKey) -> Result<i64, StoreError> {
     connection
         .prepare_cached("INSERT OR IGNORE INTO block_remotes (key) VALUES (?1)")?
         .execute([&remote.0])?;

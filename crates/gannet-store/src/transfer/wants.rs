@@ -9,7 +9,7 @@ use gannet_core::{
 };
 use rusqlite::{Connection, Row};
 
-use super::{roots::contains_root, withdrawn::get_withdrawal};
+use super::{roots::contains_root, watches::forget_root, withdrawn::get_withdrawal};
 use crate::{BlockStore, StoreError, blocks::index::get_repository_number};
 
 /// Adds `class`, an index of [`TransferClass::ALL`], and [`WantedRoot::successor`] to `wants`.
@@ -167,6 +167,16 @@ pub(super) fn contains_want(
         .exists((repository, &id.0))?)
 }
 
+pub(super) fn has_fallback(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+) -> Result<bool, StoreError> {
+    Ok(connection
+        .prepare_cached("SELECT 1 FROM wants INDEXED BY wants_by_successor WHERE repository = ?1 AND successor = ?2")?
+        .exists((repository, &id.0))?)
+}
+
 /// Wants the root `id` as damaged content. An existing want keeps its size and its class.
 pub(super) fn request_repair(
     connection: &Connection,
@@ -191,7 +201,11 @@ pub(super) fn delete_want(
 ) -> Result<bool, StoreError> {
     let mut delete =
         connection.prepare_cached("DELETE FROM wants WHERE repository = ?1 AND id = ?2")?;
-    Ok(delete.execute((repository, &id.0))? > 0)
+    let was_wanted = delete.execute((repository, &id.0))? > 0;
+    if was_wanted {
+        forget_root(connection, repository, id)?;
+    }
+    Ok(was_wanted)
 }
 
 /// Deletes the want of the complete root `id`, and those of the versions that only stood in for it.
@@ -206,7 +220,9 @@ pub(super) fn finish_want(
             "DELETE FROM wants INDEXED BY wants_by_successor WHERE repository = ?1 AND successor = ?2 RETURNING id",
         )?;
         for id in delete.query_map((repository, successor), |row| row.get(0))? {
-            ids.push(id?);
+            let id = id?;
+            forget_root(connection, repository, &BlockId(id))?;
+            ids.push(id);
         }
     }
     Ok(())

@@ -252,9 +252,12 @@ impl Engine {
         self.update_link(id, |link, _| link.offerer.can_shorten = true);
     }
 
-    /// Records that a peer ignores classes and `Reclassify`, as release 0.4.0 does.
+    /// Records that a peer ignores classes, `Reclassify` and `Watch`, as release 0.4.0 does.
     pub fn disable_classes(&mut self, id: LinkId) {
-        self.update_link(id, |link, _| link.offerer.ignores_classes = true);
+        self.update_link(id, |link, shared| {
+            link.offerer.ignores_classes = true;
+            shared.scheduler.disable_watches(id);
+        });
     }
 
     /// Restricts a new link to the classes that [can spend a budget's reserve](gannet_core::TransferClass::can_spend_reserve).
@@ -351,6 +354,7 @@ impl Engine {
             .or_else(|| scheduler.poll_chain_query(id))
             .or_else(|| scheduler.poll_request(id))
             .or_else(|| scheduler.poll_query(id))
+            .or_else(|| scheduler.poll_watch(id))
             .or_else(|| link.poll_arrival(scheduler));
         if message.is_none() && includes_content {
             message = (link.poll_stream())

@@ -18,7 +18,7 @@ use gannet_core::{
 
 use super::{
     BlockKey, LinkId, PartyKind,
-    limits::MAX_MESSAGE_ENTRIES,
+    limits::{MAX_MESSAGE_ENTRIES, MIN_WATCHED_ROOTS},
     message::{Holding, Message, OfferResult, compute_root_digest},
     offers::Offer,
     plan::{Plan, SizedIds},
@@ -26,7 +26,7 @@ use super::{
 };
 
 /// A revision that is this many completions old is replaced, because a store forgets far older cursors.
-const REVISION_RENEWAL_COUNT: u64 = 1 << 16;
+pub(super) const REVISION_RENEWAL_COUNT: u64 = 1 << 16;
 
 /// What a [`Job`] runs against.
 #[derive(Clone, Copy)]
@@ -108,6 +108,8 @@ pub(super) enum LinkCompletion {
 
 pub(super) struct WantPage {
     pub wants: Vec<Want>,
+    /// The cursor of each remote that lacks some of `wants`.
+    pub watches: Vec<(PeerKey, RootCursor)>,
     /// The size of all wants, on the first page of a pass.
     pub total_bytes: Option<u64>,
 }
@@ -182,6 +184,9 @@ pub(super) fn answer_query(
     repository: &RepositoryId,
     ids: &[BlockId],
 ) -> Result<Message, BlockStorageError> {
+    let earlier = (ids.len() >= MIN_WATCHED_ROOTS)
+        .then(|| storage.issue_revision())
+        .transpose()?;
     let states = storage.get_root_states(repository, ids)?;
     let other_ids: Vec<_> = (ids.iter().zip(&states))
         .filter_map(|(id, state)| (*state != RootState::Complete).then_some(*id))
@@ -198,7 +203,12 @@ pub(super) fn answer_query(
     let revision = (other_ids.len() < ids.len())
         .then(|| storage.issue_revision())
         .transpose()?;
+    let absent = holdings
+        .iter()
+        .filter(|holding| **holding == Holding::Absent);
     Ok(Message::Holdings {
+        absence_cursor: (earlier.filter(|_| absent.count() >= MIN_WATCHED_ROOTS))
+            .map(|revision| revision.cursor),
         query_number,
         revision,
         holdings,

@@ -6,10 +6,10 @@ use gannet_core::{
     BlockId, RepositoryId, RepositoryPrefix, TransferClass,
     block::{MAX_BLOCK_BYTES, MAX_TREE_BYTES},
     codec::{DecodeError, Reader, Writer},
-    transfer::{LossTag, RootCursor, RootPrefix, StoreRevision},
+    transfer::{Completions, LossTag, RootCursor, RootPrefix, StoreRevision},
 };
 
-use super::limits::{MAX_MESSAGE_ENTRIES, MAX_PIECE_BYTES, MAX_STREAM_BYTES};
+use super::limits::{MAX_COMPLETIONS, MAX_MESSAGE_ENTRIES, MAX_PIECE_BYTES, MAX_STREAM_BYTES};
 use crate::kind::OPTIONAL;
 
 /// The kinds that travel in the session lane.
@@ -20,6 +20,8 @@ const PAUSE_KIND: u64 = OPTIONAL | 2;
 const ARRIVAL_KIND: u64 = OPTIONAL | 3;
 const BARRIER_KIND: u64 = OPTIONAL | 8;
 const RECLASSIFY_KIND: u64 = OPTIONAL | 9;
+const WATCH_KIND: u64 = OPTIONAL | 10;
+const COMPLETIONS_KIND: u64 = OPTIONAL | 11;
 const SHORT_OFFER_KIND: u64 = 24;
 const SHORT_RECEIPT_KIND: u64 = 25;
 
@@ -51,6 +53,18 @@ pub enum Message {
         query_number: u64,
         revision: Option<StoreRevision>,
         holdings: Vec<Holding>,
+        /// A cursor from before the ids were looked up, if enough are absent for a watch.
+        absence_cursor: Option<RootCursor>,
+    },
+    /// Asks for `Completions`. As after a `Query`, the next change is reported.
+    Watch {
+        repository: RepositoryId,
+        cursor: RootCursor,
+    },
+    /// Answers `Watch` with the roots that became complete after its cursor, unless the sender cannot tell.
+    Completions {
+        repository: RepositoryId,
+        completions: Option<Completions>,
     },
     /// An earlier answer about `repository` may be out of date.
     Changed { repository: RepositoryId },
@@ -266,11 +280,27 @@ impl Message {
                 query_number,
                 revision,
                 holdings,
+                absence_cursor,
             } => {
                 output.write_u8(5);
                 output.write_varint(*query_number);
                 output.write_option(revision.as_ref(), write_revision);
                 output.write_list(holdings, |output, holding| output.write_u8(*holding as u8));
+                absence_cursor.inspect(|cursor| write_cursor(&mut output, cursor));
+            }
+            Self::Watch { repository, cursor } => {
+                write_head(&mut output, WATCH_KIND, repository);
+                write_cursor(&mut output, cursor);
+            }
+            Self::Completions {
+                repository,
+                completions,
+            } => {
+                write_head(&mut output, COMPLETIONS_KIND, repository);
+                output.write_option(completions.as_ref(), |output, (prefixes, cursor)| {
+                    output.write_list(prefixes, |output, prefix| output.write_raw(prefix));
+                    write_cursor(output, cursor);
+                });
             }
             Self::Changed { repository } => write_head(&mut output, 6, repository),
             Self::Offer {
@@ -438,6 +468,20 @@ impl Message {
                 revision: reader.read_option("revision", read_revision)?,
                 holdings: read_entries(reader, |reader| {
                     read_variant(reader, "holding", &HOLDINGS)
+                })?,
+                absence_cursor: read_cursor(reader).ok(),
+            },
+            WATCH_KIND => Self::Watch {
+                repository: read_repository(reader)?,
+                cursor: read_cursor(reader)?,
+            },
+            COMPLETIONS_KIND => Self::Completions {
+                repository: read_repository(reader)?,
+                completions: reader.read_option("completions", |reader| {
+                    Ok((
+                        reader.read_list("prefix count", MAX_COMPLETIONS, Reader::read_array)?,
+                        read_cursor(reader)?,
+                    ))
                 })?,
             },
             6 => Self::Changed {

@@ -107,6 +107,7 @@ fn unsolicited_answers_are_errors() {
             update: None,
         },
         Message::Holdings {
+            absence_cursor: None,
             query_number: 0,
             revision: None,
             holdings: vec![Holding::Complete],

@@ -12,4 +12,5 @@ mod random;
 mod short_offers;
 mod streams;
 mod uploads;
+mod watches;
 mod world;

@@ -17,7 +17,7 @@ use gannet_core::{
 use super::{
     BlockKey, LinkError, LinkId, LinkKind, OfferResult, PartyKind,
     job::{self, Job, LinkCompletion},
-    limits::MAX_MESSAGE_ENTRIES,
+    limits::{MAX_MESSAGE_ENTRIES, WATCH_ENTRY_COUNT},
     message::Message,
     offers::Offerer,
     scheduler::Scheduler,
@@ -232,6 +232,7 @@ impl Link {
         let message = self.outbox.pop_front()?;
         match &message {
             Message::Holdings { holdings, .. } => self.unanswered_query_count -= holdings.len(),
+            Message::Completions { .. } => self.unanswered_query_count -= WATCH_ENTRY_COUNT,
             Message::ShortReceipt { is_held, .. } => self.unanswered_offer_count -= is_held.len(),
             Message::Receipt {
                 repository, roots, ..

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 
 use gannet_core::{
     BlockId, RepositoryId, TransferClass,
-    transfer::{LossTag, StoreRevision, TransferUpdate, compute_loss_tag},
+    transfer::{LossTag, RootCursor, StoreRevision, TransferUpdate, compute_loss_tag},
 };
 
 use super::{Link, Phase, Shared};
 use crate::blocks::{
     BlockKey, LinkError, LinkKind, OfferResult, PartyKind,
     job::{self, LinkCompletion, OfferResults, OfferTerms},
-    limits::{MAX_CHAIN_LOOKUPS, MAX_INTERESTS, MAX_OUTSTANDING_OFFERS, MAX_OUTSTANDING_QUERIES},
+    limits::{
+        MAX_CHAIN_LOOKUPS, MAX_COMPLETIONS, MAX_INTERESTS, MAX_OUTSTANDING_OFFERS,
+        MAX_OUTSTANDING_QUERIES, WATCH_ENTRY_COUNT,
+    },
     message::{Holding, Message},
     offers::INITIAL_WINDOW,
     plan::{SizedIds, list_chain},
@@ -75,13 +78,23 @@ impl Link {
                 query_number,
                 revision,
                 holdings,
+                absence_cursor,
             } => {
-                let (repository, roots) =
-                    shared
-                        .scheduler
-                        .handle_holdings(self.id, query_number, holdings)?;
+                let (repository, roots) = shared.scheduler.handle_holdings(
+                    self.id,
+                    query_number,
+                    holdings,
+                    absence_cursor,
+                )?;
                 self.store_acknowledgements(repository, roots, revision, true, shared)?;
             }
+            Message::Watch { repository, cursor } => {
+                self.handle_watch(repository, cursor, shared)?
+            }
+            Message::Completions {
+                repository,
+                completions,
+            } => (shared.scheduler).handle_completions(self.id, repository, completions)?,
             Message::Changed { repository } => {
                 if self.granted.contains(&repository) {
                     shared.scheduler.handle_changed(self.id, repository);
@@ -269,19 +282,48 @@ impl Link {
         }
     }
 
-    fn handle_query(
-        &mut self,
-        repository: RepositoryId,
-        ids: Vec<BlockId>,
-        shared: &mut Shared,
-    ) -> Result<(), LinkError> {
-        self.unanswered_query_count += ids.len();
+    fn count_queries(&mut self, entry_count: usize) -> Result<(), LinkError> {
+        self.unanswered_query_count += entry_count;
         if self.unanswered_query_count > MAX_OUTSTANDING_QUERIES {
             return Err(LinkError::TooManyOutstanding {
                 entries: "query entries",
                 limit: MAX_OUTSTANDING_QUERIES,
             });
         }
+        Ok(())
+    }
+
+    fn handle_watch(
+        &mut self,
+        repository: RepositoryId,
+        cursor: RootCursor,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
+        self.count_queries(WATCH_ENTRY_COUNT)?;
+        self.add_interest(repository);
+        let is_granted = self.granted.contains(&repository);
+        self.start_job(shared, move |context| {
+            let completions = match is_granted {
+                true => {
+                    (context.storage).list_completions(&repository, &cursor, MAX_COMPLETIONS)?
+                }
+                false => Some((Vec::new(), cursor)),
+            };
+            Ok(LinkCompletion::Answer(Message::Completions {
+                repository,
+                completions,
+            }))
+        });
+        Ok(())
+    }
+
+    fn handle_query(
+        &mut self,
+        repository: RepositoryId,
+        ids: Vec<BlockId>,
+        shared: &mut Shared,
+    ) -> Result<(), LinkError> {
+        self.count_queries(ids.len())?;
         let query_number = self.next_query_number;
         self.next_query_number += 1;
         // Registered before storage is read, so that no change falls between the two.
@@ -297,6 +339,7 @@ impl Link {
                 query_number,
                 revision: None,
                 holdings,
+                absence_cursor: None,
             });
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use gannet_core::{BlockId, PeerKey, RepositoryId, TransferClass};
+use gannet_core::{BlockId, PeerKey, RepositoryId, TransferClass, transfer::RootCursor};
 
 use super::{BlockKey, Holder, HolderState, QueryEntry, Root, RootIndex, Scheduler};
 use crate::blocks::{
@@ -33,7 +33,7 @@ impl Scheduler {
                     .push((link, repository, OfferResult::Deferred, id));
                 continue;
             }
-            let index = self.activate_root(repository, id, bytes, terms.class, Some(link));
+            let index = self.activate_root(repository, id, bytes, terms.class, &[link]);
             if let Some(class) = terms.class {
                 self.set_offered_class(index, class);
             }
@@ -158,6 +158,7 @@ impl Scheduler {
         link: LinkId,
         query_number: u64,
         holdings: Vec<Holding>,
+        absence_cursor: Option<RootCursor>,
     ) -> Result<(RepositoryId, Vec<BlockId>), LinkError> {
         self.note_answer(link, 0);
         let source = self.get_source(link);
@@ -167,6 +168,17 @@ impl Scheduler {
                 message: "Holdings",
             })?;
         source.query_entry_count -= entries.len();
+        if let Some(cursor) = absence_cursor {
+            let answers = entries.iter().zip(&holdings);
+            let absent =
+                answers.filter(|(entry, holding)| entry.is_root && **holding == Holding::Absent);
+            self.watch_roots(
+                link,
+                repository,
+                absent.map(|(entry, _)| (entry.root, entry.id)).collect(),
+                cursor,
+            );
+        }
         let mut complete = Vec::new();
         for (entry, holding) in entries.into_iter().zip(holdings) {
             if entry.is_root && holding == Holding::Complete {
@@ -180,7 +192,9 @@ impl Scheduler {
 
     /// Notes that the answers of `link` about `repository` may be out of date.
     pub fn handle_changed(&mut self, link: LinkId, repository: RepositoryId) {
-        self.get_source(link).changed.insert(repository);
+        let source = self.get_source(link);
+        source.changed.insert(repository);
+        source.watches.mark_due(&repository);
     }
 
     /// Queries `link` for a root that it has not been asked about.
@@ -418,10 +432,9 @@ impl Scheduler {
         for repository in std::mem::take(&mut source.changed) {
             for index in self.list_source_roots(link, repository) {
                 let root = &self.roots[&index];
-                if root
-                    .find_holder(link)
-                    .is_some_and(|holder| holder.state != HolderState::Complete)
-                {
+                if root.find_holder(link).is_some_and(|holder| {
+                    holder.state != HolderState::Complete && !holder.is_watched
+                }) {
                     entry_count += root.missing.len().max(1);
                     self.queue_root_query(link, index);
                 }

@@ -15,6 +15,7 @@ mod sharing;
 mod streams;
 mod tree;
 mod wants;
+mod watches;
 
 use std::{
     cmp::Reverse,
@@ -64,6 +65,8 @@ pub(super) struct Scheduler {
     /// The repositories whose next page of wants is due, and those whose page is being read.
     listable: BTreeSet<RepositoryId>,
     listing: BTreeSet<RepositoryId>,
+    /// The repositories whose wants are read again once the writer has finished that many writes.
+    due_passes: BTreeMap<RepositoryId, u64>,
     /// The roots with links to inspect, by size, and the entries of the running inspection.
     inspectable: BTreeSet<(u64, RootIndex)>,
     inspection: Option<Vec<(RootIndex, BlockLink)>>,
@@ -131,6 +134,8 @@ struct Holder {
     link: LinkId,
     state: HolderState,
     awaits_receipt: bool,
+    /// Whether the source reports the root's completion, so that it is not queried again.
+    is_watched: bool,
     /// Query entries that are queued or unanswered.
     pending_count: usize,
     /// For a partial holder: the missing blocks that it has, and the candidates by number of copies.
@@ -174,6 +179,7 @@ struct Source {
     ban_state: BanState,
     meter: Meter,
     streams: streams::IncomingStreams,
+    watches: watches::Watches,
     unsent_chain_queries: VecDeque<BlockKey>,
     /// The repositories for which it is queried, and the roots that have a [`Holder`] for it.
     repositories: BTreeSet<RepositoryId>,
@@ -241,6 +247,7 @@ impl Scheduler {
             blocks: HashMap::new(),
             listable: BTreeSet::new(),
             listing: BTreeSet::new(),
+            due_passes: BTreeMap::new(),
             inspectable: BTreeSet::new(),
             inspection: None,
             recently_written: HashMap::new(),
@@ -336,16 +343,23 @@ impl Scheduler {
         source.flights.iter().any(|flight| !flight.is_cancelled)
             || source.streams.is_pending()
             || source.streams.has_unwritten()
+            || self.is_watch_pending(source)
             || !source.repositories.is_disjoint(&self.listable)
             || !source.repositories.is_disjoint(&self.listing)
             || (source.roots.iter())
                 .any(|(_, index)| self.is_root_pending(&self.roots[index], link))
     }
 
+    fn is_watch_pending(&self, source: &Source) -> bool {
+        source.watches.is_pending()
+            || (self.due_passes.keys()).any(|id| source.repositories.contains(id))
+    }
+
     /// Returns whether an answer is due from `link`, and it is being read.
     pub fn awaits_source(&self, link: LinkId) -> bool {
         let source = &self.sources[&link];
-        (source.is_waiting() || source.streams.is_pending()) && !self.is_congested(link)
+        (source.is_waiting() || source.streams.is_pending() || source.watches.is_waiting())
+            && !self.is_congested(link)
     }
 
     /// Returns whether `link` should not be read until the writer has caught up.
@@ -366,6 +380,7 @@ impl Scheduler {
         if self.inspection.is_some() {
             self.recently_written.extend(blocks);
         }
+        self.start_due_passes(has_succeeded);
     }
 
     /// Adds to the count of offers refused for lack of storage.
@@ -484,6 +499,7 @@ impl Holder {
             link,
             state: HolderState::Unknown,
             awaits_receipt: false,
+            is_watched: false,
             pending_count: 0,
             blocks: HashSet::new(),
             candidates: BinaryHeap::new(),

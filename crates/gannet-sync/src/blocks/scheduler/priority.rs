@@ -133,6 +133,7 @@ impl Scheduler {
         };
         !source.streams.is_pending()
             && !source.streams.has_unwritten()
+            && !self.is_watch_pending(source)
             && (source.repositories.iter()).all(|id| self.has_listed_work(id) && !has_roots(id))
     }
 

@@ -26,14 +26,14 @@ const MAX_INSPECTION_COUNT: usize = 1024;
 
 impl Scheduler {
     /// Returns the index of a root, and starts to fetch it if it is new. Every source of the
-    /// repository except `offerer` is queried for a new root.
+    /// repository except `excluded` is queried for a new root.
     pub(super) fn activate_root(
         &mut self,
         repository: RepositoryId,
         id: BlockId,
         bytes: u64,
         class: Option<TransferClass>,
-        offerer: Option<LinkId>,
+        excluded: &[LinkId],
     ) -> RootIndex {
         let entry = self.repositories.entry(repository).or_default();
         if let Some(index) = entry.roots.get(&id) {
@@ -46,7 +46,7 @@ impl Scheduler {
             .sources
             .iter()
             .copied()
-            .filter(|link| Some(*link) != offerer)
+            .filter(|link| !excluded.contains(link))
             .collect();
         let root = Root {
             repository,

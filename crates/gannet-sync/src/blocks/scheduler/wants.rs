@@ -78,16 +78,28 @@ impl Scheduler {
             pass.after = page.wants.last().map(|want| want.root.get_key());
             pass.is_finished = page.wants.len() < PAGE_LENGTH;
             let (pass_number, is_finished) = (pass.number, pass.is_finished);
+            self.start_watches(repository, &page.watches);
+            let mut has_skipped_work = false;
             for want in page.wants {
                 let root = want.root;
+                let lacking = self.list_watching_links(repository, &want.lacking_remotes);
+                if self.is_lacked_everywhere(repository, &want, &lacking) {
+                    has_skipped_work |=
+                        root.successor.is_none() && root.class.refine(root.bytes).is_work();
+                    continue;
+                }
                 let index =
-                    self.activate_root(repository, root.id, root.bytes, Some(root.class), None);
+                    self.activate_root(repository, root.id, root.bytes, Some(root.class), &lacking);
+                self.update_watched_holders(index, &lacking);
                 self.set_successor(index, root.successor);
                 self.set_class(index, root.class);
                 self.get_root(index).pass_number = Some(pass_number);
                 for peer in want.holders {
                     self.note_known_holder(index, peer);
                 }
+            }
+            if let Some(entry) = self.repositories.get_mut(&repository) {
+                entry.pass.has_skipped_work |= has_skipped_work;
             }
             self.wake_fallbacks(repository);
             if is_finished {
@@ -138,7 +150,15 @@ impl Scheduler {
                     (true, Some(_)) => None,
                     (false, _) => Some(0),
                 };
-                Ok(WantPage { wants, total_bytes })
+                let watches = match wants.iter().any(|want| !want.lacking_remotes.is_empty()) {
+                    true => context.storage.list_watches(&repository)?,
+                    false => Vec::new(),
+                };
+                Ok(WantPage {
+                    wants,
+                    watches,
+                    total_bytes,
+                })
             });
             Completion::Wants(repository, page)
         }))
@@ -159,7 +179,8 @@ impl Scheduler {
         if root.pass_number.is_none() {
             self.remove_root(index, OfferResult::Deferred);
         } else if entry.roots.len() > ACTIVE_ROOT_TARGET / 2 && !entry.pass.is_finished {
-            entry.pass.skipped_count += 1;
+            entry.pass.skipped_count +=
+                usize::from(!root.holders.iter().all(|holder| holder.is_watched));
             entry.pass.has_skipped_work |= root.get_class().is_work();
             self.remove_root(index, OfferResult::Deferred);
         }

@@ -4,12 +4,12 @@ use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
     BlockId, RepositoryId, TransferClass,
-    block::MAX_TREE_BYTES,
+    block::{BlockLink, MAX_TREE_BYTES},
     transfer::{WantKey, WantedRoot},
 };
 use rusqlite::{Connection, Row};
 
-use super::{roots::contains_root, withdrawn::get_withdrawal};
+use super::{roots::contains_root, watches::forget_root, withdrawn::get_withdrawal};
 use crate::{BlockStore, StoreError, blocks::index::get_repository_number};
 
 /// Adds `class`, an index of [`TransferClass::ALL`], and [`WantedRoot::successor`] to `wants`.
@@ -98,6 +98,34 @@ impl BlockStore {
         })
     }
 
+    /// Returns the bytes of the blocks of `root` that are not held, or `None` without its top block.
+    /// A missing manifest or base counts with its whole tree.
+    pub fn measure_missing_bytes(
+        &self,
+        repository: &RepositoryId,
+        root: BlockId,
+    ) -> Result<Option<u64>, StoreError> {
+        let (mut stack, mut visited) = (vec![BlockLink::for_root(root, 0)], HashSet::new());
+        let mut missing_bytes = 0u64;
+        while let Some(link) = stack.pop() {
+            if !visited.insert(link.id) {
+                continue;
+            }
+            let is_held = match link.is_leaf() {
+                true => self.has_block(repository, &link.id)?,
+                false => (self.read_intact_block(repository, &link.id)?)
+                    .map(|block| stack.extend(block.list_links(link.level)))
+                    .is_some(),
+            };
+            match is_held {
+                false if link.id == root => return Ok(None),
+                false => missing_bytes = missing_bytes.saturating_add(link.tree_bytes),
+                true => {}
+            }
+        }
+        Ok(Some(missing_bytes))
+    }
+
     /// Returns the roots of `repository` that are wanted, but not as damaged content.
     pub fn list_wanted_ids(
         &self,
@@ -139,6 +167,16 @@ pub(super) fn contains_want(
         .exists((repository, &id.0))?)
 }
 
+pub(super) fn has_fallback(
+    connection: &Connection,
+    repository: i64,
+    id: &BlockId,
+) -> Result<bool, StoreError> {
+    Ok(connection
+        .prepare_cached("SELECT 1 FROM wants INDEXED BY wants_by_successor WHERE repository = ?1 AND successor = ?2")?
+        .exists((repository, &id.0))?)
+}
+
 /// Wants the root `id` as damaged content. An existing want keeps its size and its class.
 pub(super) fn request_repair(
     connection: &Connection,
@@ -163,7 +201,11 @@ pub(super) fn delete_want(
 ) -> Result<bool, StoreError> {
     let mut delete =
         connection.prepare_cached("DELETE FROM wants WHERE repository = ?1 AND id = ?2")?;
-    Ok(delete.execute((repository, &id.0))? > 0)
+    let was_wanted = delete.execute((repository, &id.0))? > 0;
+    if was_wanted {
+        forget_root(connection, repository, id)?;
+    }
+    Ok(was_wanted)
 }
 
 /// Deletes the want of the complete root `id`, and those of the versions that only stood in for it.
@@ -178,7 +220,9 @@ pub(super) fn finish_want(
             "DELETE FROM wants INDEXED BY wants_by_successor WHERE repository = ?1 AND successor = ?2 RETURNING id",
         )?;
         for id in delete.query_map((repository, successor), |row| row.get(0))? {
-            ids.push(id?);
+            let id = id?;
+            forget_root(connection, repository, &BlockId(id))?;
+            ids.push(id);
         }
     }
     Ok(())

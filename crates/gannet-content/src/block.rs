@@ -22,7 +22,13 @@ use super::{
     BlockContent, BlockDefect, BlockSource, ContentError, Digest, MAX_CHUNK_BYTES, compute_digest,
 };
 
+/// A compacted device rebuilds a block by compressing its chunk again, so the encoder is part of the stored format.
+/// `Cargo.toml` pins its release, and a known-answer vector its output.
 const ZSTD_LEVEL: i32 = 1;
+const _: () = assert!(
+    option_env!("ZSTD_SYS_USE_PKG_CONFIG").is_none(),
+    "unset ZSTD_SYS_USE_PKG_CONFIG: another zstd cannot rebuild compacted blocks"
+);
 /// A chunk is stored compressed only if that saves at least this fraction (1/N) of it.
 const MIN_SAVING_DIVISOR: usize = 32;
 pub(super) const RAW_ENCODING: u8 = 0;

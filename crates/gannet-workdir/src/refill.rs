@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CommitOptions, CommitReport, Locked, Scope, Workdir,
+    examine::compute_prefix_digest,
     filesystem::DirectoryCache,
     record::Record,
     wants::{REQUESTS_EXTENSION, Requests},
@@ -75,6 +76,14 @@ impl WorkingFile {
             .filter(|_| !self.is_database)?;
         Some(directory.open_file(name).ok()?.0)
     }
+
+    /// Returns whether the file starts with the bytes of its version. It reads them.
+    fn has_content(&self, directories: &mut DirectoryCache) -> bool {
+        self.open(directories).is_some_and(|file| {
+            compute_prefix_digest(&file, self.size)
+                .is_ok_and(|digest| digest == self.content.digest)
+        })
+    }
 }
 
 impl FileManager<'_> {
@@ -94,7 +103,13 @@ impl FileManager<'_> {
             let mismatches = (files.iter().zip(&outcomes))
                 .filter(|(_, outcome)| **outcome == RebuildOutcome::Mismatch);
             let mismatches = Vec::from_iter(mismatches.map(|(file, _)| file));
-            let damaged = workdir.select_damaged_compactions(&mismatches, is_requested)?;
+            let mut damaged = workdir.select_damaged_compactions(&mismatches, is_requested)?;
+            if is_requested && !mismatches.is_empty() && self.get_selection()?.is_compact() {
+                // Another zstd has written the blocks of a file that is intact and still does not give them.
+                let mut directories = DirectoryCache::new(&workdir.root);
+                let intact = (mismatches.iter()).filter(|file| file.has_content(&mut directories));
+                damaged.extend(intact.map(|file| (file.content.root, file.size)));
+            }
             let store = self.repository.get_device().get_block_store()?;
             store.repair_released_roots(&self.repository.get_id(), &damaged)?;
             if is_requested {

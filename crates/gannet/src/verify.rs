@@ -170,6 +170,42 @@ impl Repository {
         Ok(roots)
     }
 
+    /// Returns those of `roots` whose content was committed again at its path, and is current and complete in `tree`.
+    pub(crate) fn select_replaced_roots(
+        &self,
+        tree: &crate::Tree,
+        roots: &[BlockId],
+    ) -> Result<HashSet<BlockId>> {
+        let (roots, mut versions) = (HashSet::<_>::from_iter(roots), Vec::new());
+        self.for_each_log_entry(&crate::LogOptions::default(), |entry| {
+            if let crate::LogEvent::Changed(payload) = entry.event {
+                for change in payload.changes {
+                    if let Some(crate::Content::Blocks(content)) =
+                        change.file.map(|file| file.content)
+                        && roots.contains(&content.root)
+                    {
+                        versions.push((change.path, content));
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        let mut replaced_roots = HashSet::new();
+        for (path, content) in versions {
+            if let Some(current) = tree.get_file(&path)?
+                && *current.content.get_digest() == content.digest
+                && current
+                    .content
+                    .get_root()
+                    .is_some_and(|root| root != content.root)
+                && self.local.is_content_complete(&current.content)?
+            {
+                replaced_roots.insert(content.root);
+            }
+        }
+        Ok(replaced_roots)
+    }
+
     /// Returns one version for each of `roots`, in path order. It reads the history only if there is any.
     pub(crate) fn list_lost_versions(&self, roots: &[BlockId]) -> Result<Vec<LostVersion>> {
         let repository = self.get_id();

@@ -297,7 +297,9 @@ impl Repository {
             (self.get_device().get_block_store()?).list_damaged_roots(&self.get_id())?;
         if !damaged_roots.is_empty() {
             let missing_roots = self.list_missing_roots()?;
-            damaged_roots.retain(|root| !missing_roots.contains(root));
+            let replaced_roots = self.select_replaced_roots(tree, &damaged_roots)?;
+            damaged_roots
+                .retain(|root| !missing_roots.contains(root) && !replaced_roots.contains(root));
         }
         let lost_versions = self.list_lost_versions(&damaged_roots)?;
         let lost_files = lost_versions.iter().map(|version| {

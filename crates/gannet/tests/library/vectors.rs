@@ -263,6 +263,24 @@ fn incompressible_content_has_the_same_root() {
     }
 }
 
+/// Release 0.4.0 computed this root. zstd 1.5.4 gives another.
+#[test]
+fn compressible_content_has_the_same_root() {
+    let mut text = String::from_iter((1..=400_000).map(|number| format!("{number}\n")));
+    for bytes in generate_bytes(2, 300_000).chunks(3) {
+        text += &format!(
+            "plot-{},{},northern gannet\n",
+            bytes[0],
+            u16::from_le_bytes([bytes[1], bytes[2]])
+        );
+    }
+    let (_, content) = write_content(text.as_bytes());
+    assert_eq!(
+        HEXLOWER.encode(&content.root.0),
+        "c0b16e2f76159ef1e77f0f9de7b8f8ba0d536e555f1948fa2bcb351f5f2f9faa"
+    );
+}
+
 #[test]
 fn compressed_blocks_and_their_manifest_decrypt() {
     let expected = b"12,34.5,gannet\n".repeat(80_000);

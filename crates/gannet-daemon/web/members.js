@@ -131,8 +131,8 @@ function MemberRow({ repository, member, hasRecoveryKey }) {
     h(
       Row,
       { title: member.is_this_device ? `${name} (this device)` : name, detail: describeMember(repository, member) },
-      canManage && [
-        ROLES.filter((other) => other !== role).map((other) =>
+      (canManage || (isRemovable && member.is_removable && !member.is_protected)) && [
+        ROLES.filter((other) => canManage && other !== role).map((other) =>
           h(ActionButton, {
             key: other,
             label: `Make ${other}`,

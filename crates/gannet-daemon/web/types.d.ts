@@ -153,6 +153,7 @@ interface Member {
   role: string;
   is_removed: boolean;
   is_protected: boolean;
+  is_removable: boolean;
   is_this_device: boolean;
   is_recovery_key: boolean;
   is_removal_unshared: boolean;

@@ -7,6 +7,7 @@ use gannet::{
     Repository, RepositoryId,
     invitation::{DEFAULT_LIFETIME, InvitationOptions, InvitationState, InvitationSummary},
     member::DeviceDetails,
+    member::find_active_grant,
     status::to_sort_key,
 };
 use qrcode::{Color, EcLevel, QrCode};
@@ -47,6 +48,7 @@ pub(super) fn list_members(call: &Call) -> ApiResult {
             "role": member.role.to_string(),
             "is_removed": member.is_revoked,
             "is_protected": member.is_creator || member.is_recovery_key,
+            "is_removable": repository.manage_members().can_remove(&member.key.signing).unwrap_or(false),
             "is_this_device": member.key.signing == own_key.signing,
         })
     });

@@ -2,7 +2,7 @@
 
 use gannet_core::PeerKey;
 use gannet_local::AuthorIndex;
-use gannet_model::member::MemberNames;
+use gannet_model::member::{MemberNames, find_active_grant};
 
 use crate::{Repository, Result};
 
@@ -23,6 +23,20 @@ impl<'a> MemberManager<'a> {
     /// Returns whether the device `key` is a member now.
     pub fn is_member(&self, key: &PeerKey) -> Result<bool> {
         Ok(self.repository.get_state()?.get_membership().is_member(key))
+    }
+
+    /// Returns whether this device may remove the member `key`, such as a device that it has linked.
+    pub fn can_remove(&self, key: &PeerKey) -> Result<bool> {
+        let (state, own_key) = (
+            self.repository.get_state()?,
+            self.repository.get_device().get_key()?,
+        );
+        let grants =
+            find_active_grant(&state, &own_key.signing).zip(find_active_grant(&state, key));
+        Ok(
+            grants
+                .is_some_and(|(own, other)| state.get_membership().can_remove(&state, own, other)),
+        )
     }
 
     /// Decrypts the name of every device.

@@ -8,4 +8,4 @@
 
 **No fix was tried.** The refusal is in the released program, and without that release the unused reference keeps the purged content on every replica. `docs/purge.md` advises an upgrade or `--recovery-home`.
 
-**Test.** `crates/gannet-cli/tests/regressions/inputs/unused_root_blocks_approval_on_old_release.py`, which is expected to fail.
+**No test remains.** It checked what 0.2.0 or 0.3.0 does in a mixed fleet, and support for those programs has ended.

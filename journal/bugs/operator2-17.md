@@ -8,4 +8,4 @@
 
 **Not fixed.** A reader needs the base, and only that device has it. The relay would have to store purged content again, which it promises not to do, and 0.2.0's behavior and message cannot change. The manual, and the note that goes with the version in an admin's `release list`, now say which release a writer needs.
 
-**Tests.** `crates/gannet-cli/tests/regressions/operator/old_release_cannot_push_edit_after_purge.py`, expected to fail.
+**No test remains.** It checked what 0.2.0 or 0.3.0 does in a mixed fleet, and support for those programs has ended.

@@ -13,3 +13,5 @@
 **Two histories.** (1) The block belongs to purged content whose manifest was erased. (2) It belongs to a current file whose manifest was in a lost pack, and a device will send that manifest again but has since lost the block. A relay cannot decrypt, and sees an intact block that no manifest reaches in both. Devices cannot list the ids either, since they have erased the same manifests. A backup that is refreshed with `rsync --delete` has no such packs.
 
 Waiting until every unreleased root is complete on the relay would exclude (2), but not (3): the same block, whose operation the restored history lacks too. An offline device can bring that operation and the manifest at any later time, so the relay never knows the whole set to keep. That rule was considered, and not written.
+
+A migration that erases every unreachable block meets the same cases (2) and (3). Sealing the packs of a relay visits each block with the roots that reach it, so that is the place to decide it.

@@ -1,4 +1,4 @@
-# storage10-5: `verify` and `leave` pass an invalid version that 0.3.0 compacted (open)
+# storage10-5: `verify` and `leave` pass an invalid version that 0.3.0 compacted
 
 **Found by** the independent tester of beddd7a0.
 
@@ -6,6 +6,6 @@
 
 **Cause** `check_own_versions` skips incomplete content. Only `evict` calls `list_unreproducible_paths`, and it does not record its result.
 
-**Fix** Not attempted: it was found too late for a fix and its independent test.
+**Fix** In a home that has written with 0.3.0 or earlier, `check_own_versions` also records a compacted version whose working file has its digest and does not give its blocks. [storage9-8](storage9-8.md) runs that check once.
 
 **Test** `inputs/leave_abandons_invalid_version_that_0_3_0_compacted.py`

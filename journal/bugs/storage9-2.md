@@ -10,6 +10,6 @@
 
 **Cost** `compact` reads that content once more. It was not measured.
 
-**Limit** `verify` still skips a version that an earlier release has compacted. `evict` keeps its working file ([storage9-1](storage9-1.md)).
+**Limit** [storage10-5](storage10-5.md) covers a version that an earlier release has compacted.
 
 **Test** `crates/gannet-cli/tests/regressions/inputs/verify_passes_compacted_invalid_version.py`

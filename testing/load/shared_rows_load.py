@@ -23,7 +23,7 @@ from survey import *
 # isort: split
 import driver  # `survey` adds its directory to `sys.path`.
 
-NEW_BINARY, OLD_BINARY = driver.BINARY, os.environ["GANNET_0_3_0"]
+NEW_BINARY, OLD_BINARY = driver.BINARY, os.environ["GANNET_0_4_0"]
 seed, extension, mode, round_count = int(sys.argv[1]), sys.argv[2], sys.argv[3], int((sys.argv[4:] or [4])[0])
 rng, paths, COLUMNS = random.Random(seed), [f"f{index:02}.{extension}" for index in range(12)], ["site", "stage", "note", "remark"]
 written, superseded, exempt, logs = (collections.defaultdict(kind) for kind in (set, set, set, list))

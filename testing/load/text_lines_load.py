@@ -1,4 +1,4 @@
-"""Two devices insert, change, delete and move lines of 150 text files. A third has release 0.3.0.
+"""Two devices insert, change, delete and move lines of 150 text files. A third has release 0.4.0.
 
 Usage: text_lines_load.py SEED.
 For each file that merges, the checker requires each surviving unique line once, no removed line, and equal lines on both releases.
@@ -54,7 +54,7 @@ for device in (alice, bob):
         write_lines(device, path, lines, rng.choice(["\n", "\n", "\r\n"]))
 sync_devices(alice, bob, alice)
 conflicts = {conflict["path"] for conflict in list_conflicts(alice)}
-new_binary, driver.BINARY = driver.BINARY, driver.pathlib.Path(os.environ["GANNET_0_3_0"])
+new_binary, driver.BINARY = driver.BINARY, driver.pathlib.Path(os.environ["GANNET_0_4_0"])
 dave = Device(alice.root.parent, "dave")
 old_binary, driver.BINARY = driver.BINARY, new_binary
 alice.run("member", "add", dave.key)
@@ -69,5 +69,5 @@ for path in bases.keys() - conflicts:
     if sorted(line for line in merged if line not in REPEATED) != expected or not is_equal:
         error_count += 1
         print("WRONG", path, is_equal, bases[path], *sides[path], merged, sep="\n  ")
-print("merged:", len(bases) - len(conflicts), "refused by 0.3.0:", len(old_conflicts), "errors:", error_count)
+print("merged:", len(bases) - len(conflicts), "refused by 0.4.0:", len(old_conflicts), "errors:", error_count)
 sys.exit(bool(error_count))

@@ -463,7 +463,10 @@ impl Workdir {
 
     /// Returns the paths of those of the compacted `files` that do not give their dropped blocks.
     /// Earlier releases also compacted invalid versions, whose blocks can no longer be read here.
-    fn list_unreproducible_paths(&self, files: Vec<WorkingFile>) -> Result<Vec<TreePath>> {
+    pub(super) fn list_unreproducible_paths(
+        &self,
+        files: Vec<WorkingFile>,
+    ) -> Result<Vec<TreePath>> {
         if files.is_empty() {
             return Ok(Vec::new());
         }

@@ -7,9 +7,11 @@ use std::collections::HashSet;
 use gannet_local::FileEntry;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileManager, Result};
+use crate::{FileManager, Result, Workdir, filesystem::DirectoryCache, refill::WorkingFile};
 
 const INVALID_VERSIONS_EXTENSION: &str = "invalid-versions";
+/// The file that says whether [`FileManager::migrate_own_versions`] has run.
+const IS_CHECKED_EXTENSION: &str = "checked-versions";
 
 /// The operation id and root of each version that [`FileManager::check_own_versions`] found invalid.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +24,19 @@ impl InvalidVersions {
 
     pub fn contains(&self, entry: &FileEntry) -> bool {
         Self::get_key(entry).is_some_and(|key| self.0.contains(&key))
+    }
+}
+
+impl Workdir {
+    /// Returns whether the working file has the content of the compacted `entry`, and still does not give its blocks.
+    fn is_unreproducible(&self, entry: &FileEntry) -> Result<bool> {
+        let record = self.state.get_record(&entry.path)?;
+        let file = (record.filter(|record| record.content == entry.content))
+            .and_then(|record| WorkingFile::new(&entry.path, &record))
+            .filter(|file| file.has_content(&mut DirectoryCache::new(&self.root)));
+        Ok(!self
+            .list_unreproducible_paths(Vec::from_iter(file))?
+            .is_empty())
     }
 }
 
@@ -41,10 +56,18 @@ impl FileManager<'_> {
         let contents = entries.iter().map(|entry| &entry.content);
         let is_complete = self.repository.check_contents(contents)?;
         let mut invalid_entries = Vec::new();
+        let workdir = match self.has_written_unchecked_versions()? {
+            true => Workdir::open_configured(self.repository).unwrap_or_default(),
+            false => None,
+        };
         for (entry, is_complete) in entries.into_iter().zip(is_complete) {
             let is_invalid = match is_complete {
                 true => self.is_content_invalid(&entry.content, entry.size)?,
-                false => recorded.contains(&entry),
+                false => {
+                    recorded.contains(&entry)
+                        || (workdir.as_ref())
+                            .map_or(Ok(false), |workdir| workdir.is_unreproducible(&entry))?
+                }
             };
             invalid_entries.extend(is_invalid.then_some(entry));
         }
@@ -57,6 +80,29 @@ impl FileManager<'_> {
             })?;
         }
         Ok(invalid_entries)
+    }
+
+    /// Runs [`Self::check_own_versions`] once in a home that has written with Gannet 0.3.0 or earlier.
+    pub(super) fn migrate_own_versions(&self) -> Result<()> {
+        if self.has_written_unchecked_versions()?
+            && !self
+                .repository
+                .read_json::<bool>(IS_CHECKED_EXTENSION)
+                .unwrap_or(false)
+        {
+            self.check_own_versions()?;
+            self.repository
+                .update_json(IS_CHECKED_EXTENSION, |is_checked: &mut bool| {
+                    *is_checked = true;
+                    Ok(())
+                })?;
+        }
+        Ok(())
+    }
+
+    fn has_written_unchecked_versions(&self) -> Result<bool> {
+        let (tips, is_complete) = self.repository.list_written_tips()?;
+        Ok(!tips.is_empty() && !is_complete)
     }
 
     /// Returns the versions that [`Self::check_own_versions`] recorded and that are still current.

@@ -78,7 +78,7 @@ impl WorkingFile {
     }
 
     /// Returns whether the file starts with the bytes of its version. It reads them.
-    fn has_content(&self, directories: &mut DirectoryCache) -> bool {
+    pub fn has_content(&self, directories: &mut DirectoryCache) -> bool {
         self.open(directories).is_some_and(|file| {
             compute_prefix_digest(&file, self.size)
                 .is_ok_and(|digest| digest == self.content.digest)
@@ -424,6 +424,7 @@ impl Locked<'_> {
         let (workdir, repository) = (self.workdir, &self.workdir.repository);
         let store = repository.get_device().get_block_store()?;
         let damaged = store.list_damaged_roots(&repository.get_id())?;
+        repository.manage_files().migrate_own_versions()?;
         let invalid_entries = repository.manage_files().list_invalid_versions()?;
         if damaged.is_empty() && invalid_entries.is_empty() {
             return Ok(CommitReport::default());

@@ -7,7 +7,6 @@ use gannet::{
     Repository, RepositoryId,
     invitation::{DEFAULT_LIFETIME, InvitationOptions, InvitationState, InvitationSummary},
     member::DeviceDetails,
-    member::find_active_grant,
     status::to_sort_key,
 };
 use qrcode::{Color, EcLevel, QrCode};

@@ -1,9 +1,9 @@
 # Bug: clients-10
 # Variants: --old-relay
-# Requires: GANNET_0_3_0
+# Requires: GANNET_0_4_0
 """NE-6: an upload and a download that together need most of the 32 parts of a budget complete, over each protocol.
 
-The link has a delay and losses. --old-relay uses release 0.3.0, which ignores the parts. --control sets no budget.
+The link has a delay and losses. --old-relay uses release 0.4.0. --control sets no budget.
 """
 
 import harness
@@ -13,7 +13,7 @@ BUDGET_BYTES, FILE_BYTES = 2_400_000, 850_000
 root, exit_statuses = set_up(), {}
 relay_host = Host("relay")
 uplink = Uplink(relay_host, delay_s=0.01, bytes_per_second=2_000_000)
-harness.BINARY = pathlib.Path(os.environ["GANNET_0_3_0"]) if "--old-relay" in sys.argv else BINARY
+harness.BINARY = pathlib.Path(os.environ["GANNET_0_4_0"]) if "--old-relay" in sys.argv else BINARY
 relay = Relay(root, "relay", "--https", "10.9.0.2:443", address="10.9.0.2", host=relay_host)
 harness.BINARY = BINARY
 for protocol in ("udp", "tcp", "https"):

@@ -1,6 +1,6 @@
 # Bug: completion-1
 # Variants: --operations-only --over-budget --released-relay
-# Requires: GANNET_0_3_0
+# Requires: GANNET_0_4_0
 """After a relay erases purged content, a sync without content leaves `pending` although the relay holds all the work.
 
 That sync must still upload nothing, and must not report content as held that the relay lacks.
@@ -12,7 +12,7 @@ from harness import *
 
 root = set_up()
 if "--released-relay" in sys.argv:
-    harness.BINARY = pathlib.Path(os.environ["GANNET_0_3_0"])
+    harness.BINARY = pathlib.Path(os.environ["GANNET_0_4_0"])
 relay = Relay(root)
 harness.BINARY = BINARY
 author, recovery = Device(root, "author"), Device(root, "recovery")

@@ -19,8 +19,9 @@ content = (alice.directory / "data.bin").read_bytes() + (b"alice\n" if path == "
 os.remove(alice.directory / "data.bin")
 alice.write(path, content)
 alice.run("commit")
-driver.BINARY = current_binary
+# The first sync of this build would already replace the version (storage9-8).
 sync_devices(alice, bob)
+driver.BINARY = current_binary
 first_status = alice.run("verify", expected=None).returncode
 kinds = [problem["kind"] for problem in alice.get_json("status")["problems"]]
 if "--compact" in sys.argv:

@@ -14,6 +14,8 @@
 
 **Steps within one boot.** Eleven steps still released versions of today. A receipt now has the boot's id and the uptime, which includes suspend and which setting the date does not change. Within one boot, an interval counts for no more than the uptime that passed. That only shortens intervals, so nothing is released earlier than before. The readings of Windows and macOS are compiled, but were not run on those systems. Cost: time in which a virtual machine is paused does not count. Test: `inputs/retention_trusts_repeated_clock_steps.py`, also with `--daily`. `retention_trusts_admin_clock.py` simulated passing days by setting only the date, which is this bug's trigger, so it now advances the uptime too.
 
-**Still open.** If the clock is further ahead after each of 11 restarts, versions of today are released. On a system that withholds its boot id, 11 steps need no restart. Expected to fail: `crates/gannet-cli/tests/regressions/inputs/retention_trusts_clock_steps_across_restarts.py`.
+**Steps across restarts.** If the clock was further ahead after each of 11 restarts, versions of today were released.
 
 **Two histories.** (1) An admin switches its device on every 10 days, runs one command and switches it off. (2) It does so 12 times in one hour, and the hardware clock gains 10 days at each start. Each run reads the same date, a new boot id, the same uptime and the same files, so every rule decides alike. In (1) the policy must release, and in (2) it must not. Counting only uptime would be safe, but in (1) would never release. The protocol carries no relay's time, and the test's repository has no relay.
+
+**A second clock.** A responder's hello now has its Unix time in hours, which costs 3 bytes. A device stores, once per boot, when that boot began by this clock. The days must have passed by the uptime and those times too. A remote that lies forward leaves the earlier rule, and one that lies backward only delays. Other members' operations were rejected as the second clock: they bound the time from below only, so a quiet year before a receipt would count as time after it. Cost: history (1) without any remote counts only uptime. Tests: `inputs/retention_trusts_clock_steps_across_restarts.py` and `inputs/retention_counts_days_by_relay_clock.py`.

@@ -29,6 +29,7 @@ async fn list_arriving_lanes(
         keepalive_interval: Duration::from_secs(5),
         token: None,
         is_token_accepted: false,
+        unix_hour: None,
     };
     endpoints.local_hello.send(hello).unwrap();
     endpoints.session_sender.send(session_batch).await.unwrap();

@@ -74,6 +74,7 @@ fn control_messages_match_their_vectors() {
         keepalive_interval: retry_delay,
         token: Some("abc".parse().unwrap()),
         is_token_accepted: false,
+        unix_hour: None,
     };
     for (message, expected) in [
         (

@@ -100,6 +100,7 @@ async fn forward_connection(
         keepalive_interval: target.status.get_keepalive_request(),
         token: None,
         is_token_accepted: false,
+        unix_hour: None,
     };
     drop(target.local_hello.send(hello.clone()));
     drop(honest.local_hello.send(Hello {

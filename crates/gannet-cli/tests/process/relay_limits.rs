@@ -79,6 +79,7 @@ impl Fixture {
             keepalive_interval: TIMEOUT,
             token: self.url.token.clone().filter(|_| has_token),
             is_token_accepted: false,
+            unix_hour: None,
         };
         encode_message(Lane::Control, ControlMessage::Hello(hello).encode())
     }

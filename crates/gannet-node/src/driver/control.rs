@@ -49,6 +49,8 @@ pub struct Hello {
     pub token: Option<Token>,
     /// Whether the responder accepted the initiator's token.
     pub is_token_accepted: bool,
+    /// The responder's clock, in whole hours of Unix time. It can only delay retention.
+    pub unix_hour: Option<u64>,
 }
 
 /// Limits on what one party sends. A receiver states them, because by reading slowly it would only
@@ -167,6 +169,10 @@ impl ControlMessage {
                     output.write_bytes(token.as_str().as_bytes());
                 });
                 output.write_u8(hello.is_token_accepted.into());
+                hello
+                    .unix_hour
+                    .iter()
+                    .for_each(|hour| output.write_varint(*hour));
             }
             Self::ForeignHello(versions) => {
                 output.write_u8(0);
@@ -252,6 +258,9 @@ fn read_hello(reader: &mut Reader) -> Result<Hello, DecodeError> {
             String::from_utf8_lossy(&text).parse().map_err(|_| invalid)
         })?,
         is_token_accepted: reader.read_bool("token acceptance")?,
+        unix_hour: (!reader.is_empty())
+            .then(|| reader.read_varint())
+            .transpose()?,
     })
 }
 

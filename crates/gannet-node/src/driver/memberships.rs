@@ -37,6 +37,7 @@ async fn read_notices(mut endpoints: WireEndpoints) -> Result<Vec<GrantNotice>, 
         keepalive_interval: endpoints.status.get_keepalive_request(),
         token: None,
         is_token_accepted: false,
+        unix_hour: None,
     }));
     let (mut request, mut all_notices) = (Vec::new(), Vec::new());
     Message::ListGrants.encode(0, &mut request);

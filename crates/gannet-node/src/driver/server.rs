@@ -252,6 +252,7 @@ impl<A: Authorizer> Server<A> {
             },
             token: None,
             is_token_accepted: has_token,
+            unix_hour: (std::time::UNIX_EPOCH.elapsed().ok()).map(|time| time.as_secs() / 3600),
         }));
         let lane = BlockLane {
             peer: Peer {

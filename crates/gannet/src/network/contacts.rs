@@ -9,7 +9,7 @@ use gannet_node::driver::{
 use gannet_sync::session::{ExchangeError, Refusal};
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, Repository, Result};
+use crate::{Device, Repository, Result, release::boot_times::compute_boot_hour};
 
 /// The result of an attempt to sync one repository with one remote.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,8 @@ pub(crate) enum ContactResult {
         is_over_quota: bool,
         /// Whether the remote had lost operations since the previous sync.
         was_reset: bool,
+        /// When this machine started, by the remote's clock.
+        boot_hour: Option<i64>,
     },
     /// The remote reports that this device was removed.
     Removed,
@@ -59,6 +61,8 @@ pub(super) fn list_contact_results(
 ) -> ContactResults {
     let connection_result = status.error.as_deref().map(classify_connection_error);
     let over_quota = status.get_block_report().over_quota_repositories;
+    let boot_hour =
+        (status.remote_clock).and_then(|(hour, time)| compute_boot_hour(hour, time.elapsed()));
     let find_result = |id: &RepositoryId| {
         let exchange = status.results.get(id).filter(|_| uses_exchanges);
         let result = match (exchange, &connection_result) {
@@ -67,6 +71,7 @@ pub(super) fn list_contact_results(
                 has_content: !plan.operations_only.contains(id),
                 is_over_quota: over_quota.contains(id),
                 was_reset: status.reset.contains(id),
+                boot_hour,
             },
             (Some(Err(error)), _) => classify_repository_error(error, status.kind)?,
         };
@@ -107,6 +112,13 @@ fn classify_repository_error(
 
 /// Stores `results`, and acts on what they say about the remotes. A failure is logged.
 pub(super) fn record_contact_results(device: &Device, results: ContactResults) {
+    let boot_hour = results.iter().find_map(|(.., result)| match result {
+        ContactResult::Synced { boot_hour, .. } => *boot_hour,
+        _ => None,
+    });
+    if let Some(Err(error)) = boot_hour.map(|hour| device.record_boot_hour(hour)) {
+        tracing::debug!(%error, "cannot record a remote's clock");
+    }
     let mut by_remote = BTreeMap::<_, Vec<_>>::new();
     for (remote, id, result) in results {
         let repository = Repository::new(device.clone(), id);

@@ -1,5 +1,6 @@
 //! Purging, retention, and erasing released content from this device. See `docs/purge.md`.
 
+pub(crate) mod boot_times;
 mod concurrent;
 mod excluded_merges;
 mod progress;

@@ -8,7 +8,7 @@ use gannet_model::release::FileVersion;
 use gannet_platform::read_uptime;
 use serde::{Deserialize, Serialize};
 
-use super::{ReleaseManager, retention::SECONDS_PER_DAY};
+use super::{ReleaseManager, boot_times::BootTimes, retention::SECONDS_PER_DAY};
 use crate::Result;
 
 const RECEIPTS_EXTENSION: &str = "receipts";
@@ -47,20 +47,42 @@ impl ReceiptLog {
 
     /// Returns the last position that has been held for `duration_s` at `now_s` and `uptime`, or 0.
     ///
-    /// Within one boot, an interval counts for no more than the uptime that passed. Across boots, a clock
-    /// that was set forward cannot be told from a device that was switched off. The longest interval
-    /// between two readings of the clock therefore does not count, and each other one counts only up to a limit.
-    fn find_held_position(&self, now_s: i64, uptime: &Uptime, duration_s: i64) -> u64 {
+    /// Two measures must agree. The first does not use this device's clock: it is the uptime, and the time between
+    /// boots by the clocks of remotes. The second does not trust remotes: it is this device's clock, without its
+    /// longest interval, and with each other one only up to a limit and to the uptime of its boot.
+    fn find_held_position(
+        &self,
+        now_s: i64,
+        uptime: &Uptime,
+        boot_times: &BootTimes,
+        duration_s: i64,
+    ) -> u64 {
+        let find_remote_time = |uptime: &Uptime| {
+            let (boot_id, uptime_s) = uptime.as_ref()?;
+            boot_times.find_remote_time_s(boot_id, *uptime_s)
+        };
+        // `remote_now_s` is the present by a remote's clock, as the last reading that has one implies.
+        let (mut confirmed_s, mut remote_now_s) = (0_i64, find_remote_time(uptime));
         let max_interval_s = (duration_s / MIN_INTERVAL_COUNT).max(SECONDS_PER_DAY);
         let (mut next_time_s, mut total_s, mut longest_interval_s) = (now_s, 0, 0);
         let mut next_uptime = uptime;
         for &Receipt(time_s, position, _, ref uptime) in self.0.iter().rev() {
-            let elapsed_s = measure_elapsed_time(uptime, next_uptime).unwrap_or(i64::MAX);
-            let interval_s = (next_time_s - time_s).min(elapsed_s).min(max_interval_s);
+            let elapsed_s = measure_elapsed_time(uptime, next_uptime);
+            // A later boot began after this receipt. Without both ids, the two may be one boot.
+            let later_boot = next_uptime.as_ref().filter(|_| uptime.is_some());
+            confirmed_s = confirmed_s
+                .saturating_add(elapsed_s.or(later_boot.map(|boot| boot.1)).unwrap_or(0));
+            if let Some(remote_s) = find_remote_time(uptime) {
+                let remote_now_s = remote_now_s.get_or_insert(remote_s.saturating_add(confirmed_s));
+                confirmed_s = confirmed_s.max(remote_now_s.saturating_sub(remote_s));
+            }
+            let interval_s = (next_time_s - time_s)
+                .min(elapsed_s.unwrap_or(i64::MAX))
+                .min(max_interval_s);
             total_s += interval_s;
             longest_interval_s = longest_interval_s.max(interval_s);
             (next_time_s, next_uptime) = (time_s, uptime);
-            if total_s - longest_interval_s >= duration_s {
+            if confirmed_s.min(total_s - longest_interval_s) >= duration_s {
                 return position;
             }
         }
@@ -100,7 +122,12 @@ impl ReleaseManager<'_> {
         let mut log: ReceiptLog = self.repository.local.read_json(RECEIPTS_EXTENSION)?;
         self.remove_invalid_receipts(&mut log)?;
         let now_s = get_unix_time_s();
-        let held_position = log.find_held_position(now_s, &read_uptime(), duration_s);
+        let held_position = log.find_held_position(
+            now_s,
+            &read_uptime(),
+            &self.repository.get_device().read_boot_times(),
+            duration_s,
+        );
         let successors = versions.iter().filter_map(|version| version.superseded);
         let successors =
             HashMap::<_, _>::from_iter(successors.map(|successor| (successor.0.id, successor)));
@@ -139,18 +166,40 @@ impl ReleaseManager<'_> {
 mod tests {
     use super::*;
 
-    /// Returns the position that is 90 days old after syncs on `days`. The position of a sync is its index from 1.
+    /// Returns the position that is 90 days old after syncs on `days`, each in a boot of its own and with a remote
+    /// whose clock agrees. The position of a sync is its index from 1.
     fn find_position_after(days: impl IntoIterator<Item = i64>) -> u64 {
-        find_position_with_uptimes(days.into_iter().map(|day| (day, None)))
+        find_position_with_uptimes(
+            (0..)
+                .zip(days)
+                .map(|(index, day)| (day, create_uptime(index, 0))),
+        )
     }
 
     fn find_position_with_uptimes(syncs: impl IntoIterator<Item = (i64, Uptime)>) -> u64 {
+        find_position_with_remote(
+            syncs
+                .into_iter()
+                .map(|(day, uptime)| (day, uptime, Some(day))),
+        )
+    }
+
+    /// Each of `syncs` has this device's day, its uptime and the remote's day.
+    fn find_position_with_remote(
+        syncs: impl IntoIterator<Item = (i64, Uptime, Option<i64>)>,
+    ) -> u64 {
         let (mut log, mut now_s, mut last_uptime) = (ReceiptLog::default(), 0, None);
-        for (position, (day, uptime)) in (1..).zip(syncs) {
+        let mut boot_times = BootTimes::default();
+        for (position, (day, uptime, remote_day)) in (1..).zip(syncs) {
+            if let Some(((boot_id, uptime_s), remote_day)) = uptime.clone().zip(remote_day) {
+                boot_times
+                    .0
+                    .push((boot_id, remote_day * 24 - uptime_s / 3600));
+            }
             (now_s, last_uptime) = (day * SECONDS_PER_DAY, uptime.clone());
             log.add_receipt(Receipt(now_s, position, [0; 8], uptime));
         }
-        log.find_held_position(now_s, &last_uptime, 90 * SECONDS_PER_DAY)
+        log.find_held_position(now_s, &last_uptime, &boot_times, 90 * SECONDS_PER_DAY)
     }
 
     fn create_uptime(boot_index: i64, uptime_s: i64) -> Uptime {
@@ -174,6 +223,33 @@ mod tests {
             });
             assert_eq!(find_position_with_uptimes(syncs), 10);
         }
+    }
+
+    #[test]
+    fn forward_steps_across_boots_need_a_second_clock() {
+        for remote_day in [None, Some(0)] {
+            let syncs = (0..500).map(|boot| (boot * 10, create_uptime(boot, 60), remote_day));
+            assert_eq!(find_position_with_remote(syncs), 0);
+        }
+    }
+
+    #[test]
+    fn remote_clock_that_runs_ahead_expires_nothing_early() {
+        let syncs = (0..=90).map(|day| (day, create_uptime(day, 0), Some(day * 1000)));
+        assert_eq!(find_position_with_remote(syncs), 0);
+    }
+
+    #[test]
+    fn boots_without_a_remote_count_between_two_that_had_one() {
+        let syncs =
+            (0..=100).map(|day| (day, create_uptime(day, 0), (day % 7 == 0).then_some(day)));
+        assert_eq!(find_position_with_remote(syncs), 8);
+    }
+
+    #[test]
+    fn uptime_counts_without_a_remote() {
+        let syncs = (0..=100).map(|day| (day, create_uptime(0, day * SECONDS_PER_DAY), None));
+        assert_eq!(find_position_with_remote(syncs), 10);
     }
 
     #[test]

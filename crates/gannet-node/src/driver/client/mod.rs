@@ -167,6 +167,7 @@ async fn run_initiator(
         keepalive_interval: context.get_keepalive_request(),
         token: plan.get_token(token_index).cloned(),
         is_token_accepted: false,
+        unix_hour: None,
     }));
     let mut session = Initiator::new(node.identity.get_peer_key(), plan.url.pin);
     let mut subscription = node.changes.subscribe();
@@ -485,6 +486,9 @@ impl Client<'_> {
             status.state = ConnectionState::Connected;
             status.connection_count += 1;
             status.kind = self.kind;
+            status.remote_clock = hello
+                .unix_hour
+                .map(|hour| (hour, std::time::Instant::now()));
             status.lacks_follow = !can_follow;
             status.error = None;
             status.link = self.link.clone().or(self.check_link.clone());

@@ -35,6 +35,8 @@ pub struct ConnectionStatus {
     pub connection_count: u64,
     /// What the remote is, once it has answered.
     pub kind: Option<PartyKind>,
+    /// The remote's clock in hours of Unix time, and when its latest hello stated that.
+    pub remote_clock: Option<(u64, std::time::Instant)>,
     /// Why the last connection ended, until the next one is answered.
     pub error: Option<Arc<ConnectionError>>,
     /// The repositories that this connection still has to sync.

@@ -27,6 +27,18 @@ The deletion of a merged file is not committed at all. Superseding only this dev
   and the same bytes made the false conflicts saves9-3, undo-1, files8-4 and files10-5. It is now an edit with a notice, like every other undecidable save. The candidate for the notice is chosen when the
   file is saved, by name or size, so a checkout reads nothing. A save that starts with a whole removed file is still found exactly, by digest.
 
+## Results
+
+CPU seconds on tmpfs, in single runs on a machine with a load of 90, also with the [recorded changes](update-changes.md).
+
+| Case | 0.4.0 | Now | Why |
+|---|---|---|---|
+| 2,000 files are renamed and edited: the sender | 17.4, 9.6 MB | 1.34, 0.63 MB | The delta base is the file with the same path suffix. The edit without the rename takes 0.98 and 0.63 MB. |
+| The receiver | 2.1 | 1.2 | No pairing |
+| An unchanged sync beside 50,000 unread updates | 1.02 | 0.27 | The scan's own `stat` has the access time and the link count, so only links of read or changed files are examined. |
+| Catch-up of 30,000 operations; if the old files were read | 4.6; 6.9 | 4.2; 5.2 | No tracing of the history |
+| The first sync after a program has read all files of the latter | 0.36 | 1.48 | Worse: the new files had links too, and each is hashed once when its link goes |
+
 ## What stays
 
 A commit still pairs its own missing and new files by inode and path (`pair_paths`). The delta base needs that anyway, and it lets a read update survive a renamed stale save.

@@ -2,7 +2,11 @@
 
 use std::{fs, io::Write, sync::LazyLock};
 
-use gannet_workdir_rules::{SaveEvidence, find_origin};
+use gannet_core::codec::Reader;
+use gannet_model::TreePath;
+use gannet_workdir_rules::{
+    Difference, EarlierBases, SaveEvidence, UpdateChanges, find_origin, read_slice_range,
+};
 
 /// A database with interior, leaf, overflow and free pages, an index and a table without row ids.
 static DATABASE: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -160,7 +164,32 @@ fn check_both_origins(original: &[u8], damaged: &[u8]) {
     check_origin(&Versions([damaged, damaged, original]));
 }
 
+/// Records the update from the older to the checked-out base, and compares the save with it.
+fn check_recorded_changes(Versions([saved, new, old]): &Versions) {
+    let [read_saved, read_new, read_old] = [saved, new, old]
+        .map(|content| move |offset, buffer: &mut [u8]| read_slice_range(content, offset, buffer));
+    let difference = (Difference::from_texts(*old, *new).unwrap())
+        .or_else(|| Difference::from_databases(&read_old, &read_new, &|_| true));
+    let Some(difference) = difference else {
+        return;
+    };
+    let bases = EarlierBases::default().with_replaced(&[], false);
+    let changes = UpdateChanges::add_update(None, &bases, (&[], &[0; 32]), difference);
+    let mut bytes = Vec::new();
+    changes.encode(&mut bytes);
+    assert_eq!(
+        UpdateChanges::decode(&mut Reader::new(bytes)).unwrap(),
+        changes
+    );
+    let path = TreePath::new_unchecked("file");
+    if let Some(save) = changes.compare_save((&path, &bases), &read_saved, saved.len() as u64) {
+        save.is_edit_of_current(false);
+    }
+    let _ = UpdateChanges::decode(&mut Reader::new(saved.to_vec()));
+}
+
 fn check_origin(versions: &Versions) {
+    check_recorded_changes(versions);
     let origin = find_origin(versions).into_stale_save();
     if versions.0[0] == versions.0[1] {
         assert_eq!(origin, None, "an unchanged file is a stale save");

@@ -1,4 +1,4 @@
-# record9-2: A correction doubles the received rows if the edited version's blocks are missing (open)
+# record9-2: A correction doubles the received rows if the edited version's blocks are missing
 
 **Found by** the independent tester of the core and the daemon.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The deferral in `commit.rs` (`awaited_bases`) ends when the lost operation is back, although its blocks are not. `find_origin` then compares only prefixes, and the save extends the earlier version.
 
-**Fix.** None, and no code was tried. The candidate is to defer a save that looks stale while the blocks of its checked-out version are missing. By reading, that needs more than a condition: a daemon commits a deferred file again only for a lost operation (`commit_lost_files`), not when content arrives, and the save would never be sent if the content never came.
+**Fix.** The [changes of the update](../update-changes.md) are recorded in the working directory when it is installed, and show that the save has a received row. A correction of the only received row is still taken for a stale save while the content is missing.
 
 **Test.** `known/correction_after_home_restore_doubles_rows.py`

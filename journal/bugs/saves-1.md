@@ -13,4 +13,6 @@ A plain correction must need no command, so the second history loses the row unl
 
 **Open again.** The same notice results if a program deletes the file, a commit runs, and it then writes a stale buffer. Writing the deleted update again first fixed that, but put deleted and purged rows into new files, so it was undone: see [files4-2](files4-2.md).
 
+A deletion now leaves an [unread update](../unread-updates.md) alone, so only a read one is affected. There, a user who deletes the file and starts a new one from its earlier version makes the same calls and bytes, and must not get the rows back.
+
 **Test.** Expected to fail: `leads/similar_row_in_stale_save_replaces_received_row.py`, `leads/stale_save_after_committed_deletion_drops_update.py` except `--deleted-by-colleague` and `--renamed`, and `files/stale_save_of_dbase_table_drops_row.py --recreated-set`.

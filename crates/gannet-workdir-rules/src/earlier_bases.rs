@@ -12,8 +12,8 @@ const MAX_BASE_COUNT: usize = 16;
 pub struct EarlierBases {
     bases: Vec<EarlierBase>,
     unknown_base: Option<UnknownBase>,
-    /// Whether the file has returned because it was deleted unread, and no update has arrived since.
-    is_deletion_refused: bool,
+    /// Whether the file has returned with the content that was deleted, and no update has arrived since.
+    is_deletion_allowed: bool,
 }
 
 /// A version that an editor may have, and of which neither the path nor the content is known.
@@ -42,7 +42,7 @@ struct EarlierBase {
 impl EarlierBases {
     /// Returns these bases once an update has replaced `base`. `is_unread` is proof that no program read it.
     pub fn with_replaced(mut self, base: &[VersionRef], is_unread: bool) -> Self {
-        self.is_deletion_refused = false;
+        self.is_deletion_allowed = false;
         if !is_unread {
             self.push_base(EarlierBase {
                 versions: base.to_vec(),
@@ -87,14 +87,14 @@ impl EarlierBases {
         self
     }
 
-    /// Records that a deletion of the file did not supersede its update. The next one does.
-    pub fn mark_deletion_refused(&mut self) {
-        self.is_deletion_refused = true;
+    /// Records that the file returns after a deletion, so that the next one supersedes it, read or not.
+    pub fn allow_deletion(&mut self) {
+        self.is_deletion_allowed = true;
     }
 
     /// Returns whether a deletion must leave the file's update alone, if provably nobody read that.
     pub fn protects_from_deletion(&self) -> bool {
-        self.has_known_base() && !self.is_deletion_refused
+        self.has_known_base() && !self.is_deletion_allowed
     }
 
     fn push_base(&mut self, base: EarlierBase) {
@@ -205,27 +205,27 @@ impl EarlierBases {
         Ok(Self {
             bases,
             unknown_base: has_unknown_base.then_some(UnknownBase::OF_NO_REMOVED_FILE),
-            is_deletion_refused: false,
+            is_deletion_allowed: false,
         })
     }
 
     /// Returns whether [`Self::encode_extension`] has anything to add to [`Self::encode`].
     pub fn has_extension(&self) -> bool {
-        self.unknown_base.is_some() || self.is_deletion_refused
+        self.unknown_base.is_some() || self.is_deletion_allowed
     }
 
     pub fn encode_extension(&self, output: &mut Vec<u8>) {
         output.write_option(self.unknown_base.as_ref(), |output, base| {
             output.write_varint(base.first_removal_id)
         });
-        output.write_u8(self.is_deletion_refused.into());
+        output.write_u8(self.is_deletion_allowed.into());
     }
 
     pub fn decode_extension(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
         let first_removal_id = reader.read_option("unknown base flag", Reader::read_varint)?;
         self.unknown_base =
             first_removal_id.map(|first_removal_id| UnknownBase { first_removal_id });
-        self.is_deletion_refused = reader.read_bool("refused deletion flag")?;
+        self.is_deletion_allowed = reader.read_bool("deletion flag")?;
         Ok(())
     }
 }

@@ -10,6 +10,7 @@
 //! | What is shown while the newest content is absent? | [`VersionGraph::list_intermediate_versions`] |
 //! | May an open database be updated? | [`VersionGraph::is_linear_update`] and [`may_reuse_keys`] |
 //! | Which base did a save come from? | [`find_origin`], among the [`EarlierBases`] |
+//! | Must the earlier bases be read for that? | [`RecordedSave::is_edit_of_current`], from the [`UpdateChanges`] |
 //! | Does a deletion supersede an unread update? | [`EarlierBases::protects_from_deletion`] |
 //! | Which missing file does a new one continue? | [`pair_paths`] |
 //! | Which unchanged files does a commit write again? | [`list_rewritten_paths`] |
@@ -31,8 +32,8 @@ pub use self::{
     keys::may_reuse_keys,
     naming::{LiveVersion, Named, select_named},
     origin::{
-        MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, StaleSave, find_origin,
-        reduce_texts,
+        Difference, MAX_COMPARED_BYTES, MissingRecords, Origin, RecordedSave, SaveEvidence,
+        StaleSave, UpdateChanges, find_origin, reduce_texts,
     },
     renames::{PathMatch, pair_paths},
     rewrites::list_rewritten_paths,

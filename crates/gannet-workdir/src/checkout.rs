@@ -12,6 +12,7 @@ use gannet_platform::{
     start_writeback, sync_file,
 };
 use gannet_store::filesystem::DiskSpace;
+use gannet_workdir_rules::EarlierBases;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -412,6 +413,8 @@ impl Locked<'_> {
                 .map(|(task, error)| (task.path.clone(), error.to_reason())),
         );
         let outcomes = self.installer.install(steps, stager.clock_ns, update)?;
+        // Without them, the next save only reads whole versions.
+        let _ = workdir.store_staged_changes();
         for (task, outcome) in step_tasks.into_iter().zip(outcomes) {
             match (outcome, &task.entry) {
                 (Ok(()), Some(_)) => report.written_count += 1,
@@ -468,14 +471,14 @@ impl Stager<'_> {
         let displacement = self.locked.workdir.read_displacement()?;
         let stage = |slot: usize| match (&jobs[slot].0.entry, &contents[slot]) {
             (Some(entry), content) => {
-                let (earlier_bases, is_loaded) =
+                let bases =
                     self.locked
                         .workdir
                         .derive_earlier_bases(jobs[slot].0, entry, displacement)?;
-                let staged = self.stage(slot, entry, content.as_ref(), &jobs[slot], is_loaded)?;
+                let staged = self.stage(slot, entry, content.as_ref(), &jobs[slot], &bases)?;
                 Ok(staged.map(|record| {
                     Some(Record {
-                        earlier_bases,
+                        earlier_bases: bases.0,
                         ..record
                     })
                 }))
@@ -542,10 +545,10 @@ impl Stager<'_> {
         entry: &FileEntry,
         content: Option<&Content>,
         job: &Job,
-        is_loaded: bool,
+        bases: &(EarlierBases, bool),
     ) -> Result<Result<Record, CheckoutError>> {
         let name = slot.to_string();
-        let error = match self.write_file(slot, entry, content, job, is_loaded) {
+        let error = match self.write_file(slot, entry, content, job, bases) {
             Ok(stat) => {
                 let database = self.locked.installer.read_staged_fields(&name, entry.size);
                 return Ok(Ok(Record {
@@ -573,8 +576,8 @@ impl Stager<'_> {
         slot: usize,
         entry: &FileEntry,
         content: Option<&Content>,
-        job @ (_, old): &Job,
-        is_loaded: bool,
+        job @ (task, old): &Job,
+        (earlier_bases, is_loaded): &(EarlierBases, bool),
     ) -> Result<FileStat, ContentError> {
         let (workdir, name) = (self.locked.workdir, &slot.to_string());
         let file = self
@@ -605,10 +608,18 @@ impl Stager<'_> {
             }
         }
         output.finish().map_err(ContentError::Output)?;
+        if let (Some(record), Some((old, None))) = (&task.record, old) {
+            // Outside Linux this read changes the access time, so it precedes the mark.
+            let (old, new) = (
+                (&task.path, &**record, &old.stat),
+                (&self.locked.installer.staging, name.as_str()),
+            );
+            workdir.stage_text_changes(old, new, entry.content.get_digest(), earlier_bases);
+        }
         // A time that the file system cannot represent is no reason to withhold the file.
         let set_times = || {
             set_mtime(&file, entry.mtime_ns)?;
-            if is_loaded {
+            if *is_loaded {
                 Ok(())
             } else {
                 mark_unread(&file)

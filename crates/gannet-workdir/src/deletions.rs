@@ -91,21 +91,13 @@ impl DeletionCounter {
 
     /// Returns whether a purge, which may be pending, names a version of `record`.
     fn is_purged(&self, workdir: &Workdir, tree: &Tree, record: &Record) -> Result<bool> {
-        let repository = &workdir.repository;
         if self.coverage.get().is_none() {
-            let _ = (self.coverage).set(repository.manage_files().read_purge_coverage()?);
+            let _ = (self.coverage).set(workdir.repository.manage_files().read_purge_coverage()?);
         }
-        let Some(Some(coverage)) = self.coverage.get() else {
-            return Ok(false);
-        };
-        for version in &record.base.versions {
-            if (repository.find_version(tree, &record.base.source_path, version)?)
-                .is_some_and(|entry| undo::is_entry_purged(&entry, coverage))
-            {
-                return Ok(true);
-            }
+        match self.coverage.get() {
+            Some(Some(coverage)) => workdir.is_record_purged(tree, record, coverage),
+            _ => Ok(false),
         }
-        Ok(false)
     }
 
     /// Stores the notice of these deletions, together with those just before.
@@ -158,6 +150,25 @@ impl DeletionCounter {
 }
 
 impl Workdir {
+    /// Returns whether a purge in `coverage` names a version of `record`.
+    pub(super) fn is_record_purged(
+        &self,
+        tree: &Tree,
+        record: &Record,
+        coverage: &ReleaseCoverage,
+    ) -> Result<bool> {
+        for version in &record.base.versions {
+            if (self
+                .repository
+                .find_version(tree, &record.base.source_path, version)?)
+            .is_some_and(|entry| undo::is_entry_purged(&entry, coverage))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Stores the notice of the deletions among `tasks`, which start with the removals. It precedes
     /// those, after which a crash would leave no record to count.
     pub(super) fn store_deletion_notice(&self, tree: &Tree, tasks: &[PlannedTask]) -> Result<()> {
@@ -171,8 +182,8 @@ impl Workdir {
 
     /// Ends [`Self::store_deletion_notice`] once its tasks have run, and updates the other notices after a purge.
     pub(super) fn finish_checkout_notices(&self) -> Result<()> {
-        if let Err(error) = self.erase_purged_records() {
-            tracing::warn!(%error, "cannot erase the records that notices quote after a purge");
+        if let Err(error) = self.erase_purged_records().and(self.erase_purged_changes()) {
+            tracing::warn!(%error, "cannot erase the records that notices quote, or that updates changed, after a purge");
         }
         if (self.state.get_variable(Variable::CountedDeletions)?).is_some() {
             self.state.set_variable(Variable::CountedDeletions, None)?;

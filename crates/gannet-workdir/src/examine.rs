@@ -218,8 +218,9 @@ impl Examiner<'_> {
         };
         let mut missing_sources =
             (self.missing_files).range((*digest, i64::MIN)..=(*digest, i64::MAX));
-        let find_stale_base = |record, is_recreated| {
+        let find_stale_base = |path, record, is_recreated| {
             let saved = SavedFile {
+                path,
                 file,
                 size: stat.size,
                 digest,
@@ -240,13 +241,14 @@ impl Examiner<'_> {
             }
         };
         if let Some(record) = candidate.record.as_ref().or(removed_record.as_ref()) {
-            *stale_base = find_stale_base(record, removed_record.is_some())?.map(Box::new);
+            *stale_base =
+                find_stale_base(&candidate.path, record, removed_record.is_some())?.map(Box::new);
         }
         // A file with the content of a missing one is that one, renamed.
         if let Some(pair) = self.rename_sources.find_updated_source(&candidate.path)
             && missing_sources.next().is_none()
             && let Some(StaleBase::Earlier { versions, missing }) =
-                find_stale_base(&pair.record, false)?
+                find_stale_base(&pair.path, &pair.record, false)?
         {
             (self.rename_sources).add_stale_save(
                 &self.workdir.root_path,

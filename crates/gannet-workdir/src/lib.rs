@@ -66,6 +66,7 @@ mod tests;
 mod text;
 mod timestamps;
 mod unread_links;
+mod update_changes;
 mod upgrade;
 mod versions;
 mod walk;
@@ -137,6 +138,7 @@ pub struct Workdir {
     /// Whether the file system stores ctimes, once that was probed.
     has_change_times: std::sync::OnceLock<bool>,
     deferred_updates: file_use::DeferredUpdates,
+    staged_changes: update_changes::StagedChanges,
     running_checkout: received_renames::RunningCheckout,
     _flush_sharing: gannet_platform::FlushSharing,
 }
@@ -205,6 +207,7 @@ impl Workdir {
             has_access_times: Default::default(),
             has_change_times: Default::default(),
             deferred_updates: Default::default(),
+            staged_changes: Default::default(),
             running_checkout: Default::default(),
         })
     }

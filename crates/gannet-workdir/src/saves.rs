@@ -12,8 +12,8 @@ use gannet_core::{BlockId, OperationId};
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_workdir_rules::{
-    EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, SaveEvidence, StaleSave, find_origin,
-    reduce_texts,
+    EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, RecordedSave, SaveEvidence,
+    StaleSave, find_origin, reduce_texts,
 };
 
 use super::{
@@ -47,6 +47,8 @@ pub(super) enum StaleBase {
 
 /// The first `size` bytes of `file`, which are a new version of the file that has `record`.
 pub(super) struct SavedFile<'a> {
+    /// The path of `record`.
+    pub path: &'a TreePath,
     pub file: &'a File,
     pub size: u64,
     pub digest: &'a Digest,
@@ -64,6 +66,7 @@ struct Evidence<'a> {
     saved: &'a SavedFile<'a>,
     /// The record's base, then the earlier ones. The content of one that the history lacks is unknown.
     bases: Vec<Option<BaseContent>>,
+    recorded_save: Option<RecordedSave>,
     /// The saved content and the bases, if one of them is too large to compare whole.
     reduced_texts: OnceCell<Vec<Option<Vec<u8>>>>,
     /// Why the saved file or a base could not be read, if a later attempt may succeed.
@@ -141,6 +144,16 @@ impl Workdir {
         if !earlier_bases.has_known_base() {
             return Ok(None);
         }
+        let recorded_save = self.compare_with_changes(
+            (saved.path, saved.record),
+            earlier_bases,
+            (saved.file, saved.size),
+        );
+        if (recorded_save.as_ref())
+            .is_some_and(|save| save.is_edit_of_current(saved.is_update_unread))
+        {
+            return Ok(None);
+        }
         let (record, tree) = (saved.record, self.repository.get_tree()?);
         let path = &record.base.source_path;
         let find_entry =
@@ -165,6 +178,7 @@ impl Workdir {
             workdir,
             saved,
             bases,
+            recorded_save,
             reduced_texts: OnceCell::new(),
             system_failure: Cell::new(None),
         };
@@ -272,16 +286,20 @@ impl Workdir {
         }
         Ok(match self.state.get_removed_file(&task.path)? {
             None => (add_unknown_base(EarlierBases::default()), false),
-            // The same version returns, as after `restore` or `pin`. It is no earlier base of itself.
+            // The same version returns, as after `pin`, or the same content of a file that had no update. It is no earlier base of itself.
             Some((old, is_unread))
-                if old.base.overlaps(&entry.base)
+                if (old.base.overlaps(&entry.base) || old.earlier_bases.is_empty())
                     && old.content.get_digest() == entry.content.get_digest() =>
             {
                 (old.earlier_bases, !is_unread)
             }
             // An editor may still have the file that was removed from this path.
             Some((old, is_unread)) if old.base.source_path == entry.base.source_path => {
-                let bases = (old.earlier_bases).with_replaced(&old.base.versions, is_unread);
+                let mut bases = (old.earlier_bases).with_replaced(&old.base.versions, is_unread);
+                if !is_unread && old.content.get_digest() == entry.content.get_digest() {
+                    // A restore has undone a deletion of this very content.
+                    bases.allow_deletion();
+                }
                 (add_unknown_base(bases), false)
             }
             // See `store_displaced_bases`.
@@ -436,6 +454,10 @@ impl SaveEvidence for Evidence<'_> {
 
     fn is_update_unread(&self) -> bool {
         self.saved.is_update_unread
+    }
+
+    fn get_recorded_save(&self) -> Option<&RecordedSave> {
+        self.recorded_save.as_ref()
     }
 
     fn was_base_open(&self, index: usize) -> bool {

@@ -16,6 +16,7 @@ use gannet_model::keys::{SecretBytes, share_secret_bytes};
 use gannet_model::{Base, BlockContent, ContentRef, TreePath};
 use gannet_sqlite::{Database, Migration, Schema};
 use gannet_store::StoreError;
+use gannet_workdir_rules::UpdateChanges;
 use rusqlite::{Connection, OptionalExtension, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -46,6 +47,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql("CREATE TABLE removed_files (path TEXT UNIQUE NOT NULL, record BLOB NOT NULL);"),
         // Variable 30 had samples of removed files. Release 0.4.0 would also ignore local ignore files and unknown bases.
         Migration::Sql("DELETE FROM variables WHERE name = 30;"),
+        Migration::Sql("CREATE TABLE update_changes (path TEXT PRIMARY KEY, changes BLOB NOT NULL);"),
     ],
     is_durable: false,
 };
@@ -92,6 +94,8 @@ pub(super) enum Variable {
     SecretPaths = 37,
     /// Present from a checkout that displaces a loaded file until no file is left to write.
     Displacement = 32,
+    /// The number of purge records that precede every row of `update_changes`, unless that is 0.
+    ChangesPurgeCount = 33,
     /// The hashes of the paths that a notice counts as deleted, until the checkout that removes them has ended.
     CountedDeletions = 31,
 }
@@ -247,6 +251,49 @@ impl State {
             }
             Ok(())
         })
+    }
+
+    /// Returns what the updates of `path` changed. A damaged row counts as none.
+    pub fn read_update_changes(&self, path: &str) -> Result<Option<UpdateChanges>> {
+        self.database.read(|connection| {
+            let mut query =
+                connection.prepare_cached("SELECT changes FROM update_changes WHERE path = ?")?;
+            let bytes: Option<Vec<u8>> = query.query_row([path], |row| row.get(0)).optional()?;
+            let is_intact = |bytes: &Vec<u8>| {
+                (bytes.split_last_chunk()).is_some_and(|(value, checksum)| {
+                    *checksum == compute_checksum(path.as_bytes(), value)
+                })
+            };
+            Ok((bytes.filter(is_intact))
+                .and_then(|bytes| UpdateChanges::decode(&mut Reader::new(bytes)).ok()))
+        })
+    }
+
+    /// Stores each of `rows` until its path has no record with a known earlier base.
+    pub fn write_update_changes(&self, rows: &[(TreePath, UpdateChanges)]) -> Result<()> {
+        self.database.write(|connection| {
+            connection.execute_batch("PRAGMA secure_delete = ON")?;
+            let mut replace =
+                connection.prepare_cached("REPLACE INTO update_changes VALUES (?, ?)")?;
+            for (path, changes) in rows {
+                let mut bytes = Vec::new();
+                changes.encode(&mut bytes);
+                bytes.extend(compute_checksum(path.as_bytes(), &bytes));
+                replace.execute((path.as_str(), bytes))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Overwrites all rows of [`Self::write_update_changes`], and their earlier values in the write-ahead log.
+    pub fn erase_update_changes(&self) -> Result<()> {
+        (self.database).write(|connection| -> Result<()> {
+            Ok(
+                connection
+                    .execute_batch("PRAGMA secure_delete = ON; DELETE FROM update_changes")?,
+            )
+        })?;
+        self.truncate_wal()
     }
 
     /// Returns whether a conflict copy of `path` was removed after the file at `path` last was.
@@ -504,7 +551,7 @@ impl State {
             .filter(is_unread)
             .map(|(path, mut record)| {
                 if update.refused_deletions.contains(path) {
-                    record.earlier_bases.mark_deletion_refused();
+                    record.earlier_bases.allow_deletion();
                 }
                 (path, record)
             })
@@ -580,7 +627,14 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
         (connection.prepare_cached("REPLACE INTO removed_files VALUES (?, ?)")?)
             .execute((path.as_str(), &*bytes))?;
     }
+    let has_changes = (connection.prepare_cached("SELECT 1 FROM update_changes")?).exists([])?;
     for (path, record) in &update.records {
+        if has_changes
+            && (record.as_ref()).is_none_or(|record| !record.earlier_bases.has_known_base())
+        {
+            (connection.prepare_cached("DELETE FROM update_changes WHERE path = ?")?)
+                .execute([path.as_str()])?;
+        }
         match record {
             Some(record) => {
                 if let ContentRef::Blocks(content) = &record.content {

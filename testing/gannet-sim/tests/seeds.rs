@@ -93,6 +93,7 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
         "checkout: open database updated",
         "commit: plain file written again",
         "commit: stale save",
+        "commit: save accepted by recorded changes",
         "commit: deletion of an unread update",
         "turn: no conflict",
         "user: rename",

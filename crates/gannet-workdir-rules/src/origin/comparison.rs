@@ -31,21 +31,26 @@ impl Comparison {
                 count
             });
             shared_count += saved_count.min(older_count);
-            let change_count = older_count.abs_diff(newer_count);
-            let surplus = saved_count.saturating_sub(older_count.min(newer_count));
-            let present_count = surplus.min(change_count);
-            if newer_count < older_count {
-                comparison.kept_removals += change_count - present_count;
-                comparison.restored_removals += if newer_count == 0 { present_count } else { 0 };
-            } else {
-                comparison.dropped_additions += change_count - present_count;
-                comparison.kept_additions += if older_count == 0 { present_count } else { 0 };
-            }
+            comparison.add_record([saved_count, older_count, newer_count]);
         }
         comparison.resembles_older = 2 * shared_count >= older.as_slice().len()
             || comparison.restored_removals > 0 && 2 * shared_count >= saved.as_slice().len();
         comparison.is_part_of_older = 2 * shared_count > saved.as_slice().len();
         comparison
+    }
+
+    /// Adds a record that the three versions have that often.
+    pub fn add_record(&mut self, [saved_count, older_count, newer_count]: [usize; 3]) {
+        let change_count = older_count.abs_diff(newer_count);
+        let surplus = saved_count.saturating_sub(older_count.min(newer_count));
+        let present_count = surplus.min(change_count);
+        if newer_count < older_count {
+            self.kept_removals += change_count - present_count;
+            self.restored_removals += if newer_count == 0 { present_count } else { 0 };
+        } else {
+            self.dropped_additions += change_count - present_count;
+            self.kept_additions += if older_count == 0 { present_count } else { 0 };
+        }
     }
 
     /// Returns whether the save has new content of the newer base, and undoes none of its changes.

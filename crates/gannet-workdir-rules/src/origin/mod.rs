@@ -3,6 +3,7 @@
 //! Content decides. Proof that nothing read the update also counts, but the lack of that proof never
 //! does. What remains undecidable is an ordinary edit, of which the user is told if it lacks received records.
 
+mod changes;
 mod columns;
 mod comparison;
 mod image;
@@ -18,7 +19,10 @@ use std::io::Read;
 use flate2::bufread::{DeflateDecoder, MultiGzDecoder};
 use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive};
 
-pub use self::reduction::reduce_texts;
+pub use self::{
+    changes::{Difference, RecordedSave, UpdateChanges},
+    reduction::reduce_texts,
+};
 use self::{
     columns::Tables,
     comparison::Comparison,
@@ -49,6 +53,10 @@ pub trait SaveEvidence {
     /// Returns whether a program is known to have kept the base at `index` open while an update replaced it.
     fn was_base_open(&self, _index: usize) -> bool {
         false
+    }
+    /// Returns the comparison with the recorded changes, which decides where a content is absent or too large.
+    fn get_recorded_save(&self) -> Option<&RecordedSave> {
+        None
     }
 }
 
@@ -161,7 +169,16 @@ pub fn find_origin(evidence: &impl SaveEvidence) -> Origin {
             }
             _ => {
                 is_compared = false;
-                is_unread && !extends_base(0) || only_extends_older()
+                let recorded = evidence.get_recorded_save();
+                match recorded.zip(recorded.and_then(|save| save.compare_bases(index, best_index)))
+                {
+                    Some((save, comparison)) => {
+                        is_unread && !comparison.keeps_every_change()
+                            || comparison.has_older_records()
+                                && !save.may_have_corrections(index, best_index)
+                    }
+                    None => is_unread && !extends_base(0) || only_extends_older(),
+                }
             }
         };
         if is_older {

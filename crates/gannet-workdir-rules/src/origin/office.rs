@@ -1,10 +1,13 @@
 //! Reads the rows and the text of Office Open XML and OpenDocument files.
 //!
 //! Styles, metadata and the results of formulas are left out: each program writes its own at every save.
+//! A formula counts once per document, and without its references, which an inserted row shifts.
+
+use std::collections::BTreeSet;
 
 use quick_xml::{
     Reader,
-    escape::resolve_xml_entity,
+    escape::{resolve_xml_entity, unescape},
     events::{BytesStart, Event},
 };
 
@@ -42,6 +45,8 @@ struct Parser {
     row: Vec<(usize, String)>,
     /// The size of all values so far, which a shared string or a repeated cell multiplies.
     value_bytes: u64,
+    /// The result of [`list_formula_tokens`] for each formula so far.
+    formulas: BTreeSet<Vec<String>>,
 }
 
 pub(super) fn is_document(content: &[u8]) -> bool {
@@ -65,6 +70,18 @@ pub(super) fn visit_records(content: &[u8], visit: &mut Visitor) -> Option<()> {
             remaining_bytes -= xml.len() as u64;
             parser.parse_member(str::from_utf8(&xml).ok()?, visit)?;
         }
+    }
+    for tokens in parser.formulas.iter().filter(|tokens| !tokens.is_empty()) {
+        let cells = (tokens.iter().enumerate()).map(|(index, token)| (index, 0, token.as_bytes()));
+        let (row, label) = (
+            Row::new(b"formulas", None, cells),
+            format!("={}", tokens.concat()),
+        );
+        visit(
+            row.to_record(),
+            Some(Label::Text(label.as_bytes())),
+            Some(&row),
+        );
     }
     Some(())
 }
@@ -105,6 +122,13 @@ impl Parser {
                     is_shared_string: get_attribute("t").is_some_and(|kind| kind == "s"),
                     has_formula: get_attribute("table:formula").is_some(),
                 });
+                if let Some(formula) = get_attribute("table:formula")
+                    && let Ok(formula) = unescape(&formula)
+                {
+                    // It starts with the prefix of its syntax, such as `of:=`.
+                    let formula = formula.split_once('=').map_or(&*formula, |(_, body)| body);
+                    self.formulas.insert(list_formula_tokens(formula));
+                }
                 self.text.clear();
             }
             "f" => (self.cell.iter_mut()).for_each(|cell| cell.has_formula = true),
@@ -116,6 +140,8 @@ impl Parser {
     fn end_element(&mut self, name: &str, visit: &mut Visitor) -> Option<()> {
         match name {
             "si" => self.shared_strings.push(std::mem::take(&mut self.text)),
+            // A cell that shares the formula of another one has no text.
+            "f" if self.cell.is_some() => _ = self.formulas.insert(list_formula_tokens(&self.text)),
             "c" | "table-cell" | "covered-table-cell" => self.end_cell()?,
             "row" | "table-row" => {
                 visit_row(&std::mem::take(&mut self.row), visit);
@@ -151,6 +177,58 @@ impl Parser {
         }
         Some(())
     }
+}
+
+/// Returns the function names, operators, numbers and strings of `formula`, in a form that every program writes alike.
+fn list_formula_tokens(mut formula: &str) -> Vec<String> {
+    let is_word_character =
+        |character: char| character.is_alphanumeric() || "_.$:!#".contains(character);
+    let mut tokens = Vec::new();
+    while let Some(first) = formula.chars().next() {
+        let find_end = |closing| {
+            formula[1..]
+                .find(closing)
+                .map_or(formula.len(), |index| index + 2)
+        };
+        let length = match first {
+            '"' | '\'' => find_end(first),
+            '[' => find_end(']'),
+            _ if is_word_character(first) => formula
+                .find(|character| !is_word_character(character))
+                .unwrap_or(formula.len()),
+            _ => first.len_utf8(),
+        };
+        let token;
+        (token, formula) = formula.split_at(length);
+        let name = token.to_uppercase();
+        match first {
+            '"' | '+' | '-' | '*' | '/' | '^' | '&' | '<' | '>' | '=' | '%' => {
+                tokens.push(token.to_owned())
+            }
+            '0'..='9' | '.' => tokens.extend(token.parse::<f64>().map(|number| number.to_string())),
+            // LibreOffice writes `TRUE` as a function, and each program prefixes newer functions in its own way.
+            _ if is_word_character(first)
+                && formula.starts_with('(')
+                && !["TRUE", "FALSE"].contains(&&*name) =>
+            {
+                let prefixes = [
+                    "_XLFN.",
+                    "_XLWS.",
+                    "COM.MICROSOFT.",
+                    "ORG.OPENOFFICE.",
+                    "LEGACY.",
+                ];
+                tokens.push(format!(
+                    "{}(",
+                    prefixes
+                        .iter()
+                        .fold(&*name, |name, prefix| name.trim_start_matches(prefix))
+                ));
+            }
+            _ => {}
+        }
+    }
+    tokens
 }
 
 fn is_content_path(path: &[u8]) -> bool {

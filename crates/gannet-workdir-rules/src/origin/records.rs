@@ -1,12 +1,15 @@
 //! Splits content into the records by which versions are compared.
 
-use std::fmt;
+use std::{
+    fmt,
+    io::{self, Read},
+};
 
 use fastcdc::v2020::FastCDC;
 use quick_xml::events::Event;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::office;
+use super::{MAX_COMPARED_BYTES, office};
 use crate::{keys::read_sequences, sqlite};
 
 /// The most records of one version. A version with more is not compared.
@@ -15,6 +18,8 @@ const MAX_RECORD_COUNT: usize = 12 << 20;
 const MAX_LAYER_SETTING_COUNT: usize = 2 << 20;
 /// The leading bytes that tell text from other content.
 const TEXT_SAMPLE_BYTES: usize = 8192;
+/// The bytes of a text that are split into lines at once.
+const TEXT_BLOCK_BYTES: u64 = 128 << 10;
 /// The most lines of a document without line structure, such as minified JSON or XML.
 const MAX_MINIFIED_LINE_COUNT: usize = 3;
 /// The most characters of a line that a label shows.
@@ -46,8 +51,8 @@ pub(super) enum Format {
 }
 
 /// The hash of one record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Record(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Record(pub u64);
 
 /// A record that has cells.
 #[derive(Clone)]
@@ -107,8 +112,10 @@ impl Format {
     /// Visits the records of `content`. Returns `None` if it is not valid in this format.
     pub fn visit_records(self, content: &[u8], visit: &mut Visitor) -> Option<()> {
         match self {
-            Self::Lines => visit_text(content, b"\n\r", visit),
-            Self::Tokens => visit_text(content, b"\n\r,{}[]<>", visit),
+            Self::Lines => visit_lines(strip_byte_order_mark(content), |record, line| {
+                visit(record, Some(Label::Text(line)), None)
+            }),
+            Self::Tokens => visit_tokens(strip_byte_order_mark(content), visit),
             Self::Sqlite => visit_database_rows(content, visit)?,
             Self::Dbase => visit_dbase_rows(content, visit)?,
             Self::Shapes => visit_shapes(content, visit)?,
@@ -141,13 +148,17 @@ impl Row {
     ) -> Self {
         let table_hash = xxh3_64(table) >> 1;
         Self {
-            key: key.map(|key| xxh3_64_with_seed(key, !table_hash)),
+            key: key.map(|key| Self::compute_key(table, key)),
             cells: Vec::from_iter(cells.map(|(index, kind, bytes)| {
                 let column = table_hash + index as u64;
                 let value = xxh3_64_with_seed(bytes, column ^ (kind << 32));
                 Cell { column, value }
             })),
         }
+    }
+
+    pub fn compute_key(table: &[u8], key: &[u8]) -> u64 {
+        xxh3_64_with_seed(key, !(xxh3_64(table) >> 1))
     }
 
     pub fn to_record(&self) -> Record {
@@ -201,26 +212,101 @@ impl fmt::Display for Label<'_> {
     }
 }
 
-/// Visits the pieces between `separators`, without what a spreadsheet or a formatter changes in all
-/// of them: quotes, white space, the delimiter, trailing delimiters and a byte order mark.
-fn visit_text(content: &[u8], separators: &[u8], visit: &mut Visitor) {
-    let content = content.strip_prefix(b"\xef\xbb\xbf").unwrap_or(content);
-    let mut normalized = Vec::new();
-    for piece in content.split(|byte| separators.contains(byte)) {
-        normalized.clear();
-        normalized.extend(piece.iter().filter_map(|byte| match byte {
-            b'"' | b' ' | 0 => None,
-            b';' | b'\t' => Some(b','),
-            _ => Some(*byte),
-        }));
-        if let Some(last_index) = normalized.iter().rposition(|byte| *byte != b',') {
-            visit(
-                Record::new(&normalized[..=last_index]),
-                Some(Label::Text(piece)),
-                None,
-            );
+/// Passes the record of each line of `input` to `visit`, in blocks. Returns false, and stops, if `input` is not
+/// known from its start to have [`Format::Lines`], if a line is above [`MAX_COMPARED_BYTES`], or if `visit` returns false.
+pub(super) fn stream_lines(
+    mut input: impl Read,
+    mut visit: impl FnMut(Record) -> bool,
+) -> io::Result<bool> {
+    let mut block = Vec::with_capacity(2 * TEXT_SAMPLE_BYTES);
+    (input.by_ref().take(TEXT_SAMPLE_BYTES as u64)).read_to_end(&mut block)?;
+    let (mut is_accepted, mut is_last) = (
+        Format::detect(&block) == Format::Lines,
+        block.len() < TEXT_SAMPLE_BYTES,
+    );
+    block.drain(..block.len() - strip_byte_order_mark(&block).len());
+    // The bytes before it are the start of a line.
+    let mut search_offset = 0;
+    while is_accepted {
+        let end = match is_last {
+            true => block.len(),
+            false => memchr::memrchr2(b'\n', b'\r', &block[search_offset..])
+                .map_or(0, |index| search_offset + index + 1),
+        };
+        visit_lines(&block[..end], |record, _| {
+            is_accepted = is_accepted && visit(record)
+        });
+        if is_last {
+            break;
+        }
+        block.drain(..end);
+        search_offset = block.len();
+        block.reserve(TEXT_BLOCK_BYTES as usize + 1);
+        is_last = (input.by_ref().take(TEXT_BLOCK_BYTES)).read_to_end(&mut block)? == 0;
+        is_accepted &= search_offset as u64 <= MAX_COMPARED_BYTES;
+    }
+    Ok(is_accepted)
+}
+
+fn strip_byte_order_mark(content: &[u8]) -> &[u8] {
+    content.strip_prefix(b"\xef\xbb\xbf").unwrap_or(content)
+}
+
+/// Visits each line of `content` that has a record.
+fn visit_lines(content: &[u8], mut visit: impl FnMut(Record, &[u8])) {
+    let is_normalized = memchr::memchr3(b'"', b' ', 0, content).is_none()
+        && memchr::memchr2(b';', b'\t', content).is_none();
+    let (mut buffer, mut start) = (Vec::new(), 0);
+    for end in memchr::memchr2_iter(b'\n', b'\r', content).chain([content.len()]) {
+        let line = &content[std::mem::replace(&mut start, end + 1)..end];
+        let normalized = match is_normalized {
+            true => line,
+            false => normalize_text(line, &mut buffer),
+        };
+        if let Some(record) = create_text_record(normalized) {
+            visit(record, line);
         }
     }
+}
+
+fn visit_tokens(content: &[u8], visit: &mut Visitor) {
+    let mut buffer = Vec::new();
+    for token in content.split(|byte| b"\n\r,{}[]<>".contains(byte)) {
+        if let Some(record) = create_text_record(normalize_text(token, &mut buffer)) {
+            visit(record, Some(Label::Text(token)), None);
+        }
+    }
+}
+
+/// Returns `text` without what a spreadsheet or a formatter changes in all lines: quotes, spaces and the delimiter.
+fn normalize_text<'a>(text: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    /// By byte, its replacement, or 0 to drop it.
+    const REPLACEMENTS: [u8; 256] = {
+        let (mut table, mut index) = ([0; 256], 0);
+        while index < table.len() {
+            table[index] = match index as u8 {
+                b'"' | b' ' => 0,
+                b';' | b'\t' => b',',
+                byte => byte,
+            };
+            index += 1;
+        }
+        table
+    };
+    buffer.resize(buffer.len().max(text.len()), 0);
+    let (buffer, mut length) = (buffer.as_mut_slice(), 0);
+    // A branch for each byte would be mispredicted at each quote.
+    for byte in text.iter().map(|byte| REPLACEMENTS[usize::from(*byte)]) {
+        buffer[length] = byte;
+        length += usize::from(byte != 0);
+    }
+    &buffer[..length]
+}
+
+/// Returns the record of `normalized` without its trailing delimiters, unless that is empty.
+fn create_text_record(normalized: &[u8]) -> Option<Record> {
+    let last_index = normalized.iter().rposition(|byte| *byte != b',')?;
+    Some(Record::new(&normalized[..=last_index]))
 }
 
 /// Visits each element with its sorted attributes, and each text. It leaves out what any save changes:
@@ -281,9 +367,7 @@ fn visit_database_rows(content: &[u8], visit: &mut Visitor) -> Option<()> {
     let tables = pages.list_tables()?;
     for (table, root) in (tables.iter()).filter(|(table, _)| !sqlite::is_derived_table(table)) {
         pages.visit_tree(*root, &mut |number, payload| {
-            let cells = (sqlite::iter_cells(payload).enumerate())
-                .filter_map(|(column, cell)| cell.map(|(kind, bytes)| (column, kind, bytes)));
-            let row = Row::new(table, Some(&number.to_be_bytes()), cells);
+            let row = create_database_row(table, number, payload);
             visit(
                 row.to_record(),
                 Some(Label::Row { table, number }),
@@ -292,6 +376,12 @@ fn visit_database_rows(content: &[u8], visit: &mut Visitor) -> Option<()> {
         })?;
     }
     Some(())
+}
+
+pub(super) fn create_database_row(table: &[u8], rowid: i64, payload: &[u8]) -> Row {
+    let cells = (sqlite::iter_cells(payload).enumerate())
+        .filter_map(|(column, cell)| cell.map(|(kind, bytes)| (column, kind, bytes)));
+    Row::new(table, Some(&rowid.to_be_bytes()), cells)
 }
 
 /// Returns whether the database `saved` has every row of `base`, and else only rows with ids that `AUTOINCREMENT`

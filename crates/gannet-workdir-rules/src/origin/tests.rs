@@ -1,6 +1,9 @@
+use gannet_core::codec::Reader;
+use gannet_model::TreePath;
 use gannet_testing::generate_bytes;
 
 use super::*;
+use crate::{EarlierBases, graph::tests::list_versions, read_slice_range};
 
 const BASE: &str = "site,count\nnorth,1\nsouth,2\n";
 
@@ -11,6 +14,7 @@ struct Save<'a> {
     saved: &'a [u8],
     is_unread: bool,
     are_bases_absent: bool,
+    recorded: Option<RecordedSave>,
 }
 
 impl Save<'_> {
@@ -42,6 +46,10 @@ impl SaveEvidence for Save<'_> {
 
     fn is_update_unread(&self) -> bool {
         self.is_unread
+    }
+
+    fn get_recorded_save(&self) -> Option<&RecordedSave> {
+        self.recorded.as_ref()
     }
 }
 
@@ -626,4 +634,197 @@ fn only_new_rows_of_a_database_need_no_earlier_base() {
         let origin = find_origin(&create_save(&[b"erased", &base], &saved));
         assert_eq!(origin == Origin::Current, !is_stale, "{update}: {origin:?}");
     }
+}
+
+/// Installs `versions` in order, of which those at `unread_indexes` become no earlier base, and compares `saved`.
+fn compare_with_recorded_changes(
+    versions: &[&[u8]],
+    unread_indexes: &[usize],
+    saved: &[u8],
+) -> Option<RecordedSave> {
+    let (mut bases, mut changes) = (EarlierBases::default(), None);
+    for (index, pair) in versions.windows(2).enumerate() {
+        let base = list_versions(&[index as u8 + 1]);
+        bases = bases.with_replaced(&base, unread_indexes.contains(&index));
+        let difference = Difference::from_texts(pair[0], pair[1])
+            .unwrap()
+            .or_else(|| {
+                let [old, new] = [0, 1].map(|side| {
+                    move |offset, buffer: &mut [u8]| read_slice_range(pair[side], offset, buffer)
+                });
+                Difference::from_databases(&old, &new, &|_| true)
+            });
+        let mut bytes = Vec::new();
+        UpdateChanges::add_update(changes, &bases, (&base, &[0; 32]), difference?)
+            .encode(&mut bytes);
+        changes = Some(UpdateChanges::decode(&mut Reader::new(bytes)).unwrap());
+    }
+    let read_saved = |offset, buffer: &mut [u8]| read_slice_range(saved, offset, buffer);
+    changes?.compare_save(
+        (&TreePath::new_unchecked("file"), &bases),
+        &read_saved,
+        saved.len() as u64,
+    )
+}
+
+#[test]
+fn recorded_changes_accept_only_saves_that_whole_versions_accept() {
+    let (mut accepted_count, mut stale_count) = (0, 0);
+    for seed in 0..1500 {
+        let mut state = seed;
+        let mut choose = |count: usize| {
+            state = xxhash_rust::xxh3::xxh3_64_with_seed(&u64::to_le_bytes(state), seed);
+            state as usize % count
+        };
+        // Few distinct values give equal lines, and long ones cross the blocks in which a text is read.
+        let padding = "x".repeat(if choose(20) == 0 { 5000 } else { 0 });
+        let mut rows = vec![Vec::from_iter(
+            (0..choose(60)).map(|index| format!("r{index},{padding}{}", index % 3)),
+        )];
+        let (update_count, save_index) = (1 + choose(5), choose(12));
+        for index in 0..=update_count {
+            let mut edited = rows[if index == update_count {
+                save_index.min(index)
+            } else {
+                index
+            }]
+            .clone();
+            for _ in 0..1 + choose(3) {
+                let (position, row) = (
+                    choose(edited.len() + 1),
+                    format!("r{}, {}", choose(70), choose(3)),
+                );
+                match choose(4) {
+                    0 if position < edited.len() => _ = edited.remove(position),
+                    1 if position < edited.len() => edited[position] = row,
+                    2 => edited.rotate_left(position),
+                    _ => edited.insert(position, row),
+                }
+            }
+            rows.push(edited);
+        }
+        let texts = Vec::from_iter(rows.iter().map(|rows| match choose(4) {
+            0 => format!(
+                "\u{feff}\"site\";count\r\n{}",
+                rows.join("\r\n").replace(',', ";")
+            ),
+            _ => format!("site,count\n{}\n", rows.join("\n")),
+        }));
+        let contents = Vec::from_iter(texts.iter().map(String::as_bytes));
+        let (saved, versions) = contents.split_last().unwrap();
+        let (unread_index, is_unread) = (1 + choose(5), choose(4) == 0);
+        let recorded = compare_with_recorded_changes(versions, &[unread_index], saved).unwrap();
+        let mut bases = versions.to_vec();
+        if unread_index + 1 < bases.len() {
+            bases.remove(unread_index);
+        }
+        let parse = |content| Records::parse(Format::Lines, content).unwrap();
+        for (index, older) in bases.iter().rev().enumerate().skip(1) {
+            let expected =
+                Comparison::new(&parse(saved), &parse(older), &parse(bases[bases.len() - 1]));
+            let get_counts = |counts: &Comparison| {
+                (
+                    counts.kept_additions,
+                    counts.dropped_additions,
+                    counts.restored_removals,
+                )
+            };
+            assert_eq!(
+                get_counts(&recorded.compare_bases(index, 0).unwrap()),
+                get_counts(&expected),
+                "seed {seed}"
+            );
+        }
+        let origin = find_origin(&Save {
+            is_unread,
+            ..create_save(&bases, saved)
+        });
+        stale_count += usize::from(matches!(origin, Origin::Stale(_)));
+        if recorded.is_edit_of_current(is_unread) {
+            accepted_count += 1;
+            assert_eq!(origin, Origin::Current, "seed {seed}");
+        }
+    }
+    assert!(
+        accepted_count > 500 && stale_count > 150,
+        "{accepted_count} accepted, {stale_count} stale"
+    );
+}
+
+#[test]
+fn recorded_rows_decide_a_save_whose_bases_are_absent() {
+    let build = |statements: &[&str]| {
+        let create = "CREATE TABLE nests (id INTEGER PRIMARY KEY, tag, eggs);
+            WITH ids(id) AS (VALUES (1) UNION SELECT id + 1 FROM ids WHERE id < 900) INSERT INTO nests SELECT id, 'n' || id, 1 FROM ids";
+        build_database(&[&[create], statements].concat())
+    };
+    let updates = [
+        "UPDATE nests SET eggs = 2 WHERE id = 5",
+        "INSERT INTO nests VALUES (901, 'new', 3)",
+    ];
+    let (edit, correction) = (
+        "UPDATE nests SET eggs = 7 WHERE id = 6",
+        "UPDATE nests SET eggs = 4 WHERE id = 901",
+    );
+    let versions = [0, 1, 2].map(|count| build(&updates[..count]));
+    let versions = versions.each_ref().map(Vec::as_slice);
+    for (statements, expected) in [
+        (&[updates[0], updates[1], edit][..], (true, 0)),
+        (&[updates[0], updates[1], correction], (false, 0)),
+        (&[updates[0], edit], (false, 1)),
+        (&[edit], (false, 2)),
+    ] {
+        let saved = build(statements);
+        let recorded = compare_with_recorded_changes(&versions, &[], &saved).unwrap();
+        let is_accepted = recorded.is_edit_of_current(false);
+        let save = Save {
+            are_bases_absent: true,
+            recorded: Some(recorded),
+            ..create_save(&versions, &saved)
+        };
+        assert_eq!(
+            (is_accepted, save.find_base_index()),
+            expected,
+            "{statements:?}"
+        );
+    }
+}
+
+#[test]
+fn formulas_show_the_base_of_a_workbook_whichever_program_writes_them() {
+    let build = |count: u32, formulas: &[&str]| {
+        let cells = formulas
+            .iter()
+            .map(|formula| format!("<row><c><f>{formula}</f><v>0</v></c></row>"));
+        let rows = (0..4).map(|index| {
+            format!(
+                "<row><c><v>{}</v></c></row>",
+                index * count.pow(u32::from(index == 3))
+            )
+        });
+        build_archive(&[(
+            "xl/worksheets/sheet1.xml",
+            &String::from_iter(rows.chain(cells)),
+        )])
+    };
+    let update = "IF('My sheet'!$A$1&gt;1.50, _xlfn.STDEV.S(A1:A4), TRUE)";
+    let versions = [build(2, &["SUM(A1:A4)"]), build(2, &[update, ""])];
+    let versions = versions.each_ref().map(Vec::as_slice);
+    let rewritten = "if('My sheet'!$A$2&gt;1.5,COM.MICROSOFT.STDEV.S(A2:A5),TRUE())";
+    let corrected = update.replace("1.50", "2");
+    for (formulas, expected) in [
+        (&["SUM(A1:A4)"][..], 1),
+        (&[rewritten, rewritten], 0),
+        (&[&corrected], 0),
+    ] {
+        assert_eq!(
+            create_save(&versions, &build(3, formulas)).find_base_index(),
+            expected,
+            "{formulas:?}"
+        );
+    }
+    assert_eq!(
+        find_origin(&create_save(&versions, &build(3, &[rewritten]))),
+        Origin::Current
+    );
 }

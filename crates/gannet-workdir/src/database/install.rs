@@ -12,7 +12,7 @@ use gannet_model::{ContentRef, TreePath};
 use gannet_platform::{
     FileExt, FileUse, get_file_use, is_database_open, reopen_for_writing, run_exclusively,
 };
-use gannet_workdir_rules::{RangeReader, may_reuse_keys, read_slice_range};
+use gannet_workdir_rules::{Difference, RangeReader, may_reuse_keys, read_slice_range};
 use rusqlite::{MAIN_DB, OpenFlags, backup::Backup};
 
 use super::{
@@ -108,12 +108,22 @@ impl Database<'_> {
     ) -> Result<(), CheckoutError> {
         self.check_writers_lock()?;
         if get_file_use(&self.file) != FileUse::Closed
-            && self.may_reuse_keys(slot, replaced).map_err(convert_busy)?
+            && self
+                .compare_with_update(slot, replaced, may_reuse_keys)
+                .map_err(convert_busy)?
             && is_database_open(&self.file)
         {
             let digests = [old.fingerprint.digest, *new.content.get_digest()];
             self.workdir.deferred_updates.insert(self.path, digests);
             return Err(CheckoutError::DatabaseOpen);
+        }
+        if let Ok(Some(record)) = self.workdir.state.get_record(self.path) {
+            let (path, digest) = (TreePath::new_unchecked(self.path), new.content.get_digest());
+            self.workdir
+                .stage_changes(&path, &record, digest, &new.earlier_bases, || {
+                    self.compare_with_update(slot, replaced, Difference::from_databases)
+                        .ok()?
+                });
         }
         let mut target = (self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)).map_err(convert_busy)?;
         // A connection in TRUNCATE or PERSIST mode keeps its journal open.
@@ -236,9 +246,14 @@ impl Database<'_> {
         let _ = self.write_header(new, true);
     }
 
-    /// Returns whether the staged file `slot` may give the key of a row to another row. A commit after
-    /// this check fails the update, which compares the digest under the write lock.
-    fn may_reuse_keys(&self, slot: &str, replaced: &ReplacedDatabase) -> io::Result<bool> {
+    /// Calls `compare_pages` with this database, with the staged file `slot`, and with whether the page at an offset may
+    /// differ. A commit after this call fails the update, which compares the digest under the write lock.
+    fn compare_with_update<T>(
+        &self,
+        slot: &str,
+        replaced: &ReplacedDatabase,
+        compare_pages: impl Fn(RangeReader, RangeReader, &dyn Fn(u64) -> bool) -> T,
+    ) -> io::Result<T> {
         let is_patch = self.workdir.is_patch(slot)?;
         let patch = (replaced.writable_page_bytes)
             .filter(|_| is_patch)
@@ -246,12 +261,12 @@ impl Database<'_> {
             .transpose()?;
         let staged = File::open(self.workdir.get_staging_path().join(slot))?;
         let compare = |read_old: RangeReader| match &patch {
-            None => may_reuse_keys(
+            None => compare_pages(
                 read_old,
                 &|offset, buffer| staged.read_exact_at(buffer, offset),
                 &|_| true,
             ),
-            Some(patch) => may_reuse_keys(
+            Some(patch) => compare_pages(
                 read_old,
                 &|offset, buffer| match patch.get(&offset) {
                     Some(page) => read_slice_range(page, 0, buffer),

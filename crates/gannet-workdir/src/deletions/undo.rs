@@ -368,7 +368,7 @@ impl FileManager<'_> {
     }
 
     /// Returns what the purges that no removal has cancelled state, approved or not, if there are any.
-    pub(super) fn read_purge_coverage(&self) -> Result<Option<ReleaseCoverage>> {
+    pub(crate) fn read_purge_coverage(&self) -> Result<Option<ReleaseCoverage>> {
         let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
         let mut purges = state.list_releases(history)?;
         purges.retain(|release| release.kind == PURGE);

@@ -11,7 +11,8 @@ use gannet::{Base, Edit, FileEntry, FileSet, TreePath, VersionRef};
 use gannet_core::BlockId;
 use gannet_model::derive_changes;
 use gannet_workdir_rules::{
-    EarlierBases, SaveEvidence, find_origin, list_rewritten_paths, may_reuse_keys, read_slice_range,
+    Difference, EarlierBases, SaveEvidence, UpdateChanges, find_origin, list_rewritten_paths,
+    may_reuse_keys, read_slice_range,
 };
 
 use super::dataset::Blob;
@@ -37,6 +38,7 @@ pub(super) struct Device {
     /// The paths whose file was deleted unread since the last commit.
     pub unread_deletions: BTreeSet<TreePath>,
     removed_records: BTreeMap<TreePath, Record>,
+    update_changes: BTreeMap<TreePath, UpdateChanges>,
 }
 
 pub(super) struct Version {
@@ -87,6 +89,7 @@ impl Device {
             linear_updates: Vec::new(),
             unread_deletions: BTreeSet::new(),
             removed_records: BTreeMap::new(),
+            update_changes: BTreeMap::new(),
         }
     }
 
@@ -141,7 +144,7 @@ impl Device {
             let mut base = record.base.clone();
             if unread_deletions.contains(&path) && record.earlier_bases.protects_from_deletion() {
                 base.versions = record.earlier_bases.get_superseded(0).to_vec();
-                record.earlier_bases.mark_deletion_refused();
+                record.earlier_bases.allow_deletion();
                 self.cases.push("commit: deletion of an unread update");
             }
             edits.extend(is_live(&record.base).then(|| create_edit(&path, None, Some(base))));
@@ -260,6 +263,23 @@ impl Device {
         {
             return Ok(None);
         }
+        let read_saved =
+            |offset, buffer: &mut [u8]| read_slice_range(&file.blob.bytes, offset, buffer);
+        let recorded_save = (self.update_changes.get(path))
+            .filter(|changes| {
+                *changes.get_digest() == record.blob.root.0 && record.has_earlier_base()
+            })
+            .and_then(|changes| {
+                changes.compare_save(
+                    (source_path, &record.earlier_bases),
+                    &read_saved,
+                    file.blob.bytes.len() as u64,
+                )
+            });
+        if recorded_save.is_some_and(|save| save.is_edit_of_current(file.is_unread)) {
+            self.cases.push("commit: save accepted by recorded changes");
+            return Ok(None);
+        }
         let mut bases = vec![record.blob.clone()];
         for versions in record.earlier_bases.iter() {
             let entry = self.replica.find_version(source_path, &versions[0])?;
@@ -343,7 +363,7 @@ impl Device {
             return;
         };
         let blob = self.blobs[&BlockId(*content.get_digest())].clone();
-        let earlier_bases = match old {
+        let earlier_bases = match old.clone() {
             Some(old) if old.blob.root == blob.root => old.earlier_bases,
             old => {
                 self.unread_deletions.remove(&path);
@@ -365,6 +385,20 @@ impl Device {
                 }
             }
         };
+        if let Some(old) = old.filter(|old| old.blob.root != blob.root) {
+            let previous = (self.update_changes.remove(&path))
+                .filter(|changes| *changes.get_digest() == old.blob.root.0);
+            let changes = compute_difference(&old.blob.bytes, &blob.bytes).map(|difference| {
+                UpdateChanges::add_update(
+                    previous,
+                    &earlier_bases,
+                    (&old.base.versions, &blob.root.0),
+                    difference,
+                )
+            });
+            self.update_changes
+                .extend(changes.map(|changes| (path.clone(), changes)));
+        }
         self.records.insert(
             path,
             Record {
@@ -421,6 +455,16 @@ pub(super) fn group_units<'a>(paths: impl Iterator<Item = &'a TreePath>) -> Vec<
         units.entry(stem).or_default().insert(path.clone());
     }
     units.into_values().map(Vec::from_iter).collect()
+}
+
+fn compute_difference(old: &[u8], new: &[u8]) -> Option<Difference> {
+    Difference::from_texts(old, new).ok()?.or_else(|| {
+        Difference::from_databases(
+            &|offset, buffer| read_slice_range(old, offset, buffer),
+            &|offset, buffer| read_slice_range(new, offset, buffer),
+            &|_| true,
+        )
+    })
 }
 
 fn create_edit(path: &TreePath, blob: Option<&Rc<Blob>>, base: Option<Base>) -> Edit {

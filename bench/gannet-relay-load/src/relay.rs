@@ -38,6 +38,8 @@ pub struct Sample {
     pub time: Instant,
     pub cpu_s: f64,
     pub traffic_bytes: f64,
+    /// The datagrams that full receive buffers have dropped, in the whole network namespace.
+    pub drop_count: u64,
 }
 
 /// A cgroup of the version 1 `blkio` controller, which is removed when it is dropped.
@@ -105,6 +107,7 @@ impl Relay {
         ))?;
         Ok(Sample {
             time: Instant::now(),
+            drop_count: read_drop_count().unwrap_or(0),
             cpu_s: std::time::Duration::from(clock.now()?).as_secs_f64(),
             traffic_bytes: self.sum_metrics(&["sent_bytes_total", "received_bytes_total"])?,
         })
@@ -166,6 +169,17 @@ impl Drop for DiskLimit {
         }
         drop(fs::remove_dir(&self.directory));
     }
+}
+
+fn read_drop_count() -> Option<u64> {
+    let text = fs::read_to_string("/proc/thread-self/net/snmp").ok()?;
+    let mut rows = text.lines().filter_map(|line| line.strip_prefix("Udp: "));
+    let mut columns = rows.next()?.split(' ').zip(rows.next()?.split(' '));
+    columns
+        .find(|(name, _)| *name == "RcvbufErrors")?
+        .1
+        .parse()
+        .ok()
 }
 
 /// Drops the files below `path` from the page cache.

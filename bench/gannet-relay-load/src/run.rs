@@ -231,13 +231,14 @@ impl Run<'_> {
         let traffic_bytes = after.traffic_bytes - before.traffic_bytes;
         let sync_count: usize = reports.iter().map(|report| report.times_us.len()).sum();
         println!(
-            "{}: wall_s={wall_s:.2} cpu_s={cpu_s:.2} cpu_us_per_sync_or_delivery={:.0} traffic_mb_s={:.1} cpu_s_per_gb={:.2} peak_rss_mb={} threads={}{suffix}",
+            "{}: wall_s={wall_s:.2} cpu_s={cpu_s:.2} cpu_us_per_sync_or_delivery={:.0} traffic_mb_s={:.1} cpu_s_per_gb={:.2} peak_rss_mb={} threads={} socket_drops={}{suffix}",
             phase.name,
             cpu_s * 1e6 / (sync_count + delivery_times_us.len()).max(1) as f64,
             traffic_bytes / 1e6 / wall_s,
             cpu_s * 1e9 / traffic_bytes.max(1.0),
             self.relay.read_status("VmHWM")? / 1024,
             self.relay.read_status("Threads")?,
+            after.drop_count - before.drop_count,
         );
         if !delivery_times_us.is_empty() {
             println!("  deliveries: {}", format_times(delivery_times_us));

@@ -14,6 +14,8 @@ pub struct MemoryBudget {
     pub cache_bytes: usize,
     /// The connections that fit their part.
     pub connection_count: usize,
+    /// The content that may be requested at once. A quarter of the part for transfers, of which buffers take the rest.
+    pub request_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -25,6 +27,7 @@ impl MemoryBudget {
         let total_bytes = usize::try_from(total_bytes).unwrap_or(usize::MAX);
         Self {
             cache_bytes: total_bytes / 2,
+            request_bytes: total_bytes / 32,
             connection_count: (total_bytes / 8 * 3 / CONNECTION_BYTES).max(min_connection_count),
         }
     }

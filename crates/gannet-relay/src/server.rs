@@ -179,6 +179,7 @@ impl Relay {
             BlockService::with_want_hook(storage.blocks, PartyKind::Relay, reinstate_roots),
             metrics.clone(),
         );
+        service.limit_requests(budget.request_bytes as u64);
         let node = Node::new(
             PartyKind::Relay,
             identity.get_transport().clone(),

@@ -2,7 +2,7 @@
 
 use std::{
     fmt, io,
-    net::SocketAddr,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     pin::Pin,
     sync::{
         Arc,
@@ -74,6 +74,14 @@ impl Connection {
     /// Splits the connection into halves for separate tasks. It closes when both are dropped.
     pub fn into_split(self) -> (ConnectionReader, ConnectionWriter) {
         (self.reader, self.writer)
+    }
+}
+
+/// Returns what the devices of one site have in common: an IPv4 address behind NAT, or an IPv6 /64 prefix.
+pub fn get_site_address(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
     }
 }
 

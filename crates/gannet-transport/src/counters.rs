@@ -92,6 +92,11 @@ impl ByteCounters {
         self.0.socket_bytes[Direction::Received as usize].load(Relaxed)
     }
 
+    /// Returns the stream bytes that UDP has sent again.
+    pub fn get_resent_bytes(&self) -> u64 {
+        self.0.link_bytes[Direction::Sent as usize][ByteKind::Retransmission as usize].load(Relaxed)
+    }
+
     /// Returns growing totals of the stream bytes that have arrived at the peer, and here. Over TCP and HTTPS, only
     /// a client on Linux without a proxy has the first. Over UDP, the second includes bytes that arrived out of order.
     pub fn get_delivered_bytes(&self) -> [u64; 2] {

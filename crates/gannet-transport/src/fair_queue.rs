@@ -16,14 +16,14 @@ use gannet_core::PeerKey;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::yield_now};
 
-use crate::ServiceQueue;
+use crate::{Service, ServiceQueue, TimeCause, Timeline};
 
 /// The time that a turn adds to an account. A new one starts with a turn.
 const TURN_NS: u64 = 500_000;
 /// The most that one poll is charged, since the elapsed time includes preemption by other threads.
 const MAX_CHARGE_NS: u64 = 1_000_000;
-/// The lead of a new or long idle account over the busy ones. It covers a sync of a few MB.
-const MAX_LEAD_NS: u64 = 20_000_000;
+/// The time that a sync of a few hundred kB takes.
+const SMALL_SERVICE_NS: u64 = 5_000_000;
 
 tokio::task_local! {
     static CURRENT_ACCOUNT: CpuAccount;
@@ -49,8 +49,8 @@ struct Account {
 }
 
 struct Balance {
-    /// The used time, as [`ServiceQueue`] counts it.
-    used_ns: u64,
+    /// In nanoseconds.
+    service: Service,
     /// What is left of the latest turn.
     remaining_ns: u64,
     /// The tasks that wait for the next turn. The account is in `Queue::waiting` unless it is empty.
@@ -62,7 +62,7 @@ impl FairQueue {
     pub fn start() -> Self {
         let queue = Arc::new(Queue {
             accounts: Mutex::default(),
-            waiting: Mutex::new(ServiceQueue::new(MAX_LEAD_NS)),
+            waiting: Mutex::new(ServiceQueue::new(SMALL_SERVICE_NS)),
             has_changed: Arc::default(),
         });
         let has_changed = queue.has_changed.clone();
@@ -84,7 +84,7 @@ impl FairQueue {
         let account = Arc::new(Account {
             queue: Arc::downgrade(&self.0),
             balance: Mutex::new(Balance {
-                used_ns: 0,
+                service: Service::default(),
                 remaining_ns: TURN_NS,
                 wakers: Vec::new(),
             }),
@@ -109,6 +109,16 @@ impl CpuAccount {
 
     /// Runs `task` at this account's expense.
     pub fn run<F: Future>(self, task: F) -> impl Future<Output = F::Output> {
+        self.run_measured(Timeline::default(), task)
+    }
+
+    /// As [`Self::run`], and records each wait for a turn on `timeline`.
+    pub fn run_measured<F: Future>(
+        self,
+        timeline: Timeline,
+        task: F,
+    ) -> impl Future<Output = F::Output> {
+        let mut wait_start = None;
         // An `async fn` would hold a second copy of `task`.
         let mut task = Box::pin(CURRENT_ACCOUNT.scope(self.clone(), task));
         poll_fn(move |context| {
@@ -116,14 +126,18 @@ impl CpuAccount {
                 return task.as_mut().poll(context);
             };
             if !account.try_start(context.waker()) {
+                wait_start.get_or_insert_with(Instant::now);
                 return Poll::Pending;
             }
             let start_time = Instant::now();
+            if let Some(wait_start) = wait_start.take() {
+                timeline.record_interval(TimeCause::CpuQueue, wait_start..start_time);
+            }
             let result = task.as_mut().poll(context);
             let elapsed_ns = start_time.elapsed().as_nanos() as u64;
             let (balance, charge_ns) =
                 (&mut *account.balance.lock(), elapsed_ns.min(MAX_CHARGE_NS));
-            balance.used_ns += charge_ns;
+            balance.service.amount += charge_ns;
             balance.remaining_ns = balance.remaining_ns.saturating_sub(charge_ns);
             result
         })
@@ -142,7 +156,7 @@ impl Account {
         };
         let mut balance = self.balance.lock();
         if balance.wakers.is_empty() {
-            (queue.waiting.lock()).push(&mut balance.used_ns, self.clone());
+            (queue.waiting.lock()).push(&mut balance.service, Instant::now(), self.clone());
             queue.has_changed.notify_one();
         }
         if !balance.wakers.iter().any(|known| known.will_wake(waker)) {
@@ -154,6 +168,7 @@ impl Account {
     fn start_turn(&self) {
         let mut balance = self.balance.lock();
         balance.remaining_ns = balance.remaining_ns.max(TURN_NS);
+        balance.service.turn_time = Some(Instant::now());
         let wakers = std::mem::take(&mut balance.wakers);
         drop(balance);
         wakers.into_iter().for_each(Waker::wake);

@@ -26,7 +26,9 @@ mod udp;
 pub mod url;
 
 pub use accounting::{CauseTimes, JobGuard, JobTime, SpanGuard, Stopwatch, TimeCause, Timeline};
-pub use connection::{Confirmation, Connection, ConnectionReader, ConnectionWriter};
+pub use connection::{
+    Confirmation, Connection, ConnectionReader, ConnectionWriter, get_site_address,
+};
 pub use counters::{ByteCounters, ByteKind, LinkBytes};
 pub use dial::{
     ConnectionEnd, DialOptions, Dialer, DialerHandle, Persistence, Protocol, Route, RouteMemory,
@@ -39,7 +41,7 @@ pub use fair_queue::CpuAccount;
 pub use https::tls;
 pub use identity::Identity;
 pub use listener::{HANDSHAKE_TIMEOUT, Listener, MAX_PENDING_HANDSHAKES};
-pub use service_queue::ServiceQueue;
+pub use service_queue::{Service, ServiceQueue};
 pub use tick::get_delay_until_tick;
 pub use timing::{MAX_DELAY_ALLOWANCE, PathTiming};
 pub use udp::{IDLE_TIMEOUT, MAX_UNVALIDATED_CONNECTIONS, UdpConnections};

@@ -129,6 +129,11 @@ impl BlockService {
         LinkHandle::attach(self.0.clone(), lane, kind)
     }
 
+    /// See [`Engine::limit_requests`].
+    pub fn limit_requests(&self, byte_count: u64) {
+        self.0.lock().engine.limit_requests(byte_count);
+    }
+
     /// Picks up the wants and complete roots of `repository` that were written to storage.
     pub fn refresh(&self, repository: RepositoryId) {
         self.0.update(|state| state.engine.refresh(repository));

@@ -9,6 +9,7 @@ mod admission;
 mod changes;
 mod client;
 mod control;
+mod egress;
 mod error;
 mod frame;
 mod lane;

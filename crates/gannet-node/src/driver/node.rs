@@ -8,7 +8,7 @@ use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::{
     ChangeFeed, ConnectionError, PartyKind, Replica, SiteService, accounting::Accounting,
-    scheduler::Scheduler, throttle::ThrottleClocks, turns::Turns,
+    egress::Egress, scheduler::Scheduler, throttle::ThrottleClocks, turns::Turns,
 };
 use crate::blocks::BlockService;
 use gannet_transport::Identity;
@@ -30,6 +30,8 @@ pub struct Node {
     pub(super) changes: ChangeFeed,
     pub(super) accounting: Accounting,
     pub(super) scheduler: Scheduler,
+    /// Present on a relay.
+    pub(super) egress: Option<Arc<Egress>>,
     pub(super) turns: Turns,
     pub(super) site: Option<Arc<SiteService>>,
     pub(super) bulk_write_budget: Arc<Semaphore>,
@@ -73,6 +75,7 @@ impl Node {
                     .ok()
                     .filter(|_| kind == PartyKind::Relay),
             ),
+            egress: (kind == PartyKind::Relay).then(Egress::new),
             turns: Turns::default(),
             site: None,
             bulk_write_budget: Arc::new(Semaphore::new(MAX_BULK_WRITE_BYTES)),
@@ -161,6 +164,11 @@ impl Node {
     /// Returns the block service, if there is one.
     pub fn get_blocks(&self) -> Option<&BlockService> {
         self.blocks.as_ref()
+    }
+
+    /// Returns the bytes per second to which a relay limits what it sends, while its link is full.
+    pub fn get_send_limit(&self) -> Option<f64> {
+        self.egress.as_ref()?.get_limit()
     }
 
     /// Returns the number of session steps that are queued or running.

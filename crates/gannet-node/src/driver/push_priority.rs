@@ -3,12 +3,7 @@
 //! One connection sends its operations first by itself. Only the relay sees that other connections come
 //! from the same address, so it pauses their uploads. `journal/shared-uplink.md` has the measurements.
 
-use std::{
-    collections::HashMap,
-    future::pending,
-    net::{IpAddr, Ipv6Addr},
-    time::Duration,
-};
+use std::{collections::HashMap, future::pending, net::IpAddr, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
@@ -41,10 +36,7 @@ pub(super) struct PushPriority<'a> {
 
 impl PushCounts {
     pub(super) fn add_connection(&self, address: IpAddr) -> PushPriority<'_> {
-        let address = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+        let address = gannet_transport::get_site_address(address);
         let mut counts = self.0.lock();
         let sender = counts.entry(address).or_default().clone();
         PushPriority {

@@ -31,7 +31,7 @@ use super::{
     unauthorized::UnauthorizedInput,
 };
 use crate::blocks::{LinkHandle, TransferError};
-use gannet_transport::{Connection, CpuAccount, Listener, TimeCause};
+use gannet_transport::{Connection, CpuAccount, Listener, TimeCause, Timeline};
 
 /// The most refusals that are being delivered. Further connections are closed without a reason.
 const MAX_PENDING_REFUSALS: usize = 1024;
@@ -146,8 +146,9 @@ impl<A: Authorizer> Server<A> {
                     }
                     let (key, confirmation) = (connection.get_peer_key(), connection.get_confirmation());
                     if let Some(permit) = self.admission.admit_connection(key, connection.has_own_socket(), confirmation) {
-                        let task = self.clone().serve_connection(connection, permit, stop_receiver.clone());
-                        connections.spawn(listener.get_cpu_account(key).run(task));
+                        let timeline = self.node.accounting.create_inbound_timeline();
+                        let task = self.clone().serve_connection(connection, permit, timeline.clone(), stop_receiver.clone());
+                        connections.spawn(listener.get_cpu_account(key).run_measured(timeline, task));
                     } else {
                         (self.node.monitor)(Measurement::Overloaded);
 
@@ -181,13 +182,14 @@ impl<A: Authorizer> Server<A> {
         self: Arc<Self>,
         connection: Connection,
         mut permit: ConnectionPermit,
+        timeline: Timeline,
         stop: watch::Receiver<bool>,
     ) {
         let (key, address) = (connection.get_peer_key(), connection.get_remote_address());
         let settings_change = self.authorizer.wait_for_settings_change(key);
         let mut options = self.options.clone();
         self.authorizer.limit_connection(&key, &mut options);
-        options.timeline = self.node.accounting.create_inbound_timeline();
+        options.timeline = timeline;
         let (wire, endpoints, close) = Wire::new(options);
         let wire = wire.with_shared_limits(&self.node);
         let wire = wire.with_time_reports(self.node.accounting.has_connection_timelines());

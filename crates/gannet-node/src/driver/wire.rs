@@ -27,6 +27,7 @@ use super::{
     FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, Node, PartyKind, SendLimits,
     accounting::TimeReporter,
     create_lane_queue,
+    egress::{Egress, EgressAccount, MIN_BULK_BYTES},
     options::RelayPath,
     throttle::{
         INITIAL_WRITE_BYTES, Throttle, ThrottleClocks, adapt_write_size, count_used_bytes,
@@ -88,7 +89,6 @@ pub struct WireEndpoints {
 }
 
 /// Moves messages between [`WireEndpoints`] and a transport connection.
-#[derive(Debug)]
 pub struct Wire {
     inbound: Inbound,
     outbound: Outbound,
@@ -96,6 +96,7 @@ pub struct Wire {
     status: Arc<WireStatus>,
     /// For uploads and for downloads.
     throttle_clocks: [Arc<ThrottleClocks>; 2],
+    egress: Option<Arc<Egress>>,
 }
 
 /// Live figures of one connection.
@@ -201,6 +202,7 @@ impl Wire {
             close,
             status: status.clone(),
             throttle_clocks: Default::default(),
+            egress: None,
         };
         let endpoints = WireEndpoints {
             local_hello,
@@ -220,6 +222,7 @@ impl Wire {
     /// Makes each rate limit hold for all connections of `node` with the same peer and limit together.
     pub(super) fn with_shared_limits(mut self, node: &Node) -> Self {
         self.throttle_clocks = node.throttle_clocks.clone();
+        self.egress = node.egress.clone();
         self
     }
 
@@ -247,6 +250,7 @@ impl Wire {
         status.timing.get_or_init(|| connection.get_timing());
         let [upload_throttle, download_throttle] =
             (self.throttle_clocks).map(|clocks| Throttle::new(clocks, connection.get_peer_key()));
+        let egress = self.egress.map(|egress| egress.open_account(&connection));
         let (mut reader, mut writer) = connection.into_split();
         let (result, reason) = {
             let mut reading = pin!(self.inbound.read_messages(
@@ -258,7 +262,7 @@ impl Wire {
                 biased;
                 error = &mut reading => Err(error),
                 // Polled before `close`, so that queued messages leave if the socket takes them.
-                error = self.outbound.write_messages(&mut writer, upload_throttle, &counters, status) => {
+                error = self.outbound.write_messages(&mut writer, upload_throttle, egress, &counters, status) => {
                     // The remote's reason for closing may still be unread.
                     match timeout(CLOSE_TIMEOUT, reading).await {
                         Ok(error @ ConnectionError::Refused(_)) => Err(error),
@@ -537,6 +541,7 @@ impl Outbound {
         &mut self,
         writer: &mut ConnectionWriter,
         mut throttle: Throttle,
+        mut egress: Option<EgressAccount>,
         counters: &ByteCounters,
         status: &WireStatus,
     ) -> ConnectionError {
@@ -584,7 +589,9 @@ impl Outbound {
             {
                 self.push_block_message(message, &mut session, &mut blocks);
             }
-            while session.get_pending_bytes() + blocks.get_pending_bytes() < content_bytes
+            let awaited_turn = egress.as_ref().filter(|egress| egress.is_waiting());
+            while awaited_turn.is_none()
+                && session.get_pending_bytes() + blocks.get_pending_bytes() < content_bytes
                 && let Some(message) = self.content.try_recv()
             {
                 self.push_block_message(message, &mut session, &mut blocks);
@@ -601,7 +608,9 @@ impl Outbound {
             if session_bytes_before > MAX_PRECEDING_SESSION_BYTES {
                 blocks.encode(&mut buffer, block_target_bytes / BLOCK_SHARE_DIVISOR);
             }
-            session.encode(&mut buffer, target_bytes);
+            if awaited_turn.is_none() || session_bytes_before < MIN_BULK_BYTES {
+                session.encode(&mut buffer, target_bytes);
+            }
             blocks.encode(&mut buffer, block_target_bytes);
             let session_bytes = session_bytes_before - session.get_pending_bytes();
             let has_backlog = session.get_pending_bytes() > MAX_BACKLOG_WRITE_COUNT * target_bytes;
@@ -609,16 +618,18 @@ impl Outbound {
                 .send_if_modified(|value| std::mem::replace(value, has_backlog) && !has_backlog);
             if buffer.is_empty() {
                 buffer = Vec::new();
+                let _wait = awaited_turn.map(|_| options.timeline.start_span(TimeCause::Sending));
                 tokio::select! {
                     biased;
                     Some(message) = self.site.recv() => site.push_message(message),
-                    Some(batch) = self.session.recv() => session.extend(batch),
+                    Some(batch) = self.session.recv(), if session_bytes_before == 0 => session.extend(batch),
                     Some(message) = self.blocks.recv(), if permitted_bytes > 0 => {
                         self.push_block_message(message, &mut session, &mut blocks);
                     }
-                    Some(message) = self.content.recv(), if permitted_bytes > 0 => {
+                    Some(message) = self.content.recv(), if permitted_bytes > 0 && awaited_turn.is_none() => {
                         self.push_block_message(message, &mut session, &mut blocks);
                     }
+                    Some(()) = async { awaited_turn?.wait_for_turn().await; Some(()) } => {}
                     () = status.has_changed_limits.notified() => {}
                     () = status.wait_for_keepalive_time() => {
                         control.push_message(ControlMessage::Keepalive.encode());
@@ -637,6 +648,7 @@ impl Outbound {
                 buffer.splice(control_bytes..control_bytes, report);
             }
             let start_time = Instant::now();
+            (egress.iter_mut()).for_each(|egress| egress.record_write(buffer.len()));
             self.is_inside_write = true;
             if let Err(error) = write_and_flush(writer, &buffer).await {
                 return error.into();

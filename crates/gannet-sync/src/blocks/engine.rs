@@ -81,6 +81,11 @@ impl Engine {
         }
     }
 
+    /// Bounds the bytes that all peers together have been asked for, beyond a small window each.
+    pub fn limit_requests(&mut self, byte_count: u64) {
+        self.shared.scheduler.budget.limit_bytes = Some(byte_count);
+    }
+
     /// Advances the clock to `now`, since the Unix epoch, and handles the timeouts that are due.
     pub fn set_time(&mut self, now: Duration) {
         let now = now.max(self.shared.scheduler.now);

@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -30,7 +30,7 @@ use super::{
 use crate::{
     ByteCounters, Confirmation, Connection, PathTiming, TRANSPORT_VERSION,
     fair_queue::FairQueue,
-    noise,
+    get_site_address, noise,
     noise::{Rejection, Responder},
 };
 
@@ -41,6 +41,8 @@ const MAX_CONNECTIONS: usize = 65_536;
 /// The most datagrams that wait for one connection's task, and for its handshake.
 const MAX_QUEUED_DATAGRAMS: usize = 2048;
 const MAX_QUEUED_REQUESTS: usize = 64;
+/// After this many datagrams, about a millisecond, a socket that is never empty lets a connection have its turn.
+const MAX_DATAGRAMS_PER_TURN: usize = 2048;
 
 type ConnectionKey = (SocketAddr, ConnectionId);
 
@@ -104,12 +106,17 @@ pub(crate) async fn run_server(
         router,
         tasks: JoinSet::new(),
     };
-    let mut datagrams = Vec::new();
+    let (mut datagrams, mut routed_count) = (Vec::new(), 0);
     loop {
         tokio::select! {
             // An error on an unconnected socket concerns one datagram.
             _ = context.socket.receive(&mut datagrams) => {
+                routed_count += datagrams.len();
                 datagrams.drain(..).for_each(|datagram| server.route_datagram(datagram));
+                if routed_count >= MAX_DATAGRAMS_PER_TURN {
+                    routed_count = 0;
+                    tokio::task::yield_now().await;
+                }
             }
             Some(outcome) = server.tasks.join_next() => match outcome {
                 Ok(key) => server.router.remove_connection(&key),
@@ -149,13 +156,15 @@ impl Router {
         connections.insert(key, Route { sender, local_ip });
         self.has_new_connection.notify_one();
         let mut shared_links = self.shared_links.lock();
-        let counts = shared_links.entry(get_site_address(key.0)).or_default();
+        let counts = shared_links
+            .entry(get_site_address(key.0.ip()))
+            .or_default();
         Some((receiver, counts.clone()))
     }
 
     fn remove_connection(&self, key: &ConnectionKey) {
         self.connections.write().remove(key);
-        let (mut shared_links, ip) = (self.shared_links.lock(), get_site_address(key.0));
+        let (mut shared_links, ip) = (self.shared_links.lock(), get_site_address(key.0.ip()));
         if shared_links
             .get(&ip)
             .is_some_and(|count| Arc::strong_count(count) == 1)
@@ -320,13 +329,5 @@ impl Context {
             reply,
             reply.len(),
         );
-    }
-}
-
-/// Returns what the devices of one site have in common: an IPv4 address behind NAT, or an IPv6 /64 prefix.
-fn get_site_address(address: SocketAddr) -> IpAddr {
-    match address.ip().to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
     }
 }

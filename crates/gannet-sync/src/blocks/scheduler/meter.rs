@@ -8,7 +8,7 @@ use crate::blocks::limits::{
 
 /// How long the window is at least [`INITIAL_WINDOW_BYTES`].
 const INITIAL_PERIOD: Duration = Duration::from_secs(5);
-const MIN_WINDOW_BYTES: u64 = 128 << 10;
+pub(super) const MIN_WINDOW_BYTES: u64 = 128 << 10;
 /// What the window covers beyond three round trips, for the holder's reads.
 const WINDOW_SLACK: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_PERIOD: Duration = Duration::from_millis(20);

@@ -4,6 +4,7 @@
 //! after a restart, the state is rebuilt from the stored wants, manifests and partial blocks.
 
 mod ban;
+mod budget;
 mod chains;
 mod holders;
 mod meter;
@@ -45,6 +46,7 @@ pub(super) struct Scheduler {
     mode: PartyKind,
     pub now: Duration,
     pub writer: Writer,
+    pub budget: budget::RequestBudget,
     /// The links that may have something new to send.
     pub woken: BTreeSet<LinkId>,
     /// Offers to answer with a refusal.
@@ -234,6 +236,7 @@ impl Scheduler {
             mode,
             now: Duration::ZERO,
             writer: Writer::default(),
+            budget: Default::default(),
             woken: BTreeSet::new(),
             refusals: Vec::new(),
             failed_holders: BTreeSet::new(),
@@ -285,6 +288,7 @@ impl Scheduler {
             self.remove_repository_source(link, repository);
         }
         self.sources.remove(&link);
+        self.budget.record_source(link, 0, 0);
     }
 
     /// Queries `link` for every root of `repository`, now and later.

@@ -42,6 +42,13 @@ impl Scheduler {
 
     /// Returns the next `Cancel` or `Request` for `link`.
     pub fn poll_request(&mut self, link: LinkId) -> Option<Message> {
+        let window_bytes = self.sources[&link].meter.get_window_bytes(self.now);
+        let message = self.build_request(link, self.budget.scale_window(window_bytes));
+        (self.budget).record_source(link, window_bytes, self.sources[&link].flight_bytes);
+        message
+    }
+
+    fn build_request(&mut self, link: LinkId, window_bytes: u64) -> Option<Message> {
         let now = self.now;
         let source = self.get_source(link);
         if !source.unsent_cancels.is_empty() {
@@ -50,7 +57,6 @@ impl Scheduler {
                 request_numbers: source.unsent_cancels.drain(..count).collect(),
             });
         }
-        let window_bytes = source.meter.get_window_bytes(now);
         let request_limit = source
             .ban_state
             .get_request_limit(now)

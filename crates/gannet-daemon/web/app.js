@@ -11,6 +11,7 @@ import { Overview } from "./overview.js";
 import { RepositoryStatus } from "./problems.js";
 import { Settings } from "./settings.js";
 import { CreateRepository, JoinRepository } from "./setup.js";
+import { Transfers } from "./transfers.js";
 import { useLayoutEffect, useRef, useState } from "./vendor/hooks.js";
 import { Fragment, h, render } from "./vendor/preact.js";
 import { summarizeDevice } from "./verdict.js";
@@ -19,6 +20,7 @@ import { summarizeDevice } from "./verdict.js";
 const REPOSITORY_SCREENS = [
   ["status", "Status", RepositoryStatus],
   ["files", "Files", Files],
+  ["transfers", "Transfers", Transfers],
   ["history", "History", HistoryScreen],
   ["conflicts", "Conflicts", Conflicts],
   ["members", "Members", Members],

@@ -13,6 +13,7 @@ import {
   formatTime,
 } from "./format.js";
 import { restoreFiles } from "./history.js";
+import { FetchButton } from "./transfers.js";
 import { Fragment, h } from "./vendor/preact.js";
 
 /** @type {Record<string, string>} By a file's `checkout_problem`, or else by its state. */
@@ -169,6 +170,7 @@ function PathControls({ repository, path, state }) {
         { href: formatScreenRoute(repository, "history", path), "aria-label": `Versions: ${escapeText(subject)}` },
         "Versions",
       ),
+    state && state !== "complete" && h(FetchButton, { repository, path }),
     (!state || state === "not_selected") && h(ActionButton, { label: "Keep here", subject, task: keepFiles }),
     state !== "not_selected" && h(ActionButton, { label: "Free space", subject, task: freeSpace }),
   );

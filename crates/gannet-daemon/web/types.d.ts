@@ -33,6 +33,7 @@ interface Repository {
   blocks_not_held: number;
   files_not_selected: number;
   files_pending: number;
+  files_on_hold: number;
   repository_id: string;
   name: string;
   working_directory: string | null;
@@ -88,6 +89,21 @@ interface ListedFile {
 interface Listing extends Paged {
   directories: { path: string; file_count: number; not_selected_count: number; size: number }[];
   files: ListedFile[];
+}
+interface QueuedFile {
+  path: string;
+  direction: "upload" | "download";
+  remaining_bytes: number;
+  end_bytes: number;
+  class: number;
+  is_on_hold: boolean;
+  is_requested: boolean;
+  exceeds_budget: boolean;
+}
+interface TransferQueue {
+  files: QueuedFile[];
+  file_count: number;
+  byte_count: number;
 }
 interface Eviction {
   file_count: number;
@@ -196,6 +212,11 @@ interface Queries {
   };
   remotes: Remote[];
   setup: { member_name: string; device_name: string; directory: string | null; relays: string[] };
+  transfers: Paged & {
+    rules: { pattern: string; priority: "first" | "normal" | "last" | "hold" }[];
+    upload: TransferQueue;
+    download: TransferQueue;
+  };
 }
 
 /** The result of each POST. */
@@ -208,6 +229,7 @@ interface Actions {
   "dismiss-excluded-work": null;
   "dismiss-notices": null;
   evict: Eviction;
+  fetch: { is_requested: boolean };
   invite: Invitation;
   join: { repository_count: number; member_name: string | null };
   "keep-excluded-work": string[] | null;
@@ -230,6 +252,7 @@ interface Actions {
   restore: { file_count: number; remarks: string[]; remark_count: number; earlier_count: number };
   "revoke-invitation": null;
   "set-limits": null;
+  "set-priority": null;
   "set-role": { lowered_devices: string[]; unraised_devices: string[]; invitations: string[] };
   sync: null;
 }

@@ -74,6 +74,19 @@ export function isUnsent(problem) {
   return UNSENT_KINDS.includes(problem.kind);
 }
 
+/**
+ * Returns whether all the unsent work of `repository` is on hold.
+ * @param {Repository} repository
+ */
+function isOnHold(repository) {
+  const unsent = repository.problems.filter(isUnsent);
+  const sumField = (/** @type {"file_count" | "operation_count"} */ name) =>
+    unsent.reduce((total, problem) => total + problem[name], 0);
+  return (
+    repository.files_on_hold > 0 && repository.files_on_hold >= sumField("file_count") && !sumField("operation_count")
+  );
+}
+
 /** @param {Repository} repository */
 function isConnected(repository) {
   return repository.connections.some(isUsable);
@@ -130,6 +143,7 @@ export function findBlocker({ traffic }, repository) {
   if (hasProblem(repository, "paused")) return "Sync is paused. Resume it to send your work.";
   if (hasProblem(repository, "mass_deletion") && !hasProblem(repository, "not_held"))
     return "A deletion of many files is sent only if you confirm it.";
+  if (isOnHold(repository)) return "Files that are on hold are not sent. See the repository's Transfers.";
   if (!isConnected(repository)) return "It is sent as soon as a relay is connected and accepts it.";
   if (repository.blocks_not_held === 0) return null;
   const connections = repository.connections.filter(

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::{
     conflicts, errors::describe_error, files, history, members, purges, report::Reporter, settings,
-    setup,
+    setup, transfers,
 };
 use crate::Services;
 
@@ -126,6 +126,7 @@ fn run_query(resource: &str, call: &Call) -> ApiResult {
         "members" => members::list_members(call),
         "remotes" => settings::list_remotes(call),
         "setup" => setup::get_defaults(call),
+        "transfers" => transfers::list_transfers(call),
         _ => Err(ApiError::UnknownResource),
     }
 }
@@ -140,6 +141,7 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "dismiss-excluded-work" => members::dismiss_excluded_work(call),
         "dismiss-notices" => files::dismiss_notices(call),
         "evict" => files::evict_files(call),
+        "fetch" => transfers::fetch_file(call),
         "invite" => members::create_invitation(call),
         "join" => setup::join_repositories(call),
         "keep-excluded-work" => members::keep_excluded_work(call),
@@ -155,6 +157,7 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "restore" => history::restore_files(call),
         "revoke-invitation" => members::revoke_invitation(call),
         "set-limits" => settings::set_limits(call),
+        "set-priority" => transfers::set_priority(call),
         "set-role" => members::set_role(call),
         _ => Err(ApiError::UnknownResource),
     }

@@ -27,6 +27,7 @@ const ASSETS: &[(&str, &str)] = include_assets![
     "rows.js",
     "settings.js",
     "setup.js",
+    "transfers.js",
     "verdict.js"
 ];
 

@@ -109,7 +109,7 @@ fn parse_listing_options(call: &Call) -> ApiResult<ListingOptions> {
     })
 }
 
-fn build_pattern(call: &Call) -> ApiResult<String> {
+pub(super) fn build_pattern(call: &Call) -> ApiResult<String> {
     Ok(call
         .parse_optional("path")?
         .map_or_else(|| "*".to_owned(), |path| Selection::format_pattern(&path)))

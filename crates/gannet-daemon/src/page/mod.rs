@@ -18,6 +18,7 @@ mod server;
 mod settings;
 mod setup;
 mod status_cache;
+mod transfers;
 
 use std::{sync::Arc, time::Duration};
 

@@ -70,6 +70,8 @@ pub struct Status {
     pub files_not_held: u64,
     /// The total size of those files.
     pub bytes_not_held: u64,
+    /// Those of them that are not sent, because they are on hold.
+    pub files_on_hold: u64,
     /// The effective operations that wait for an epoch key.
     pub operations_pending: u64,
     /// The effective operations that need a newer Gannet.
@@ -164,6 +166,10 @@ impl Repository {
         self.examine_holding(&tree, workdir.as_ref(), &mut status)?;
         self.examine_history(&tree, &mut status)?;
         self.examine_files(&tree, workdir.as_ref(), &mut status)?;
+        drop(tree);
+        if status.files_not_held > 0 {
+            status.files_on_hold = self.count_files_on_hold()?;
+        }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let bans = self.get_device().get_block_store()?.list_bans(now)?;
         status.banned_peers = bans.into_iter().map(|(key, _)| key).collect();

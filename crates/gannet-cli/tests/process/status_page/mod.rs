@@ -17,6 +17,7 @@ mod members;
 mod problems;
 mod scale;
 mod setup;
+mod transfers;
 #[cfg(unix)]
 mod verdicts;
 

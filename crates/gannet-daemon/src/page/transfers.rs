@@ -1,0 +1,96 @@
+//! The queue of transfers, and the controls that change its order.
+
+use gannet::{TransferMark, status::TransferDirection};
+use serde_json::{Value, json};
+
+use super::{
+    api::{ApiError, ApiResult, Call},
+    files::build_pattern,
+};
+
+const FILES_PER_PAGE: usize = 100;
+
+/// Returns the rules, and one page of each direction's queue. `end_bytes` includes the files before.
+pub(super) fn list_transfers(call: &Call) -> ApiResult {
+    let repository = call.get_repository()?;
+    let (queue, offset) = (
+        repository.list_transfer_queue()?,
+        call.parse_optional("offset")?.unwrap_or(0),
+    );
+    let describe_direction = |direction| {
+        let (mut files, mut file_count, mut byte_count) = (Vec::new(), 0, 0_u64);
+        for file in queue.iter().filter(|file| file.direction == direction) {
+            byte_count = byte_count.saturating_add(file.remaining_bytes);
+            if file_count >= offset && files.len() < FILES_PER_PAGE {
+                let mut description = json!(file);
+                description["end_bytes"] = byte_count.into();
+                files.push(description);
+            }
+            file_count += 1;
+        }
+        (
+            file_count,
+            json!({"files": files, "file_count": file_count, "byte_count": byte_count}),
+        )
+    };
+    let [upload, download] =
+        [TransferDirection::Upload, TransferDirection::Download].map(describe_direction);
+    Ok(json!({
+        "rules": repository.manage_files().get_priorities()?.get_rules(),
+        "upload": upload.1,
+        "download": download.1,
+        "entry_count": upload.0.max(download.0),
+        "page_length": FILES_PER_PAGE,
+    }))
+}
+
+/// Gives the mark `priority` to `path`, or to the files of a rule's `pattern`.
+pub(super) fn set_priority(call: &Call) -> ApiResult {
+    let mark = match call.get_text("priority") {
+        "first" => TransferMark::First,
+        "normal" => TransferMark::Normal,
+        "last" => TransferMark::Last,
+        "hold" => TransferMark::Hold,
+        name => {
+            return Err(ApiError::Refused(format!(
+                "Invalid priority {name:?}: expected first, normal, last or hold."
+            )));
+        }
+    };
+    let pattern = match call.parse_optional("pattern")? {
+        Some(pattern) => pattern,
+        None => build_pattern(call)?,
+    };
+    call.get_repository()?
+        .manage_files()
+        .set_priority(&pattern, mark)?;
+    crate::request_sync(call.device)?;
+    Ok(Value::Null)
+}
+
+/// Has the file `path` fetched first. Unless a remote is known to hold it, its author is asked to send it first.
+pub(super) fn fetch_file(call: &Call) -> ApiResult {
+    let (repository, path) = (
+        call.get_repository()?,
+        call.parse::<gannet::TreePath>("path")?,
+    );
+    let entries = repository
+        .manage_files()
+        .list_matching_files(&build_pattern(call)?)?;
+    let (tree, mut versions, mut has_holder) = (repository.get_tree()?, Vec::new(), true);
+    for entry in &entries {
+        versions.extend(tree.list_members(entry.clone())?);
+    }
+    drop(tree);
+    repository.for_each_location::<gannet::Error>(None, Some(&path), |location| {
+        has_holder &= location.is_here || !location.holders.is_empty();
+        Ok(())
+    })?;
+    (repository.manage_files())
+        .demand_files(&Vec::from_iter(entries.into_iter().map(|entry| entry.path)))?;
+    if !has_holder {
+        repository.request_versions(&versions)?;
+    }
+    crate::request_sync(call.device)?;
+    Ok(json!({"is_requested": !has_holder}))
+}

@@ -34,8 +34,9 @@ CPU seconds on tmpfs, in single runs on a machine with a load of 90, also with t
 | Case | 0.4.0 | Now | Why |
 |---|---|---|---|
 | 2,000 files are renamed and edited: the sender | 17.4, 9.6 MB | 1.34, 0.63 MB | The delta base is the file with the same path suffix. The edit without the rename takes 0.98 and 0.63 MB. |
-| The receiver | 2.1 | 1.2 | No pairing |
-| An unchanged sync beside 50,000 unread updates | 1.02 | 0.27 | The scan's own `stat` has the access time and the link count, so only links of read or changed files are examined. |
+| The same with 200 and 20,000 files | Not run | 0.18, 12.2 | 0.13 and 10.7 without the rename |
+| The receiver of 2,000 | 2.1 | 1.2 | No pairing |
+| An unchanged sync beside 50,000 unread updates | 1.02 | 0.27 | The scan's own `stat` has the access time and the link count, so only links of read or changed files are examined. With no update it takes 0.26. |
 | Catch-up of 30,000 operations; if the old files were read | 4.6; 6.9 | 4.2; 5.2 | No tracing of the history |
 | The first sync after a program has read all files of the latter | 0.36 | 1.48 | Worse: the new files had links too, and each is hashed once when its link goes |
 

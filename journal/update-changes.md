@@ -40,6 +40,7 @@ The goal of 0.6 s was set beside 0.31 s with no update. Here that took 0.45 s, a
 | Cost | 0.4.0 | Now |
 |---|---|---|
 | Receiving one cell of the 100 MB CSV file, if it was read here | 0.19 | 0.47 |
+| The same at 500 MB | Not run | 2.4, and 104 MB |
 | Receiving 2,000 edited files that were read here | 1.2 | 1.5 |
 
 A file that nothing has read on this device records nothing. The receiver could skip the lines in blocks that both versions share, except that it needs each changed line's count.

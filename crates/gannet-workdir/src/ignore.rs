@@ -41,7 +41,7 @@ static BUILT_IN_RULES: LazyLock<Arc<DirectoryRules>> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Verdict {
     Included,
-    /// Only received rules in a local ignore file ignore it. The user may not know them, so it is reported.
+    /// Only a local ignore file ignores it. That has no history, and the user may not know it, so the path is reported.
     Retained {
         /// Whether those rules match a directory, which is the path or one of its ancestors.
         is_directory_match: bool,
@@ -61,10 +61,10 @@ pub(super) struct IgnoreRules {
 /// The rules of one directory, linked to those of the nearest ancestor that has some.
 #[derive(Default)]
 struct DirectoryRules {
-    /// Those of its ignore file, followed by the user's own in its local ignore file.
+    /// Those of its ignore file.
     patterns: Vec<Pattern>,
-    /// What `patterns` would be with each received version in its local ignore file.
-    received_patterns: Vec<Vec<Pattern>>,
+    /// What `patterns` would be with each received version in its local ignore file, and with the user's own lines there.
+    local_patterns: Vec<Vec<Pattern>>,
     /// The length of the directory's path with its trailing separator.
     prefix_length: usize,
     parent: Option<Arc<DirectoryRules>>,
@@ -115,10 +115,10 @@ impl IgnoreRules {
         Ok(self.extend(text, &read_local_rules(directory)?, path))
     }
 
-    /// Returns whether the directory `path`, whose rules these are, has received rules in its local ignore file.
-    pub fn has_received_rules(&self, path: &str) -> bool {
+    /// Returns whether the directory `path`, whose rules these are, has a local ignore file.
+    pub fn has_local_rules(&self, path: &str) -> bool {
         self.nearest.as_ref().is_some_and(|rules| {
-            !rules.received_patterns.is_empty() && rules.prefix_length == measure_prefix(path)
+            !rules.local_patterns.is_empty() && rules.prefix_length == measure_prefix(path)
         })
     }
 
@@ -142,7 +142,7 @@ impl IgnoreRules {
                 prefix_length: rules.prefix_length,
             };
             let mut has_undecided_version = false;
-            for patterns in &rules.received_patterns {
+            for patterns in &rules.local_patterns {
                 match find_match(patterns) {
                     Some(true) => verdict = verdict.or(Some(retained)),
                     Some(false) => {}
@@ -189,9 +189,11 @@ impl IgnoreRules {
         let received_patterns = local.sections.iter().map(|section| {
             parse_patterns(section.list_effective_rules(&text).chain(own_lines.clone()))
         });
+        let own_patterns = (!local.own_lines.is_empty())
+            .then(|| parse_patterns(text.lines().chain(own_lines.clone())));
         let rules = DirectoryRules {
-            received_patterns: received_patterns.collect(),
-            patterns: parse_patterns(text.lines().chain(own_lines)),
+            local_patterns: received_patterns.chain(own_patterns).collect(),
+            patterns: parse_patterns(text.lines()),
             prefix_length: measure_prefix(directory),
             parent: self.nearest.clone(),
         };

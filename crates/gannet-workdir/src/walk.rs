@@ -67,9 +67,9 @@ pub enum SkipReason {
         "it holds an invitation link or a secret key, which every member could use; delete that text (in a SQLite database, then run VACUUM) or move the file out of the working directory"
     )]
     EmbeddedSecret,
-    /// It is untracked, and only received rules in this local ignore file ignore it.
+    /// It is untracked, and only this local ignore file ignores it.
     #[error(
-        "rules from another device, which are kept in {0:?}, ignore it; add a rule for it to {IGNORE_FILE_NAME}, with `!` to sync it"
+        "only {0:?} ignores it, where rules from other devices are kept; add a rule for it to {IGNORE_FILE_NAME} to keep it private, or end that local file with a `!` rule to sync it"
     )]
     ReceivedRule(String),
     /// A directory whose received ignore rules could not be written to its local ignore file.
@@ -277,7 +277,7 @@ impl Visit<'_> {
                 return Ok(self.skip_directory(SkipReason::Unreadable(cause)));
             }
         };
-        if (rules.as_ref()).is_some_and(|rules| rules.has_received_rules(self.path)) {
+        if (rules.as_ref()).is_some_and(|rules| rules.has_local_rules(self.path)) {
             listing.retaining_directories.push(self.path.to_owned());
         }
         entries

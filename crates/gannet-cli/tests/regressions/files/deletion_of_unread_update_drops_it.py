@@ -1,9 +1,10 @@
 # Bug: record10-2
-# Variants: --directory --shapefile --merged --renamed-before --trash
+# Variants: --directory --shapefile --merged --renamed-before --trash --daemon
 """OF-8: Bob deletes a file whose update nothing has read. The update must stay, and a second deletion must remove it.
 
 --directory deletes the file's directory. --shapefile uses a set, and --merged an update that is a merge.
---renamed-before commits a rename first. With --trash the file moves out of the working directory, and with --control it is read first.
+--renamed-before commits a rename first, and --daemon lets a daemon commit and return the file.
+With --trash the file moves out of the working directory, and with --control it is read first.
 Those two delete it at once.
 """
 
@@ -31,6 +32,9 @@ if variant == "--renamed-before":
 elif IS_CONTROL:
     bob.read_files()
 
+if variant == "--daemon":
+    bob.start_daemon()
+    require_condition(wait_until(lambda: bob.count_events("complete"), 20), "the daemon printed no `complete` within 20 s")
 results = []
 for _ in range(2):
     for path in set(paths) & set(bob.list_files()):
@@ -40,6 +44,8 @@ for _ in range(2):
             shutil.rmtree(bob.directory / "site")
         else:
             (bob.directory / path).unlink()
+    if variant == "--daemon" and not results and not wait_until((bob.directory / paths[0]).exists, 20):
+        report_result(False, "the daemon returns the file", bob.list_files())
     sync_devices(bob, alice)
     update_count = sum(b"colony,9001" in content for content in alice.read_files().values())
     results.append((update_count, len(set(paths) & set(bob.list_files()))))

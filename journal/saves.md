@@ -5,6 +5,7 @@ These decisions were made from counterexamples. The thresholds are judgements; n
 ## A save from a stale buffer
 
 This is the design of release 0.2.0. [Forward-only files](forward-only-files.md) replaced the sample and the hard links.
+[Unread updates](unread-updates.md) and [recorded changes](update-changes.md) are the current rules.
 
 An editor that loaded a file before an update saved over it, and the update vanished everywhere with no conflict. Treating every first save after an
 update as concurrent would make taking turns a conflict.
@@ -48,3 +49,23 @@ The daemon committed 50 ms after each event: a temporary file, a deletion betwee
 | An explicit timestamp within 10 s of a save is a version | Any longer gap before `utimensat` | A second operation, with no content transfer above 4 KiB |
 
 The last row did nothing at first: receivers ignored a version with equal content. They now set its time on the existing file.
+
+## What is open, and why
+
+Once a program has read an update, only bytes are left as evidence. Each of these has two histories with equal bytes and calls that need opposite results, and its file in `bugs/` gives both.
+
+| Bugs | The two histories |
+|---|---|
+| saves-2, leads-3, merge3-12, and saves-1 without a deletion | A correction or deletion of received rows, and a stale save that adds similar ones |
+| saves-1 and files-24 with a deletion | A save that deletes first, and a new file from the same template |
+| checks-1, known-B2 | An edit of an opaque update, and a stale save |
+| files2-10, files2b-5 | A committed transaction, and half of another one that leaves no lock and no journal |
+| known-B3 | A save in the instant before a rename on exfat-fuse, and no save |
+| files-20 | After a loss of the state, an edited tracked file, and a private file of that name |
+
+These can be decided, and were not built:
+
+- **files-25.** Move a set's main part to its displaced name in the staging directory, run the other steps, and install it last. `recover_exchange` already handles that state after a crash, but `run_step`
+  inspects the old file under its name, and `undo_step` would need the reverse order. It belongs in an installer that a simulation can kill at each call.
+- **files2b-2, files5-5.** A stale save of a version under a former path needs a common ancestor under the new one, to merge instead of conflict.
+- **unread9-3.** The commit that removes a read file's link has positive evidence of the read, and could store it in the record.

@@ -1,5 +1,5 @@
 # Bug: upgrade6-7
-# Requires: GANNET_0_2_0 strace
+# Requires: GANNET_0_2_0 GANNET_0_4_0 strace
 """UP-1, OF-8: the first command after an upgrade from 0.2.0 is killed while it converts the link of an unread update.
 
 A save by rename then replaces that update with no conflict and no notice, as in operator2-1.
@@ -15,7 +15,7 @@ from harness import *
 root = set_up()
 # A tmpfs records access times, whatever the mount options of the temporary directory.
 mount_tmpfs(root / "devices", "100m")
-relay = Relay(root)
+relay = Relay(root, binary=pathlib.Path(os.environ["GANNET_0_4_0"]))
 url, (colleague, user) = create_team(root / "devices", relay.url, ["colleague", "user"], binary=pathlib.Path(os.environ["GANNET_0_2_0"]))
 original, update, save = (random.Random(seed).randbytes(20_000) for seed in range(3))
 colleague.write_file("model.bin", original)

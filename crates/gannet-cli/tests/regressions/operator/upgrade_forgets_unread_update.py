@@ -1,5 +1,5 @@
 # Bug: operator2-1
-# Requires: GANNET_0_2_0
+# Requires: GANNET_0_2_0 GANNET_0_4_0
 """UP-1, OF-8: after an upgrade, a save by rename replaces an unread update that 0.2.0 wrote, with no conflict.
 
 Both releases keep that update if they run the whole sequence. GANNET_0_2_0 is the executable of 0.2.0.
@@ -16,7 +16,7 @@ old_binary = pathlib.Path(os.environ["GANNET_0_2_0"])
 require(old_binary.exists(), f"GANNET_0_2_0={old_binary} does not exist")
 # A tmpfs records access times, whatever the mount options of the temporary directory.
 mount_tmpfs(root / "devices", "100m")
-relay = Relay(root)
+relay = Relay(root, binary=pathlib.Path(os.environ["GANNET_0_4_0"]))
 url, (colleague, user) = create_team(root / "devices", relay.url, ["colleague", "user"], binary=old_binary)
 original, update, save = (os.urandom(20_000) for _ in range(3))
 colleague.write_file("model.bin", original)

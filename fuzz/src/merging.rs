@@ -114,8 +114,8 @@ impl gannet_merge::VersionStore for Contents<'_> {
         Ok(Vec::new())
     }
 
-    fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()> {
-        fs::write(path, self.contents[usize::from(version.id_prefix[0])])
+    fn copy_content(&self, version: &VersionId, output: &mut dyn io::Write) -> io::Result<()> {
+        output.write_all(self.contents[usize::from(version.id_prefix[0])])
     }
 
     fn get_other_files(&self) -> &[(String, VersionId)] {

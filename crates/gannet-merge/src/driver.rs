@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::Path};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    Lineage, Result,
+    Lineage, Result, VersionId, VersionStore,
     conversion::parse_number,
     engine::Plan,
     keys::{Key, KeyMap, KeySet},
@@ -26,6 +26,21 @@ pub(crate) trait MergeDriver: Sync {
     const MATCHES_BY_CONTENT: bool;
 
     fn open(&self, path: &Path) -> Result<Self::Dataset>;
+
+    fn open_version(&self, source: &VersionSource) -> Result<Self::Dataset>;
+
+    /// Returns the size of the file, in bytes.
+    fn get_size(&self, dataset: &Self::Dataset) -> u64;
+
+    /// Returns what is certain without [`Self::compare`] about its updates of the rows `keys` of `table` in `new`.
+    fn find_update_origins(
+        &self,
+        _old_and_new: [&Self::Dataset; 2],
+        _table: &Table,
+        _keys: &[Key],
+    ) -> UpdateOrigins {
+        UpdateOrigins::Unknown
+    }
 
     /// Returns the lineage of `new` with `old` as its only parent. Without `old`, all rows are new.
     fn compare(&self, old: Option<&Self::Dataset>, new: &Self::Dataset) -> Result<Lineage>;
@@ -55,8 +70,13 @@ pub(crate) trait MergeDriver: Sync {
     }
 
     /// Returns a hash of each row of `dataset`, to compare a merge with that of [`Self::get_released_driver`].
-    fn hash_rows(&self, _dataset: &Self::Dataset) -> Vec<u128> {
-        Vec::new()
+    fn hash_rows(&self, _dataset: &Self::Dataset) -> Result<Vec<u128>> {
+        Ok(Vec::new())
+    }
+
+    /// Returns whether [`Self::get_released_driver`] would write the same file for an equal `plan`.
+    fn is_independent_of_rules(&self, _plan: &Plan<Self>) -> bool {
+        false
     }
 
     /// Returns the differences between the heads by which `plan` may combine rows wrongly.
@@ -65,6 +85,22 @@ pub(crate) trait MergeDriver: Sync {
     /// Writes the primary head with the changes of `plan` to `output`, which does not exist.
     /// Returns the map from the keys of `plan` to those of `output`.
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps>;
+}
+
+/// A version for [`MergeDriver::open_version`].
+pub(crate) struct VersionSource<'a> {
+    pub store: &'a dyn VersionStore,
+    pub id: VersionId,
+    pub digest: &'a [u8; 32],
+}
+
+/// Which old rows a comparison may report as the earlier form of some updated rows.
+pub(crate) enum UpdateOrigins {
+    /// It reports none of them as updated.
+    Absent,
+    /// Only the rows with their keys.
+    SameKeys,
+    Unknown,
 }
 
 /// Why a merge may combine the rows of `table` wrongly.
@@ -257,7 +293,7 @@ pub(crate) fn hash_values<'a>(values: impl IntoIterator<Item = &'a Value>) -> u1
 #[derive(Default)]
 pub(crate) struct TableEdit {
     /// The old and the new key of rows that both versions have.
-    pub pairs: Vec<(Key, Key)>,
+    pub pairs: KeyMap,
     pub inserted: Vec<Key>,
     pub deleted: Vec<Key>,
     pub updated: BTreeMap<String, Vec<Key>>,
@@ -281,7 +317,7 @@ impl TableEdit {
             KeySet::from_keys(self.inserted),
             KeySet::from_keys(self.deleted),
         );
-        let pairs = KeyMap::from_pairs(self.pairs);
+        let pairs = self.pairs;
         let mentioned = pairs
             .union(&pairs.invert())
             .union(&inserted)

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::Path};
 use tempfile::TempDir;
 
 use crate::{
-    Difference, History, Lineage, MergeOptions, Result, VersionId, VersionStore,
+    Difference, History, Lineage, MergeOptions, PagedFile, Result, VersionId, VersionStore,
     difference::compute_difference,
     driver::{MergeDriver, Value},
     drivers::{CsvDriver, SqliteDriver, TextDriver, for_each_csv_key},
@@ -43,11 +43,11 @@ macro_rules! with_driver {
     ($format:expr, $driver:ident => $body:expr) => {
         match $format {
             Format::Sqlite => {
-                let $driver = &SqliteDriver;
+                let $driver = &SqliteDriver::default();
                 $body
             }
             Format::Csv => {
-                let $driver = &CsvDriver(Rules::Current);
+                let $driver = &CsvDriver::new();
                 $body
             }
             Format::Text(syntax) => {
@@ -84,7 +84,7 @@ impl Format {
     }
 
     /// Creates the file `output` with the merge of `heads`, and returns its lineage. The rows depend
-    /// only on the set of `heads`, their ancestors and the choices.
+    /// only on the set of `heads`, their ancestors and the choices. See [`VersionStore::get_reference_path`] for its form.
     pub fn merge(
         self,
         history: &History,
@@ -122,7 +122,7 @@ impl Format {
         let lineage = match merge(history, store, heads, output) {
             Err(MergeError::Refused(_)) => {
                 // A refusal can leave a partial result.
-                let _ = std::fs::remove_file(output);
+                let _ = PagedFile::remove(output);
                 return merge_renumbered(output);
             }
             result => result?,

@@ -59,18 +59,13 @@ pub trait VersionStore: Sync {
     /// Returns those of `versions` whose content is absent.
     fn list_missing(&self, versions: &[VersionId]) -> io::Result<Vec<VersionId>>;
 
-    /// Creates the file `path` with the content of `version`.
-    fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()>;
+    /// Writes the content of `version` to `output`. Several calls may run at once.
+    fn copy_content(&self, version: &VersionId, output: &mut dyn io::Write) -> io::Result<()>;
 
-    /// Like [`Self::write_content`], given another version and a file with its content.
-    /// Several calls run at once.
-    fn write_similar_content(
-        &self,
-        version: &VersionId,
-        path: &Path,
-        _similar: (&VersionId, &Path),
-    ) -> io::Result<()> {
-        self.write_content(version, path)
+    /// Returns where merges of this database keep one whole file for later merges. The result of a merge is
+    /// then a patch of that file, which [`crate::PagedFile`] reads.
+    fn get_reference_path(&self) -> Option<&Path> {
+        None
     }
 
     /// Returns the other databases and CSV files that may hold keys of the merged file: the name of

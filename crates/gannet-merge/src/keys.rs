@@ -46,6 +46,17 @@ impl KeyMap {
         }))
     }
 
+    /// Each span is a first key, the key that it maps to, and a number of consecutive keys.
+    pub fn from_spans(spans: impl IntoIterator<Item = (Key, Key, usize)>) -> Self {
+        Self::from_runs(spans.into_iter().filter_map(|(source, target, count)| {
+            Some(Run {
+                first: source,
+                last: source + count.checked_sub(1)? as Key,
+                offset: target.wrapping_sub(source),
+            })
+        }))
+    }
+
     pub fn from_keys(keys: impl IntoIterator<Item = Key>) -> KeySet {
         Self::from_pairs(keys.into_iter().map(|key| (key, key)))
     }

@@ -17,6 +17,7 @@ mod history;
 mod key_changes;
 mod keys;
 mod lineage;
+mod paged_file;
 mod renumbering;
 
 pub use self::{
@@ -28,6 +29,7 @@ pub use self::{
     history::{History, Provenance, Version, VersionId, VersionStore},
     key_changes::{KeyChanges, PATHS_TABLE, list_named_keys},
     lineage::Lineage,
+    paged_file::{PagedFile, PagedReader},
 };
 
 type Result<T, E = MergeError> = std::result::Result<T, E>;

@@ -100,8 +100,12 @@ impl VersionStore for RenumberedStore<'_> {
         Ok(self.renumbering.to_new_ids(&missing))
     }
 
-    fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()> {
-        (self.store).write_content(&self.renumbering.to_old_id(version), path)
+    fn copy_content(&self, version: &VersionId, output: &mut dyn io::Write) -> io::Result<()> {
+        (self.store).copy_content(&self.renumbering.to_old_id(version), output)
+    }
+
+    fn get_reference_path(&self) -> Option<&Path> {
+        self.store.get_reference_path()
     }
 
     fn get_other_files(&self) -> &[(String, VersionId)] {

@@ -337,7 +337,7 @@ impl FileManager<'_> {
         for (view, base) in views {
             let content = match allows_delta {
                 true => self.import_view(&importer, view)?,
-                false => importer.import_version(&mut self.open_view(view)?, None)?.0,
+                false => importer.import_version(&mut self.read_view(view)?, None)?.0,
             };
             let file = FileData {
                 content,

@@ -255,7 +255,7 @@ impl FileManager<'_> {
     /// If an earlier version is absent, the next sync fetches it.
     pub fn write_content(&self, entry: &FileEntry, output: &mut impl Write) -> Result<()> {
         if entry.is_view() {
-            io::copy(&mut self.open_view(entry)?, output).map_err(ContentError::Output)?;
+            io::copy(&mut self.read_view(entry)?, output).map_err(ContentError::Output)?;
             return Ok(());
         }
         let content = match self.read_content(entry)? {

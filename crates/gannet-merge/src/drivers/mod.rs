@@ -1,5 +1,6 @@
 //! The implementations of [`crate::driver::MergeDriver`].
 
+mod alignment;
 mod csv;
 mod sequence;
 mod sqlite;

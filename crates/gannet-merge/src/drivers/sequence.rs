@@ -1,13 +1,11 @@
 //! What CSV records and text lines share: they have an order, and no key but their index.
 
-use std::{collections::VecDeque, fs, ops::Range, path::Path};
+use std::{collections::BTreeMap, fs, io, path::Path};
 
-use foldhash::HashMap;
-use similar::{Algorithm, DiffTag, capture_diff_slices};
-
+pub use super::alignment::Alignment;
 use crate::{
     MAX_TEXT_BYTES, Result,
-    driver::MergeDriver,
+    driver::{MergeDriver, VersionSource},
     engine::{Plan, RowPlan},
     error::refuse,
     keys::{Key, KeyMap},
@@ -18,48 +16,96 @@ pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// A text file in an encoding that extends ASCII.
 pub struct TextFile {
-    pub has_byte_order_mark: bool,
+    pub style: TextStyle,
     /// Without the byte order mark.
     pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+pub struct TextStyle {
+    pub has_byte_order_mark: bool,
     /// `None` for ASCII, which is valid in every such encoding.
     is_utf8: Option<bool>,
+    pub first_ending: Option<&'static [u8]>,
+    /// It holds for an empty file too.
+    pub has_final_ending: bool,
+}
+
+/// Fails unless a file of `size` bytes can be merged as text.
+pub fn check_text(size: u64, has_nul: bool) -> Result<()> {
+    if size > MAX_TEXT_BYTES {
+        refuse!(
+            Limit,
+            "the file has {size} bytes, above the limit of {MAX_TEXT_BYTES}"
+        );
+    }
+    if has_nul {
+        refuse!(
+            Unreadable,
+            "it is not a text file, or its encoding is UTF-16"
+        );
+    }
+    Ok(())
 }
 
 impl TextFile {
     pub fn read(path: &Path) -> Result<Self> {
-        let size = fs::metadata(path)?.len();
-        if size > MAX_TEXT_BYTES {
-            refuse!(
-                Limit,
-                "the file has {size} bytes, above the limit of {MAX_TEXT_BYTES}"
-            );
-        }
-        let mut bytes = fs::read(path)?;
-        if bytes.contains(&0) {
-            refuse!(
-                Unreadable,
-                "it is not a text file, or its encoding is UTF-16"
-            );
-        }
-        let is_utf8 = (!bytes.is_ascii()).then(|| str::from_utf8(&bytes).is_ok());
-        let has_byte_order_mark = bytes.starts_with(BYTE_ORDER_MARK);
-        bytes.drain(
-            ..if has_byte_order_mark {
-                BYTE_ORDER_MARK.len()
-            } else {
-                0
-            },
-        );
-        Ok(Self {
-            has_byte_order_mark,
-            bytes,
-            is_utf8,
-        })
+        check_text(fs::metadata(path)?.len(), false)?;
+        Self::decode(fs::read(path)?)
     }
 
-    /// Fails unless the bytes of all `files` can be mixed.
-    pub fn check_encodings<'a>(files: impl IntoIterator<Item = &'a Self>) -> Result<()> {
-        let mut flags = files.into_iter().filter_map(|file| file.is_utf8);
+    pub fn read_version(source: &VersionSource) -> Result<Self> {
+        /// It keeps the bytes up to the limit, and counts all.
+        struct Output(Vec<u8>, u64);
+        impl io::Write for Output {
+            fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+                self.1 += bytes.len() as u64;
+                if self.1 <= MAX_TEXT_BYTES {
+                    self.0.extend_from_slice(bytes);
+                }
+                Ok(bytes.len())
+            }
+
+            fn flush(&mut self) -> io::Result<()> {
+                Ok(())
+            }
+        }
+        let mut output = Output(Vec::new(), 0);
+        source.store.copy_content(&source.id, &mut output)?;
+        check_text(output.1, false)?;
+        output.0.shrink_to_fit();
+        Self::decode(output.0)
+    }
+
+    fn decode(mut bytes: Vec<u8>) -> Result<Self> {
+        check_text(bytes.len() as u64, bytes.contains(&0))?;
+        let is_utf8 = (!bytes.is_ascii()).then(|| str::from_utf8(&bytes).is_ok());
+        let has_byte_order_mark = bytes.starts_with(BYTE_ORDER_MARK);
+        bytes.drain(..usize::from(has_byte_order_mark) * BYTE_ORDER_MARK.len());
+        let style = TextStyle::new(has_byte_order_mark, is_utf8, [&bytes, &bytes]);
+        Ok(Self { style, bytes })
+    }
+}
+
+impl TextStyle {
+    /// `head` has the text's first line with its ending, and `tail` its last byte.
+    pub fn new(has_byte_order_mark: bool, is_utf8: Option<bool>, [head, tail]: [&[u8]; 2]) -> Self {
+        let find_ending = |start: usize| {
+            [&b"\r\n"[..], b"\n", b"\r"]
+                .into_iter()
+                .find(|ending| head[start..].starts_with(ending))
+        };
+        Self {
+            has_byte_order_mark,
+            is_utf8,
+            first_ending: memchr::memchr2(b'\n', b'\r', head).and_then(find_ending),
+            has_final_ending: matches!(tail.last(), None | Some(b'\n' | b'\r')),
+        }
+    }
+
+    /// Fails unless the bytes of files with all `styles` can be mixed.
+    pub fn check_encodings<'a>(styles: impl IntoIterator<Item = &'a Self>) -> Result<()> {
+        let mut flags = styles.into_iter().filter_map(|style| style.is_utf8);
         if flags
             .next()
             .is_some_and(|first| flags.any(|flag| flag != first))
@@ -72,27 +118,12 @@ impl TextFile {
         Ok(())
     }
 
-    pub fn has_final_ending(&self) -> bool {
-        matches!(self.bytes.last(), None | Some(b'\n' | b'\r'))
-    }
-
-    /// Returns the first line ending at or after `offset`.
-    pub fn find_ending(&self, offset: usize) -> Option<&'static [u8]> {
-        let start = offset
-            + self.bytes[offset..]
-                .iter()
-                .position(|byte| matches!(byte, b'\n' | b'\r'))?;
-        [&b"\r\n"[..], b"\n", b"\r"]
-            .into_iter()
-            .find(|ending| self.bytes[start..].starts_with(ending))
-    }
-
     /// Records in `evidence` whether `self` converted the byte order mark and the line endings of `old`.
     /// Returns whether it converted either.
-    pub fn compare_style(&self, old: &Self, evidence: &mut Evidence) -> bool {
+    pub fn compare(&self, old: &Self, evidence: &mut Evidence) -> bool {
         evidence.has_new_byte_order_mark = self.has_byte_order_mark != old.has_byte_order_mark;
         evidence.has_new_endings =
-            (self.find_ending(0).zip(old.find_ending(0))).is_some_and(|(new, old)| new != old);
+            (self.first_ending.zip(old.first_ending)).is_some_and(|(new, old)| new != old);
         evidence.has_new_byte_order_mark || evidence.has_new_endings
     }
 }
@@ -118,89 +149,6 @@ pub fn trim_endings(bytes: &[u8]) -> &[u8] {
     &bytes[..length.map_or(0, |index| index + 1)]
 }
 
-/// Which items of an old and a new sequence are the same item.
-pub struct Alignment {
-    /// For each old item.
-    pub new_indexes: Vec<Option<usize>>,
-    /// For each new item.
-    pub old_indexes: Vec<Option<usize>>,
-    /// The old and the new items between two runs of equal ones.
-    pub gaps: Vec<(Range<usize>, Range<usize>)>,
-}
-
-impl Alignment {
-    /// Pairs the equal items that keep their order.
-    pub fn new(old: &[u128], new: &[u128]) -> Self {
-        let mut alignment = Self {
-            new_indexes: vec![None; old.len()],
-            old_indexes: vec![None; new.len()],
-            gaps: Vec::new(),
-        };
-        let mut follows_gap = false;
-        for operation in capture_diff_slices(Algorithm::Myers, old, new) {
-            let (tag, old_range, new_range) = operation.as_tag_tuple();
-            match (tag, alignment.gaps.last_mut()) {
-                (DiffTag::Equal, _) => old_range
-                    .zip(new_range)
-                    .for_each(|(old, new)| alignment.pair(old, new)),
-                (_, Some(gap)) if follows_gap => {
-                    (gap.0.end, gap.1.end) =
-                        (gap.0.end + old_range.len(), gap.1.end + new_range.len())
-                }
-                _ => alignment.gaps.push((old_range, new_range)),
-            }
-            follows_gap = tag != DiffTag::Equal;
-        }
-        alignment
-    }
-
-    pub fn pair(&mut self, old: usize, new: usize) {
-        (self.new_indexes[old], self.old_indexes[new]) = (Some(new), Some(old));
-    }
-
-    pub fn iter_unpaired_old(&self) -> impl Iterator<Item = usize> {
-        (0..self.new_indexes.len()).filter(|index| self.new_indexes[*index].is_none())
-    }
-
-    pub fn iter_unpaired_new(&self) -> impl Iterator<Item = usize> {
-        (0..self.old_indexes.len()).filter(|index| self.old_indexes[*index].is_none())
-    }
-
-    /// Pairs the remaining items that have equal hashes, in order, if they satisfy `is_same`.
-    pub fn pair_by_hash(
-        &mut self,
-        [hash_old, hash_new]: [&dyn Fn(usize) -> u128; 2],
-        is_same: impl Fn(usize, usize) -> bool,
-    ) {
-        let mut unpaired = HashMap::<u128, VecDeque<usize>>::default();
-        for old in self.iter_unpaired_old() {
-            unpaired.entry(hash_old(old)).or_default().push_back(old);
-        }
-        for new in Vec::from_iter(self.iter_unpaired_new()) {
-            let queue = unpaired.get_mut(&hash_new(new));
-            if let Some(old) = queue.and_then(|queue| queue.pop_front_if(|old| is_same(*old, new)))
-            {
-                self.pair(old, new);
-            }
-        }
-    }
-
-    pub fn iter_pairs(&self) -> impl Iterator<Item = (usize, usize)> {
-        (self.new_indexes.iter().enumerate()).filter_map(|(old, new)| Some((old, (*new)?)))
-    }
-
-    /// Returns the edit without its updates.
-    pub fn to_edit(&self) -> crate::driver::TableEdit {
-        crate::driver::TableEdit {
-            pairs: (self.iter_pairs().map(|(old, new)| (old as Key, new as Key))).collect(),
-            inserted: self.iter_unpaired_new().map(|index| index as Key).collect(),
-            deleted: self.iter_unpaired_old().map(|index| index as Key).collect(),
-            has_unpaired_rows: true,
-            ..Default::default()
-        }
-    }
-}
-
 /// One item of the merged sequence.
 #[derive(Clone, Copy)]
 pub struct Item<'a> {
@@ -215,44 +163,66 @@ pub struct Item<'a> {
 /// The primary gives the order. An item that it lacks comes before the next item of its own head that
 /// the primary has, so appended items follow those that the primary appended.
 pub fn order_items<'a, D: MergeDriver>(plan: &'a Plan<D>, lengths: &[usize]) -> Vec<Item<'a>> {
-    let table = &plan.tables[0];
-    let primary_rows = HashMap::from_iter(
-        table
+    let expand_run = |(first, count): (Item<'a>, usize)| {
+        (0..count as Key).map(move |index| Item {
+            key: first.key + index,
+            ..first
+        })
+    };
+    order_runs(plan, lengths)
+        .into_iter()
+        .flat_map(expand_run)
+        .collect()
+}
+
+/// Like [`order_items`], as runs: the first item of each, and its length. A run of several has consecutive
+/// items that every head has unchanged.
+pub fn order_runs<'a, D: MergeDriver>(
+    plan: &'a Plan<D>,
+    lengths: &[usize],
+) -> Vec<(Item<'a>, usize)> {
+    let (table, primary_length) = (&plan.tables[0], lengths[0] as Key);
+    let list_rows = |head: usize| {
+        let rows = table
             .rows
             .iter()
-            .filter_map(|row| Some((row.keys[0]?, row))),
+            .filter_map(|row| Some((row.keys[head]?, row)));
+        BTreeMap::from_iter(rows.filter(|(index, _)| (0..lengths[head] as Key).contains(index)))
+    };
+    let mut positioned = Vec::from_iter(
+        (list_rows(0).into_iter())
+            .map(|(key, row)| ((key, usize::MAX, 0), row.key.map(|_| key), row)),
     );
-    let mut positioned = Vec::new();
     for (head, length) in lengths.iter().enumerate().skip(1) {
-        let rows = HashMap::from_iter(
-            table
-                .rows
-                .iter()
-                .filter_map(|row| Some((row.keys[head]?, row))),
-        );
-        let mut successor = lengths[0] as Key;
-        for index in (0..*length as Key).rev() {
-            let row = rows.get(&index).copied();
-            match row.map_or_else(|| table.maps[head].get(index), |row| row.keys[0]) {
-                Some(key) => successor = key,
-                None => {
-                    let own = row.filter(|row| row.get_holder().0 == head);
-                    positioned.extend(
-                        own.and_then(|row| row.key)
-                            .map(|key| ((successor, head, index), Item { key, row })),
-                    );
-                }
+        let (mut successor, mut end) = (primary_length, *length as Key);
+        for (index, row) in list_rows(head).into_iter().rev() {
+            let next_key = (index + 1..end).find_map(|index| table.maps[head].get(index));
+            (successor, end) = (row.keys[0].or(next_key).unwrap_or(successor), index);
+            if row.get_holder().0 == head && row.key.is_some() {
+                positioned.push(((successor, head, index), row.key, row));
             }
         }
     }
-    for key in 0..lengths[0] as Key {
-        let row = primary_rows.get(&key).copied();
-        if row.is_none_or(|row| row.key.is_some()) {
-            positioned.push(((key, usize::MAX, 0), Item { key, row }));
-        }
+    positioned.sort_by_key(|(position, ..)| *position);
+    let (mut runs, mut next_key) = (Vec::new(), 0);
+    let create_run =
+        |key: Key, end: Key| (key < end).then(|| (Item { key, row: None }, (end - key) as usize));
+    for ((successor, head, _), key, row) in positioned {
+        let end = successor.clamp(next_key, primary_length);
+        runs.extend(create_run(next_key, end));
+        next_key = end + Key::from(head == usize::MAX);
+        runs.extend(key.map(|key| {
+            (
+                Item {
+                    key,
+                    row: Some(row),
+                },
+                1,
+            )
+        }));
     }
-    positioned.sort_by_key(|(position, _)| *position);
-    positioned.into_iter().map(|(_, item)| item).collect()
+    runs.extend(create_run(next_key, primary_length));
+    runs
 }
 
 /// Returns the map from the keys of `items` to their indexes.

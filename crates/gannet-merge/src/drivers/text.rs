@@ -7,13 +7,14 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     sequence::{
-        Alignment, BYTE_ORDER_MARK, Item, TextFile, map_to_indexes, order_items, trim_endings,
+        Alignment, BYTE_ORDER_MARK, Item, TextFile, TextStyle, map_to_indexes, order_items,
+        trim_endings,
     },
     syntax::check_syntax,
 };
 use crate::{
     Lineage, Result, Syntax,
-    driver::{Ambiguity, Column, MergeDriver, Row, Table, Value},
+    driver::{Ambiguity, Column, MergeDriver, Row, Table, Value, VersionSource},
     engine::{Plan, RowPlan},
     error::refuse,
     keys::{Key, KeyMap},
@@ -34,6 +35,16 @@ pub(crate) struct Lines {
 }
 
 impl Lines {
+    fn split(file: TextFile) -> Result<Self> {
+        let lines = file.bytes.split_inclusive(|byte| *byte == b'\n');
+        let ends = lines.scan(0, |offset, line| {
+            *offset += line.len();
+            Some(*offset)
+        });
+        let offsets = std::iter::once(0).chain(ends).collect();
+        Ok(Lines { file, offsets })
+    }
+
     fn len(&self) -> usize {
         self.offsets.len() - 1
     }
@@ -84,18 +95,20 @@ impl MergeDriver for TextDriver {
     const MATCHES_BY_CONTENT: bool = true;
 
     fn open(&self, path: &Path) -> Result<Lines> {
-        let file = TextFile::read(path)?;
-        let lines = file.bytes.split_inclusive(|byte| *byte == b'\n');
-        let ends = lines.scan(0, |offset, line| {
-            *offset += line.len();
-            Some(*offset)
-        });
-        let offsets = std::iter::once(0).chain(ends).collect();
-        Ok(Lines { file, offsets })
+        Lines::split(TextFile::read(path)?)
+    }
+
+    fn open_version(&self, source: &VersionSource) -> Result<Lines> {
+        Lines::split(TextFile::read_version(source)?)
+    }
+
+    fn get_size(&self, lines: &Lines) -> u64 {
+        let mark_length = usize::from(lines.file.style.has_byte_order_mark) * BYTE_ORDER_MARK.len();
+        (mark_length + lines.file.bytes.len()) as u64
     }
 
     fn compare(&self, old: Option<&Lines>, new: &Lines) -> Result<Lineage> {
-        TextFile::check_encodings(old.into_iter().chain([new]).map(|lines| &lines.file))?;
+        TextStyle::check_encodings(old.into_iter().chain([new]).map(|lines| &lines.file.style))?;
         let hash_lines = |lines: &Lines| Vec::from_iter(lines.iter_lines().map(xxh3_128));
         let mut alignment =
             Alignment::new(&old.map(hash_lines).unwrap_or_default(), &hash_lines(new));
@@ -121,14 +134,14 @@ impl MergeDriver for TextDriver {
             let mut deleted = edit.deleted.iter().map(|key| old.get_text(*key as usize));
             edit.evidence.has_moved_rows =
                 deleted.any(|text| is_significant(text) && written.contains(text));
-            lineage.is_rearranged = new.file.compare_style(&old.file, &mut edit.evidence);
+            lineage.is_rearranged = new.file.style.compare(&old.file.style, &mut edit.evidence);
         }
         edit.add_to("", &mut lineage);
         Ok(lineage)
     }
 
     fn list_tables(&self, heads: &[Lines]) -> Result<Vec<Table>> {
-        TextFile::check_encodings(heads.iter().map(|lines| &lines.file))?;
+        TextStyle::check_encodings(heads.iter().map(|lines| &lines.file.style))?;
         Ok(vec![Table {
             columns: vec![Column::default()],
             has_atomic_rows: true,
@@ -162,7 +175,7 @@ impl MergeDriver for TextDriver {
         let items = order_items(plan, &Vec::from_iter(plan.heads.iter().map(Lines::len)));
         let ending = plan.heads[plan.ending_head..]
             .iter()
-            .find_map(|head| head.file.find_ending(0))
+            .find_map(|head| head.file.style.first_ending)
             .unwrap_or(b"\n");
         let (mut bytes, mut lines) = (Vec::new(), Vec::new());
         for item in &items {
@@ -185,7 +198,10 @@ impl MergeDriver for TextDriver {
                 false => bytes.extend(text.iter().chain(ending)),
             }
         }
-        if !plan.heads.iter().any(|head| head.file.has_final_ending())
+        if !plan
+            .heads
+            .iter()
+            .any(|head| head.file.style.has_final_ending)
             && lines.last().is_some_and(|line| !line.is_empty())
         {
             bytes.truncate(trim_endings(&bytes).len());
@@ -211,6 +227,7 @@ impl MergeDriver for TextDriver {
         }
         let mark = if plan.heads[plan.byte_order_mark_head]
             .file
+            .style
             .has_byte_order_mark
         {
             BYTE_ORDER_MARK

@@ -11,13 +11,10 @@ mod region;
 mod roles;
 mod rows;
 mod trace;
+mod versions;
 mod views;
 
-use std::{
-    collections::BTreeSet,
-    panic::resume_unwind,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeSet, path::Path};
 
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_128;
@@ -25,11 +22,12 @@ use xxhash_rust::xxh3::xxh3_128;
 pub(crate) use self::plan::{Plan, RowPlan, TablePlan};
 use self::{
     region::{Node, list_nodes, select_parents},
+    versions::OpenVersions,
     views::DerivedLineages,
 };
 use crate::{
-    History, Lineage, MergeError, Provenance, Refusal, Result, RowConflict, Version, VersionId,
-    VersionStore,
+    History, Lineage, MergeError, PagedFile, Provenance, Refusal, Result, RowConflict, Version,
+    VersionId, VersionStore,
     driver::MergeDriver,
     error::refuse,
     lineage::{ColumnRole, Evidence, ParentRows},
@@ -53,7 +51,7 @@ pub(crate) enum Rules {
 }
 
 impl Rules {
-    const ALL: [Self; 2] = [Self::Released, Self::Current];
+    pub const ALL: [Self; 2] = [Self::Released, Self::Current];
 }
 
 /// How a merge treats what it cannot decide.
@@ -166,20 +164,27 @@ impl<D: MergeDriver> Engine<'_, D> {
         output: &Path,
     ) -> Result<Lineage> {
         let derived = &self.derive_lineages(heads, options.is_automatic)?;
-        let lineage = self.merge_heads(heads, options, output, derived, Some(self.store))?;
+        let Merged {
+            lineage,
+            plain_lineages,
+        } = self.merge_heads(heads, options, output, derived, Some(self.store))?;
         if !options.is_automatic || self.driver.get_released_driver().is_none() {
             return Ok(lineage);
         }
+        let engine = self.with_rules(Rules::Released);
+        if let Some(expected) = plain_lineages
+            && (engine.load_graph(heads, options, derived, &mut Pairing::default()))
+                .is_ok_and(|(graph, _)| graph.lineages == expected)
+        {
+            return Ok(lineage);
+        }
         let directory = TempDir::new_in(self.store.get_temporary_directory())?;
-        let (engine, path) = (
-            self.with_rules(Rules::Released),
-            directory.path().join("released"),
-        );
+        let path = directory.path().join("released");
         let released_lineage = match engine.merge_heads(heads, options, &path, derived, None) {
             Err(MergeError::Refused(_)) => return Ok(lineage),
-            result => result?,
+            result => result?.lineage,
         };
-        let hash_rows = |path| -> Result<_> { Ok(self.driver.hash_rows(&self.driver.open(path)?)) };
+        let hash_rows = |path| self.driver.hash_rows(&self.driver.open(path)?);
         let (mut hashes, mut released_hashes) = (hash_rows(output)?, hash_rows(&path)?);
         if hashes == released_hashes {
             return Ok(lineage);
@@ -262,7 +267,7 @@ impl<D: MergeDriver> Engine<'_, D> {
         output: &Path,
         derived: &DerivedLineages,
         other_files: Option<&dyn VersionStore>,
-    ) -> Result<Lineage> {
+    ) -> Result<Merged> {
         let mut pairing = Pairing::default();
         // An earlier merge may have recorded the pairs of the released rules, which contradict the current ones.
         let mut masks = std::iter::once(u64::MAX).chain(1..MAX_PAIRING_MASK);
@@ -279,7 +284,7 @@ impl<D: MergeDriver> Engine<'_, D> {
                 |mask: &u64| *mask == u64::MAX || (mask + 1).ilog2() < pairing.edit_count;
             let released_mask = masks.next().filter(is_untried);
             // A refusal can leave a partial result.
-            let _ = std::fs::remove_file(output);
+            let _ = PagedFile::remove(output);
             pairing = Pairing {
                 released_mask: released_mask.unwrap_or(0),
                 edit_count: 0,
@@ -309,15 +314,14 @@ impl<D: MergeDriver> Engine<'_, D> {
         })
     }
 
-    fn merge_graph(
+    /// Returns the graph of `heads` with its lineages, and the open heads.
+    fn load_graph(
         &self,
         heads: &[VersionId],
         options: MergeOptions,
-        output: &Path,
         derived: &DerivedLineages,
-        other_files: Option<&dyn VersionStore>,
         pairing: &mut Pairing,
-    ) -> Result<Lineage> {
+    ) -> Result<(Graph<'_>, OpenVersions<'_, D>)> {
         let (mut graph, steps) = self.plan_steps(heads, options)?;
         let head_ids = Vec::from_iter(graph.heads.iter().map(|head| graph.nodes[*head].id));
         let mut needed = BTreeSet::from_iter(head_ids.iter().copied());
@@ -330,16 +334,16 @@ impl<D: MergeDriver> Engine<'_, D> {
         if !missing.is_empty() {
             return Err(MergeError::MissingContent(missing));
         }
-        let directory = TempDir::new_in(self.store.get_temporary_directory())?;
         let base = steps.iter().find_map(|step| match step {
             Step::Compare(parent) => *parent,
             _ => None,
         });
-        let mut files = OpenVersions::open_heads(self, directory.path(), &head_ids, base)?;
-        for id in &head_ids {
-            let size = std::fs::metadata(get_version_path(directory.path(), *id))?.len();
-            graph.head_size = graph.head_size.max(size);
-        }
+        let mut files = OpenVersions::open_heads(self, &head_ids, base)?;
+        let sizes = files
+            .heads
+            .iter()
+            .map(|(_, dataset)| self.driver.get_size(dataset));
+        graph.head_size = sizes.max().unwrap_or(0);
         for (node, step) in steps.into_iter().enumerate() {
             let id = graph.nodes[node].id;
             let lineage = match step {
@@ -382,6 +386,19 @@ impl<D: MergeDriver> Engine<'_, D> {
                     .ok_or_else(|| self.refuse_resolved(id))?,
             );
         }
+        Ok((graph, files))
+    }
+
+    fn merge_graph(
+        &self,
+        heads: &[VersionId],
+        options: MergeOptions,
+        output: &Path,
+        derived: &DerivedLineages,
+        other_files: Option<&dyn VersionStore>,
+        pairing: &mut Pairing,
+    ) -> Result<Merged> {
+        let (mut graph, files) = self.load_graph(heads, options, derived, pairing)?;
         let counts = (0..graph.nodes.len()).map(|node| graph.lineages[node].count_changes());
         let change_count = counts.fold(0, u64::saturating_add);
         if change_count > MAX_CHANGED_ROWS {
@@ -396,20 +413,21 @@ impl<D: MergeDriver> Engine<'_, D> {
             required_primary = graph.choose_roles(options)?;
         }
         graph.select_primary(required_primary);
-        files.open_only(&[])?;
         let datasets = files.into_heads(graph.heads.iter().map(|head| graph.nodes[*head].id));
         let plan = Plan::create(self.driver, other_files, &graph, &datasets, options)?;
         let written_keys = self.driver.write_merge(&plan, output)?;
-        let lineage = plan.into_lineage(&graph, &written_keys);
-        drop(datasets);
-        // Freeing the cache of a large file takes long. `directory` removes whatever remains.
-        std::thread::scope(|scope| {
-            for id in head_ids {
-                let path = get_version_path(directory.path(), id);
-                scope.spawn(|| std::fs::remove_file(path));
-            }
-        });
-        lineage
+        let mut evidence = graph
+            .lineages
+            .iter()
+            .flat_map(|lineage| lineage.evidence.values());
+        let is_plain = self.driver.is_independent_of_rules(&plan)
+            && evidence.all(|evidence| evidence.retained.is_empty());
+        let lineage = plan.into_lineage(&graph, &written_keys)?;
+        (graph.lineages.iter_mut()).for_each(|lineage| lineage.evidence.clear());
+        Ok(Merged {
+            lineage,
+            plain_lineages: is_plain.then_some(graph.lineages),
+        })
     }
 
     /// Decides how to get the lineage of `node`.
@@ -453,8 +471,7 @@ impl<D: MergeDriver> Engine<'_, D> {
         if let Some(lineage) = self.find_comparison(old, new) {
             return Ok(lineage);
         }
-        let directory = TempDir::new_in(self.store.get_temporary_directory())?;
-        OpenVersions::open_heads(self, directory.path(), &[old, new], None)?.compare(Some(old), new)
+        OpenVersions::open_heads(self, &[old, new], None)?.compare(Some(old), new)
     }
 
     /// Returns the result of [`Self::compare_versions`] if it needs no content.
@@ -497,11 +514,12 @@ impl<D: MergeDriver> Engine<'_, D> {
         }
         error
     }
+}
 
-    fn open_version(&self, id: VersionId, path: &Path) -> Result<D::Dataset> {
-        self.store.write_content(&id, path)?;
-        self.driver.open(path)
-    }
+struct Merged {
+    lineage: Lineage,
+    /// If the released rules find these lineages for the nodes, they refuse or write the same file.
+    plain_lineages: Option<Vec<Lineage>>,
 }
 
 /// Which rules pair the rows of the plain edits that an earlier merge includes, where the rules differ.
@@ -537,104 +555,4 @@ fn align_parents(mut lineage: Lineage, nodes: &[Node], node: usize) -> Option<Li
         });
     lineage.parents = parents.collect::<Option<_>>()?;
     Some(lineage)
-}
-
-fn get_version_path(directory: &Path, id: VersionId) -> PathBuf {
-    directory.join(format!(
-        "{}-{:x}",
-        id.depth,
-        u128::from_be_bytes(id.id_prefix)
-    ))
-}
-
-/// The heads, and the other versions that were compared last.
-struct OpenVersions<'a, D: MergeDriver> {
-    engine: &'a Engine<'a, D>,
-    directory: &'a Path,
-    heads: Vec<(VersionId, D::Dataset)>,
-    /// Each has a temporary file, so there are at most two.
-    others: Vec<(VersionId, D::Dataset)>,
-}
-
-impl<'a, D: MergeDriver> OpenVersions<'a, D> {
-    /// Also opens `base`, the version that is compared first.
-    fn open_heads(
-        engine: &'a Engine<'a, D>,
-        directory: &'a Path,
-        heads: &[VersionId],
-        base: Option<VersionId>,
-    ) -> Result<Self> {
-        let ids = (heads.iter().copied()).chain(base.filter(|id| !heads.contains(id)));
-        let first_path = &get_version_path(directory, heads[0]);
-        engine.store.write_content(&heads[0], first_path)?;
-        let open_version = |id| {
-            let path = get_version_path(directory, id);
-            if id != heads[0] {
-                (engine.store).write_similar_content(&id, &path, (&heads[0], first_path))?;
-            }
-            engine.driver.open(&path)
-        };
-        let mut opened = std::thread::scope(|scope| {
-            let threads = Vec::from_iter(ids.map(|id| (id, scope.spawn(move || open_version(id)))));
-            let results = threads.into_iter().map(|(id, thread)| {
-                let dataset = thread.join().unwrap_or_else(|panic| resume_unwind(panic));
-                Ok((id, dataset.map_err(|error| engine.name_author(error, id))?))
-            });
-            results.collect::<Result<Vec<_>>>()
-        })?;
-        Ok(Self {
-            engine,
-            directory,
-            others: opened.split_off(heads.len()),
-            heads: opened,
-        })
-    }
-
-    fn find(&self, id: VersionId) -> Option<&D::Dataset> {
-        let mut versions = self.heads.iter().chain(&self.others);
-        versions
-            .find(|(other, _)| *other == id)
-            .map(|(_, dataset)| dataset)
-    }
-
-    /// Opens `ids`, and closes the other versions that are no heads.
-    fn open_only(&mut self, ids: &[VersionId]) -> Result<()> {
-        let closed = self.others.extract_if(.., |(id, _)| !ids.contains(id));
-        for id in Vec::from_iter(closed.map(|(id, _)| id)) {
-            std::fs::remove_file(get_version_path(self.directory, id))?;
-        }
-        for id in ids {
-            if self.find(*id).is_none() {
-                self.others.push((
-                    *id,
-                    self.engine
-                        .open_version(*id, &get_version_path(self.directory, *id))?,
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    fn compare(&mut self, old: Option<VersionId>, new: VersionId) -> Result<Lineage> {
-        self.open_only(&Vec::from_iter(old.into_iter().chain([new])))?;
-        let dataset = self.find(new).expect("it was opened");
-        let lineage = (self.engine.driver).compare(old.and_then(|old| self.find(old)), dataset)?;
-        if let Some(old) = old {
-            (self.engine.store).cache_lineage(self.engine.get_cache_key(old, new), &lineage);
-        }
-        Ok(lineage)
-    }
-
-    /// The result depends on the history, so it is not cached.
-    fn compare_restored(&mut self, old: VersionId, new: VersionId) -> Result<Lineage> {
-        self.open_only(&[old, new])?;
-        let [old, new] = [old, new].map(|id| self.find(id).expect("it was opened"));
-        self.engine.driver.compare_restored(old, new)
-    }
-
-    fn into_heads(mut self, order: impl Iterator<Item = VersionId>) -> Vec<D::Dataset> {
-        let order = Vec::from_iter(order);
-        (self.heads).sort_by_key(|(id, _)| order.iter().position(|other| other == id));
-        self.heads.into_iter().map(|(_, dataset)| dataset).collect()
-    }
 }

@@ -119,7 +119,7 @@ impl<D: MergeDriver + ?Sized> Planner<'_, D> {
         }
         let path = directory.path().join("other");
         for (name, id) in files {
-            store.write_content(id, &path)?;
+            store.copy_content(id, &mut fs::File::create(&path)?)?;
             let result = Format::detect(name, &[]).for_each_key(
                 &path,
                 |table, column| select_column(qualify_table(name, table), column),

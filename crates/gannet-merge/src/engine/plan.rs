@@ -15,7 +15,7 @@ use crate::{
 
 /// What a driver must write. It holds no values: [`Plan::read_merged_row`] reads them from the heads.
 pub(crate) struct Plan<'a, D: MergeDriver + ?Sized> {
-    pub(super) driver: &'a D,
+    pub driver: &'a D,
     /// The primary is first.
     pub heads: &'a [D::Dataset],
     /// The author of each head.

@@ -1,12 +1,12 @@
 //! Computes the lineage of a version that was made on a view and records none.
 
-use std::{collections::BTreeMap, fs, hash::Hash, mem::discriminant};
+use std::{collections::BTreeMap, hash::Hash, mem::discriminant};
 
 use tempfile::TempDir;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{Engine, MergeOptions, Rules, Step, region::select_parents};
-use crate::{Lineage, MergeError, Result, VersionId, driver::MergeDriver};
+use crate::{Lineage, MergeError, PagedFile, Result, VersionId, driver::MergeDriver};
 
 /// By version, its lineage under each of [`Rules::ALL`].
 pub(super) type DerivedLineages = BTreeMap<VersionId, [Lineage; 2]>;
@@ -101,7 +101,7 @@ impl<D: MergeDriver> Engine<'_, D> {
             return Err(MergeError::MissingContent(missing));
         }
         let directory = TempDir::new_in(self.store.get_temporary_directory())?;
-        let [view_path, path] = ["view", "version"].map(|name| directory.path().join(name));
+        let view_path = directory.path().join("view");
         // The view was shown before, whatever other files hold by now and whatever a later release refuses.
         let merge_parents = |rules| {
             self.with_rules(rules)
@@ -110,19 +110,28 @@ impl<D: MergeDriver> Engine<'_, D> {
         let view = match merge_parents(Rules::Released) {
             Err(MergeError::Refused(_)) => {
                 // A refusal can leave a partial result.
-                let _ = fs::remove_file(&view_path);
+                let _ = PagedFile::remove(&view_path);
                 merge_parents(Rules::Current)
             }
             result => result,
         };
-        let view = view.map_err(|error| self.convert_view_error(error, id))?;
-        self.store.write_content(&id, &path)?;
-        let compare_files = |driver: &D| -> Result<_> {
-            let edit = driver.compare(Some(&driver.open(&view_path)?), &driver.open(&path)?)?;
+        let view = view
+            .map_err(|error| self.convert_view_error(error, id))?
+            .lineage;
+        let compare_files = |rules| -> Result<_> {
+            let engine = self.with_rules(rules);
+            let edit = (engine.driver).compare(
+                Some(&engine.driver.open(&view_path)?),
+                &engine.open_version(id)?,
+            )?;
             Ok(view.append_edit(&edit))
         };
-        let current = compare_files(self.driver).map_err(|error| self.name_author(error, id))?;
-        let released = match self.driver.get_released_driver().map(compare_files) {
+        let current = compare_files(Rules::Current).map_err(|error| self.name_author(error, id))?;
+        let released = match self
+            .driver
+            .get_released_driver()
+            .map(|_| compare_files(Rules::Released))
+        {
             None | Some(Err(MergeError::Refused(_))) => current.clone(),
             Some(result) => result?,
         };

@@ -102,8 +102,8 @@ impl VersionStore for MemoryStore {
         Ok(Vec::new())
     }
 
-    fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()> {
-        fs::write(path, &self.contents[version])
+    fn copy_content(&self, version: &VersionId, output: &mut dyn io::Write) -> io::Result<()> {
+        output.write_all(&self.contents[version])
     }
 
     fn get_other_files(&self) -> &[(String, VersionId)] {

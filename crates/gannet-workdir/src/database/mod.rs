@@ -42,7 +42,7 @@ pub(super) use self::{
     header::{Header, VolatileFields, compute_digest},
     install::ReplacedDatabase,
     side_files::{DatabaseFiles, convert_absence},
-    state::hash_file,
+    state::{hash_file, hash_ranges},
 };
 pub use self::{
     pairing::SideFileProblem,

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io::{self, Read, Seek, Write},
+    io::{self, Read, Write},
     path::PathBuf,
 };
 
@@ -95,23 +95,27 @@ impl Workdir {
         slot: &str,
         output: &mut impl Write,
     ) -> io::Result<()> {
-        let mut view = self
+        let view = self
             .repository
             .manage_files()
             .open_view(entry)
             .map_err(io::Error::other)?;
         if let Some(replaced) = replaced
-            && let Some((page_bytes, indexes)) = self.compare_view(entry, view.get_ref(), &replaced)
+            && let Some((page_bytes, indexes)) = self.compare_view(entry, &view, &replaced)
         {
             let mut page = vec![0; page_bytes as usize];
             for index in &indexes {
-                (view.get_ref()).read_exact_at(&mut page, index * page_bytes)?;
+                view.read_exact_at(&mut page, index * page_bytes)?;
                 output.write_all(&page)?;
             }
             return self.write_indexes(slot, &indexes);
         }
-        view.rewind()?;
-        io::copy(&mut view, output).map(drop)
+        let capacity = view.get_size().min(1 << 18) as usize;
+        io::copy(
+            &mut io::BufReader::with_capacity(capacity, view.into_reader()),
+            output,
+        )
+        .map(drop)
     }
 
     /// Like [`Self::find_patch`], with the page size. A view has no piece table, so its file `view` is
@@ -119,11 +123,13 @@ impl Workdir {
     fn compare_view(
         &self,
         entry: &FileEntry,
-        view: &File,
+        view: &gannet_merge::PagedFile,
         replaced: &ReplacedDatabase,
     ) -> Option<(u64, BTreeSet<u64>)> {
         let (page_bytes, max_bytes) = replaced.get_patch_limits(entry.size)?;
-        let header = Header::read(view).ok()??;
+        let mut head = [0; HEADER_BYTES];
+        view.read_exact_at(&mut head, 0).ok()?;
+        let header = Header::parse(&head)?;
         // Without the fields, the database's digest cannot be verified before the patch.
         if replaced.fields.is_none() || !replaced.accepts_patch(&header, entry.size) {
             return None;

@@ -118,8 +118,12 @@ impl<'a> State<'a> {
     }
 
     /// Returns the indexes of the pages of `other` that the state lacks or that differ, ascending.
-    pub fn list_changed_pages(&self, other: &File, page_bytes: u64) -> io::Result<Vec<u64>> {
-        let size = other.metadata()?.len();
+    pub fn list_changed_pages(
+        &self,
+        other: &gannet_merge::PagedFile,
+        page_bytes: u64,
+    ) -> io::Result<Vec<u64>> {
+        let size = other.get_size();
         let compare = |[old, new]: &mut [Vec<u8>; 2], index: usize| {
             let offset = index as u64 * SEGMENT_BYTES;
             for buffer in [&mut *old, &mut *new] {
@@ -180,7 +184,30 @@ pub fn open_page_table(connection: &Connection) -> bool {
 
 /// Returns the digest of `file`, which is read in parallel and must not change meanwhile.
 pub fn hash_file(file: &File) -> io::Result<Digest> {
-    State::from_file(file)?.compute_digest(None)
+    hash_ranges(file.metadata()?.len(), |offset, buffer| {
+        file.read_exact_at(buffer, offset)
+    })
+}
+
+/// Returns the digest of `size` bytes, of which `read_range` fills a buffer with those at an offset.
+pub fn hash_ranges(
+    size: u64,
+    read_range: impl Fn(u64, &mut [u8]) -> io::Result<()> + Send + Sync,
+) -> io::Result<Digest> {
+    let read_segment = |buffer: &mut Vec<u8>, offset: u64| {
+        buffer.resize(SEGMENT_BYTES.min(size - offset) as usize, 0);
+        read_range(offset, buffer)
+    };
+    if size <= SEGMENT_BYTES {
+        let mut bytes = Vec::new();
+        return read_segment(&mut bytes, 0).map(|()| compute_digest(&bytes));
+    }
+    let hashes = map_segments(size, |buffer, index| {
+        let offset = index as u64 * SEGMENT_BYTES;
+        read_segment(buffer, offset).map(|()| hash_segment(offset, buffer))
+    })?;
+    let [left, right] = merge_halves(&hashes);
+    Ok(merge_subtrees_root(&left, &right, Mode::Hash).into())
 }
 
 /// Calls `map_segment` with a reused buffer and the index of each segment of `size` bytes.

@@ -138,6 +138,12 @@ impl FileManager<'_> {
 
     /// Like [`Self::update_views`], for the working files of `bases`.
     pub(crate) fn update_views_for(&self, bases: &dyn BaseSource, scope: ViewScope) -> Result<()> {
+        self.update_outcomes(bases, scope)?;
+        ViewDirectory::new(self.repository)
+            .prune_references(self.repository, || Ok(self.get_selection()?.is_compact()))
+    }
+
+    fn update_outcomes(&self, bases: &dyn BaseSource, scope: ViewScope) -> Result<()> {
         let (tree, directory) = (
             self.repository.get_tree()?,
             ViewDirectory::new(self.repository),

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{self, Write},
     path::PathBuf,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use gannet_core::OperationId;
@@ -12,6 +12,7 @@ use gannet_local::{
     LocalRepository,
     home::{acquire_lock, read_json_file},
 };
+use gannet_merge::PagedFile;
 use gannet_platform::{Directory, FlushRequest, is_absent};
 use gannet_store::filesystem::{DiskSpace, LockedFile};
 use serde::{Serialize, de::DeserializeOwned};
@@ -23,6 +24,12 @@ pub(crate) const VIEWS_EXTENSION: &str = "views";
 const CONTENT_DIRECTORY: &str = "content";
 /// Small values, one JSON file each.
 const CACHE_DIRECTORY: &str = "cache";
+/// For each large database, the file of which its views are patches.
+const REFERENCE_DIRECTORY: &str = "references";
+/// A cached value: the number of purges whose content no reference has.
+const PURGE_COUNT_NAME: &str = "purge-count";
+/// A reference that no view needs is removed after this time without a merge.
+const MAX_REFERENCE_AGE: Duration = Duration::from_secs(14 * 24 * 3600);
 const TEMPORARY_DIRECTORY: &str = "temporary";
 const MAX_CACHED_AGE: Duration = Duration::from_secs(200 * 24 * 3600);
 
@@ -96,6 +103,51 @@ impl ViewDirectory {
         }
     }
 
+    /// Removes the references that are old or precede a purge. With `is_compact`, it keeps only those that a view needs.
+    pub fn prune_references(
+        self,
+        repository: &LocalRepository,
+        is_compact: impl FnOnce() -> Result<bool>,
+    ) -> Result<()> {
+        let directory = self.0.join(REFERENCE_DIRECTORY);
+        if !directory.exists() {
+            return Ok(());
+        }
+        let releases = repository
+            .get_state()?
+            .list_releases(repository.get_history()?)?;
+        let purge_count = (releases
+            .iter()
+            .filter(|release| release.kind == gannet_core::PURGE))
+        .count();
+        if self.read_cached(PURGE_COUNT_NAME).unwrap_or(0) != purge_count {
+            let store = self.lock()?;
+            store
+                .erase_references()
+                .map_err(WorkdirError::from_io("remove", &directory))?;
+            return store.write_cached(PURGE_COUNT_NAME, &purge_count);
+        }
+        let is_compact = is_compact()?;
+        let is_unneeded = |metadata: fs::Metadata| {
+            let age = metadata
+                .modified()
+                .ok()
+                .and_then(|time| time.elapsed().ok());
+            gannet_platform::get_link_count(&metadata) <= 1
+                && (is_compact || age > Some(MAX_REFERENCE_AGE))
+        };
+        let paths = self
+            .iter_entries(REFERENCE_DIRECTORY)
+            .map(|entry| entry.path());
+        let paths = Vec::from_iter(paths.filter(|path| path.metadata().is_ok_and(is_unneeded)));
+        if !paths.is_empty() {
+            let _store = self.lock()?;
+            // The next call tries again.
+            paths.iter().for_each(|path| _ = fs::remove_file(path));
+        }
+        Ok(())
+    }
+
     fn iter_entries(&self, name: &str) -> impl Iterator<Item = fs::DirEntry> {
         fs::read_dir(self.0.join(name))
             .into_iter()
@@ -159,7 +211,42 @@ impl ViewStore {
             .map(|token| self.directory.get_content_path(token));
         // The next call tries again.
         (contents.chain(expired.map(|entry| entry.path())))
-            .for_each(|path| _ = fs::remove_file(path));
+            .for_each(|path| _ = PagedFile::remove(&path));
+    }
+
+    /// Returns where the merges of `path` keep their reference, and notes that it is in use.
+    pub fn prepare_reference(&self, path: &str) -> io::Result<PathBuf> {
+        let directory = self.directory.0.join(REFERENCE_DIRECTORY);
+        fs::create_dir_all(&directory)?;
+        let reference_path = directory.join(format!(
+            "{:x}",
+            xxhash_rust::xxh3::xxh3_128(path.as_bytes())
+        ));
+        // It may not exist yet.
+        let _ = (fs::File::options().write(true).open(&reference_path))
+            .and_then(|file| file.set_modified(SystemTime::now()));
+        Ok(reference_path)
+    }
+
+    /// Turns each view that is a patch into a whole file, and removes the references, which may have purged content.
+    fn erase_references(&self) -> io::Result<()> {
+        let expanded_path = self.temporary_directory.join("expanded");
+        for path in self
+            .directory
+            .iter_entries(CONTENT_DIRECTORY)
+            .map(|entry| entry.path())
+            .filter(|path| path.is_dir())
+        {
+            // After a failure, such as on a full disk, the view is merged again.
+            let is_expanded = PagedFile::open(&path)
+                .and_then(|view| view.save(&expanded_path))
+                .is_ok();
+            PagedFile::remove(&path)?;
+            if is_expanded {
+                fs::rename(&expanded_path, &path)?;
+            }
+        }
+        fs::remove_dir_all(self.directory.0.join(REFERENCE_DIRECTORY))
     }
 
     /// Fails unless `required_bytes` fit on the disk beside its reserve.

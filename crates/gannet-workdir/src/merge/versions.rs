@@ -3,13 +3,13 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
-    io::{self, BufWriter, Seek, SeekFrom, Write},
+    fs::File,
+    io::{self, BufWriter, Write},
     panic::{AssertUnwindSafe, catch_unwind},
     path::Path,
 };
 
-use gannet_content::{ChangedPages, ContentError, MAX_PARALLEL_FILE_BYTES, read_blocks};
+use gannet_content::read_blocks;
 use gannet_core::{Locator, OperationId};
 use gannet_local::{FileEntry, LocalError, LocalRepository, LogOptions};
 use gannet_merge::{
@@ -26,8 +26,8 @@ use super::{
 };
 use crate::{ManageFiles, Result, database::hash_file, staged_output::MAX_WRITE_BYTES};
 
-/// The unit in which a version is patched. It divides the usual page sizes of a database.
-const PATCH_PAGE_BYTES: u64 = 1024;
+/// A smaller database is written whole in each merge.
+const MIN_REFERENCE_BYTES: u64 = 16 << 20;
 /// How every release starts the message of a restore.
 const RESTORE_MESSAGE_PREFIX: &str = "Restore ";
 /// How every release starts the message of an operation that ends a conflict.
@@ -290,7 +290,7 @@ impl<'a> PathVersions<'a> {
             }
             let directory = TempDir::new_in(&store.temporary_directory)?;
             let path = directory.path().join("deleted");
-            let (format, contents) = (self.detect_format(&deleted), Contents(self, store, false));
+            let (format, contents) = (self.detect_format(&deleted), Contents::new(self, store));
             match format.merge(
                 &self.history,
                 &contents,
@@ -451,7 +451,10 @@ impl<'a> PathVersions<'a> {
 
     /// Returns the format of the first of `heads` that is on this device.
     pub fn detect_format(&self, heads: &[VersionId]) -> Format {
-        self.detect_format_with(heads, drop)
+        match Format::detect(self.path, &[]) {
+            Format::Sqlite => Format::Sqlite,
+            _ => self.detect_format_with(heads, drop),
+        }
     }
 
     /// Like [`Self::detect_format`], and passes the error of each head that cannot be read to `add_error`.
@@ -488,20 +491,52 @@ impl<'a> PathVersions<'a> {
         options: MergeOptions,
         output: &Path,
     ) -> Result<Lineage, MergeError> {
-        let sizes = heads
-            .iter()
-            .filter_map(|id| Some(self.files.get(id)?.1.size));
-        // The heads, two ancestors and the result are on disk at once.
-        store.check_space(
-            sizes
-                .max()
-                .unwrap_or(0)
-                .saturating_mul(heads.len() as u64 + 3),
-        )?;
+        self.merge_with_reference(store, heads, options, output, None)
+    }
+
+    /// Like [`Self::merge_heads`] for a view. `output` is a patch if that is a large database, so only `PagedFile` reads it.
+    pub fn merge_view(
+        &self,
+        store: &ViewStore,
+        heads: &[VersionId],
+        output: &Path,
+    ) -> Result<Lineage, MergeError> {
+        let is_large = self.get_max_size(heads) >= MIN_REFERENCE_BYTES;
+        let reference_path = is_large
+            .then(|| store.prepare_reference(self.path))
+            .transpose()?;
+        self.merge_with_reference(
+            store,
+            heads,
+            MergeOptions::AUTOMATIC,
+            output,
+            reference_path.as_deref(),
+        )
+    }
+
+    fn get_max_size(&self, ids: &[VersionId]) -> u64 {
+        let sizes = ids.iter().filter_map(|id| Some(self.files.get(id)?.1.size));
+        sizes.max().unwrap_or(0)
+    }
+
+    fn merge_with_reference(
+        &self,
+        store: &ViewStore,
+        heads: &[VersionId],
+        options: MergeOptions,
+        output: &Path,
+        reference_path: Option<&Path>,
+    ) -> Result<Lineage, MergeError> {
+        // One version and the result are on disk at once. Reading each further version checks for its own size.
+        store.check_space(self.get_max_size(heads).saturating_mul(2))?;
         let merge = || {
             (self.detect_format(heads)).merge(
                 &*self.link_recreated_views(store, heads)?,
-                &Contents(self, store, true),
+                &Contents {
+                    checks_other_files: true,
+                    reference_path,
+                    ..Contents::new(self, store)
+                },
                 heads,
                 options,
                 output,
@@ -517,7 +552,7 @@ impl<'a> PathVersions<'a> {
         heads: &[VersionId],
         output: &Path,
     ) -> Result<(), MergeError> {
-        let (format, contents) = (self.detect_format(heads), Contents(self, store, false));
+        let (format, contents) = (self.detect_format(heads), Contents::new(self, store));
         catch_merge_panic(|| format.merge_as_released(&self.history, &contents, heads, output))
     }
 
@@ -529,7 +564,7 @@ impl<'a> PathVersions<'a> {
         new: VersionId,
     ) -> Option<Lineage> {
         Format::Sqlite
-            .compare_versions(&self.history, &Contents(self, store, false), [old, new])
+            .compare_versions(&self.history, &Contents::new(self, store), [old, new])
             .ok()
     }
 
@@ -576,47 +611,10 @@ impl<'a> PathVersions<'a> {
 
     /// Creates the file `path` with the content of the version `id`.
     pub fn write_file(&self, id: &VersionId, path: &Path) -> io::Result<()> {
-        let _guard = self.read_lock.lock();
         let mut output = BufWriter::with_capacity(1 << 18, BoundedWriter(File::create(path)?));
+        let _guard = self.read_lock.lock();
         self.write_version(id, &mut output)?;
         output.flush()
-    }
-
-    /// Creates the file `path` with the content of the version `id`, from a copy of `similar_path`, which has
-    /// that of `similar_id`. Returns `None` if they differ in too many pages, and after any failure.
-    fn write_patched_copy(
-        &self,
-        (id, path): (&VersionId, &Path),
-        (similar_id, similar_path): (&VersionId, &Path),
-    ) -> Option<()> {
-        let [old, new] = [similar_id, id].map(|id| {
-            let (_, file) = self.files.get(id)?;
-            match &file.content {
-                Content::Blocks(content) => Some((content, file.size)),
-                Content::Inline(_) => None,
-            }
-        });
-        let (content, size) = new.filter(|(_, size)| {
-            *size > MAX_PARALLEL_FILE_BYTES && size.is_multiple_of(PATCH_PAGE_BYTES)
-        })?;
-        let blocks = self.repository.get_blocks().ok()?;
-        let changes = {
-            let _guard = self.read_lock.lock();
-            ChangedPages::find(&blocks, old?, (content, size), PATCH_PAGE_BYTES, size / 16)
-                .ok()??
-        };
-        fs::copy(similar_path, path).ok()?;
-        let mut file = File::options().read(true).write(true).open(path).ok()?;
-        file.set_len(size).ok()?;
-        let guard = self.read_lock.lock();
-        let write_page = |index, page: &[u8]| {
-            (file.seek(SeekFrom::Start(index * PATCH_PAGE_BYTES)))
-                .and_then(|_| file.write_all(page))
-                .map_err(ContentError::Output)
-        };
-        changes.read_pages(&blocks, None, write_page).ok()?;
-        drop((changes, guard));
-        (hash_file(&file).ok()? == content.digest).then_some(())
     }
 
     pub fn list_missing(&self, ids: &[VersionId]) -> Vec<VersionId> {
@@ -698,50 +696,71 @@ impl Write for BoundedWriter {
     }
 }
 
-/// The last field says whether a merge checks the other files.
-struct Contents<'a>(&'a PathVersions<'a>, &'a ViewStore, bool);
+struct Contents<'a> {
+    versions: &'a PathVersions<'a>,
+    store: &'a ViewStore,
+    checks_other_files: bool,
+    reference_path: Option<&'a Path>,
+}
+
+impl<'a> Contents<'a> {
+    fn new(versions: &'a PathVersions, store: &'a ViewStore) -> Self {
+        Self {
+            versions,
+            store,
+            checks_other_files: false,
+            reference_path: None,
+        }
+    }
+}
 
 impl VersionStore for Contents<'_> {
     fn list_missing(&self, versions: &[VersionId]) -> io::Result<Vec<VersionId>> {
-        Ok(self.0.list_missing(versions))
+        Ok(self.versions.list_missing(versions))
     }
 
-    fn write_content(&self, version: &VersionId, path: &Path) -> io::Result<()> {
-        self.0.check_awaited()?;
-        (self.1).check_space(self.0.files.get(version).map_or(0, |(_, file)| file.size))?;
-        self.0.write_file(version, path)
+    fn copy_content(&self, version: &VersionId, mut output: &mut dyn Write) -> io::Result<()> {
+        self.versions.check_awaited()?;
+        (self.store).check_space(
+            self.versions
+                .files
+                .get(version)
+                .map_or(0, |(_, file)| file.size),
+        )?;
+        let _guard = self.versions.read_lock.lock();
+        self.versions.write_version(version, &mut output)
     }
 
-    fn write_similar_content(
-        &self,
-        version: &VersionId,
-        path: &Path,
-        similar: (&VersionId, &Path),
-    ) -> io::Result<()> {
-        self.0.check_awaited()?;
-        // Whatever failed fails again, and is reported, when all of it is read.
-        (self.0.write_patched_copy((version, path), similar))
-            .map_or_else(|| self.0.write_file(version, path), Ok)
+    fn get_reference_path(&self) -> Option<&Path> {
+        self.reference_path
     }
 
     fn get_other_files(&self) -> &[(String, VersionId)] {
-        if self.2 { &self.0.other_files } else { &[] }
+        if self.checks_other_files {
+            &self.versions.other_files
+        } else {
+            &[]
+        }
     }
 
     fn get_other_paths(&self) -> &[String] {
-        if self.2 { &self.0.other_paths } else { &[] }
+        if self.checks_other_files {
+            &self.versions.other_paths
+        } else {
+            &[]
+        }
     }
 
     fn get_temporary_directory(&self) -> &Path {
-        &self.1.temporary_directory
+        &self.store.temporary_directory
     }
 
     fn get_cached_lineage(&self, key: u128) -> Option<Lineage> {
-        self.1.directory.read_cached(&format!("{key:x}"))
+        self.store.directory.read_cached(&format!("{key:x}"))
     }
 
     fn cache_lineage(&self, key: u128, lineage: &Lineage) {
         // Without it, the next merge compares the versions again.
-        let _ = self.1.write_cached(&format!("{key:x}"), lineage);
+        let _ = self.store.write_cached(&format!("{key:x}"), lineage);
     }
 }

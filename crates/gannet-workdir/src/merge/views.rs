@@ -2,8 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    io,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -11,7 +10,7 @@ use gannet_core::{BlockId, OperationId};
 use gannet_local::{
     BaseSource, FileEntry, HeldFile, Importer, LocalError, Tree, tree::compute_view_token,
 };
-use gannet_merge::{Lineage, MergeError, MergeOptions, VersionId};
+use gannet_merge::{Lineage, MergeError, PagedFile, VersionId};
 use gannet_model::{
     Base, BlockContent, Content, ContentRef, Edit, FileData, FileSet, TreePath, VersionRef,
 };
@@ -65,7 +64,17 @@ pub(super) fn to_base(path: &TreePath, members: &[VersionId]) -> Base {
 }
 
 fn hash_file(path: &Path) -> io::Result<[u8; 32]> {
-    database::hash_file(&File::open(path)?)
+    let file = PagedFile::open(path)?;
+    database::hash_ranges(file.get_size(), |offset, buffer| {
+        file.read_exact_at(buffer, offset)
+    })
+}
+
+/// Moves the content of a view from `source` to `target`.
+fn rename_content(source: &Path, target: &Path) -> io::Result<()> {
+    // A rename replaces no directory.
+    let _ = PagedFile::remove(target);
+    fs::rename(source, target)
 }
 
 impl ViewDirectory {
@@ -96,8 +105,8 @@ impl ViewStore {
             .is_some()
         {
             let output = self.temporary_directory.join("checked");
-            versions.merge_heads(self, members, MergeOptions::AUTOMATIC, &output)?;
-            fs::remove_file(output)?;
+            versions.merge_view(self, members, &output)?;
+            PagedFile::remove(&output)?;
         }
         Ok(self.load_view(versions, members)?.0.lineage)
     }
@@ -120,7 +129,7 @@ impl ViewStore {
             if !view.has_current_rules {
                 match versions.merge_as_released(self, members, &output) {
                     Ok(()) if hash_file(&output)? == view.digest => {
-                        fs::rename(output, &path)?;
+                        rename_content(&output, &path)?;
                         return Ok((view, path));
                     }
                     // A refusal can leave a partial result.
@@ -129,12 +138,12 @@ impl ViewStore {
                 }
             }
         }
-        let lineage = versions.merge_heads(self, members, MergeOptions::AUTOMATIC, &output)?;
+        let lineage = versions.merge_view(self, members, &output)?;
         let primary = versions.find_primary(members, &lineage);
         let view = View {
             members: members.to_vec(),
             digest: hash_file(&output)?,
-            size: fs::metadata(&output)?.len(),
+            size: PagedFile::open(&output)?.get_size(),
             executable: versions.merge_executable_flags(members),
             delta_base: primary.and_then(|file| match file.content.clone() {
                 Content::Blocks(BlockContent { root, key, digest }) => {
@@ -145,7 +154,7 @@ impl ViewStore {
             lineage,
             has_current_rules: true,
         };
-        fs::rename(output, &path)?;
+        rename_content(&output, &path)?;
         self.write_cached(&token.to_string(), &view)
             .map_err(io::Error::other)?;
         Ok((view, path))
@@ -303,8 +312,17 @@ impl FileManager<'_> {
         }
     }
 
+    /// Returns a reader of [`Self::open_view`].
+    pub(crate) fn read_view(&self, entry: &FileEntry) -> Result<impl io::BufRead + Send + use<>> {
+        let view = self.open_view(entry)?;
+        Ok(io::BufReader::with_capacity(
+            view.get_size().min(1 << 18) as usize,
+            view.into_reader(),
+        ))
+    }
+
     /// Opens the verified content of `entry`, which is a view.
-    pub(crate) fn open_view(&self, entry: &FileEntry) -> Result<io::BufReader<File>> {
+    pub(crate) fn open_view(&self, entry: &FileEntry) -> Result<PagedFile> {
         let mut store = ViewDirectory::new(self.repository).lock()?;
         let (content_path, expected) = (
             store.directory.get_content_path(&entry.version),
@@ -320,9 +338,9 @@ impl FileManager<'_> {
             }
         }
         let file =
-            File::open(&content_path).map_err(WorkdirError::from_io("open", &content_path))?;
+            PagedFile::open(&content_path).map_err(WorkdirError::from_io("open", &content_path))?;
         drop(store);
-        Ok(io::BufReader::with_capacity(1 << 18, file))
+        Ok(file)
     }
 
     /// Returns the content of `entry`, which must come from a tree of this repository on this device.
@@ -346,7 +364,7 @@ impl FileManager<'_> {
         let (previous, size) =
             self.select_delta_base(&entry.base, entry.content.clone(), entry.size);
         Ok(importer
-            .import_version(&mut self.open_view(entry)?, Some((&previous, size)))?
+            .import_version(&mut self.read_view(entry)?, Some((&previous, size)))?
             .0)
     }
 

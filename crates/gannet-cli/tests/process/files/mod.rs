@@ -23,6 +23,7 @@ mod mounts;
 mod open_files;
 #[cfg(target_os = "linux")]
 mod random_operations;
+mod released_merges;
 mod saves;
 mod selection;
 mod side_files;

@@ -5,7 +5,12 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CsvDriver, CsvFile, SAMPLE_RECORD_COUNT, for_each_record, parse_record, to_value};
+use super::{
+    CsvDriver, CsvFile,
+    dialect::SAMPLE_RECORD_COUNT,
+    records::{LeadingMark, parse_record},
+    to_value,
+};
 use crate::{
     Result,
     conversion::{ColumnChanges, find_scaling, parse_number},
@@ -169,7 +174,7 @@ pub fn list_converted_columns(
 
 /// Returns whether a record of `old` is unchanged although moving the column `source` to `target` would change it.
 fn has_unmoved_record(old: &CsvFile, alignment: &Alignment, [source, target]: [usize; 2]) -> bool {
-    let read_record = |index| parse_record(old.get_bytes(index), old.delimiter);
+    let read_record = |index| old.parse_record(index);
     let Some(first_index) = alignment.iter_unpaired_old().next() else {
         return false;
     };
@@ -197,11 +202,12 @@ fn is_word(cell: &[u8]) -> bool {
 /// Lists the columns with values from two heads that differ in their decimal mark or in a second header.
 pub fn list_ambiguities(plan: &Plan<CsvDriver>) -> Result<Vec<Ambiguity>> {
     let table = &plan.tables[0];
+    let omitted_ids = list_irrelevant_segments(plan.heads);
     let styles = Vec::from_iter(plan.heads.iter().map(|head| {
         let indexes = head.locate_columns(table.table.columns.iter().map(|column| &column.name));
         (
             indexes,
-            head.list_decimal_marks(),
+            head.list_decimal_marks(&omitted_ids),
             head.find_second_header(),
         )
     }));
@@ -242,9 +248,36 @@ pub fn list_ambiguities(plan: &Plan<CsvDriver>) -> Result<Vec<Ambiguity>> {
     Ok(ambiguities)
 }
 
+/// Returns the ids of the segments that all `heads` have, unless two heads may differ in a column's decimal mark.
+/// Each of the two would then have a mark that the other lacks, and which no such segment can have.
+fn list_irrelevant_segments(heads: &[CsvFile]) -> HashSet<usize> {
+    let list_ids =
+        |head: &CsvFile| HashSet::from_iter(head.segments.iter().map(|segment| segment.get_id()));
+    let shared_ids = (heads.iter().map(list_ids))
+        .reduce(|left, right| &left & &right)
+        .unwrap_or_default();
+    let marks = Vec::from_iter(
+        heads
+            .iter()
+            .map(|head| head.list_decimal_marks(&shared_ids)),
+    );
+    let has_both_marks = |index: usize| {
+        [0, 1]
+            .iter()
+            .all(|mark| marks.iter().any(|marks| marks[index][*mark]))
+    };
+    let is_irrelevant = heads.iter().all(|head| head.columns == heads[0].columns)
+        && !(0..heads[0].columns.len()).any(has_both_marks);
+    if is_irrelevant {
+        shared_ids
+    } else {
+        HashSet::default()
+    }
+}
+
 impl CsvFile {
     fn parse_header(&self) -> csv::ByteRecord {
-        parse_record(&self.file.bytes[self.header.clone()], self.delimiter)
+        parse_record(&self.header, self.delimiter)
     }
 
     /// Returns the number of records in which `column` is neither empty nor zero.
@@ -253,41 +286,28 @@ impl CsvFile {
             return 0;
         };
         let mut count = 0;
-        for_each_record(
-            &self.file.bytes[self.header.end..],
-            self.delimiter,
-            |_, record| {
-                let cell = record.get(index).unwrap_or_default();
+        for segment in &self.segments {
+            segment.scan_records(LeadingMark::Skipped, |fields| {
+                let cell = fields.get(index).unwrap_or_default();
                 count += u64::from(
                     !cell.is_empty()
                         && str::from_utf8(cell).ok().and_then(parse_number) != Some(0.0),
                 );
-                true
-            },
-        );
+            });
+        }
         count
     }
 
-    /// Returns for each column whether it has a number with a comma, and one with a point.
-    fn list_decimal_marks(&self) -> Vec<[bool; 2]> {
+    /// Returns for each column whether it has a number with a comma, and one with a point, outside the segments `omitted_ids`.
+    fn list_decimal_marks(&self, omitted_ids: &HashSet<usize>) -> Vec<[bool; 2]> {
         let mut marks = vec![[false; 2]; self.columns.len()];
-        for_each_record(
-            &self.file.bytes[self.header.end..],
-            self.delimiter,
-            |_, record| {
-                for (marks, field) in marks.iter_mut().zip(record) {
-                    let field = field.trim_ascii();
-                    let digits = field.strip_prefix(b"-").unwrap_or(field);
-                    let mut others = digits.iter().filter(|byte| !byte.is_ascii_digit());
-                    if digits.last().is_some_and(u8::is_ascii_digit)
-                        && let (Some(mark @ (b',' | b'.')), None) = (others.next(), others.next())
-                    {
-                        marks[usize::from(*mark == b'.')] = true;
-                    }
-                }
-                true
-            },
-        );
+        for segment in
+            (self.segments.iter()).filter(|segment| !omitted_ids.contains(&segment.get_id()))
+        {
+            for (marks, found) in marks.iter_mut().zip(segment.get_decimal_marks()) {
+                *marks = [marks[0] || found[0], marks[1] || found[1]];
+            }
+        }
         marks
     }
 
@@ -297,7 +317,7 @@ impl CsvFile {
             |record: &csv::ByteRecord| record.iter().filter(|cell| !cell.is_empty()).count();
         let header_count = count_filled(&self.parse_header());
         let record = (0..self.count_records().min(SAMPLE_RECORD_COUNT))
-            .map(|index| parse_record(self.get_bytes(index), self.delimiter))
+            .map(|index| self.parse_record(index))
             .find(|record| count_filled(record) > header_count)
             .filter(|record| {
                 record.iter().all(is_word) && HashSet::from_iter(record).len() == record.len()

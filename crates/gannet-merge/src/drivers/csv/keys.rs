@@ -4,7 +4,11 @@ use std::{fs, path::Path};
 
 use encoding_rs::Encoding;
 
-use super::{SAMPLE_RECORD_COUNT, detect_delimiter, for_each_record, to_value};
+use super::{
+    dialect::{SAMPLE_RECORD_COUNT, detect_delimiter},
+    records::{LeadingMark, for_each_record},
+    to_value,
+};
 use crate::{MAX_TEXT_BYTES, Result, driver::decode_text, engine::Rules, error::refuse, keys::Key};
 
 /// Calls `visit` with each key below a cell that `select_column` accepts as a column name. Any of the
@@ -25,6 +29,7 @@ pub(crate) fn for_each_key<T>(
     for_each_record(
         &bytes,
         detect_delimiter(&bytes, Rules::Current).0,
+        LeadingMark::Skipped,
         |_, record| {
             for (index, column) in &columns {
                 let value = to_value(record.get(*index).unwrap_or_default().to_vec());

@@ -1,6 +1,6 @@
 //! Finds the new form of each changed record.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{drivers::sequence::Alignment, engine::Rules};
@@ -36,7 +36,10 @@ fn select_closest_records(
 ) {
     let mut inserted = std::collections::BTreeSet::from_iter(alignment.iter_unpaired_new());
     for &old in changed {
-        let Some(partner) = alignment.new_indexes[old].filter(|_| !inserted.is_empty()) else {
+        let Some(partner) = alignment
+            .get_new_index(old)
+            .filter(|_| !inserted.is_empty())
+        else {
             continue;
         };
         let cells = read_old(old);
@@ -54,7 +57,7 @@ fn select_closest_records(
                 .map(|new| (count_equal(*new), *new)),
         );
         candidates.sort_unstable();
-        (alignment.new_indexes[old], alignment.old_indexes[partner]) = (None, None);
+        alignment.unpair(old, partner);
         inserted.insert(partner);
         if let [.., (second_count, _), (count, new)] = candidates[..]
             && second_count < count
@@ -69,33 +72,34 @@ fn select_closest_records(
 ///
 /// It pairs all old records or none: one that stayed deleted could have moved to another's first cell.
 fn pair_by_first_cell(alignment: &mut Alignment, read_old: ReadRecord, read_new: ReadRecord) {
-    let index_records = |count, read_record: ReadRecord| {
-        let mut indexes = HashMap::default();
-        (0..count)
-            .all(|index| {
-                let cell = read_record(index).swap_remove(0);
-                !cell.is_empty() && indexes.insert(xxh3_128(&cell), index).is_none()
-            })
-            .then_some(indexes)
-    };
-    if alignment.iter_unpaired_old().next().is_none()
-        || alignment.iter_unpaired_new().next().is_none()
-    {
+    let hash_first_cell = |read_record: ReadRecord, index| xxh3_128(&read_record(index)[0]);
+    if alignment.iter_unpaired_old().next().is_none() {
         return;
     }
-    if let Some(old_indexes) = index_records(alignment.new_indexes.len(), read_old)
-        && let Some(new_indexes) = index_records(alignment.old_indexes.len(), read_new)
+    let new_indexes = HashMap::from_iter(
+        alignment
+            .iter_unpaired_new()
+            .map(|new| (hash_first_cell(read_new, new), new)),
+    );
+    let pairs = (alignment.iter_unpaired_old())
+        .map(|old| Some((old, *new_indexes.get(&hash_first_cell(read_old, old))?)));
+    // Only then is it worth reading every record.
+    if let Some(pairs) = pairs.collect::<Option<Vec<_>>>()
+        && has_distinct_first_cells(alignment.lengths[0], read_old)
+        && has_distinct_first_cells(alignment.lengths[1], read_new)
     {
-        let unpaired =
-            (old_indexes.iter()).filter(|(_, old)| alignment.new_indexes[**old].is_none());
-        let pairs = unpaired.map(|(hash, old)| {
-            let new = *new_indexes.get(hash)?;
-            alignment.old_indexes[new].is_none().then_some((*old, new))
-        });
-        for (old, new) in pairs.collect::<Option<Vec<_>>>().unwrap_or_default() {
-            alignment.pair(old, new);
-        }
+        pairs
+            .into_iter()
+            .for_each(|(old, new)| alignment.pair(old, new));
     }
+}
+
+fn has_distinct_first_cells(count: usize, read_record: ReadRecord) -> bool {
+    let mut hashes = HashSet::default();
+    (0..count).all(|index| {
+        let cell = read_record(index).swap_remove(0);
+        !cell.is_empty() && hashes.insert(xxh3_128(&cell))
+    })
 }
 
 /// Pairs the remaining records of which at least half the cells are unchanged.
@@ -113,13 +117,13 @@ fn pair_similar_records(alignment: &mut Alignment, read_old: ReadRecord, read_ne
         |old, new| is_similar(&read_old(old), &read_new(new)),
     );
     for (old_range, new_range) in alignment.gaps.clone() {
-        let unpaired = new_range.filter(|new| alignment.old_indexes[*new].is_none());
+        let unpaired = new_range.filter(|new| alignment.get_old_index(*new).is_none());
         let mut unread = Vec::from_iter(unpaired)
             .into_iter()
             .map(|new| (new, read_new(new)));
         let mut window = std::collections::VecDeque::new();
         for old in old_range {
-            if alignment.new_indexes[old].is_none() {
+            if alignment.get_new_index(old).is_none() {
                 window.extend(unread.by_ref().take(PAIRING_WINDOW - window.len()));
                 let cells = read_old(old);
                 if let Some(position) = window.iter().position(|(_, new)| is_similar(&cells, new)) {
@@ -132,7 +136,7 @@ fn pair_similar_records(alignment: &mut Alignment, read_old: ReadRecord, read_ne
     // A record that is as like a deleted one as like its partner may be the new form of either.
     let deleted = Vec::from_iter(alignment.iter_unpaired_old());
     for old in changed {
-        let Some(new) = alignment.new_indexes[old].filter(|_| !deleted.is_empty()) else {
+        let Some(new) = alignment.get_new_index(old).filter(|_| !deleted.is_empty()) else {
             continue;
         };
         let cells = read_new(new);
@@ -151,7 +155,7 @@ fn pair_similar_records(alignment: &mut Alignment, read_old: ReadRecord, read_ne
             count_equal(old),
         );
         if nearest.any(|other| count_equal(*other) >= equal_count) {
-            (alignment.new_indexes[old], alignment.old_indexes[new]) = (None, None);
+            alignment.unpair(old, new);
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     conversion::ColumnChanges,
     driver::{Row, TableEdit, Value, hash_values},
     error::refuse,
-    keys::{Key, KeySet},
+    keys::{Key, KeyMap, KeySet},
 };
 
 /// How many rows that lost one value are tried as the origin of a row that gained it.
@@ -40,7 +40,7 @@ pub fn compare_databases(old: &Database, new: &Database, is_restored: bool) -> R
                 );
             }
             TableRole::Opaque(_) => {}
-            TableRole::Rows if table.key_column.is_some() || table.row_id.is_none() => sides
+            TableRole::Rows if table.has_stable_keys() => sides
                 .compare_by_key(is_restored)?
                 .add_to(name, &mut lineage),
             TableRole::Rows => sides.compare_by_identity()?.add_to(name, &mut lineage),
@@ -440,6 +440,7 @@ impl Sides<'_> {
             has_unpaired_rows: table.primary_key.is_empty(),
             ..TableEdit::default()
         };
+        let mut pairs = Vec::new();
         for (key, hash) in new_keys {
             let Some(((old_database, old_table), old_key)) = self
                 .old
@@ -448,7 +449,7 @@ impl Sides<'_> {
                 edit.inserted.push(key);
                 continue;
             };
-            edit.pairs.push((old_key, key));
+            pairs.push((old_key, key));
             let mut old = old_database
                 .read_row(old_table, old_key)?
                 .unwrap_or_default();
@@ -460,6 +461,7 @@ impl Sides<'_> {
                 &self.new.0.read_row(table, key)?.unwrap_or_default(),
             );
         }
+        edit.pairs = KeyMap::from_pairs(pairs);
         edit.deleted.extend(old_keys.into_values().flatten());
         Ok(edit)
     }

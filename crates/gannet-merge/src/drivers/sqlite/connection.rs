@@ -12,6 +12,7 @@ use rusqlite::{
     types::{Assign, FromSql, FromSqlResult, ValueRef},
 };
 
+use super::redirect::{SharedFile, redirect_database};
 use crate::{
     MergeError, Refusal, Result,
     driver::Value,
@@ -23,10 +24,10 @@ const DEADLINE_CHECK_INTERVAL: i32 = 200;
 /// A longer time between two checks is a pause of the process, which postpones the deadline.
 const MAX_CHECK_DELAY: Duration = Duration::from_secs(5);
 
-/// Opens the private file `path`. No trigger and no view runs, no value exceeds `max_value_bytes`, and
+/// Opens `content`. No trigger and no view runs, no value exceeds `max_value_bytes`, and
 /// statements are interrupted `timeout` after this call.
 pub fn open_connection(
-    path: &Path,
+    content: &SharedFile,
     is_writable: bool,
     max_value_bytes: u64,
     timeout: Duration,
@@ -35,10 +36,13 @@ pub fn open_connection(
         true => OpenFlags::SQLITE_OPEN_READ_WRITE,
         false => OpenFlags::SQLITE_OPEN_READ_ONLY,
     };
-    let mut connection = Connection::open_with_flags(
-        format_uri(path, is_writable),
-        flags | OpenFlags::SQLITE_OPEN_URI | OpenFlags::SQLITE_OPEN_NO_MUTEX,
-    )?;
+    let placeholder =
+        tempfile::NamedTempFile::new_in(content.read().get_directory())?.into_temp_path();
+    let uri = format_uri(&placeholder, is_writable);
+    let flags = flags | OpenFlags::SQLITE_OPEN_URI | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let mut connection = redirect_database(placeholder, content.clone(), |vfs| {
+        Connection::open_with_flags_and_vfs(uri, flags, vfs)
+    })?;
     if is_writable {
         // A failed merge discards the file. The exclusive mode spares a write-ahead log its shared memory.
         connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = OFF")?;
@@ -80,17 +84,13 @@ pub fn set_max_value_bytes(connection: &Connection, bytes: u64) -> Result<()> {
     Ok(())
 }
 
-/// An immutable database is read without side files, whatever its journal mode. No connection takes
-/// locks, which on Windows would fail a concurrent copy of the file.
+/// An immutable database is read without side files, whatever its journal mode.
 fn format_uri(path: &Path, is_writable: bool) -> String {
     let bytes = path.as_os_str().as_encoded_bytes().iter();
     let encoded = String::from_iter(bytes.map(|byte| format!("%{byte:02x}")));
     match is_writable {
         false => format!("file:{encoded}?immutable=1"),
-        true => format!(
-            "file:{encoded}?vfs={}",
-            gannet_platform::SQLITE_VFS_WITHOUT_LOCKS
-        ),
+        true => format!("file:{encoded}"),
     }
 }
 

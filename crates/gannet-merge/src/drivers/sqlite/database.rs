@@ -1,12 +1,6 @@
 //! One version of a database: its schema and its rows.
 
-use std::{
-    cell::OnceCell,
-    collections::BTreeMap,
-    ops::RangeInclusive,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{cell::OnceCell, collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use rusqlite::{Connection, OptionalExtension, params_from_iter};
@@ -14,10 +8,11 @@ use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use super::{
     connection::{open_connection, quote_name, set_max_value_bytes},
     pages::{PageReader, Tree},
+    redirect::SharedFile,
     sql::{has_keyword, split_definitions},
 };
 use crate::{
-    Result,
+    PagedFile, Result,
     driver::{Row, Value, hash_values},
     error::refuse,
     keys::Key,
@@ -33,7 +28,7 @@ const SPARE_VALUE_BYTES: u64 = 16 << 10;
 const MAX_HASHED_KEYS: u64 = 500_000;
 
 pub struct Database {
-    pub path: PathBuf,
+    pub content: SharedFile,
     pub connection: Connection,
     /// The ordinary tables, by name.
     pub tables: BTreeMap<String, TableSchema>,
@@ -68,6 +63,8 @@ pub struct TableSchema {
     pub tree: Tree,
     /// For a table without row ids, the primary key under each of its hashes.
     hashed_keys: OnceCell<HashMap<Key, Row>>,
+    /// The statement of [`Database::read_row`].
+    row_query: OnceCell<String>,
 }
 
 pub struct ColumnSchema {
@@ -76,6 +73,11 @@ pub struct ColumnSchema {
 }
 
 impl TableSchema {
+    /// Returns whether a row has the same key in every version, which a hidden row id does not ensure.
+    pub fn has_stable_keys(&self) -> bool {
+        self.key_column.is_some() || self.row_id.is_none()
+    }
+
     pub fn find_column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
     }
@@ -137,8 +139,9 @@ impl TableSchema {
 }
 
 impl Database {
-    pub fn open(path: &Path) -> Result<Self> {
-        let mut pages = PageReader::open(path)?;
+    pub fn open(content: PagedFile) -> Result<Self> {
+        let content = Arc::new(parking_lot::RwLock::new(content));
+        let mut pages = PageReader::open(content.clone())?;
         let schema = pages.read_tree(1)?;
         if schema.total_bytes > MAX_SCHEMA_BYTES {
             refuse!(
@@ -149,7 +152,7 @@ impl Database {
         }
         let mut max_row_bytes = schema.max_row_bytes;
         let connection = open_connection(
-            path,
+            &content,
             false,
             max_row_bytes * 2 + SPARE_VALUE_BYTES,
             READ_TIMEOUT,
@@ -191,7 +194,7 @@ impl Database {
         let max_value_bytes = max_row_bytes * 3 / 2 + SPARE_VALUE_BYTES;
         set_max_value_bytes(&connection, max_value_bytes)?;
         let mut database = Self {
-            path: path.to_owned(),
+            content,
             connection,
             tables,
             objects,
@@ -270,9 +273,9 @@ impl Database {
         let Some(parameters) = self.locate_row(table, key)? else {
             return Ok(None);
         };
-        let mut statement = self
-            .connection
-            .prepare_cached(&table.format_query(&table.format_key_condition()))?;
+        let sql =
+            (table.row_query).get_or_init(|| table.format_query(&table.format_key_condition()));
+        let mut statement = self.connection.prepare_cached(sql)?;
         let row = statement.query_row(params_from_iter(parameters), |row| table.convert_row(row));
         Ok(row.optional()?.map(|(_, values)| values))
     }
@@ -374,6 +377,7 @@ fn read_table_schema(
             .unwrap_or(0)
             .max(0),
         hashed_keys: OnceCell::new(),
+        row_query: OnceCell::new(),
         name,
         sql,
         columns,

@@ -108,7 +108,7 @@ fn check_foreign_key(
                     "in the version of {}, table {:?}, {} refers to a row of table {parent_name:?} that another version changed or deleted",
                     plan.authors[head],
                     table.name,
-                    SqliteDriver.describe_row(database, table, key)
+                    plan.driver.describe_row(database, table, key)
                 );
             }
         }

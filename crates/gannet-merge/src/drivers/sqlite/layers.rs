@@ -58,8 +58,8 @@ pub fn list_redefined_systems(plan: &Plan<SqliteDriver>) -> Result<Vec<Ambiguity
             if plan.read_head_row(&systems.table, row, head)?[index] == merged[index] {
                 continue;
             }
-            for key in SqliteDriver.list_row_keys(database, table)? {
-                if let Some(values) = SqliteDriver.read_row(database, table, key)?
+            for key in plan.driver.list_row_keys(database, table)? {
+                if let Some(values) = plan.driver.read_row(database, table, key)?
                     && values[id_index] == Value::Integer(id)
                     && let Some((layer, geometry_index)) =
                         find_geometry_column(plan, table, &values)

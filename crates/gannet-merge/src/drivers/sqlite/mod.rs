@@ -12,6 +12,8 @@ mod geometry;
 mod geopackage;
 mod layers;
 mod pages;
+mod redirect;
+mod reference;
 mod sql;
 mod tables;
 mod undeclared;
@@ -19,18 +21,22 @@ mod write;
 
 use std::path::Path;
 
-use self::database::Database;
 pub(crate) use self::undeclared::is_named_after_keys;
+use self::{database::Database, reference::Reference};
 use crate::{
-    Lineage, Result,
-    driver::{Ambiguity, MergeDriver, Row, Table, Value},
+    Lineage, PagedFile, Result,
+    driver::{Ambiguity, MergeDriver, Row, Table, UpdateOrigins, Value, VersionSource},
     engine::Plan,
     error::refuse,
     keys::Key,
     lineage::TableMaps,
 };
 
-pub(crate) struct SqliteDriver;
+/// It serves one merge.
+#[derive(Default)]
+pub(crate) struct SqliteDriver {
+    reference: Reference,
+}
 
 impl MergeDriver for SqliteDriver {
     type Dataset = Database;
@@ -38,7 +44,27 @@ impl MergeDriver for SqliteDriver {
     const MATCHES_BY_CONTENT: bool = false;
 
     fn open(&self, path: &Path) -> Result<Database> {
-        Database::open(path)
+        Database::open(PagedFile::open(path)?)
+    }
+
+    fn open_version(&self, source: &VersionSource) -> Result<Database> {
+        Database::open(self.reference.load_version(source)?)
+    }
+
+    fn get_size(&self, database: &Database) -> u64 {
+        database.content.read().get_size()
+    }
+
+    fn find_update_origins(
+        &self,
+        [_, new]: [&Database; 2],
+        table: &Table,
+        _: &[Key],
+    ) -> UpdateOrigins {
+        match new.tables.get(&table.name) {
+            Some(schema) if schema.has_stable_keys() => UpdateOrigins::SameKeys,
+            _ => UpdateOrigins::Unknown,
+        }
     }
 
     fn compare(&self, old: Option<&Database>, new: &Database) -> Result<Lineage> {
@@ -112,6 +138,8 @@ impl MergeDriver for SqliteDriver {
     }
 
     fn write_merge(&self, plan: &Plan<Self>, output: &Path) -> Result<TableMaps> {
-        write::write_merge(plan, output).map(|()| TableMaps::default())
+        self.reference
+            .save_merge(&write::write_merge(plan)?.read(), output)?;
+        Ok(TableMaps::default())
     }
 }

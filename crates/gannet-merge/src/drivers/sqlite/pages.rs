@@ -3,17 +3,13 @@
 //! One pass checks that no page has two owners, and hashes the leaves of each table. Two versions have
 //! equal rows in leaves with equal hashes, so a comparison reads only the rows of the other leaves.
 
-use std::{
-    fs::File,
-    io::{Read, Seek, SeekFrom},
-    ops::RangeInclusive,
-    path::Path,
-};
+use std::ops::RangeInclusive;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashSet;
 use xxhash_rust::xxh3::Xxh3;
 
+use super::redirect::SharedFile;
 use crate::{Result, SQLITE_MAGIC, error::refuse, keys::Key};
 
 const HEADER_BYTES: usize = 100;
@@ -59,7 +55,7 @@ impl Tree {
 }
 
 pub struct PageReader {
-    file: File,
+    file: SharedFile,
     page_bytes: usize,
     /// Without the reserved bytes at the end of each page.
     usable_bytes: usize,
@@ -103,12 +99,10 @@ struct Cell<'a> {
 }
 
 impl PageReader {
-    pub fn open(path: &Path) -> Result<Self> {
-        let (mut file, mut header) = (File::open(path)?, [0; HEADER_BYTES]);
-        let size = file.metadata()?.len();
+    pub fn open(file: SharedFile) -> Result<Self> {
+        let (size, mut header) = (file.read().get_size(), [0; HEADER_BYTES]);
         if size < HEADER_BYTES as u64
-            || file
-                .read_exact(&mut header)
+            || (file.read().read_exact_at(&mut header, 0))
                 .map(|()| !header.starts_with(SQLITE_MAGIC))?
         {
             refuse!(Unreadable, "it is not an SQLite database");
@@ -170,10 +164,8 @@ impl PageReader {
     fn read_page(&mut self, number: u32) -> Result<Vec<u8>> {
         self.claim_page(number)?;
         let mut page = vec![0; self.usable_bytes];
-        self.file.seek(SeekFrom::Start(
-            u64::from(number - 1) * self.page_bytes as u64,
-        ))?;
-        self.file.read_exact(&mut page)?;
+        (self.file.read())
+            .read_exact_at(&mut page, u64::from(number - 1) * self.page_bytes as u64)?;
         Ok(page)
     }
 

@@ -1,6 +1,6 @@
 //! Applies a plan to a copy of the primary head.
 
-use std::{collections::BTreeMap, fs, panic::resume_unwind, path::Path, time::Duration};
+use std::{collections::BTreeMap, panic::resume_unwind, sync::Arc, time::Duration};
 
 use rusqlite::{Connection, params, params_from_iter};
 
@@ -10,6 +10,7 @@ use super::{
     database::{Database, TableSchema},
     foreign_keys::check_foreign_keys,
     geopackage::{is_spatial_index, is_standard_trigger, update_derived_data},
+    redirect::SharedFile,
     sql::{count_operations, has_keyword, split_definitions},
     tables::{TableRole, get_role},
 };
@@ -27,7 +28,7 @@ const BYTES_PER_SECOND: u64 = 1 << 20;
 /// The most that all intermediate values of one table's expressions could take.
 const MAX_EXPRESSION_BYTES: u64 = 256 << 20;
 
-pub fn write_merge(plan: &Plan<SqliteDriver>, path: &Path) -> Result<()> {
+pub fn write_merge(plan: &Plan<SqliteDriver>) -> Result<SharedFile> {
     let max_value_bytes = plan
         .heads
         .iter()
@@ -37,24 +38,23 @@ pub fn write_merge(plan: &Plan<SqliteDriver>, path: &Path) -> Result<()> {
     plan.heads
         .iter()
         .try_for_each(|head| check_expressions(head, max_value_bytes))?;
-    let sizes = plan
-        .heads
-        .iter()
-        .map(|head| fs::metadata(&head.path).map(|metadata| metadata.len()));
-    let timeout = MIN_WRITE_TIMEOUT
-        + Duration::from_secs(sizes.sum::<std::io::Result<u64>>()? / BYTES_PER_SECOND);
+    let sizes = plan.heads.iter().map(|head| head.content.read().get_size());
+    let timeout = MIN_WRITE_TIMEOUT + Duration::from_secs(sizes.sum::<u64>() / BYTES_PER_SECOND);
     // SQLite skips the `CHECK` constraints of a read-only database.
-    let open_writable = |path: &Path| open_connection(path, true, max_value_bytes * 2, timeout);
-    let (primary_path, table_names) = (
-        &plan.heads[0].path,
-        Vec::from_iter(plan.heads[0].tables.keys()),
-    );
+    let open_writable =
+        |content: &SharedFile| open_connection(content, true, max_value_bytes * 2, timeout);
+    let copy_primary = || {
+        (plan.heads[0].content.read().try_clone())
+            .map(|copy| Arc::new(parking_lot::RwLock::new(copy)))
+    };
+    let (checked, merged) = (copy_primary()?, copy_primary()?);
+    let table_names = Vec::from_iter(plan.heads[0].tables.keys());
     std::thread::scope(|scope| {
-        let check = scope.spawn(|| check_integrity(&open_writable(primary_path)?, &table_names));
-        let written = (fs::copy(primary_path, path).map_err(MergeError::from))
-            .and_then(|_| apply_plan(plan, open_writable(path)?));
+        let check = scope.spawn(|| check_integrity(&open_writable(&checked)?, &table_names));
+        let written = open_writable(&merged).and_then(|output| apply_plan(plan, output));
         (check.join().unwrap_or_else(|panic| resume_unwind(panic))).and(written)
-    })
+    })?;
+    Ok(merged)
 }
 
 fn apply_plan(plan: &Plan<SqliteDriver>, output: Connection) -> Result<()> {
@@ -255,7 +255,7 @@ fn write_rows(plan: &Plan<SqliteDriver>, output: &Connection) -> Result<()> {
                 Err(MergeError::Refused(Refusal::Constraint(cause))) => {
                     let (head, key) = row.get_holder();
                     let (row, author) = (
-                        SqliteDriver.describe_row(&plan.heads[head], table, key),
+                        plan.driver.describe_row(&plan.heads[head], table, key),
                         plan.authors[head],
                     );
                     refuse!(

@@ -59,6 +59,9 @@ pub struct ContentCache {
     /// that time. While those two are unchanged, only paths that changed since can need fetching.
     pub complete_tree: Option<(TreeCursor, (u64, [u8; 32]))>,
     pub authorship: Authorship,
+    pub(crate) settled_views: Option<crate::tree::CachedViews>,
+    /// The outcomes of the automatic merges, in a type of the crate that runs those.
+    pub merge_outcomes: Option<std::sync::Arc<dyn std::any::Any + Send + Sync>>,
 }
 
 /// The settings of a new repository.

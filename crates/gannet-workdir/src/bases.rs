@@ -18,7 +18,9 @@ pub(crate) struct DeviceBases<'a> {
     workdir: Option<&'a Workdir>,
     configured: OnceCell<Option<Workdir>>,
     authors: RefCell<Option<AuthorIndex<'a>>>,
-    outcomes: OnceCell<Outcomes>,
+    /// It is read before `outcomes`.
+    view_revision: OnceCell<Option<u64>>,
+    outcomes: OnceCell<std::sync::Arc<Outcomes>>,
 }
 
 impl<'a> FileManager<'a> {
@@ -28,6 +30,7 @@ impl<'a> FileManager<'a> {
             workdir: None,
             configured: OnceCell::new(),
             authors: RefCell::new(None),
+            view_revision: OnceCell::new(),
             outcomes: OnceCell::new(),
         }
     }
@@ -51,6 +54,7 @@ impl Workdir {
 
 impl DeviceBases<'_> {
     fn get_outcomes(&self) -> &Outcomes {
+        self.get_view_revision();
         self.outcomes
             .get_or_init(|| Outcomes::read(self.repository))
     }
@@ -76,6 +80,12 @@ impl BaseSource for DeviceBases<'_> {
 
     fn find_view(&self, path: &TreePath, live: &[VersionRef]) -> Option<HeldFile> {
         (self.repository.manage_files()).find_current_view(self.get_outcomes(), path, live)
+    }
+
+    fn get_view_revision(&self) -> Option<u64> {
+        *self
+            .view_revision
+            .get_or_init(|| Outcomes::read_revision(self.repository))
     }
 
     fn is_merge_refused(&self, path: &TreePath, live: &[VersionRef]) -> bool {

@@ -146,12 +146,14 @@ impl TreeCursor {
         history: Cursor,
         generation: [u64; 3],
         copies: impl Iterator<Item = &'a FileEntry>,
+        views_digest: Option<[u8; 32]>,
     ) -> Self {
         let mut encoded = generation.map(u64::to_le_bytes).concat();
         for copy in copies {
             encoded.write_bytes(copy.path.as_bytes());
             copy.base.encode(&mut encoded);
         }
+        encoded.extend(views_digest.iter().flatten());
         let hash = blake3::hash(&encoded);
         Self {
             history,

@@ -17,6 +17,8 @@ use crate::Result;
 /// The visible files of the paths that are in conflict.
 #[derive(Default)]
 pub(super) struct Layout {
+    /// The other fields omit these paths.
+    pub settled: std::sync::Arc<super::settled_views::SettledViews>,
     /// What has the plain name of each such path.
     pub named: BTreeMap<TreePath, Option<FileEntry>>,
     /// The other versions, by their conflict names.
@@ -48,6 +50,10 @@ pub trait BaseSource {
     fn load_version_graph(&self, tree: &Tree, base: &Base) -> Result<VersionGraph>;
     /// Returns the merged view that has the name `path` while its live versions are `live`.
     fn find_view(&self, _path: &TreePath, _live: &[VersionRef]) -> Option<HeldFile> {
+        None
+    }
+    /// Returns a value that changes whenever a result of [`Self::find_view`] may, if there is one.
+    fn get_view_revision(&self) -> Option<u64> {
         None
     }
     /// Returns whether the automatic merge of `live`, the live versions of `path`, was refused.
@@ -129,8 +135,9 @@ impl Tree {
     fn compute_layout(&self, source: Option<&dyn BaseSource>) -> Result<Layout> {
         let (mut layout, mut taken_paths) = (Layout::default(), BTreeSet::new());
         let mut copies = Vec::new();
-        for state in self.scan(Filter::Conflicts)? {
-            let (path, state) = state?;
+        let states;
+        (layout.settled, states) = self.list_conflict_states(source)?;
+        for (path, state) in states {
             if path.contains(CONFLICT_MARKER) && state.is_occupied() {
                 taken_paths.insert(path.clone());
             }

@@ -16,6 +16,7 @@ mod pages;
 mod past;
 mod replay;
 mod runs;
+mod settled_views;
 mod state;
 mod unsupported;
 mod versions;
@@ -26,7 +27,6 @@ use gannet_core::{Cursor, History, OperationId, RepositoryId};
 use gannet_store::StoreError;
 use rusqlite::Connection;
 
-pub(crate) use self::index::TreeIndex;
 pub use self::{
     conflict::CONFLICT_MARKER,
     diff::FileDifference,
@@ -35,6 +35,7 @@ pub use self::{
     past::PastState,
 };
 pub use self::{conflict::format_conflict_path, entry::compute_view_token, index::reset_index};
+pub(crate) use self::{index::TreeIndex, settled_views::CachedViews};
 use gannet_model::{ContentRef, FileSet, Keyring, TreePath};
 
 use self::{
@@ -131,10 +132,20 @@ impl Tree {
     ) -> Result<impl Iterator<Item = Result<FileEntry>>> {
         let has_blocks = |entry: &FileEntry| matches!(entry.content, ContentRef::Blocks(_));
         let files = self.scan_files(Filter::BlocksChangedAfter(position), has_blocks)?;
-        let members = self.get_layout()?.view_members.iter().cloned();
-        Ok(merge_sorted(files, members.filter(has_blocks), |entry| {
-            &entry.path
-        }))
+        let layout = self.get_layout()?;
+        let settled = layout
+            .settled
+            .members
+            .chunk_by(|left, right| left.path == right.path);
+        let settled =
+            settled.filter(move |members| members.iter().any(|member| member.position > position));
+        let members = layout.view_members.iter().cloned().filter(has_blocks);
+        let files = merge_sorted(files, members, |entry| &entry.path);
+        Ok(merge_sorted(
+            files,
+            settled.flatten().cloned().filter(has_blocks),
+            |entry| &entry.path,
+        ))
     }
 
     /// Returns the paths that are in conflict, ascending.
@@ -182,6 +193,7 @@ impl Tree {
             self.overlay.progress.cursor,
             self.overlay.progress.get_generation(),
             self.get_conflict_copies()?.values().chain(views),
+            self.get_layout()?.settled.digest,
         ))
     }
 
@@ -282,12 +294,15 @@ impl Tree {
         if state.live.is_empty() || state.descendant_count > 0 || path.is_directory_marker() {
             return Ok(None);
         }
-        if (state.live.len() > 1
-            || FileSet::find(path).is_some()
-            || self.rewound_operation.is_some())
-            && let Some(entry) = self.get_layout()?.named.get(path)
+        if state.live.len() > 1 || FileSet::find(path).is_some() || self.rewound_operation.is_some()
         {
-            return Ok(entry.clone());
+            let layout = self.get_layout()?;
+            if let Some(entry) = layout.named.get(path) {
+                return Ok(entry.clone());
+            }
+            if let Some(view) = layout.settled.entries.get(path) {
+                return Ok(Some(view.clone()));
+            }
         }
         Ok(get_highest_entry(path, state))
     }

@@ -2,16 +2,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use gannet_core::{BlockId, OperationId};
-use gannet_local::{BaseSource, HeldFile, LocalRepository, Tree, tree::compute_view_token};
+use gannet_local::{
+    BaseSource, HeldFile, LocalRepository, Tree, TreeCursor, tree::compute_view_token,
+};
 use gannet_merge::{
     ConflictKind, Format, MergeError, PATHS_TABLE, Refusal, VersionId, list_named_keys,
 };
 use gannet_model::{Content, TreePath, VersionRef};
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -75,18 +79,77 @@ pub(crate) enum ViewScope {
     Present,
 }
 
-/// By path. A path stays listed while its working file holds a view.
-pub(crate) struct Outcomes(BTreeMap<String, Outcome>);
+pub(crate) struct Outcomes {
+    /// A path stays listed while its working file holds a view.
+    by_path: BTreeMap<String, Outcome>,
+    /// [`ViewDirectory::read_revision`] before they were read.
+    revision: Option<u64>,
+    /// A tree and a selection's digest for which an update has nothing to do, now or later.
+    settled_inputs: Mutex<Option<(TreeCursor, [u8; 32])>>,
+}
 
 impl Outcomes {
-    pub fn read(repository: &LocalRepository) -> Self {
-        let outcomes = ViewDirectory::new(repository).read_cached(OUTCOMES_NAME);
-        Self(outcomes.unwrap_or_default())
+    pub fn read(repository: &LocalRepository) -> Arc<Self> {
+        let revision = Self::read_revision(repository);
+        let cached = repository.use_content_cache(|cache| cache.merge_outcomes.clone());
+        let cached = cached.and_then(|outcomes| outcomes.downcast::<Self>().ok());
+        if let Some(outcomes) =
+            cached.filter(|outcomes| revision.is_some() && outcomes.revision == revision)
+        {
+            return outcomes;
+        }
+        let by_path = ViewDirectory::new(repository).try_read_cached(OUTCOMES_NAME);
+        let outcomes = Arc::new(Self {
+            revision: revision.filter(|_| by_path.is_ok()),
+            by_path: by_path.ok().flatten().unwrap_or_default(),
+            settled_inputs: Mutex::default(),
+        });
+        repository.use_content_cache(|cache| cache.merge_outcomes = Some(outcomes.clone()));
+        outcomes
+    }
+
+    pub fn read_revision(repository: &LocalRepository) -> Option<u64> {
+        ViewDirectory::new(repository).read_revision()
+    }
+
+    /// Returns whether an update has nothing to do for `tree`, in time that follows the changes since the last call.
+    fn is_settled(
+        &self,
+        tree: &Tree,
+        get_selection_digest: impl FnOnce() -> Result<[u8; 32]>,
+    ) -> Result<bool> {
+        let Some((cursor, digest)) = *self.settled_inputs.lock() else {
+            return Ok(false);
+        };
+        let Some(paths) = tree.list_affected_paths(&cursor)? else {
+            return Ok(false);
+        };
+        let mut may_hold_keys = false;
+        for path in &paths {
+            if **path == *MERGE_FILE_NAME
+                || self.by_path.contains_key(path.as_str())
+                || tree.list_live_entries(path)?.len() > 1
+            {
+                return Ok(false);
+            }
+            may_hold_keys |= Format::has_rows(path) || list_named_keys(path).next().is_some();
+        }
+        if get_selection_digest()? != digest
+            || may_hold_keys
+                && self
+                    .by_path
+                    .values()
+                    .any(|outcome| outcome.checked_position.is_some())
+        {
+            return Ok(false);
+        }
+        *self.settled_inputs.lock() = Some((tree.get_history_cursor(), digest));
+        Ok(true)
     }
 
     /// Returns the outcome of `path`, if it is that of the versions `live`.
     pub fn find_outcome(&self, path: &TreePath, live: &[VersionRef]) -> Option<&Outcome> {
-        (self.0.get(path.as_str())).filter(|outcome| outcome.live == to_version_ids(live))
+        (self.by_path.get(path.as_str())).filter(|outcome| outcome.live == to_version_ids(live))
     }
 }
 
@@ -148,10 +211,11 @@ impl FileManager<'_> {
             self.repository.get_tree()?,
             ViewDirectory::new(self.repository),
         );
-        let (concurrent, old) = (
-            tree.list_concurrent_versions()?,
-            Outcomes::read(self.repository).0,
-        );
+        let outcomes = Outcomes::read(self.repository);
+        if outcomes.is_settled(&tree, || Ok(self.get_selection()?.compute_digest()))? {
+            return Ok(());
+        }
+        let (concurrent, old) = (tree.list_concurrent_versions()?, &outcomes.by_path);
         // Reading an earlier view stores its content too, which a purge must not leave behind.
         let stored_tokens = directory.list_tokens();
         if concurrent.is_empty() && old.is_empty() && stored_tokens.is_empty() {
@@ -161,9 +225,9 @@ impl FileManager<'_> {
             MergeSetting::load(self.repository, &tree)?,
             self.get_selection()?,
         );
-        let mut valid = select_valid_outcomes(self.repository, &tree, &old)?;
+        let mut valid = select_valid_outcomes(self.repository, &tree, old)?;
         // The versions that a merge reads are at least this recent.
-        let position = tree.get_position();
+        let (position, cursor) = (tree.get_position(), tree.get_history_cursor());
         drop(tree);
         let mut new = BTreeMap::new();
         for entries in concurrent {
@@ -195,6 +259,12 @@ impl FileManager<'_> {
             }
             new.insert(path.to_string(), outcome);
         }
+        let mut is_settled = new.values().all(|outcome| {
+            outcome.missing_roots.is_empty()
+                && !outcome.is_postponed
+                && !outcome.has_failed
+                && outcome.timeout_time.is_none()
+        });
         let mut used_tokens = BTreeSet::<OperationId>::new();
         for name in BTreeSet::from_iter(old.keys().chain(new.keys()).cloned()) {
             let path = TreePath::new(&*name)?;
@@ -206,11 +276,12 @@ impl FileManager<'_> {
                 .get_held_file(&path)?
                 .filter(|held| held.base.versions.len() > 1)
             {
-                used_tokens.insert(compute_view_token(&held.base));
+                // A checkout or a commit is about to end the use of any other view.
+                is_settled &= !used_tokens.insert(compute_view_token(&held.base));
                 new.entry(name).or_default();
             }
         }
-        if new != old
+        if new != *old
             || !stored_tokens
                 .iter()
                 .all(|token| used_tokens.contains(token))
@@ -238,11 +309,16 @@ impl FileManager<'_> {
                 names.push(OUTCOMES_NAME.to_owned());
                 store.sync_cached(&names)?;
             }
-            if new != old {
+            if new != *old {
                 // A view changes the visible files with no operation.
                 (self.repository.get_device().get_notifier())
                     .notify_listeners(gannet_local::ChangeOrigin::Replication);
             }
+        } else if is_settled && outcomes.revision.is_none() {
+            // The lock creates the revision, which an earlier release or a kill has left absent.
+            drop(directory.lock());
+        } else if is_settled {
+            *outcomes.settled_inputs.lock() = Some((cursor, selection.compute_digest()));
         }
         Ok(())
     }
@@ -259,13 +335,17 @@ impl FileManager<'_> {
 
     /// Returns whether the last automatic merge of some file ended with an I/O error.
     pub fn has_failed_merges(&self) -> bool {
-        (Outcomes::read(self.repository).0.values()).any(|outcome| outcome.has_failed)
+        (Outcomes::read(self.repository).by_path.values()).any(|outcome| outcome.has_failed)
     }
 
     /// Returns the paths whose merge waits for content, after [`ViewScope::Complete`].
     pub(crate) fn list_postponed_merges(&self) -> BTreeSet<String> {
-        let outcomes = Outcomes::read(self.repository).0.into_iter();
-        (outcomes.filter_map(|(path, outcome)| outcome.is_postponed.then_some(path))).collect()
+        let outcomes = Outcomes::read(self.repository);
+        let postponed = outcomes
+            .by_path
+            .iter()
+            .filter(|(_, outcome)| outcome.is_postponed);
+        postponed.map(|(path, _)| path.clone()).collect()
     }
 
     fn is_outcome_current(

@@ -26,6 +26,8 @@ const CONTENT_DIRECTORY: &str = "content";
 const CACHE_DIRECTORY: &str = "cache";
 /// For each large database, the file of which its views are patches.
 const REFERENCE_DIRECTORY: &str = "references";
+/// A cached value: a random number that each lock replaces. It is absent while the lock is held.
+const REVISION_NAME: &str = "revision";
 /// A cached value: the number of purges whose content no reference has.
 const PURGE_COUNT_NAME: &str = "purge-count";
 /// A reference that no view needs is removed after this time without a merge.
@@ -60,11 +62,23 @@ impl ViewDirectory {
         {
             fs::create_dir_all(&path).map_err(WorkdirError::from_io("create", &path))?;
         }
+        let revision_path = self.0.join(CACHE_DIRECTORY).join(REVISION_NAME);
+        match fs::remove_file(&revision_path) {
+            Err(error) if !is_absent(&error) => {
+                return Err(WorkdirError::from_io("remove", &revision_path)(error));
+            }
+            _ => {}
+        }
         Ok(ViewStore {
             directory: self,
             temporary_directory,
             _lock: lock,
         })
+    }
+
+    /// Returns a value that changes with the directory's content, unless that may be changing.
+    pub fn read_revision(&self) -> Option<u64> {
+        self.read_cached(REVISION_NAME)
     }
 
     pub fn get_content_path(&self, token: &OperationId) -> PathBuf {
@@ -264,6 +278,11 @@ impl ViewStore {
 
 impl Drop for ViewStore {
     fn drop(&mut self) {
+        // Without it, no process keeps what it has read.
+        let _ = self.write_cached(
+            REVISION_NAME,
+            &u64::from_le_bytes(gannet_core::generate_random()),
+        );
         let _ = fs::remove_dir_all(&self.temporary_directory);
     }
 }

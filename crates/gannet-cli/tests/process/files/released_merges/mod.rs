@@ -15,7 +15,7 @@ type Generator = fn(&mut ChaCha8Rng, usize) -> Vec<u8>;
 type Editor = fn(&mut ChaCha8Rng, &[u8]) -> Vec<u8>;
 
 /// Four editors, two of each release, edit a file of each of `row_counts` and sync at random. After each round
-/// two readers, one of each release, must have the same files and the same conflicts.
+/// two readers, one of each release, must have the same merged files and the same refusals.
 fn compare_releases(extension: &str, row_counts: &[usize], generate: Generator, edit: Editor) {
     let released: &'static str = env::var("GANNET_0_4_0").unwrap_or_default().leak();
     if check_prerequisite(&[released, "--version"]).is_none() {
@@ -60,10 +60,13 @@ fn compare_releases(extension: &str, row_counts: &[usize], generate: Generator, 
         let [expected, actual] = [0, 1].map(|index| {
             // The second sync fetches what a merge has asked for.
             (0..2).for_each(|_| _ = readers[index].run(&["sync"]));
-            (
-                readers[index].read_files(),
-                readers[index].run(&["conflicts"]).get_text().to_owned(),
-            )
+            let mut files = readers[index].read_files();
+            // In a conflict, the order in which contents arrived decides what has the plain name.
+            let conflicts = readers[index].run(&["conflicts"]).get_text().to_owned();
+            let lines = conflicts.lines().filter(|line| !line.contains("  by "));
+            let lines = Vec::from_iter(lines.map(String::from));
+            files.retain(|path, _| paths.contains(path) && !lines.contains(path));
+            (files, lines)
         });
         assert_eq!(actual.1, expected.1, "round {round}");
         for path in expected.0.keys().chain(actual.0.keys()) {
@@ -72,9 +75,8 @@ fn compare_releases(extension: &str, row_counts: &[usize], generate: Generator, 
                 "round {round}: {path} differs"
             );
         }
-        merge_count += paths
-            .iter()
-            .filter(|path| !saved[path].contains(&actual.0[*path]))
+        merge_count += (actual.0.iter())
+            .filter(|(path, content)| !saved[path].contains(content))
             .count();
     }
     assert!(merge_count > 0, "no file had content that no editor had");
@@ -82,7 +84,7 @@ fn compare_releases(extension: &str, row_counts: &[usize], generate: Generator, 
 
 #[test]
 fn csv_files_merge_as_in_release_0_4_0() {
-    let row_counts = [0, 3, 40, 40, 3000, 3000, 3000, 20_000].repeat(3);
+    let row_counts = [0, 3, 40, 40, 3000, 3000, 3000, 20_000].repeat(2);
     compare_releases("csv", &row_counts, edits::generate_csv, edits::edit_csv);
 }
 

@@ -10,6 +10,7 @@ mod discovery;
 mod events;
 mod grants;
 mod mount_probe;
+mod open_files;
 mod page;
 mod schedule;
 mod supervisor;

@@ -8,12 +8,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gannet_platform::release_free_memory;
-
-use super::{Services, mount_probe::MountProbe, schedule::Roots, watcher::Watcher};
 use gannet::{
     ChangeOrigin, Configs, Error, RepositoryId, Result, format_causes,
     workdir::{Workdir, split_side_file_path},
+};
+use gannet_platform::{DELAYS_WRITE_EVENTS, release_free_memory};
+use parking_lot::Mutex;
+
+use super::{
+    Services,
+    debounce::ChangeKind,
+    events::list_changes,
+    mount_probe::MountProbe,
+    open_files::{MAX_POLLED_FILES, OpenFiles, read_state},
+    schedule::Roots,
+    watcher::{WatchEvent, Watcher},
 };
 
 /// How often each working directory is checked for having been moved, mounted or unmounted.
@@ -32,6 +41,8 @@ const PASS_BURST_COUNT: u32 = 16;
 pub(super) struct Supervisor {
     services: Arc<Services>,
     watcher: Watcher,
+    /// It stays empty unless the operating system delays the events of writes.
+    open_files: Arc<Mutex<OpenFiles>>,
     mount_probe: MountProbe,
     configs: Arc<Configs>,
     roots: Roots,
@@ -48,10 +59,22 @@ impl Supervisor {
         let home = services.device.get_home();
         let home = gannet_platform::canonicalize(home).map_err(Error::from_io("resolve", home))?;
         // If the home is inside a working directory, each commit's own writes would start the next.
-        let watcher = Watcher::new(move |event| schedule.record_event(event, &home));
+        let open_files = Arc::<Mutex<OpenFiles>>::default();
+        let polled_files = open_files.clone();
+        let watcher = Watcher::new(move |event| {
+            if DELAYS_WRITE_EVENTS
+                && let WatchEvent::Changed(path, _) | WatchEvent::SideFileChanged(path, _) = &event
+                && !path.starts_with(&home)
+                && !path.iter().any(|name| name == gannet::STATE_DIRECTORY_NAME)
+            {
+                polled_files.lock().add_path(path);
+            }
+            schedule.record_event(event, &home)
+        });
         let mut supervisor = Self {
             services,
             watcher,
+            open_files,
             mount_probe: MountProbe::default(),
             configs: Arc::default(),
             roots: HashMap::new(),
@@ -88,6 +111,7 @@ impl Supervisor {
             }
             if restart_if_elapsed(&mut watch_check_time, WATCH_CHECK_INTERVAL) {
                 self.check_watches();
+                self.poll_open_files();
                 let roots =
                     (self.roots.iter()).filter(|(root, _)| !self.mount_probe.is_blocked(root));
                 for id in roots.flat_map(|(_, ids)| ids) {
@@ -193,6 +217,53 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Has the files of repository `id` in `root` polled that changed last, since a program may have them open.
+    fn add_recent_files(&self, id: &RepositoryId, root: &Path) -> Result<()> {
+        let Some(repository) = self.services.device.get_repository(id)? else {
+            return Ok(());
+        };
+        let mut recent = std::collections::BTreeSet::new();
+        for entry in repository.get_tree()?.iter_files(None)? {
+            let entry = entry?;
+            recent.insert((entry.mtime_ns, entry.path));
+            if recent.len() > (MAX_POLLED_FILES / 2 / self.roots.len()).max(1) {
+                recent.pop_first();
+            }
+        }
+        let mut open_files = self.open_files.lock();
+        for (_, path) in recent {
+            for suffix in ["", gannet_platform::SQLITE_SIDE_FILE_SUFFIXES[0]] {
+                open_files.add_path(&root.join(format!("{path}{suffix}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_open_files(&self) {
+        let paths = self.open_files.lock().list_paths();
+        let blocked_roots = Vec::from_iter(
+            self.roots
+                .keys()
+                .filter(|root| self.mount_probe.is_blocked(root)),
+        );
+        for path in paths
+            .into_iter()
+            .filter(|path| !blocked_roots.iter().any(|root| path.starts_with(root)))
+        {
+            let state = read_state(&path);
+            let event = self.open_files.lock().record_state(path, state);
+            for change in event.into_iter().flat_map(list_changes) {
+                // Such a file is committed at the pace of one that is open.
+                self.watcher.report_event(match change {
+                    WatchEvent::Changed(path, ChangeKind::Complete) => {
+                        WatchEvent::Changed(path, ChangeKind::InProgress)
+                    }
+                    change => change,
+                });
+            }
+        }
+    }
+
     /// Returns whether a watch of `root` has been tried.
     fn is_known(&self, root: &Path) -> bool {
         self.watcher.is_watched(root) || self.unwatched.contains_key(root)
@@ -235,6 +306,11 @@ impl Supervisor {
                     last_attempt.is_none() || root.exists()
                 }
             };
+            if needs_scan && DELAYS_WRITE_EVENTS {
+                // Without that, a file that is already open waits for a full scan.
+                ids.iter()
+                    .for_each(|id| drop(self.add_recent_files(id, root)));
+            }
             if needs_scan {
                 ids.iter().for_each(|id| schedule.request_full_scan(id));
             }

@@ -116,6 +116,11 @@ impl Watcher {
         Ok(true)
     }
 
+    /// Handles `event` like one from the operating system.
+    pub(super) fn report_event(&self, event: WatchEvent) {
+        (self.handle_event)(event);
+    }
+
     pub(super) fn is_watched(&self, root: &Path) -> bool {
         self.roots.contains_key(root)
     }

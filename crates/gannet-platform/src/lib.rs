@@ -50,6 +50,9 @@ pub const SQLITE_VFS_WITHOUT_LOCKS: &str = if cfg!(windows) {
 /// Whether file system notifications report that a file was closed. Only inotify does.
 pub const HAS_CLOSE_EVENTS: bool = cfg!(any(target_os = "linux", target_os = "android"));
 
+/// Whether a write may raise no notification until the file is closed or flushed.
+pub const DELAYS_WRITE_EVENTS: bool = cfg!(any(target_vendor = "apple", windows));
+
 /// Whether reading a file from [`Directory::open_file`] leaves its access time as it is.
 pub const READS_KEEP_ACCESS_TIMES: bool = cfg!(target_os = "linux");
 

@@ -17,6 +17,8 @@ const SEED_DIGIT_COUNT: usize = 56;
 const MAX_LINK_COUNT: usize = 250_000;
 /// The length of a secret key: its prefix, and the hexadecimal digits of a 32-byte seed and a 4-byte checksum.
 const KEY_TEXT_BYTES: usize = SECRET_PREFIX.len() + 2 * (32 + 4);
+/// Every link and key starts with one of these.
+pub const SECRET_STARTS: [&[u8]; 2] = [b"gannet", b"GANNET"];
 /// What links and keys start with, in UTF-16 and UTF-32 of either byte order.
 const WIDE_PREFIXES: [&[u8]; 4] = [
     b"g\0a\0n\0n\0e\0t",
@@ -61,7 +63,9 @@ impl SecretCollector {
     /// Adds the secrets in `content`, whose text has an encoding that extends ASCII, UTF-16 or UTF-32.
     pub fn search(&mut self, content: &[u8]) {
         self.search_ascii(content);
-        if (WIDE_PREFIXES.iter()).any(|prefix| memmem::find(content, prefix).is_some()) {
+        if memchr::memchr(0, content).is_some()
+            && (WIDE_PREFIXES.iter()).any(|prefix| memmem::find(content, prefix).is_some())
+        {
             self.search_ascii(&Vec::from_iter(
                 content.iter().copied().filter(|byte| *byte != 0),
             ));
@@ -80,6 +84,12 @@ impl SecretCollector {
     }
 
     fn search_ascii(&mut self, text: &[u8]) {
+        if SECRET_STARTS
+            .iter()
+            .all(|start| memmem::find(text, start).is_none())
+        {
+            return;
+        }
         // Some JSON encoders escape each slash.
         let escaped_prefix = LINK_PREFIX.replace('/', "\\/");
         for prefix in [

@@ -7,7 +7,7 @@ use std::{
 
 use bzip2::read::MultiBzDecoder;
 use flate2::read::{DeflateDecoder, MultiGzDecoder};
-use gannet_model::secret_text::is_utf16;
+use gannet_model::secret_text::{SECRET_STARTS, is_utf16};
 use lzma_rust2::{LzmaReader, XzReader};
 use quick_xml::{Reader, events::Event};
 use rawzip::{CompressionMethod, ErrorKind, RECOMMENDED_BUFFER_SIZE, ZipArchive};
@@ -55,7 +55,7 @@ pub fn visit_windows(mut source: impl Read, visit: &mut dyn FnMut(&[u8])) -> io:
 }
 
 /// Calls `visit` with the content of each member of `source`, if that is a ZIP or compressed file, and of the archives
-/// in it. An XML member is visited again without its markup. One above [`MAX_BUFFERED_BYTES`] is visited in windows.
+/// in it. An XML member is visited again without its markup, if its text may have a secret. One above [`MAX_BUFFERED_BYTES`] is visited in windows.
 ///
 /// It decompresses at most `max_bytes`, and the smallest members first. A damaged member is visited as far as it
 /// can be decompressed. `visit` may run under a global lock, so it must not read an archive or wait for another thread.
@@ -144,7 +144,11 @@ impl ArchiveReader<'_> {
             Ok(decoder) => decoder.take(self.remaining_bytes),
             Err(error) => return ignore_damage(error),
         };
-        let mut content = Vec::new();
+        let expected_bytes = match method {
+            Method::Zip(_, size) if size < MAX_BUFFERED_BYTES => size + 1,
+            _ => 0,
+        };
+        let mut content = Vec::with_capacity(expected_bytes as usize);
         let mut result = (member.by_ref().take(MAX_UNLOCKED_BYTES)).read_to_end(&mut content);
         if result.is_ok() && content.len() as u64 == MAX_UNLOCKED_BYTES {
             self.lock_dictionary(method);
@@ -154,7 +158,9 @@ impl ArchiveReader<'_> {
         let is_whole = result.is_err() || (content.len() as u64) < MAX_BUFFERED_BYTES;
         result.map_or_else(ignore_damage, |_| Ok(()))?;
         self.consume_bytes(min_bytes.max(content.len() as u64));
-        if content.starts_with(b"<") || content.starts_with("\u{feff}<".as_bytes()) {
+        if (content.starts_with(b"<") || content.starts_with("\u{feff}<".as_bytes()))
+            && may_have_secret_text(&content)
+        {
             (self.visit)(&remove_markup(&content));
         }
         if is_whole {
@@ -287,6 +293,56 @@ fn ignore_zip_damage(error: rawzip::Error) -> io::Result<()> {
     }
 }
 
+/// Returns false only if [`remove_markup`] of `xml` has none of [`SECRET_STARTS`]. It is many times faster than that.
+fn may_have_secret_text(xml: &[u8]) -> bool {
+    // Tags that overlap could otherwise take quadratic time.
+    let mut remaining_count = xml.len();
+    let mut may_start_with = |text: &[u8], start: &[u8]| {
+        let mut bytes = text.iter().copied().map_while(|byte| {
+            remaining_count = remaining_count.checked_sub(1)?;
+            Some(byte)
+        });
+        for expected in start {
+            let mut byte = bytes.next();
+            while byte == Some(b'<') {
+                let mut quote = None;
+                let is_end = |byte: &u8| {
+                    match (quote, byte) {
+                        (None, b'"' | b'\'') => quote = Some(*byte),
+                        (Some(open), _) if open == *byte => quote = None,
+                        _ => {}
+                    }
+                    quote.is_none() && *byte == b'>'
+                };
+                // Only the end of a start tag or an end tag is that easy to find.
+                match bytes.next() {
+                    Some(first) if first.is_ascii_alphabetic() || first == b'/' => {
+                        _ = bytes.find(is_end)
+                    }
+                    _ => return true,
+                }
+                byte = bytes.next();
+            }
+            if byte.is_some_and(|byte| byte != *expected) {
+                return false;
+            }
+        }
+        true
+    };
+    let [lowercase, uppercase] = SECRET_STARTS;
+    memchr::memchr(0, xml).is_some()
+        || memchr::memchr2_iter(lowercase[0], uppercase[0], xml).any(|index| {
+            may_start_with(
+                &xml[index..],
+                if xml[index] == lowercase[0] {
+                    lowercase
+                } else {
+                    uppercase
+                },
+            )
+        })
+}
+
 /// Returns the text of `xml` up to its first syntax error. Office programs split a word into several elements.
 fn remove_markup(xml: &[u8]) -> Vec<u8> {
     let valid = xml.utf8_chunks().next().map_or("", |chunk| chunk.valid());
@@ -317,6 +373,39 @@ mod tests {
     use rawzip::ZipArchiveWriter;
 
     use super::*;
+
+    #[test]
+    fn markup_is_removed_wherever_the_text_has_the_start_of_a_secret() {
+        let markup = [
+            "",
+            "<b/>",
+            "</t></r><r><t a='>' b=\"'>\">",
+            "<!-- > -->",
+            "<?a > ?>",
+            "<![CDATA[x>]]>",
+            "<é/>",
+        ];
+        for (start, part) in SECRET_STARTS
+            .iter()
+            .flat_map(|start| markup.map(|part| (start, part)))
+        {
+            for index in 0..start.len() {
+                let xml = [
+                    b"<r><t>egg</t><t>",
+                    &start[..index],
+                    part.as_bytes(),
+                    &start[index..],
+                    b"</t></r>",
+                ]
+                .concat();
+                assert!(remove_markup(&xml).ends_with(start));
+                assert!(may_have_secret_text(&xml), "{part} at {index}");
+            }
+        }
+        assert!(!may_have_secret_text(
+            b"<row range='G1'><t>3 kg</t><t>gander</t></row>"
+        ));
+    }
 
     fn compress_gzip(content: &[u8]) -> Vec<u8> {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());

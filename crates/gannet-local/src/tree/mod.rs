@@ -139,11 +139,16 @@ impl Tree {
             .chunk_by(|left, right| left.path == right.path);
         let settled =
             settled.filter(move |members| members.iter().any(|member| member.position > position));
-        let members = layout.view_members.iter().cloned().filter(has_blocks);
+        let members = (layout.view_members.iter())
+            .filter(move |entry| has_blocks(entry))
+            .cloned();
         let files = merge_sorted(files, members, |entry| &entry.path);
         Ok(merge_sorted(
             files,
-            settled.flatten().cloned().filter(has_blocks),
+            settled
+                .flatten()
+                .filter(move |entry| has_blocks(entry))
+                .cloned(),
             |entry| &entry.path,
         ))
     }

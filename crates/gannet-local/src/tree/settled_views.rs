@@ -19,7 +19,7 @@ pub struct SettledViews {
     pub(super) entries: BTreeMap<TreePath, FileEntry>,
     /// The versions that they merge, in ascending order of path.
     pub(super) members: Vec<FileEntry>,
-    /// Of the paths and bases of `entries`, unless there are none.
+    /// Of the paths, bases and contents of `entries`, unless there are none.
     pub(super) digest: Option<[u8; 32]>,
     /// The remaining paths of [`Filter::Conflicts`], ascending.
     other_paths: Vec<TreePath>,
@@ -28,12 +28,14 @@ pub struct SettledViews {
 /// The views of the tree at a cursor, while [`BaseSource::get_view_revision`] has one value.
 pub type CachedViews = (Arc<SettledViews>, TreeCursor, u64);
 
+type PathStates = Vec<(TreePath, PathState)>;
+
 impl Tree {
     /// Returns the settled views, and the state of every other path of [`Filter::Conflicts`].
     pub(super) fn list_conflict_states(
         &self,
         source: Option<&dyn BaseSource>,
-    ) -> Result<(Arc<SettledViews>, Vec<(TreePath, PathState)>)> {
+    ) -> Result<(Arc<SettledViews>, PathStates)> {
         let owner = (self.owner.as_ref()).filter(|_| self.rewound_operation.is_none());
         let store_views = |views: &Arc<SettledViews>| {
             let revision = (source.filter(|_| !views.entries.is_empty()))
@@ -62,6 +64,8 @@ impl Tree {
                 Some((view, members)) => {
                     encoded.write_bytes(path.as_bytes());
                     view.base.encode(&mut encoded);
+                    encoded.write_raw(view.content.get_digest());
+                    encoded.write_u8(view.executable.into());
                     views.members.extend(members);
                     views.entries.insert(path, view);
                 }

@@ -22,7 +22,7 @@ use super::{
     other_files::{AncestryCache, UnseenOperations, is_named_within},
     store::ViewDirectory,
     versions::{PathVersions, to_version_ids},
-    views::to_base,
+    views::{compute_former_token, to_base},
 };
 use crate::{FileManager, ManageFiles, Result};
 
@@ -217,8 +217,8 @@ impl FileManager<'_> {
         }
         let (concurrent, old) = (tree.list_concurrent_versions()?, &outcomes.by_path);
         // Reading an earlier view stores its content too, which a purge must not leave behind.
-        let stored_tokens = directory.list_tokens();
-        if concurrent.is_empty() && old.is_empty() && stored_tokens.is_empty() {
+        let list_tokens = || BTreeSet::from_iter(directory.list_tokens());
+        if concurrent.is_empty() && old.is_empty() && list_tokens().is_empty() {
             return Ok(());
         }
         let (setting, selection) = (
@@ -265,6 +265,7 @@ impl FileManager<'_> {
                 && !outcome.has_failed
                 && outcome.timeout_time.is_none()
         });
+        let stored_tokens = list_tokens();
         let mut used_tokens = BTreeSet::<OperationId>::new();
         for name in BTreeSet::from_iter(old.keys().chain(new.keys()).cloned()) {
             let path = TreePath::new(&*name)?;
@@ -278,6 +279,17 @@ impl FileManager<'_> {
             {
                 // A checkout or a commit is about to end the use of any other view.
                 is_settled &= !used_tokens.insert(compute_view_token(&held.base));
+                let former_token = compute_former_token(&held.base);
+                let is_current = |view: HeldFile| {
+                    (view.content.get_digest(), view.executable)
+                        == (held.content.get_digest(), held.executable)
+                };
+                if stored_tokens.contains(&former_token)
+                    && !self.find_view(&held.base).is_some_and(is_current)
+                {
+                    used_tokens.insert(former_token);
+                    is_settled = false;
+                }
                 new.entry(name).or_default();
             }
         }
@@ -358,7 +370,9 @@ impl FileManager<'_> {
         Ok(outcome.live == live
             && !outcome.is_retry_due()
             && (outcome.members.is_empty()
-                || self.find_view(&to_base(path, &outcome.members)).is_some())
+                || (ViewDirectory::new(self.repository)
+                    .read_view(&to_base(path, &outcome.members)))
+                .is_some_and(|view| view.has_current_rules || outcome.members != live))
             && (roots.is_empty()
                 || !self
                     .repository

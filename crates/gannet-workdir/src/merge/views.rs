@@ -37,7 +37,7 @@ pub(super) struct View {
     delta_base: Option<([[u8; 32]; 3], u64)>,
     /// It is false if release 0.3.0 computed the view, so that a merge may give other bytes or be refused.
     #[serde(default)]
-    has_current_rules: bool,
+    pub has_current_rules: bool,
 }
 
 impl View {
@@ -61,6 +61,14 @@ pub(super) fn to_base(path: &TreePath, members: &[VersionId]) -> Base {
         source_path: path.clone(),
         versions: versions.collect(),
     }
+}
+
+/// Returns the token under which the view of `base` that release 0.3.0 computed stays, once the current rules have replaced it.
+pub(super) fn compute_former_token(base: &Base) -> OperationId {
+    OperationId(blake3::derive_key(
+        "gannet 1 former view token",
+        &compute_view_token(base).0,
+    ))
 }
 
 fn hash_file(path: &Path) -> io::Result<[u8; 32]> {
@@ -93,22 +101,50 @@ impl ViewDirectory {
 
 impl ViewStore {
     /// Stores the view of `members`, and returns its lineage. It fails if their merge is refused by now, but
-    /// keeps a cached view, which a working file may hold.
+    /// keeps a cached view, which a working file may hold. A view of release 0.3.0 gets the current rules.
     pub(super) fn load_checked_view(
         &self,
         versions: &PathVersions,
         members: &[VersionId],
     ) -> Result<Lineage, MergeError> {
-        if self
-            .directory
-            .read_view(&to_base(versions.path, members))
-            .is_some()
-        {
+        let base = to_base(versions.path, members);
+        if let Some(cached) = self.directory.read_view(&base) {
             let output = self.temporary_directory.join("checked");
-            versions.merge_view(self, members, &output)?;
+            let lineage = versions.merge_view(self, members, &output)?;
+            if !cached.has_current_rules {
+                let (former, path) = self.load_view(versions, members)?;
+                let token = compute_former_token(&base);
+                // An edit of the working file that holds it is still compared with it.
+                PagedFile::open(&path)?.save(&self.directory.get_content_path(&token))?;
+                self.write_cached(&token.to_string(), &former)
+                    .map_err(io::Error::other)?;
+                return Ok(self
+                    .store_view(versions, members, lineage, &output)?
+                    .0
+                    .lineage);
+            }
             PagedFile::remove(&output)?;
         }
         Ok(self.load_view(versions, members)?.0.lineage)
+    }
+
+    /// Like [`Self::load_view`], but returns the view that release 0.3.0 computed if only that has `digest`.
+    fn load_view_with_digest(
+        &self,
+        versions: &PathVersions,
+        members: &[VersionId],
+        digest: Option<&[u8; 32]>,
+    ) -> Result<(View, PathBuf), MergeError> {
+        let current = self.load_view(versions, members)?;
+        let token = compute_former_token(&to_base(versions.path, members));
+        let path = self.directory.get_content_path(&token);
+        Ok(match digest.filter(|digest| **digest != current.0.digest) {
+            Some(digest) if hash_file(&path).is_ok_and(|actual| actual == *digest) => {
+                (self.directory.read_cached(&token.to_string()))
+                    .map_or(current, |former| (former, path))
+            }
+            _ => current,
+        })
     }
 
     /// Returns the view of `members` and the path of its verified content. It merges them if necessary.
@@ -139,11 +175,24 @@ impl ViewStore {
             }
         }
         let lineage = versions.merge_view(self, members, &output)?;
+        self.store_view(versions, members, lineage, &output)
+    }
+
+    /// Makes `output`, which is the merge of `members` with `lineage`, their view.
+    fn store_view(
+        &self,
+        versions: &PathVersions,
+        members: &[VersionId],
+        lineage: Lineage,
+        output: &Path,
+    ) -> Result<(View, PathBuf), MergeError> {
+        let token = compute_view_token(&to_base(versions.path, members));
+        let path = self.directory.get_content_path(&token);
         let primary = versions.find_primary(members, &lineage);
         let view = View {
             members: members.to_vec(),
-            digest: hash_file(&output)?,
-            size: PagedFile::open(&output)?.get_size(),
+            digest: hash_file(output)?,
+            size: PagedFile::open(output)?.get_size(),
             executable: versions.merge_executable_flags(members),
             delta_base: primary.and_then(|file| match file.content.clone() {
                 Content::Blocks(BlockContent { root, key, digest }) => {
@@ -154,7 +203,7 @@ impl ViewStore {
             lineage,
             has_current_rules: true,
         };
-        rename_content(&output, &path)?;
+        rename_content(output, &path)?;
         self.write_cached(&token.to_string(), &view)
             .map_err(io::Error::other)?;
         Ok((view, path))
@@ -419,7 +468,7 @@ impl FileManager<'_> {
         let store = ViewDirectory::new(self.repository)
             .lock()
             .map_err(io::Error::other)?;
-        let (view, view_path) = store.load_view(&versions, members)?;
+        let (view, view_path) = store.load_view_with_digest(&versions, members, held_digest)?;
         if held_digest.is_some_and(|digest| *digest != view.digest) {
             return Ok(None);
         }

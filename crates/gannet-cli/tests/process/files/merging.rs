@@ -231,3 +231,56 @@ fn feature_id_in_a_csv_file_keeps_its_feature_until_a_choice() {
     sync_all(&[&bob, &alice]);
     assert_eq!([&alice, &bob].map(list_features), ["1a 2b 3c"; 2]);
 }
+
+/// Release 0.3.0 computed other line endings and flags. Its cached view differs from a current one by `has_current_rules`.
+#[test]
+fn view_of_release_0_3_0_is_replaced_and_an_edit_of_it_still_merges() {
+    for is_edited in [false, true] {
+        let environment = Environment::new();
+        let relay = environment.start_relay("relay");
+        let [alice, bob] = &environment.create_team(&relay, ["alice", "bob"]);
+        alice.write_file(PATH, "id,species\r\n1,gannet");
+        sync_all(&[alice, bob]);
+        append_row(alice, PATH, "2,tern");
+        append_row(bob, PATH, "3,skua");
+        sync_all(&[alice, bob]);
+        let current = alice.read_text(PATH).unwrap();
+        let former = current.replace("\r\n", "\n");
+        let list_entries = |path: std::path::PathBuf| {
+            std::fs::read_dir(path)
+                .unwrap()
+                .map(|entry| entry.unwrap().path())
+        };
+        let views = list_entries(alice.home.join("repositories"))
+            .find(|path| path.extension() == Some("views".as_ref()))
+            .unwrap();
+        let content_path = list_entries(views.join("content")).next().unwrap();
+        let view_path = views.join("cache").join(content_path.file_name().unwrap());
+        let mut view: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(&view_path).unwrap()).unwrap();
+        view["digest"] = blake3::hash(former.as_bytes()).as_bytes()[..].into();
+        view["size"] = former.len().into();
+        std::fs::write(content_path, &former).unwrap();
+        std::fs::write(&view_path, view.to_string()).unwrap();
+        // Another selection has the checkout compare every file.
+        alice.run_ok(&["pin", PATH]);
+        alice.run_ok(&["sync"]);
+        assert_eq!(alice.read_text(PATH).unwrap(), former);
+        view["has_current_rules"] = false.into();
+        std::fs::write(&view_path, view.to_string()).unwrap();
+
+        if is_edited {
+            alice.write_file(PATH, former + "\n4,shag");
+            // It migrates the view before the edit is committed.
+            alice.run_ok(&["conflicts"]);
+            append_row(bob, PATH, "5,eider");
+        }
+        sync_all(&[alice, bob]);
+        assert_eq!(alice.read_files(), bob.read_files());
+        assert_eq!(alice.read_files().len(), 1);
+        assert_eq!(
+            alice.read_text(PATH).unwrap().lines().count(),
+            4 + 2 * usize::from(is_edited)
+        );
+    }
+}

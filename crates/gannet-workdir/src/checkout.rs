@@ -186,9 +186,11 @@ impl Locked<'_> {
         workdir.prepare_permissions(&tree, &tasks, &waiting)?;
         workdir.store_displaced_bases(&tree, &tasks, &waiting)?;
         workdir.store_deletion_notice(&tree, &tasks)?;
+        self.installer.expect_moves(&tree, &tasks)?;
         let tasks = tasks.into_iter().map(|task| workdir.load_task(&tree, task));
         let cursor = (!has_lost_bases).then_some(&cursor);
         let mut report = self.run_batches(tasks, cursor, &key_check.failures, &progress)?;
+        self.installer.discard_moved_files()?;
         report.waiting.extend(waiting);
         report.has_committed = key_check.has_committed;
         let blocked = report.blocked.iter().map(|file| &file.path);
@@ -310,6 +312,7 @@ impl Locked<'_> {
         let mut inspector = Inspector::new(workdir, stager.clock_ns)?;
         let mut set_errors = workdir.inspect_other_parts(&mut inspector, tasks)?;
         let mut directories = DirectoryCache::new(&workdir.root);
+        let mut lock_filter = super::file_use::LockFilter::default();
         let mut key_checker = UncommittedKeyChecker::default();
         let mut jobs = Vec::new();
         let mut failures = Vec::new();
@@ -324,10 +327,14 @@ impl Locked<'_> {
                 (inspected, _) => inspected,
             };
             let inspected = match &inspected {
-                Ok(Some(old)) => {
-                    (workdir.find_use(&mut directories, task, old, stager.clock_ns)?)
-                        .map_or(inspected, Err)
-                }
+                Ok(Some(old)) => (workdir.find_use(
+                    &mut directories,
+                    task,
+                    old,
+                    stager.clock_ns,
+                    &mut lock_filter,
+                )?)
+                .map_or(inspected, Err),
                 _ => inspected,
             };
             let inspected = match &inspected {
@@ -340,7 +347,10 @@ impl Locked<'_> {
                 Ok(Some(_)) => workdir.check_rule_removal(task)?.and(inspected),
                 _ => inspected,
             };
-            let required_bytes = task.get_size().saturating_add(FILE_OVERHEAD_BYTES);
+            let required_bytes = match &task.entry {
+                Some(entry) if task.record.is_none() && self.installer.has_moved_file(entry) => 0,
+                _ => task.get_size().saturating_add(FILE_OVERHEAD_BYTES),
+            };
             match (inspected, &task.entry) {
                 (Err(error), _) => failures.push((task, error)),
                 (Ok(None), _) if task.has_moved_base => {
@@ -580,12 +590,15 @@ impl Stager<'_> {
         (earlier_bases, is_loaded): &(EarlierBases, bool),
     ) -> Result<FileStat, ContentError> {
         let (workdir, name) = (self.locked.workdir, &slot.to_string());
-        let file = self
-            .locked
-            .installer
-            .staging
-            .create_file(name, entry.executable)
-            .map_err(ContentError::Output)?;
+        let installer = &self.locked.installer;
+        let moved = (old
+            .is_none()
+            .then(|| installer.take_moved_file(entry, name)))
+        .flatten();
+        let is_moved = moved.is_some();
+        let file = (moved
+            .map_or_else(|| installer.staging.create_file(name, entry.executable), Ok))
+        .map_err(ContentError::Output)?;
         (workdir.root)
             .inherit_attributes(&entry.path, &file, entry.executable)
             .map_err(ContentError::Output)?;
@@ -595,6 +608,7 @@ impl Stager<'_> {
         let mut output = StagedOutput::new(&file, self.progress);
         let database = old.clone().and_then(|(_, database)| database);
         match content {
+            _ if is_moved => self.progress.add_bytes(entry.size),
             None => (workdir.stage_view(entry, database, name, &mut output))
                 .map_err(ContentError::Output)?,
             Some(Content::Inline(bytes)) => {
@@ -630,7 +644,8 @@ impl Stager<'_> {
         let stat = FileStat::read(&file).map_err(ContentError::Output)?;
         let is_in_place = self.locked.installer.is_copied_in_place(name, old.clone());
         match &self.flush_mode {
-            _ if is_in_place.map_err(ContentError::Output)? => {}
+            // A record has vouched for the content of a moved file, so that is durable.
+            _ if is_moved || is_in_place.map_err(ContentError::Output)? => {}
             FlushMode::KeepOpen(files) => {
                 start_writeback(&file, 0..stat.size);
                 files.lock().push((slot, file));

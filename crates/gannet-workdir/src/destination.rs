@@ -14,6 +14,7 @@ use super::{
     database::{Database, ReplacedDatabase},
     durability::issue_stat,
     error::CheckoutError,
+    file_use::LockFilter,
     filesystem::{
         Directory, DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path,
     },
@@ -48,6 +49,7 @@ pub(super) struct Destinations<'a> {
     /// The directories that an error kept from being pruned.
     unremoved_directories: Vec<TreePath>,
     pub changed_directories: BTreeSet<String>,
+    lock_filter: LockFilter,
 }
 
 /// Decides which files a checkout may replace or remove.
@@ -150,6 +152,7 @@ impl<'a> Destinations<'a> {
             retained_directories: HashSet::new(),
             unremoved_directories: Vec::new(),
             changed_directories: BTreeSet::new(),
+            lock_filter: LockFilter::default(),
         }
     }
 
@@ -158,6 +161,14 @@ impl<'a> Destinations<'a> {
         &mut self,
         path: &'p str,
     ) -> Result<(&Directory, &'p str), CheckoutError> {
+        (self.prepare_parent_and_filter(path)).map(|(directory, name, _)| (directory, name))
+    }
+
+    /// Like [`Self::prepare_parent`], with what the batch knows about lock files.
+    pub fn prepare_parent_and_filter<'p>(
+        &mut self,
+        path: &'p str,
+    ) -> Result<(&Directory, &'p str, &mut LockFilter), CheckoutError> {
         // FAT and NTFS drop these characters from the end of a name.
         if self.listings.is_some() && path.split('/').any(|name| name.ends_with(['.', ' '])) {
             return Err(CheckoutError::InvalidName);
@@ -171,7 +182,7 @@ impl<'a> Destinations<'a> {
                 (parent.to_owned(), directory)
             }
         };
-        Ok((&self.current.insert(current).1, name))
+        Ok((&self.current.insert(current).1, name, &mut self.lock_filter))
     }
 
     /// Has [`Self::finish`] remove the directories above `path` that are then empty and have no marker.

@@ -40,6 +40,53 @@ impl DeferredUpdates {
     }
 }
 
+/// Answers for a run of files in one directory from a listing, which is cheaper than nine lookups for each.
+#[derive(Default)]
+pub(super) struct LockFilter {
+    parent: String,
+    /// For how many further files the last decision holds.
+    remaining_count: usize,
+    has_no_locks: bool,
+}
+
+impl LockFilter {
+    /// The files of a directory that get lookups before it is listed, and the fewest that a listing serves.
+    const MIN_RUN_LENGTH: usize = 16;
+    /// A listing serves at most one file for each this many names, so that it is a few milliseconds old at most.
+    const NAMES_PER_FILE: usize = 16;
+    const MAX_NAME_COUNT: usize = 4096;
+
+    /// Returns whether `directory`, which is at `parent`, is known to have no lock file.
+    fn has_no_locks(&mut self, parent: &str, directory: &Directory) -> bool {
+        if self.parent != format!("{parent}/") {
+            (self.parent, self.has_no_locks) = (format!("{parent}/"), false);
+            self.remaining_count = Self::MIN_RUN_LENGTH;
+        } else if self.remaining_count == 0 {
+            let (mut name_count, mut has_lock) = (0, false);
+            let listed = directory.for_each_name(|name, _| {
+                name_count += 1;
+                has_lock |= may_be_lock_name(name);
+            });
+            self.has_no_locks = listed.is_ok() && !has_lock && name_count <= Self::MAX_NAME_COUNT;
+            self.remaining_count = match self.has_no_locks {
+                true => Self::MIN_RUN_LENGTH.max(name_count / Self::NAMES_PER_FILE),
+                false => usize::MAX,
+            };
+        }
+        self.remaining_count -= 1;
+        self.has_no_locks
+    }
+}
+
+/// Returns whether `name` can be one of [`list_lock_names`], in any letter case.
+fn may_be_lock_name(name: &[u8]) -> bool {
+    let has_suffix = |suffix: &&[u8]| {
+        name[name.len().saturating_sub(suffix.len())..].eq_ignore_ascii_case(suffix)
+    };
+    matches!(name, [b'.', b'~' | b'#', ..] | [b'~', b'$', ..])
+        || [&b"swp"[..], b".dwl", b".lock"].iter().any(has_suffix)
+}
+
 impl Workdir {
     /// Returns whether a program has `path` open for writing. A database does not count, since it is updated in place.
     pub(super) fn is_being_written(&self, directories: &mut DirectoryCache, path: &str) -> bool {
@@ -55,6 +102,7 @@ impl Workdir {
         task: &Task,
         (_, database): &OldFile,
         clock_ns: i64,
+        lock_filter: &mut LockFilter,
     ) -> Result<Option<CheckoutError>> {
         let directory = match directories.open_parent(&task.path) {
             Ok((directory, _)) => directory,
@@ -84,7 +132,7 @@ impl Workdir {
             }
             return Ok(None);
         }
-        self.find_lock(directory, &task.path, clock_ns)
+        self.find_lock(directory, &task.path, clock_ns, lock_filter)
     }
 
     /// Returns [`CheckoutError::Locked`] if a lock file marks `path`, which is in `directory`, as open,
@@ -94,8 +142,12 @@ impl Workdir {
         directory: &Directory,
         path: &str,
         clock_ns: i64,
+        lock_filter: &mut LockFilter,
     ) -> Result<Option<CheckoutError>> {
         let (parent, name) = split_path(path);
+        if lock_filter.has_no_locks(parent, directory) {
+            return Ok(None);
+        }
         let parent_path = self.root_path.join(parent);
         for lock_name in list_lock_names(name) {
             let metadata = match convert_absence(read_path_metadata(&parent_path.join(&lock_name)))
@@ -164,4 +216,25 @@ fn list_lock_names(name: &str) -> [String; 9] {
         format!("{stem}.dwl"),
         format!("{name}.lock"),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_reports_each_kind_of_lock_within_one_run_of_files() {
+        for lock_name in list_lock_names("Report.docx") {
+            let path = tempfile::tempdir().unwrap();
+            let (directory, mut filter) =
+                (Directory::open(path.path()).unwrap(), LockFilter::default());
+            let mut run_queries = || {
+                (0..=LockFilter::MIN_RUN_LENGTH)
+                    .fold(false, |_, _| filter.has_no_locks("", &directory))
+            };
+            assert!(run_queries());
+            std::fs::write(path.path().join(lock_name.to_uppercase()), "").unwrap();
+            assert!(!run_queries(), "{lock_name}");
+        }
+    }
 }

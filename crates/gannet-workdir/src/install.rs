@@ -13,6 +13,7 @@
 //! Slots are filled or emptied only while the absence of an earlier journal is durable.
 
 mod groups;
+mod moved_files;
 pub(super) mod recovery;
 
 use std::{fs::File, io, path::PathBuf};
@@ -103,6 +104,7 @@ impl FileIdentity {
 pub(super) struct Installer<'a> {
     workdir: &'a Workdir,
     pub staging: Directory,
+    moved_files: parking_lot::Mutex<moved_files::MovedFiles>,
 }
 
 impl Workdir {
@@ -123,6 +125,7 @@ impl<'a> Installer<'a> {
         })();
         let installer = Self {
             workdir,
+            moved_files: Default::default(),
             staging: staging.map_err(workdir.describe_io("open the staging directory of"))?,
         };
         installer.recover()?;
@@ -243,6 +246,9 @@ impl<'a> Installer<'a> {
         reach_fault_point()?;
         self.finish(destinations, update)?;
         reach_fault_point()?;
+        for (step, _) in (steps.iter().zip(&outcomes)).filter(|(_, outcome)| outcome.is_ok()) {
+            self.keep_moved_file(step);
+        }
         self.clear_staging()?;
         Ok(outcomes)
     }
@@ -254,16 +260,19 @@ impl<'a> Installer<'a> {
         clock_ns: i64,
     ) -> Result<StepOutcome> {
         let slot = step.slot.to_string();
-        let (directory, name) = match destinations.prepare_parent(&step.path) {
-            Ok(parent) => parent,
-            Err(error) => return Ok(Err(error)),
-        };
+        let (directory, name, lock_filter) =
+            match destinations.prepare_parent_and_filter(&step.path) {
+                Ok(parent) => parent,
+                Err(error) => return Ok(Err(error)),
+            };
         if step.is_in_place {
             return self.update_database(step, &slot, directory);
         }
         // An application may have opened the file while the new one was staged.
         if let (Some(_), None) = (&step.old, &step.database)
-            && let Some(error) = self.workdir.find_lock(directory, &step.path, clock_ns)?
+            && let Some(error) =
+                self.workdir
+                    .find_lock(directory, &step.path, clock_ns, lock_filter)?
         {
             return Ok(Err(error));
         }
@@ -589,13 +598,14 @@ impl<'a> Installer<'a> {
     pub fn clear_staging(&self) -> Result<(), WorkdirError> {
         (self.staging.list_names())
             .and_then(|names| {
-                names
-                    .iter()
-                    .try_for_each(|name| match self.staging.remove_file(name) {
+                let moved_files = self.moved_files.lock();
+                (names.iter().filter(|name| !moved_files.is_kept(name))).try_for_each(|name| {
+                    match self.staging.remove_file(name) {
                         // A command that does not hold the lock removes its own database snapshot.
                         Err(error) if is_absent(&error) => Ok(()),
                         result => result,
-                    })
+                    }
+                })
             })
             .map_err(self.workdir.describe_io("empty the staging directory of"))
     }

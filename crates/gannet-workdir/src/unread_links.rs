@@ -65,8 +65,8 @@ impl UnreadLinks {
 
     /// Makes `staged_link` the link of `path`, replacing that of an earlier update.
     pub fn insert(&self, path: &str, staged_link: &Path) -> io::Result<()> {
-        self.create_directory()?;
-        fs::rename(staged_link, self.get_link_path(path))
+        let rename = || fs::rename(staged_link, self.get_link_path(path));
+        rename().or_else(|_| self.create_directory().and_then(|()| rename()))
     }
 
     /// Returns the metadata of the link of `path`, if it refers to `inode`. It opens no descriptor of

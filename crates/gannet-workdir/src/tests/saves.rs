@@ -222,7 +222,12 @@ fn a_lock_file_that_appears_during_a_long_batch_counts() {
     bob.write_file("report.odt", "first");
     let batch_start_ns = bob.workdir.lock().unwrap().read_clock_ns().unwrap() - 86_400_000_000_000;
     bob.write_file(".~lock.report.odt#", "bob");
-    let lock = (bob.workdir).find_lock(&bob.workdir.root, "report.odt", batch_start_ns);
+    let lock = (bob.workdir).find_lock(
+        &bob.workdir.root,
+        "report.odt",
+        batch_start_ns,
+        &mut Default::default(),
+    );
     assert!(matches!(lock, Ok(Some(error::CheckoutError::Locked(_)))));
 }
 

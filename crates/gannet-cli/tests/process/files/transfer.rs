@@ -289,3 +289,48 @@ fn edit_of_a_workbook_or_an_archive_moves_a_small_part_of_it() {
     }
     assert_eq!(bob.run_json(&["verify"])["errors"], json!([]));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn received_rename_moves_a_file_unless_it_is_open_or_has_another_name() {
+    use std::os::unix::fs::MetadataExt;
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = &environment.create_team(&relay, ["alice", "bob"]);
+    let names = ["inline", "blocks", "open", "linked"];
+    for (seed, name) in (0..).zip(names) {
+        alice.write_file(
+            &format!("old/{name}"),
+            generate_bytes(seed, 100 + 9000 * seed as usize),
+        );
+    }
+    sync_all(&[alice, bob]);
+    let identify_files = |directory: &str| {
+        names.map(|name| {
+            let metadata = bob.directory.join(directory).join(name).metadata().unwrap();
+            (metadata.ino(), metadata.created().ok())
+        })
+    };
+    let old_ids = identify_files("old");
+    let _reader = fs::File::open(bob.directory.join("old/open")).unwrap();
+    fs::hard_link(
+        bob.directory.join("old/linked"),
+        bob.directory.with_file_name("link"),
+    )
+    .unwrap();
+    fs::rename(alice.directory.join("old"), alice.directory.join("new")).unwrap();
+    alice.write_file("other", alice.read_file("new/blocks").unwrap());
+    sync_all(&[alice, bob]);
+    assert!(bob.read_files() == alice.read_files());
+    let new_ids = identify_files("new");
+    assert_eq!(
+        [0, 1, 2, 3].map(|index| old_ids[index] == new_ids[index]),
+        [true, true, false, false]
+    );
+    assert_eq!(
+        fs::read_dir(bob.directory.join(".gannet/staging"))
+            .unwrap()
+            .count(),
+        0
+    );
+}

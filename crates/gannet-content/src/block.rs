@@ -210,7 +210,7 @@ pub(super) fn reseal_chunk(
 }
 
 /// Returns the length of the body of a data block for `chunk`.
-pub(super) fn measure_compressed(chunk: &[u8]) -> u64 {
+pub fn measure_compressed(chunk: &[u8]) -> u64 {
     compress_chunk(chunk, |body, _| body.len() as u64)
 }
 

@@ -30,6 +30,7 @@ use std::io;
 use gannet_core::{BlockId, codec::DecodeError};
 use rayon::prelude::*;
 
+pub use block::measure_compressed;
 pub use changes::ChangedPages;
 use gannet_model::BlockContent;
 pub use local_copy::{ReadAt, read_from_local_copy};

@@ -120,6 +120,11 @@ pub trait BlockStorage: Send + Sync {
     /// Returns the bounds on the bytes of blocks.
     fn get_quota(&self) -> Quota;
 
+    /// Returns the disk space that is left for blocks, if a root that exceeds it is to be refused before it is sent.
+    fn measure_free_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns what is stored about `remote`.
     fn load_remote(&self, remote: &PeerKey) -> Result<RemoteRecord, BlockStorageError>;
 

@@ -195,6 +195,13 @@ impl BlockStorage for Accounting {
         self.blocks.get_quota()
     }
 
+    fn measure_free_bytes(&self) -> Option<u64> {
+        // Without any space, the write reports the cause.
+        BlockStore::measure_free_bytes(&self.blocks)
+            .ok()
+            .filter(|bytes| *bytes > 0)
+    }
+
     fn measure_operations(
         &self,
         repository: &RepositoryId,

@@ -338,6 +338,7 @@ impl Locked<'_> {
                     &scan.candidates,
                 ),
                 removed_files: Default::default(),
+                inline_bytes: Default::default(),
             },
             options,
             lost_bases: &lost_bases,

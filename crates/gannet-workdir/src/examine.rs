@@ -7,12 +7,15 @@ use std::{
     collections::{BTreeSet, HashSet},
     fs::File,
     io::{self, Read, Seek},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use gannet_content::{
     BlockSource, ContentError, ContentWriter, Digest, MAX_UNCHUNKED_BYTES, PreviousVersion,
-    compute_digest, read_blocks,
+    compute_digest, measure_compressed, read_blocks,
 };
 use gannet_local::{FileEntry, Importer, LocalError, RepositoryWriter};
 use gannet_model::{BlockContent, Content, ContentRef, FileData, MAX_INLINE_BYTES};
@@ -70,6 +73,11 @@ pub(super) struct Alternatives {
     pub needs_version: bool,
 }
 
+/// The bytes of new files that one commit always puts into operations.
+const MAX_IMPORTED_INLINE_BYTES: u64 = 256 << 10;
+/// A block's ids and keys take about 300 bytes on a link, which is too much for a file that compresses to less than this.
+const MIN_IMPORTED_BLOCK_BYTES: u64 = 1024;
+
 /// Reads the files of one commit. It may be shared between threads.
 pub(super) struct Examiner<'a> {
     pub workdir: &'a Workdir,
@@ -84,6 +92,8 @@ pub(super) struct Examiner<'a> {
     pub removed_files: RemovedFileCache,
     /// The content and modification time of each tracked file that is missing. A rename keeps both.
     pub missing_files: BTreeSet<(Digest, i64)>,
+    /// The size of the small new files so far.
+    pub inline_bytes: AtomicU64,
 }
 
 /// The bytes of one version: the first `stat.size` of `file`.
@@ -382,7 +392,7 @@ impl Examiner<'_> {
                 digest,
             ));
         }
-        let content = if bytes.len() <= MAX_INLINE_BYTES {
+        let content = if self.should_inline(candidate, &bytes) {
             Content::Inline(bytes.into())
         } else if let Some(content) = self.find_stored_content(file, stat.size, &digest)? {
             Content::Blocks(content)
@@ -395,6 +405,18 @@ impl Examiner<'_> {
             self.describe_change(content, digest, stat, candidate),
             digest,
         ))
+    }
+
+    /// Returns whether `bytes` go into the operation. Operations are sent in order, so a later save would wait for a whole
+    /// import. Beyond [`MAX_IMPORTED_INLINE_BYTES`], a new file therefore goes into a block if that adds little to it.
+    fn should_inline(&self, candidate: &Candidate, bytes: &[u8]) -> bool {
+        let size = bytes.len() as u64;
+        bytes.len() <= MAX_INLINE_BYTES
+            && (size < MIN_IMPORTED_BLOCK_BYTES
+                || candidate.record.is_some()
+                || candidate.path.get_name().starts_with('.')
+                || self.inline_bytes.fetch_add(size, Ordering::Relaxed) < MAX_IMPORTED_INLINE_BYTES
+                || measure_compressed(bytes) < MIN_IMPORTED_BLOCK_BYTES)
     }
 
     fn read_large_file(
@@ -619,6 +641,13 @@ impl Examiner<'_> {
             && !repository.is_content_complete(content)?
         {
             repository.rebuild_content(blocks, size, file)?;
+        }
+        if let Some((content, size)) = self.rename_sources.find_rotated_source(
+            importer.get_source(),
+            (&candidate.path, file),
+            candidate.stat.size,
+        ) {
+            return Ok(Some((content.clone(), size)));
         }
         let find_source = || {
             self.rename_sources.find_source(

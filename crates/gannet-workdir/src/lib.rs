@@ -22,6 +22,7 @@ mod directories;
 mod directory_ids;
 mod displaced_files;
 mod durability;
+mod equal_content;
 mod error;
 mod evict;
 mod examine;

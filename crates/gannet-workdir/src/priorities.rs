@@ -166,8 +166,10 @@ impl FileManager<'_> {
                 .filter(|(root, _)| !classes.contains_key(*root))
                 .filter_map(|(_, position)| *position);
             let mut held = HashSet::new();
-            (self.repository).for_each_root_at(superseded.collect(), |path, root| {
-                held.extend((priorities.get_mark(path) == TransferMark::Hold).then_some(root));
+            (self.repository).for_each_content_at(superseded.collect(), |path, content, _| {
+                held.extend(
+                    (priorities.get_mark(path) == TransferMark::Hold).then_some(content.root),
+                );
             })?;
             for (root, position) in roots.iter().zip(positions) {
                 // A commit stores a root before the operation that gives its path.

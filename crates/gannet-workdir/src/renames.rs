@@ -26,6 +26,8 @@ use super::{
 
 /// The missing files on each side of a new file's size that are considered.
 const NEIGHBOUR_COUNT: usize = 32;
+/// The truncated files on each side of a file's path that are considered.
+const ROTATED_NEIGHBOUR_COUNT: usize = 2;
 /// The bytes at the start of a file that are compared.
 const HEAD_BYTES: u64 = 32 << 10;
 
@@ -34,6 +36,8 @@ const HEAD_BYTES: u64 = 32 << 10;
 pub(super) struct RenameSources {
     /// Those in blocks, in ascending order of size.
     by_size: Vec<Source>,
+    /// The files in blocks that have lost over half of their bytes, as a rotated log has, in order of path.
+    truncated: Vec<Source>,
     /// By content, and then by name, the earlier bases of those that have some.
     earlier_bases: HashMap<Digest, BTreeMap<String, EarlierBases>>,
     /// By new path, the file that an edited one continues, as far as inodes and paths show.
@@ -67,8 +71,17 @@ struct Source {
 
 impl RenameSources {
     pub fn new(root_path: &Path, missing: &[(TreePath, Record)], candidates: &[Candidate]) -> Self {
+        let mut truncated = Vec::from_iter(candidates.iter().filter_map(|candidate| {
+            let record = candidate.record.as_ref()?;
+            (candidate.stat.size < record.stat.size / 2)
+                .then(|| Source::new(&candidate.path, record))?
+        }));
+        truncated.sort_by(|left, right| left.path.cmp(&right.path));
         if missing.is_empty() || candidates.is_empty() {
-            return Self::default();
+            return Self {
+                truncated,
+                ..Self::default()
+            };
         }
         let mut earlier_bases = HashMap::<_, BTreeMap<_, _>>::new();
         for (path, record) in
@@ -82,17 +95,12 @@ impl RenameSources {
             .insert(path.get_name().to_owned(), bases);
         }
         let mut by_size: Vec<_> = (missing.iter())
-            .filter(|(_, record)| record.content.get_root().is_some())
-            .map(|(path, record)| Source {
-                size: record.stat.size,
-                path: path.clone(),
-                content: record.content.clone(),
-                window_hashes: OnceLock::new(),
-            })
+            .filter_map(|(path, record)| Source::new(path, record))
             .collect();
         by_size.sort_by_key(|source| source.size);
         Self {
             by_size,
+            truncated,
             earlier_bases,
             pairs: pair_edited_files(root_path, missing, candidates),
             stale_saves: Mutex::default(),
@@ -166,6 +174,28 @@ impl RenameSources {
         std::mem::take(&mut self.stale_saves.lock())
     }
 
+    /// Returns the content and size of a truncated file with a similar path whose start `file`, which has `size` bytes, now has.
+    pub fn find_rotated_source(
+        &self,
+        blocks: &dyn BlockSource,
+        (path, file): (&TreePath, &File),
+        size: u64,
+    ) -> Option<(&ContentRef, u64)> {
+        let index = self.truncated.partition_point(|source| source.path < *path);
+        let mut neighbours = (self.truncated[index.saturating_sub(ROTATED_NEIGHBOUR_COUNT)..]
+            .iter())
+        .take(2 * ROTATED_NEIGHBOUR_COUNT)
+        .filter(|source| source.path != *path && source.size <= size)
+        .peekable();
+        neighbours.peek()?;
+        let hashes = sample_head(file, size)?;
+        let source = neighbours.find(|source| {
+            let source_hashes = source.get_window_hashes(blocks);
+            source_hashes.intersection(&hashes).count() * 4 > source_hashes.len() * 3
+        })?;
+        Some((&source.content, source.size))
+    }
+
     /// Returns the content and size of the delta base for `file`, which has `size` bytes: the missing file with its inode or
     /// its name, or else the one whose start is most like its own. A wrong result costs only a comparison.
     pub fn find_source(
@@ -190,9 +220,7 @@ impl RenameSources {
             .filter(|source| source.size.abs_diff(size) <= size / 2)
             .peekable();
         neighbours.peek()?;
-        let mut head = vec![0; size.min(HEAD_BYTES) as usize];
-        file.read_exact_at(&mut head, 0).ok()?;
-        let hashes = sample_window_hashes(&head);
+        let hashes = sample_head(file, size)?;
         let source = neighbours.max_by_key(|source| {
             (
                 (source.get_window_hashes(blocks).intersection(&hashes)).count(),
@@ -202,6 +230,13 @@ impl RenameSources {
         })?;
         Some((&source.content, source.size))
     }
+}
+
+/// Returns the window hashes of the start of `file`, which has `size` bytes.
+fn sample_head(file: &File, size: u64) -> Option<HashSet<u32>> {
+    let mut head = vec![0; size.min(HEAD_BYTES) as usize];
+    file.read_exact_at(&mut head, 0).ok()?;
+    Some(sample_window_hashes(&head))
 }
 
 /// Returns, by path, the one of the `missing` files that each untracked one of `candidates` continues.
@@ -259,6 +294,16 @@ fn pair_edited_files(
 }
 
 impl Source {
+    /// Returns `None` if the content of `record` is inline.
+    fn new(path: &TreePath, record: &Record) -> Option<Self> {
+        record.content.get_root().map(|_| Self {
+            size: record.stat.size,
+            path: path.clone(),
+            content: record.content.clone(),
+            window_hashes: OnceLock::new(),
+        })
+    }
+
     fn get_window_hashes(&self, blocks: &dyn BlockSource) -> &HashSet<u32> {
         if let Some(hashes) = self.window_hashes.get() {
             return hashes;

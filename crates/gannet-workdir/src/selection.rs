@@ -1,7 +1,8 @@
 //! Which files' content this device holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
+use gannet_core::BlockId;
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{ContentRef, FileSet, TreePath};
 use ignore::{
@@ -10,7 +11,7 @@ use ignore::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Workdir, WorkdirError, ignore::is_ignore_file};
+use super::{Workdir, WorkdirError, ignore::is_ignore_file, space::SelectedFile};
 use crate::{FileManager, ManageFiles, Result};
 
 pub(super) const SELECTION_EXTENSION: &str = "selection";
@@ -112,6 +113,20 @@ impl Selection {
         find_last_rule(&self.matcher, path).map(|index| self.stored.rules[index].is_pinned)
     }
 
+    /// Returns the outermost directory of `new_path` that stands for an unpinned one of `old_path`, with the same path below it.
+    fn find_renamed_directory(&self, mut old_path: &str, mut new_path: &str) -> Option<TreePath> {
+        let mut directory = None;
+        (self.apply_rules(old_path) == Some(false)).then_some(())?;
+        while let Some(((old_parent, old_name), (new_parent, new_name))) = old_path.rsplit_once('/').zip(new_path.rsplit_once('/'))
+            && old_name == new_name
+            // No file has this name, so only a rule for a directory matches.
+            && self.apply_rules(&format!("{old_parent}/\u{1}")) == Some(false)
+        {
+            (old_path, new_path, directory) = (old_parent, new_parent, Some(new_parent));
+        }
+        TreePath::new(directory?).ok()
+    }
+
     /// Returns a selection whose one rule pins `pattern`.
     pub fn from_pattern(pattern: &str) -> Result<Self> {
         Self::compile(StoredSelection {
@@ -183,6 +198,66 @@ impl FileManager<'_> {
             ));
         }
         self.add_selection_rules(&patterns, false)
+    }
+
+    /// Unpins each new directory that is an unpinned one under another name, as the `selected` files show that are
+    /// not among the `wanted` roots yet. Returns whether there was one.
+    pub(super) fn follow_unpinned_directories(
+        &self,
+        tree: &Tree,
+        selection: &Selection,
+        selected: &[SelectedFile],
+        wanted: &HashSet<BlockId>,
+    ) -> Result<bool> {
+        let (id, device) = (self.repository.get_id(), self.repository.get_device());
+        let Some(root_path) = (self.repository.get_config()?.working_directory)
+            .filter(|_| selection.get_rules().iter().any(|rule| !rule.is_pinned))
+        else {
+            return Ok(false);
+        };
+        let files = Vec::from_iter(selected.iter().filter(|file| {
+            !wanted.contains(&file.content.root)
+                && selection.apply_rules(&file.path).is_none()
+                && !selection.is_demanded(&file.path)
+        }));
+        let roots = Vec::from_iter(files.iter().map(|file| file.content.root));
+        let (mut moved, mut positions) = (HashMap::new(), Vec::new());
+        for (file, position) in files
+            .iter()
+            .zip(device.get_store()?.find_roots(&id, &roots)?)
+        {
+            if let Some(position) = position.filter(|position| *position < file.position) {
+                moved.insert(file.content.root, &file.path);
+                positions.push(position);
+            }
+        }
+        let mut renames = Vec::new();
+        self.repository
+            .for_each_content_at(positions, |old_path, content, _| {
+                renames.extend(
+                    moved
+                        .get(&content.root)
+                        .map(|new_path| (old_path.clone(), *new_path)),
+                );
+            })?;
+        let mut patterns = BTreeSet::new();
+        for (old_path, new_path) in renames {
+            if let Some(directory) = selection.find_renamed_directory(&old_path, new_path)
+                && tree.get_file(&old_path)?.is_none()
+                && root_path
+                    .join(directory.as_str())
+                    .symlink_metadata()
+                    .is_err()
+            {
+                patterns.insert(Selection::format_pattern(&directory) + "/");
+            }
+        }
+        if patterns.is_empty() || selection.get_rules().len() + patterns.len() > MAX_SELECTION_RULES
+        {
+            return Ok(false);
+        }
+        self.store_selection_rules(&Vec::from_iter(patterns), false)?;
+        Ok(true)
     }
 
     /// Returns the files that match `pattern`, and the other parts of their sets.
@@ -278,9 +353,13 @@ impl FileManager<'_> {
     }
 
     fn add_selection_rules(&self, patterns: &[String], is_pinned: bool) -> Result<Selection> {
-        let selection = self.repository.try_update_json(
-            SELECTION_EXTENSION,
-            |stored: &mut StoredSelection| {
+        let selection = self.store_selection_rules(patterns, is_pinned)?;
+        self.set_content_deferred(false).map(|()| selection)
+    }
+
+    fn store_selection_rules(&self, patterns: &[String], is_pinned: bool) -> Result<Selection> {
+        self.repository
+            .try_update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
                 stored.is_pinned_only |= is_pinned && stored.rules.is_empty();
                 let matcher = compile_patterns(patterns.iter().map(String::as_str))?;
                 (stored.demanded_paths)
@@ -295,9 +374,7 @@ impl FileManager<'_> {
                         is_pinned,
                     }));
                 Selection::compile(stored.clone())
-            },
-        )?;
-        self.set_content_deferred(false).map(|()| selection)
+            })
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use gannet_core::{TransferClass, transfer::BlockStorage};
 use gannet_local::FileEntry;
-use gannet_model::{FileSet, TreePath};
+use gannet_model::{BlockContent, ContentRef, FileSet, TreePath};
 use gannet_store::filesystem::DiskSpace;
 
 use super::{Priorities, Selection, Workdir};
@@ -19,7 +19,9 @@ const MAX_LOG_BYTES: u64 = 32 << 20;
 /// A current file that this device selects and may not show yet.
 pub(super) struct SelectedFile {
     pub path: TreePath,
-    pub root: gannet_core::BlockId,
+    pub content: BlockContent,
+    /// See [`FileEntry::position`].
+    pub position: u64,
     pub size: u64,
     pub class: TransferClass,
 }
@@ -41,9 +43,13 @@ struct Budget {
 impl SelectedFile {
     /// Returns `None` if the content of `entry` is inline.
     pub fn new(entry: &FileEntry, priorities: &Priorities, selection: &Selection) -> Option<Self> {
+        let ContentRef::Blocks(content) = &entry.content else {
+            return None;
+        };
         Some(Self {
             path: entry.path.clone(),
-            root: entry.content.get_root()?,
+            content: content.clone(),
+            position: entry.position,
             size: entry.size,
             class: priorities.classify_download(entry, selection),
         })
@@ -106,7 +112,7 @@ impl FileManager<'_> {
         if !others.is_empty() {
             // The estimate leaves a little room, which only the next update of the wants hands out.
             let roots = self.list_wanted_roots()?;
-            others.extend(fitting.extract_if(.., |file| !roots.contains(&file.root)));
+            others.extend(fitting.extract_if(.., |file| !roots.contains(&file.content.root)));
         }
         Ok(others.into_iter().map(|file| file.path).collect())
     }
@@ -125,7 +131,7 @@ impl FileManager<'_> {
             self.repository.get_id(),
             self.repository.get_device().get_block_store()?,
         );
-        let roots: Vec<_> = files.iter().map(|file| file.root).collect();
+        let roots: Vec<_> = files.iter().map(|file| file.content.root).collect();
         let is_complete = store.are_complete(&id, &roots)?;
         if !is_complete.contains(&false) {
             return Ok(Default::default());
@@ -159,8 +165,8 @@ impl FileManager<'_> {
                 // An update is a delta, and its working file replaces the old one.
                 let record = records.get(index).and_then(Option::as_ref);
                 let present_bytes = record.map_or(0, |record| record.stat.size);
-                *has_started |=
-                    is_complete[index] || has_root[index] && wanted_roots.contains(&file.root);
+                *has_started |= is_complete[index]
+                    || has_root[index] && wanted_roots.contains(&file.content.root);
                 *usage = usage.add_usage(estimate_usage(index, present_bytes));
                 indexes.push(index);
             }

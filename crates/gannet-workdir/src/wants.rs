@@ -146,7 +146,13 @@ impl FileManager<'_> {
             workdir.rebuild_files(&self.select_incomplete(bases)?)?;
         }
         store.add_released_roots(&id, &released)?;
-        let (fitting, others) = self.split_by_space(selected)?;
+        let wanted = store.list_wanted_ids(&id)?;
+        if self.follow_unpinned_directories(&tree, &selection, &selected, &wanted)? {
+            drop((tree, workdir, authors));
+            return self.compute_wants();
+        }
+        let (mut fitting, others) = self.split_by_space(selected)?;
+        self.rebuild_equal_files(&tree, &mut fitting, &wanted);
         for file in &fitting {
             // An update of a large document is usually a small delta, which its first block shows.
             let is_update = file.class == TransferClass::Document
@@ -158,10 +164,10 @@ impl FileManager<'_> {
                 } else {
                     file.class
                 },
-                ..WantedRoot::new(file.root, file.size)
+                ..WantedRoot::new(file.content.root, file.size)
             });
         }
-        self.add_fallbacks(&tree, &fitting, &mut wants)?;
+        self.add_fallbacks(&tree, &fitting, wanted, &mut wants)?;
         if wants.is_empty() && others.is_empty() && is_cacheable {
             let cursor = tree.get_cursor()?;
             self.repository
@@ -173,15 +179,16 @@ impl FileManager<'_> {
 
     /// Adds to `wants` the earlier versions of each of `files` that has changed while it was wanted, down to the
     /// newest complete one. Otherwise a file that changes faster than it can be transferred would never arrive.
+    /// `replaced` starts as the stored wants.
     fn add_fallbacks(
         &self,
         tree: &Tree,
         files: &[SelectedFile],
+        mut replaced: HashSet<BlockId>,
         wants: &mut Vec<WantedRoot>,
     ) -> Result<()> {
         let repository = self.repository;
-        let store = repository.get_device().get_block_store()?;
-        let mut replaced = store.list_wanted_ids(&repository.get_id())?;
+
         wants.iter().for_each(|want| _ = replaced.remove(&want.id));
         if replaced.is_empty() {
             return Ok(());
@@ -211,7 +218,7 @@ impl FileManager<'_> {
                 continue;
             }
             let file = files[&entries[0].path];
-            let (mut successor, mut seen) = (file.root, HashSet::from([file.root]));
+            let (mut successor, mut seen) = (file.content.root, HashSet::from([file.content.root]));
             for (id, bytes) in roots
                 .into_iter()
                 .filter(|(id, _)| seen.insert(*id))

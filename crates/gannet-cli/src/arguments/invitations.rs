@@ -97,6 +97,9 @@ pub struct DestinationArguments {
     /// Clone each repository into DIR/NAME
     #[arg(long, value_name = "DIR", conflicts_with = "bare")]
     pub into: Option<PathBuf>,
+    /// Use the files that are already in DIR/NAME instead of fetching them; its other files are committed
+    #[arg(long, conflicts_with = "bare")]
+    pub adopt: bool,
     /// Create no working directories
     #[arg(long)]
     pub bare: bool,

@@ -165,6 +165,7 @@ fn build_options(
 ) -> Result<JoinOptions> {
     let url = url.map(|url| url.parse()).transpose()?;
     Ok(JoinOptions {
+        adopts_files: destination.adopt,
         parent_directory: (!destination.bare)
             .then(|| context.resolve_directory(destination.into.as_deref()))
             .transpose()?,

@@ -42,3 +42,4 @@ mod released_formats;
 mod removal;
 mod status;
 mod status_page;
+mod transfer_cost;

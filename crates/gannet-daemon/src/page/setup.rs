@@ -140,6 +140,7 @@ fn run_join(
         new_device_name: parse_device_name(call)?,
         accepts_other_invitee: call.has_flag("accepts_other_invitee"),
         fetches_content_later: true,
+        adopts_files: false,
         parent_directory: Some(directory),
         device_name: call.get_text("member_name").to_owned(),
         sync: SyncOptions {

@@ -11,7 +11,7 @@ use gannet_core::{
     BlockId, Body, Locator, MemberState, Origin, RepositoryState, StorageError, list_entry_page,
 };
 use gannet_model::{
-    Base, Content, ContentRef, LogEntry, LogEvent, Payload, TreePath, VersionRef,
+    Base, BlockContent, Content, ContentRef, LogEntry, LogEvent, Payload, TreePath, VersionRef,
     decrypt_repository_name,
     history::{
         Direction, Effectiveness, OperationView, create_log_entry, export_history,
@@ -225,11 +225,11 @@ impl LocalRepository {
         })
     }
 
-    /// Visits the path and root of each file version in blocks that the segments at `positions` have.
-    pub fn for_each_root_at(
+    /// Visits the path, content and size of each file version in blocks that the segments at `positions` have.
+    pub fn for_each_content_at(
         &self,
         positions: Vec<u64>,
-        mut visit: impl FnMut(&TreePath, BlockId),
+        mut visit: impl FnMut(&TreePath, &BlockContent, u64),
     ) -> Result<()> {
         let (history, state) = (self.get_history()?, self.get_state()?);
         self.use_keyring(|keyring| {
@@ -237,10 +237,10 @@ impl LocalRepository {
             visit_descending(history, &state, entries, &mut |operation| {
                 if let Some(Ok(payload)) = operation.decrypt(history, &state, keyring)? {
                     for change in &payload.changes {
-                        if let Some(Content::Blocks(content)) =
-                            change.file.as_ref().map(|file| &file.content)
+                        if let Some(file) = &change.file
+                            && let Content::Blocks(content) = &file.content
                         {
-                            visit(&change.path, content.root);
+                            visit(&change.path, content, file.size);
                         }
                     }
                 }

@@ -91,6 +91,34 @@ impl ContentRebuilder<'_> {
         Ok(is_rebuilt)
     }
 
+    /// Like [`Self::rebuild_content`], for content that one key epoch wrote. It tries the epoch of the last success first,
+    /// since each wrong one costs an encryption of the whole file.
+    pub fn rebuild_new_content(
+        &mut self,
+        content: &BlockContent,
+        size: u64,
+        mut file: &File,
+    ) -> Result<bool> {
+        let (Some(sink), source) = (&self.sink, self.repository.get_blocks()?) else {
+            return Ok(false);
+        };
+        for index in 0..self.secrets.len() {
+            if rebuild_blocks(
+                &source,
+                sink,
+                &self.secrets[index..=index],
+                content,
+                size,
+                &mut file,
+            )? {
+                self.secrets[..=index].rotate_right(1);
+                self.rebuilt_roots.push(content.root);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whether `file` reproduces every block of `content` that is not in `retained`. It stores nothing.
     pub fn can_rebuild(
         &self,

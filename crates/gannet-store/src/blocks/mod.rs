@@ -58,6 +58,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(dropped::VERSION_6_UPGRADE),
         Migration::Sql(transfer::wants::CLASS_UPGRADE),
         Migration::Sql(transfer::watches::WATCH_UPGRADE),
+        Migration::Sql(transfer::digests::DIGEST_UPGRADE),
     ],
     is_durable: true,
 };

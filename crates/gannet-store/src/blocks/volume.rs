@@ -301,6 +301,17 @@ impl BlockStore {
         choice.cloned().map_err(|_| refusal)
     }
 
+    /// Returns the space above the reserve on all configured online volumes. Volumes on one disk each count it.
+    pub fn measure_free_bytes(&self) -> Result<u64, StoreError> {
+        let (configured, mut volumes) = (self.list_configured_paths()?, self.list_volumes()?);
+        volumes
+            .retain(|volume| volume.status.is_online && configured.contains(&volume.stored_path));
+        let sizes = volumes
+            .iter()
+            .map(|volume| self.measure_usable_bytes(volume, 0));
+        sizes.sum()
+    }
+
     /// Returns the space of `volume` above the reserve, and fails if that is less than `needed_bytes`.
     pub(super) fn measure_usable_bytes(
         &self,

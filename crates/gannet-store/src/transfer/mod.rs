@@ -1,6 +1,7 @@
 //! The state of block transfer. It shares the block index's file, so that one transaction covers
 //! both and a restored backup holds both as of one moment. `docs/blocks.md` describes it.
 
+pub(crate) mod digests;
 mod erasure;
 mod partials;
 pub(crate) mod reachable;

@@ -405,10 +405,16 @@ impl Engine {
                 self.shared.scheduler.handle_want_page(repository, page);
             }
             Completion::Inspected(repository, results) => {
-                let Inspections { results, quota } =
+                let Inspections { results, quotas } =
                     self.check_read(repository, results).unwrap_or_default();
-                if let Some((quota, usage)) = quota {
-                    (self.shared.scheduler).refuse_over_quota(repository, &results, quota, usage);
+                for (quota, usage, offer_result) in quotas {
+                    (self.shared.scheduler).refuse_over_quota(
+                        repository,
+                        &results,
+                        quota,
+                        usage,
+                        offer_result,
+                    );
                 }
                 self.shared.scheduler.handle_inspection(repository, results);
             }
@@ -469,7 +475,12 @@ impl Engine {
             sent_bytes: link.server.sent_bytes,
             refused_root_count,
             refusal,
-            over_quota_repositories: link.offerer.list_over_quota_repositories(),
+            over_quota_repositories: link
+                .offerer
+                .list_refused_repositories(OfferResult::QuotaExceeded),
+            unstored_repositories: link
+                .offerer
+                .list_refused_repositories(OfferResult::StorageFailed),
             storage_error: link.storage_error.clone(),
             has_reported_loss: link.has_reported_loss,
             awaits_budget: link.offerer.awaits_budget(),

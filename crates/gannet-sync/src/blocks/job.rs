@@ -117,8 +117,8 @@ pub(super) struct WantPage {
 #[derive(Default)]
 pub(super) struct Inspections {
     pub results: Vec<Inspection>,
-    /// The quota and the usage, if there is a quota.
-    pub quota: Option<(Quota, Usage)>,
+    /// The bounds on the missing blocks, each with the usage and the answer for a root that exceeds it.
+    pub quotas: Vec<(Quota, Usage, OfferResult)>,
 }
 
 pub(super) enum Inspection {
@@ -441,7 +441,7 @@ pub(super) fn inspect_blocks(
         }
         Ok::<_, BlockStorageError>(children)
     };
-    let results = (links.iter().zip(presence))
+    let results: Vec<_> = (links.iter().zip(presence))
         .map(|(link, is_held)| {
             Ok(match is_held {
                 false
@@ -460,9 +460,24 @@ pub(super) fn inspect_blocks(
             })
         })
         .collect::<Result<_, _>>()?;
-    let quota = match storage.get_quota() {
-        quota if quota == Quota::default() => None,
-        quota => Some((quota, storage.get_quota_usage(repository)?)),
-    };
-    Ok(Inspections { results, quota })
+    let (quota, mut quotas) = (storage.get_quota(), Vec::new());
+    if quota != Quota::default() {
+        quotas.push((
+            quota,
+            storage.get_quota_usage(repository)?,
+            OfferResult::QuotaExceeded,
+        ));
+    }
+    if results
+        .iter()
+        .any(|result| matches!(result, Inspection::Missing(_)))
+        && let total_bytes @ Some(_) = storage.measure_free_bytes()
+    {
+        let quota = Quota {
+            repository_bytes: None,
+            total_bytes,
+        };
+        quotas.push((quota, Usage::default(), OfferResult::StorageFailed));
+    }
+    Ok(Inspections { results, quotas })
 }

@@ -105,6 +105,8 @@ pub struct LinkReport {
     pub refusal: Option<OfferResult>,
     /// The repositories in which that answer is [`OfferResult::QuotaExceeded`].
     pub over_quota_repositories: Vec<gannet_core::RepositoryId>,
+    /// Those in which it is [`OfferResult::StorageFailed`].
+    pub unstored_repositories: Vec<gannet_core::RepositoryId>,
     /// The latest failure of local storage while this connection was open.
     pub storage_error: Option<BlockStorageError>,
     /// Whether content waits because it cannot spend the reserve of the daily budget.

@@ -26,6 +26,8 @@ use crate::{
 pub struct JoinOptions {
     /// Each repository gets a working directory in this one, named after it. With `None` they are bare.
     pub parent_directory: Option<PathBuf>,
+    /// Whether a directory of that name that is a copy of the repository's files is used, so that they are not fetched.
+    pub adopts_files: bool,
     /// The name under which members see this device, unless the inviter chose one or linked it.
     pub device_name: String,
     /// The argument of [`Device::set_name`], which is called only once the device is about to be admitted.
@@ -185,6 +187,7 @@ impl<'a> Joiner<'a> {
                 .iter()
                 .map(|target| Repository::new(self.device.clone(), target.repository)),
         );
+        let mut copies = Vec::new();
         self.device
             .get_registry()
             .try_update(|configs| -> Result<()> {
@@ -205,9 +208,15 @@ impl<'a> Joiner<'a> {
                             .parent_directory
                             .as_deref()
                             .filter(|_| !self.administered.contains(&repository.get_id()));
-                        config.working_directory = parent
-                            .map(|parent| create_workdir(repository, parent))
-                            .transpose()?;
+                        let create =
+                            |parent| create_workdir(repository, parent, self.options.adopts_files);
+                        let (path, is_copy) = parent.map(create).transpose()?.unzip();
+                        copies.extend(
+                            path.clone()
+                                .filter(|_| is_copy == Some(true))
+                                .map(|path| (repository, path)),
+                        );
+                        config.working_directory = path;
                     }
                 }
                 let known =
@@ -225,6 +234,9 @@ impl<'a> Joiner<'a> {
                 }
                 Ok(())
             })?;
+        for (repository, path) in copies {
+            Workdir::open(repository, &path)?.adopt_files()?;
+        }
         let report = network::sync(
             self.device,
             &repositories,
@@ -468,10 +480,15 @@ fn find_invitation<'a>(
     grants.min_by_key(|grant| grant.record_index)
 }
 
-/// Creates the working directory of `repository` in `parent`, and returns its path.
+/// Creates the working directory of `repository` in `parent`, and returns its path and whether it has files.
 ///
-/// The inviter chose the name, so a directory that has files is never used: a commit would publish them.
-fn create_workdir(repository: &Repository, parent: &Path) -> Result<PathBuf> {
+/// The inviter chose the name, so a directory that has files is used only with `adopts_files`, and if it is
+/// mostly a copy of the repository's: a commit would publish the others.
+fn create_workdir(
+    repository: &Repository,
+    parent: &Path,
+    adopts_files: bool,
+) -> Result<(PathBuf, bool)> {
     let name = network::choose_directory_name(repository)?;
     let is_available = |path: &PathBuf| {
         fs::symlink_metadata(path).is_err()
@@ -482,6 +499,18 @@ fn create_workdir(repository: &Repository, parent: &Path) -> Result<PathBuf> {
                 })
             || Workdir::read_marker(path).is_ok_and(|marker| marker == Some(repository.get_id()))
     };
+    let path = parent.join(&name);
+    if adopts_files && !is_available(&path) {
+        if Workdir::read_marker(&path)?.is_some()
+            || !repository.manage_files().is_adoptable(&path)?
+        {
+            return Err(network::NetworkError::DirectoryNotEmpty { path }.into());
+        }
+        return Ok((
+            Workdir::create(repository, &path)?.get_root().to_owned(),
+            true,
+        ));
+    }
     let names = [name.clone()]
         .into_iter()
         .chain((2..).map(|number: u64| format!("{name}-{number}")));
@@ -489,7 +518,10 @@ fn create_workdir(repository: &Repository, parent: &Path) -> Result<PathBuf> {
         .map(|name| parent.join(name))
         .find(is_available)
         .expect("finitely many paths exist");
-    Ok(Workdir::create(repository, &path)?.get_root().to_owned())
+    Ok((
+        Workdir::create(repository, &path)?.get_root().to_owned(),
+        false,
+    ))
 }
 
 /// Gives `remote` the lowest limits that other repositories, with the remotes `known`, have for its address.

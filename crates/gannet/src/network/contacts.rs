@@ -6,6 +6,7 @@ use gannet_core::{PeerKey, RepositoryId};
 use gannet_node::driver::{
     ConnectionError, ConnectionStatus, PartyKind, RemotePlan, RepositoryError,
 };
+use gannet_sync::blocks::OfferResult;
 use gannet_sync::session::{ExchangeError, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -60,16 +61,22 @@ pub(super) fn list_contact_results(
     uses_exchanges: bool,
 ) -> ContactResults {
     let connection_result = status.error.as_deref().map(classify_connection_error);
-    let over_quota = status.get_block_report().over_quota_repositories;
+    let report = status.get_block_report();
     let boot_hour =
         (status.remote_clock).and_then(|(hour, time)| compute_boot_hour(hour, time.elapsed()));
     let find_result = |id: &RepositoryId| {
         let exchange = status.results.get(id).filter(|_| uses_exchanges);
         let result = match (exchange, &connection_result) {
             (None, _) | (_, Some(ContactResult::Failed(_))) => connection_result.clone()?,
+            (Some(Ok(())), _) if report.unstored_repositories.contains(id) => {
+                ContactResult::Failed(ContactFailure {
+                    kind: FailureKind::Refused,
+                    cause: OfferResult::StorageFailed.to_string(),
+                })
+            }
             (Some(Ok(())), _) => ContactResult::Synced {
                 has_content: !plan.operations_only.contains(id),
-                is_over_quota: over_quota.contains(id),
+                is_over_quota: report.over_quota_repositories.contains(id),
                 was_reset: status.reset.contains(id),
                 boot_hour,
             },

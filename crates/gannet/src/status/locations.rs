@@ -89,7 +89,9 @@ impl Repository {
         );
         for entry in tree.iter_files(prefix)? {
             let entry = entry?;
-            if entry.size > crate::MAX_INLINE_BYTES as u64 && is_included(&entry.path) {
+            if (entry.size > crate::MAX_INLINE_BYTES as u64 || entry.content.get_root().is_some())
+                && is_included(&entry.path)
+            {
                 let location = locate_file(entry)?;
                 let has_other_device = location.is_with_author
                     || location.holders.iter().any(|holder| !holder.is_relay);

@@ -140,6 +140,14 @@ impl Device {
             .to_owned()
     }
 
+    /// Commits `files` of up to 4 KiB in batches that are small enough to keep all of them inside operations.
+    pub fn commit_inline_files(&self, files: impl IntoIterator<Item = (String, Vec<u8>)>) {
+        for batch in Vec::from_iter(files).chunks(60) {
+            (batch.iter()).for_each(|(path, content)| self.write_file(path, content));
+            self.commit();
+        }
+    }
+
     /// Starts `gannet serve` on a free loopback port and returns it with its URL.
     #[track_caller]
     pub fn serve(&self) -> (Process, String) {

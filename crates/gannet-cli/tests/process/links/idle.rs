@@ -229,9 +229,9 @@ fn check_daemon_over_its_quota() {
     let Some((site, alice)) = start_site() else {
         return;
     };
-    for index in 0..1500 {
-        alice.write_file(&format!("note-{index}"), generate_bytes(index, 4000));
-    }
+    alice.commit_inline_files(
+        (0..1500).map(|index| (format!("note-{index}"), generate_bytes(index, 4000))),
+    );
     alice.write_file("large.bin", generate_bytes(1, 5_000_000));
     alice.run(&["sync"]).assert_status(3);
     assert_idle(&site, &mut alice.start_daemon(&[]));

@@ -3,12 +3,13 @@
 use crate::harness::*;
 
 fn write_small_files(device: &Device, file_count: u64) {
-    for index in 0..file_count {
-        device.write_file(
-            &format!("{}/{index}", device.name),
+    let create_file = |index| {
+        (
+            format!("{}/{index}", device.name),
             generate_bytes(index, 4000),
-        );
-    }
+        )
+    };
+    device.commit_inline_files((0..file_count).map(create_file));
 }
 
 #[test]

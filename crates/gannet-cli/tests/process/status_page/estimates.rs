@@ -45,14 +45,17 @@ fn each_upload_counts_only_its_own_bytes_beside_unavailable_content() {
     }
 }
 
+fn generate_small_file(seed: u64) -> (String, Vec<u8>) {
+    (format!("{seed}.bin"), generate_bytes(seed, 3000))
+}
+
 #[test]
 fn an_upload_of_files_inside_operations_has_an_estimate() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let [alice] = environment.create_team(&relay, ["alice"]);
     alice.run_ok(&["remote", "set", relay.get_address(), "--upload-limit=100kB"]);
-    (0..2000).for_each(|seed| alice.write_file(&format!("{seed}.bin"), generate_bytes(seed, 3000)));
-    alice.commit();
+    alice.commit_inline_files((0..2000).map(generate_small_file));
     let Some((browser, _daemon)) = &mut open_page(&alice) else {
         return;
     };
@@ -101,8 +104,7 @@ fn a_commit_during_a_push_counts_before_the_next_acknowledgement() {
     let write_small_files = |seeds: std::ops::Range<u64>| {
         seeds.for_each(|seed| alice.write_file(&format!("{seed}.bin"), generate_bytes(seed, 3000)))
     };
-    write_small_files(0..200);
-    alice.commit();
+    alice.commit_inline_files((0..200).map(generate_small_file));
     let _daemon = alice.start_daemon(&[]);
     let url = get_page_url(&alice);
     wait_until("the push runs", || {
@@ -125,7 +127,7 @@ fn a_download_of_files_inside_operations_has_an_estimate_and_delays_no_save() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");
     let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
-    (0..2000).for_each(|seed| bob.write_file(&format!("{seed}.bin"), generate_bytes(seed, 3000)));
+    bob.commit_inline_files((0..2000).map(generate_small_file));
     bob.run_ok(&["sync"]);
     alice.run_ok(&[
         "remote",

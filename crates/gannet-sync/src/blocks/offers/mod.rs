@@ -80,6 +80,8 @@ pub(super) struct Offerer {
     /// The repositories to list again at `retry_at`, with the number of refused roots and the
     /// latest offer result of each.
     refusals: BTreeMap<RepositoryId, (u64, OfferResult)>,
+    /// Those of them with a refused root of the classes 0 to 2.
+    refused_work: BTreeSet<RepositoryId>,
     retry_at: Option<Duration>,
     /// The retries since the remote last stored a root. Each doubles the delay of the next.
     retry_count: u32,
@@ -252,6 +254,7 @@ impl Offerer {
     pub fn remove_repository(&mut self, repository: RepositoryId) {
         self.cursors.remove(&repository);
         self.refusals.remove(&repository);
+        self.refused_work.remove(&repository);
         self.postponed.remove(&repository);
         self.streamed.retain(|key| key.0 != repository);
         self.stop_repository(repository);
@@ -582,6 +585,13 @@ impl Offerer {
                 return true;
             }
         }
+        let has_work = roots.iter().any(|id| {
+            (self
+                .outstanding
+                .get(&(repository, *id))
+                .and_then(|offer| offer.class))
+            .is_some_and(TransferClass::is_work)
+        });
         // `Needed` for a complete root would have it offered again without end.
         let is_probed = self.is_probed(repository);
         let is_valid = |offer: Offer| {
@@ -609,6 +619,10 @@ impl Offerer {
             self.needed.entry(repository).or_default().extend(roots);
         } else if self.cursors.contains_key(&repository) {
             let refusal = self.refusals.entry(repository).or_insert((0, offer_result));
+            // The latter two stop the remaining offers too.
+            if has_work || matches!(offer_result, OfferResult::NotGranted | OfferResult::Banned) {
+                self.refused_work.insert(repository);
+            }
             *refusal = (refusal.0 + roots.len() as u64, offer_result);
             self.retry_at
                 .get_or_insert(now + RETRY_INTERVAL * (1 << self.retry_count));
@@ -644,7 +658,7 @@ impl Offerer {
         let is_work = |offer: &Offer| offer.class.is_some_and(TransferClass::is_work);
         self.listing.is_none()
             && self.unlisted.is_empty()
-            && self.refusals.is_empty()
+            && !(self.refused_work.iter()).any(|repository| self.refusals.contains_key(repository))
             && self.needed.is_empty()
             && !self.is_rebuilding
             && !self.outstanding.has_class(TransferClass::is_work)
@@ -709,11 +723,11 @@ impl Offerer {
         )
     }
 
-    /// Returns the repositories whose latest refusal is for a quota.
-    pub fn list_over_quota_repositories(&self) -> Vec<RepositoryId> {
+    /// Returns the repositories whose latest refusal is `offer_result`.
+    pub fn list_refused_repositories(&self, offer_result: OfferResult) -> Vec<RepositoryId> {
         let refusals = self.refusals.iter();
-        let over_quota = refusals.filter(|(_, (_, result))| *result == OfferResult::QuotaExceeded);
-        over_quota.map(|(repository, _)| *repository).collect()
+        let matching = refusals.filter(|(_, (_, result))| *result == offer_result);
+        matching.map(|(repository, _)| *repository).collect()
     }
 
     /// Returns the size of the roots that wait to be offered, and of those that wait for a receipt.

@@ -1,4 +1,4 @@
-//! Refuses a root before requesting blocks that the quota has no room for.
+//! Refuses a root before requesting blocks that the quota or the disk has no room for.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +28,7 @@ impl Scheduler {
         results: &[Inspection],
         quota: Quota,
         mut usage: Usage,
+        offer_result: OfferResult,
     ) {
         let entries = self.inspection.iter().flatten().zip(results);
         let required = self.estimate_required_bytes(repository, entries);
@@ -53,7 +54,7 @@ impl Scheduler {
         for (index, bytes) in required {
             match free_bytes.checked_sub(bytes) {
                 Some(remaining_bytes) => free_bytes = remaining_bytes,
-                None => self.remove_root(index, OfferResult::QuotaExceeded),
+                None => self.remove_root(index, offer_result),
             }
         }
     }

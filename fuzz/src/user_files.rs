@@ -77,7 +77,11 @@ pub fn fuzz_saved_database(input: &[u8]) {
 pub fn fuzz_saved_image(input: &[u8]) {
     if let [selector, script @ ..] = input {
         let image = &IMAGES[usize::from(*selector) % IMAGES.len()];
-        check_both_origins(image, &damage_bytes(image, script));
+        let damaged_image = damage_bytes(image, script);
+        check_both_origins(image, &damaged_image);
+        if let Some(preview) = gannet_content::create_preview(&damaged_image) {
+            assert!(preview.len() as u64 <= gannet_core::block::MAX_PREVIEW_BLOCK_BYTES);
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod chunker;
 mod delta;
 #[cfg(fuzzing)]
 pub mod fuzzing;
+mod image;
 mod local_copy;
 mod manifest;
 mod matcher;
@@ -32,7 +33,9 @@ use rayon::prelude::*;
 
 pub use block::measure_compressed;
 pub use changes::ChangedPages;
+pub use delta::preview::read_preview;
 use gannet_model::BlockContent;
+pub use image::create_preview;
 pub use local_copy::{ReadAt, read_from_local_copy};
 pub use matcher::ChunkMatcher;
 #[cfg(any(test, fuzzing))]

@@ -225,14 +225,22 @@ fn rewrite_tree(
     file: &mut (impl Read + Seek),
 ) -> Result<bool, ContentError> {
     let previous = PreviousVersion::load(source, content, size)?;
+    let head = read_ranges(file, std::slice::from_ref(&(0..3)));
+    let is_photograph = head.is_ok_and(|head| crate::image::is_jpeg(&head));
+    let forms = [(true, true), (true, false), (false, false)];
     for secret in secrets {
-        for is_padded in [true, false] {
+        for &(is_padded, has_preview) in &forms[usize::from(!is_photograph)..] {
             let mut reproduce = |sink: &dyn BlockSink| {
                 let writer = ContentWriter::new(sink, secret);
                 let writer = if is_padded {
                     writer
                 } else {
                     writer.without_padding()
+                };
+                let writer = if has_preview {
+                    writer
+                } else {
+                    writer.without_previews()
                 };
                 let written = (file.rewind().map_err(ContentError::Input))
                     .and_then(|()| writer.write_blocks(&mut file.by_ref().take(size), &previous));

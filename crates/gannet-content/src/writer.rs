@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, io::Read};
 
-use gannet_core::transfer;
+use gannet_core::{PREVIEWED_BYTES, block::MIN_DELTA_LEVEL, transfer};
 
 use super::{
     BlockContent, BlockSink, BlockSource, ContentError, Digest, MAX_PARALLEL_FILE_BYTES,
@@ -17,7 +17,11 @@ use super::{
     manifest::{Node, TreeIterator},
     tree_builder::{BlockStorer, ChunkConsumer, InputChunk, TreeBuilder},
 };
-use crate::pool::get_thread_pool;
+use crate::{
+    delta::preview::attach_preview,
+    image::{create_preview, is_jpeg},
+    pool::get_thread_pool,
+};
 
 /// The most blocks of a previous version that are candidates for reuse: about 70 GB of content.
 const MAX_REUSABLE_BLOCKS: usize = 220_000;
@@ -28,6 +32,7 @@ pub struct ContentWriter<'a> {
     block_secret: gannet_model::keys::Zeroizing<[u8; 32]>,
     chunker_seed: ChunkerSeed,
     max_padding: Padding,
+    adds_previews: bool,
 }
 
 /// A file's previous version. The next one is a delta against it, or at least reuses its chunk
@@ -119,12 +124,19 @@ impl<'a> ContentWriter<'a> {
             block_secret: derive_block_secret(secret).into(),
             chunker_seed: blake3::derive_key("gannet 1 chunker seed", secret).into(),
             max_padding: Padding::Padded,
+            adds_previews: true,
         }
     }
 
     /// Makes the writer reproduce the data blocks of release 0.1.0, which have no padding.
     pub fn without_padding(mut self) -> Self {
         self.max_padding = Padding::Exact;
+        self
+    }
+
+    /// Makes the writer reproduce the roots of release 0.4.0, which have no previews.
+    pub fn without_previews(mut self) -> Self {
+        self.adds_previews = false;
         self
     }
 
@@ -149,6 +161,10 @@ impl<'a> ContentWriter<'a> {
                 window.len() as u64,
             ));
         }
+        let is_previewed = self.adds_previews
+            && is_jpeg(&window)
+            && fill_window(input, &mut window, *PREVIEWED_BYTES.end() as usize + 1)?;
+        let preview = is_previewed.then(|| create_preview(&window)).flatten();
         let excess = window.split_off(MAX_UNCHUNKED_BYTES + 1);
         let input = &mut excess.as_slice().chain(input);
         let storer = self.create_storer(previous);
@@ -171,6 +187,11 @@ impl<'a> ContentWriter<'a> {
                     tree.finish()?,
                 )
             }
+        };
+        // An edit of a photograph's metadata stays a small delta, and has no preview.
+        let root = match preview.filter(|_| (1..MIN_DELTA_LEVEL).contains(&root.level)) {
+            Some(preview) => attach_preview(self.sink, &self.block_secret, root, &preview)?,
+            None => root,
         };
         let size = root.reference.size;
         Ok((self.add_root(root, digest), size))

@@ -47,7 +47,25 @@ pub struct VerifiedBlock {
     bytes: Bytes,
 }
 
+/// The longest data block of a preview.
+pub const MAX_PREVIEW_BLOCK_BYTES: u64 = 16 * 1024;
+
+/// Returns the preview among the `links` of a root block: the only data block of a delta on a manifest, if it is short.
+pub fn find_preview(links: &[BlockLink]) -> Option<BlockLink> {
+    match links {
+        [base, preview] if base.is_base && !base.is_delta() && !base.is_leaf() => {
+            Some(*preview).filter(|preview| preview.tree_bytes <= MAX_PREVIEW_BLOCK_BYTES)
+        }
+        _ => None,
+    }
+}
+
 impl VerifiedBlock {
+    /// Returns whether this root block has the shape of one with a [preview](find_preview).
+    pub fn has_preview(&self) -> bool {
+        find_preview(&self.list_links(None)).is_some()
+    }
+
     /// Returns the links of this root block, without its base.
     pub fn list_subtrees(&self) -> Vec<BlockLink> {
         (self.list_links(None)).split_off(usize::from(self.get_base().is_some()))

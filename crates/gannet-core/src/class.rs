@@ -1,9 +1,14 @@
 //! The order in which content is transferred. `docs/blocks.md` describes the classes.
 
+use std::ops::RangeInclusive;
+
 /// The most missing bytes of a version in [`TransferClass::Edit`].
 pub const MAX_EDIT_BYTES: u64 = 1 << 20;
 /// The most missing bytes of a version in [`TransferClass::Document`].
 pub const MAX_DOCUMENT_BYTES: u64 = 64 << 20;
+
+/// The sizes of the JPEG files that get a preview.
+pub const PREVIEWED_BYTES: RangeInclusive<u64> = (256 << 10) + 1..=64 << 20;
 
 /// The extensions of images, raw photographs, audio and video.
 const MEDIA_EXTENSIONS: &str = "\
@@ -24,7 +29,7 @@ pub enum TransferClass {
     /// Class 2: another current file that is not media, up to [`MAX_DOCUMENT_BYTES`].
     #[default]
     Document,
-    /// Class 3: a preview.
+    /// Class 3: a photograph until its preview has arrived. The rest of it is [`Self::Media`].
     Preview,
     /// Class 4: media, and larger files.
     Media,
@@ -71,6 +76,7 @@ impl TransferClass {
             TransferMark::First if is_small_document => Self::Edit,
             TransferMark::First => Self::First,
             TransferMark::Normal if is_requested && !is_small_document => Self::Requested,
+            TransferMark::Normal if may_have_preview(path, size) => Self::Preview,
             TransferMark::Normal if is_media => Self::Media,
             TransferMark::Normal => Self::Document,
         }
@@ -82,6 +88,14 @@ impl TransferClass {
             Self::Edit | Self::Document if missing_bytes <= MAX_EDIT_BYTES => Self::Edit,
             Self::Edit | Self::Document if missing_bytes <= MAX_DOCUMENT_BYTES => Self::Document,
             Self::Edit | Self::Document => Self::Media,
+            class => class,
+        }
+    }
+
+    /// Returns the class of the bytes of a file that are not its preview.
+    pub fn without_preview(self) -> Self {
+        match self {
+            Self::Preview => Self::Media,
             class => class,
         }
     }
@@ -114,10 +128,20 @@ pub fn compute_budget_reserve(daily_budget: u64) -> u64 {
     daily_budget / 5
 }
 
+/// Returns whether the name and the `size` of the file `path` are those of a photograph that gets a preview.
+pub fn may_have_preview(path: &str, size: u64) -> bool {
+    PREVIEWED_BYTES.contains(&size) && has_extension(path, "jpg jpeg jpe jfif")
+}
+
 /// Returns whether the extension of `path` is that of an image, a recording or a video.
 pub fn is_media_path(path: &str) -> bool {
+    has_extension(path, MEDIA_EXTENSIONS)
+}
+
+fn has_extension(path: &str, extensions: &str) -> bool {
     path.rsplit_once('.').is_some_and(|(_, extension)| {
-        (MEDIA_EXTENSIONS.split(' ')).any(|known| known.eq_ignore_ascii_case(extension))
+        let mut known = extensions.as_bytes().split(|byte| *byte == b' ');
+        known.any(|known| known.eq_ignore_ascii_case(extension.as_bytes()))
     })
 }
 
@@ -137,6 +161,7 @@ mod tests {
             ("IMG_1.JPG", 9000, 9000, First, false, 1),
             ("IMG_1.JPG", 3 * MB, 3 * MB, Normal, true, 1),
             ("report.pdf", 5 * MB, 5 * MB, Normal, false, 2),
+            ("IMG_1.JPG", 3 * MB, 3 * MB, Normal, false, 3),
             ("IMG_1.JPG", 9000, 9000, Normal, false, 4),
             ("scan.las", 68 * MB, 68 * MB, Normal, false, 4),
             ("notes.csv", 9000, 9000, Last, true, 5),

@@ -70,6 +70,7 @@ macro_rules! forward_block_storage {
                 -> Vec<$crate::transfer::RootState>;
             find_complete_roots(repository: &$crate::RepositoryId, prefixes: &[$crate::transfer::RootPrefix])
                 -> Vec<Option<$crate::BlockId>>;
+            contains_previews(repository: &$crate::RepositoryId, ids: &[$crate::BlockId]) -> Vec<bool>;
             list_watches(repository: &$crate::RepositoryId) -> Vec<($crate::PeerKey, $crate::transfer::RootCursor)>;
             list_completions(repository: &$crate::RepositoryId, cursor: &$crate::transfer::RootCursor, limit: usize)
                 -> Option<$crate::transfer::Completions>;

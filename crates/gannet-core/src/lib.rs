@@ -27,8 +27,8 @@ mod verification;
 pub use admission::{Admission, AdmissionError, SegmentSink};
 pub use checkpoint::{Checkpoint, Checksum, Coverage, Cursor, Ticket};
 pub use class::{
-    MAX_DOCUMENT_BYTES, MAX_EDIT_BYTES, TransferClass, TransferMark, compute_budget_reserve,
-    is_media_path,
+    MAX_DOCUMENT_BYTES, MAX_EDIT_BYTES, PREVIEWED_BYTES, TransferClass, TransferMark,
+    compute_budget_reserve, is_media_path, may_have_preview,
 };
 pub use courier::{COURIER_CONSENT, CourierConsent};
 pub use device_key::{DeviceKey, ParseKeyError};

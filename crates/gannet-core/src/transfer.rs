@@ -78,7 +78,7 @@ pub trait BlockStorage: Send + Sync {
         Ok(Vec::new())
     }
 
-    /// Returns the prefixes of the roots of `repository` that became complete after `cursor`, and the latest cursor.
+    /// Returns the prefixes of the roots of `repository` that became complete, or got their preview, after `cursor`, and the latest cursor.
     /// Returns `None` if there are more than `limit`, or this storage does not contain `cursor`.
     fn list_completions(
         &self,
@@ -87,6 +87,15 @@ pub trait BlockStorage: Send + Sync {
         _limit: usize,
     ) -> Result<Option<Completions>, BlockStorageError> {
         Ok(None)
+    }
+
+    /// Returns, for each of `ids`, whether [`TransferUpdate::Preview`] has recorded it.
+    fn contains_previews(
+        &self,
+        _repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<bool>, BlockStorageError> {
+        Ok(vec![false; ids.len()])
     }
 
     /// Returns the total size of the wanted roots.
@@ -240,6 +249,8 @@ pub struct Want {
     pub lacking_remotes: Vec<PeerKey>,
     /// Whether it is the successor of another want.
     pub has_fallback: bool,
+    /// Whether only its preview is fetched.
+    pub is_preview_only: bool,
 }
 
 /// The prefixes of the roots that became complete up to a cursor, and that cursor.
@@ -392,6 +403,11 @@ pub enum TransferUpdate {
         repository: RepositoryId,
         roots: Vec<BlockId>,
         is_held: bool,
+    },
+    /// Records that a relay has the previews of `roots`: this one, or one that this device has sent them to. It is only a hint.
+    Preview {
+        repository: RepositoryId,
+        roots: Vec<BlockId>,
     },
     /// Records that `remote` lacked the wanted `roots` at `cursor`, and lowers the cursor of its watch to that.
     Watch {

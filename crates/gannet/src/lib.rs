@@ -69,8 +69,8 @@ pub use gannet_model::{
 pub use gannet_store::{StoreError, filesystem::LockedFile, format_causes};
 pub use gannet_transport::url::RemoteUrl;
 pub use repository::{
-    ACTIVITY_INTERVAL, ApplyItem, FileChange, FileSource, MemberManager, NewMember, Removal,
-    RemovalRequest, Repository, RoleChange, SilentDevice, TreeSubscription,
+    ACTIVITY_INTERVAL, ApplyItem, FileChange, FileSource, MemberManager, NewMember, Preview,
+    Removal, RemovalRequest, Repository, RoleChange, SilentDevice, TreeSubscription,
 };
 pub use status::{RemoteStatus, Status};
 pub use verify::{LostVersion, VerifyReport};

@@ -3,6 +3,7 @@
 mod apply;
 mod leave;
 pub(crate) mod members;
+mod preview;
 mod subscription;
 
 use std::{fmt, io::Write, sync::Arc};
@@ -19,6 +20,7 @@ pub use self::{
         ACTIVITY_INTERVAL, MemberManager, NewMember, Removal, RemovalRequest, RoleChange,
         SilentDevice,
     },
+    preview::Preview,
     subscription::{FileChange, TreeSubscription},
 };
 use crate::{

@@ -294,6 +294,8 @@ impl State {
                 let cursor = if stored >= cursor { latest } else { stored };
                 self.watches.insert((repository, remote), (cursor, roots));
             }
+            // It is only a hint.
+            TransferUpdate::Preview { .. } => {}
             TransferUpdate::Ban { remote, ban } => {
                 self.remotes.entry(remote).or_default().ban = Some(ban)
             }
@@ -435,6 +437,7 @@ impl BlockStorage for MemoryStorage {
             .map(|root| Want {
                 root,
                 holders: list_holders(root.id),
+                is_preview_only: false,
                 has_fallback: successors.contains(&root.id),
                 lacking_remotes: (state.watches.iter())
                     .filter(|(key, watch)| key.0 == *repository && watch.1.contains(&root.id))

@@ -202,6 +202,13 @@ pub enum DeviceCommand {
     ///
     /// Documents go before media without any rule. Later rules override earlier ones.
     Priority(PriorityArguments),
+    /// Write the preview of a photograph to stdout, as a small JPEG
+    ///
+    /// Previews arrive before the photographs. The exit status is 3 if it has not arrived, and 1 if there is none.
+    Preview {
+        /// The photograph
+        path: String,
+    },
     /// Free the disk space of matching files, which stay listed and are deleted nowhere else
     ///
     /// Refuses to drop the only known copy. Content that this device or a removed one wrote

@@ -46,6 +46,9 @@ pub struct GetArguments {
     /// Gitignore patterns, such as `photos/IMG_0412.JPG` or `*.gpkg`, relative to the repository root unless they start with `./`
     #[arg(required = true, value_name = "PATTERN")]
     pub patterns: Vec<String>,
+    /// Fetch only the previews of the matching photographs, for `gannet preview`
+    #[arg(long)]
+    pub previews: bool,
     /// Only the files modified since this local date or time, such as `2027-03-14` or `2027-03-14T08:30`
     #[arg(long, value_name = "DATE", value_parser = parse_date)]
     pub since: Option<i64>,

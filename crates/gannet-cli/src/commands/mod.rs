@@ -95,6 +95,7 @@ fn run_device_command(context: &mut Context, command: DeviceCommand) -> Result<(
         Unpin(arguments) => selection::unpin_files(context, &arguments.pattern),
         Get(arguments) => transfers::fetch_files(context, &arguments),
         Priority(arguments) => transfers::run_priority_command(context, &arguments),
+        Preview { path } => transfers::print_preview(context, &path),
         Evict(arguments) => selection::evict_files(context, &arguments),
         Compact(arguments) => selection::compact_store(context, &arguments),
         Purge(arguments) => releases::purge_path(context, &arguments),

@@ -1,8 +1,10 @@
-//! `priority` and `get`: which content crosses the link first.
+//! `priority`, `get` and `preview`: which content crosses the link first.
+
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, bail};
 use gannet::{
-    TransferMark, TreePath,
+    Preview, TransferMark, TreePath,
     network::FetchOptions,
     status::{QueuedFile, TransferDirection},
 };
@@ -16,7 +18,7 @@ use super::{
 use crate::{
     arguments::{GetArguments, Priority, PriorityArguments},
     context::Context,
-    error::Problems,
+    error::{CommandError, Problems},
     ui::{Ui, format_count, format_size},
 };
 
@@ -57,7 +59,7 @@ pub fn run_priority_command(context: &mut Context, arguments: &PriorityArguments
     })?)
 }
 
-fn print_queue(ui: &mut Ui, queue: &[QueuedFile], max_count: usize) -> std::io::Result<()> {
+fn print_queue(ui: &mut Ui, queue: &[QueuedFile], max_count: usize) -> io::Result<()> {
     if queue.is_empty() {
         return ui.print_line("No file waits to be sent or fetched");
     }
@@ -111,8 +113,19 @@ pub fn fetch_files(context: &mut Context, arguments: &GetArguments) -> Result<()
         wake_daemon: has_daemon.then_some(&wake_daemon),
     };
     let progress = context.ui.start_progress("Fetching");
-    let report =
-        (target.repository).fetch_files(&options, &|event| show_event(&progress, false, event))?;
+    let on_event = |event| show_event(&progress, false, event);
+    let (report, noun, pending_description) = match arguments.previews {
+        true => (
+            target.repository.fetch_previews(&options, &on_event)?,
+            "preview",
+            "its preview has not arrived",
+        ),
+        false => (
+            target.repository.fetch_files(&options, &on_event)?,
+            "matching file",
+            "it has not arrived, and the next sync fetches it first",
+        ),
+    };
     drop(progress);
     let list_paths = |paths: &[TreePath]| Vec::from_iter(paths.iter().map(ToString::to_string));
     let json = json!({
@@ -125,7 +138,7 @@ pub fn fetch_files(context: &mut Context, arguments: &GetArguments) -> Result<()
         ui.print_line(format_args!(
             "This device has {} of {}",
             report.present.len(),
-            format_count(total_count, "matching file")
+            format_count(total_count, noun)
         ))
     })?;
     let mut problems = Vec::from_iter(
@@ -140,10 +153,7 @@ pub fn fetch_files(context: &mut Context, arguments: &GetArguments) -> Result<()
             &report.requested,
             "no remote holds it yet, so its author is asked to send it first",
         ),
-        (
-            &report.pending,
-            "it has not arrived, and the next sync fetches it first",
-        ),
+        (&report.pending, pending_description),
     ] {
         let others = match paths.len() {
             0 => continue,
@@ -153,4 +163,41 @@ pub fn fetch_files(context: &mut Context, arguments: &GetArguments) -> Result<()
         problems.push((format!("{}{others}: {description}", paths[0]), true));
     }
     bail!(Problems(problems))
+}
+
+pub fn print_preview(context: &mut Context, argument: &str) -> Result<()> {
+    let target = context.get_target()?;
+    let path = target.resolve_path(argument)?;
+    let Some(entry) = target.repository.get_tree()?.get_file(&path)? else {
+        bail!(CommandError::new(
+            format!("no file {path:?} is in the repository"),
+            "`gannet ls` lists the files"
+        ));
+    };
+    let bytes = match target.repository.read_preview(&entry)? {
+        Preview::Image(bytes) => bytes,
+        Preview::Pending => bail!(
+            CommandError::new(
+                format!("the preview of {path:?} has not arrived"),
+                "run `gannet sync`, or `gannet get --previews PATTERN`"
+            )
+            .with_retryable(true)
+        ),
+        Preview::Absent => bail!(CommandError::new(
+            format!("{path:?} has no preview"),
+            "only JPEG images have one; `gannet get` fetches the file"
+        )),
+    };
+    if context.ui.is_json() {
+        let json =
+            json!({"path": path.as_str(), "jpeg_base64": data_encoding::BASE64.encode(&bytes)});
+        return Ok(context.ui.print_result(json, |_| Ok(()))?);
+    }
+    if io::stdout().is_terminal() {
+        bail!(CommandError::new(
+            "a preview is an image, and stdout is a terminal",
+            "redirect it, as in `gannet preview PATH > preview.jpg`"
+        ));
+    }
+    Ok(context.ui.get_raw_stdout().write_all(&bytes)?)
 }

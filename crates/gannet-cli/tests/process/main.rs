@@ -32,6 +32,7 @@ mod measurements;
 mod mirrors;
 mod newer_formats;
 mod organization;
+mod previews;
 mod priorities;
 mod purge;
 mod reference;

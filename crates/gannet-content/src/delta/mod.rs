@@ -10,6 +10,7 @@ mod layout;
 mod matcher;
 mod pieces;
 mod policy;
+pub(super) mod preview;
 mod range_reader;
 mod rebase;
 mod refine;

@@ -59,6 +59,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::wants::CLASS_UPGRADE),
         Migration::Sql(transfer::watches::WATCH_UPGRADE),
         Migration::Sql(transfer::digests::DIGEST_UPGRADE),
+        Migration::Sql(transfer::previews::PREVIEW_UPGRADE),
     ],
     is_durable: true,
 };

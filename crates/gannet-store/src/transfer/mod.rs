@@ -4,6 +4,7 @@
 pub(crate) mod digests;
 mod erasure;
 mod partials;
+pub(crate) mod previews;
 pub(crate) mod reachable;
 mod refusal;
 pub(crate) mod registration;
@@ -161,6 +162,9 @@ impl BlockStore {
                         *is_held,
                     )?;
                 }
+                TransferUpdate::Preview { repository, roots } => {
+                    previews::insert_previews(connection, get_number(repository)?, roots)?;
+                }
                 TransferUpdate::Watch {
                     remote,
                     repository,
@@ -287,6 +291,7 @@ impl BlockStorage for BlockStore {
                         lacking_remotes: watches::list_lacking_remotes(
                             connection, number, &root.id,
                         )?,
+                        is_preview_only: false,
                         has_fallback: wants::has_fallback(connection, number, &root.id)?,
                     })
                 })
@@ -309,6 +314,16 @@ impl BlockStorage for BlockStore {
     ) -> Result<Option<Completions>, BlockStorageError> {
         Ok(self.read_repository(repository, |connection, number| {
             watches::list_completions(connection, number, cursor, limit)
+        })?)
+    }
+
+    fn contains_previews(
+        &self,
+        repository: &RepositoryId,
+        ids: &[BlockId],
+    ) -> Result<Vec<bool>, BlockStorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            previews::contains_previews(connection, number, ids)
         })?)
     }
 

@@ -229,6 +229,7 @@ pub(super) fn insert_acknowledgements(
         connection.prepare_cached("REPLACE INTO acknowledgements VALUES (?1, ?2, ?3, ?4)")?;
     for root in roots {
         insert.execute((repository, remote, &root.0, is_held))?;
+        super::previews::delete_preview(connection, repository, root)?;
     }
     Ok(())
 }

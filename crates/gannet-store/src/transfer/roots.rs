@@ -291,6 +291,9 @@ pub(super) fn insert_roots(
         }
         regain.execute((repository, &root.id.0))?;
         finish_want(connection, *repository, &root.id)?;
+        if root.tree_bytes >= *gannet_core::PREVIEWED_BYTES.start() / 2 {
+            super::previews::delete_preview(connection, *repository, &root.id)?;
+        }
     }
     store_cursor(connection, &cursor)
 }
@@ -315,7 +318,7 @@ pub(super) fn contains_cursor(
         .exists([cursor.sequence as i64, cursor.digest as i64])?)
 }
 
-fn store_cursor(connection: &Connection, cursor: &RootCursor) -> Result<(), StoreError> {
+pub(super) fn store_cursor(connection: &Connection, cursor: &RootCursor) -> Result<(), StoreError> {
     connection
         .prepare_cached("INSERT OR IGNORE INTO root_cursors VALUES (?1, ?2)")?
         .execute((cursor.sequence, cursor.digest as i64))?;

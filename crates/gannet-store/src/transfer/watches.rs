@@ -61,7 +61,8 @@ pub(super) fn list_completions(
     }
     let prefixes: Vec<_> = connection
         .prepare_cached(
-            "SELECT id FROM roots WHERE repository = ?1 AND sequence > ?2 AND tree_bytes > 0",
+            "SELECT id FROM roots WHERE repository = ?1 AND sequence > ?2 AND tree_bytes > 0
+             UNION ALL SELECT id FROM previews WHERE repository = ?1 AND sequence > ?2",
         )?
         .query_map((repository, cursor.sequence), |row| {
             Ok(get_root_prefix(&BlockId(row.get(0)?)))

@@ -203,11 +203,11 @@ pub(super) fn answer_query(
     let revision = (other_ids.len() < ids.len())
         .then(|| storage.issue_revision())
         .transpose()?;
-    let absent = holdings
+    let incomplete = holdings
         .iter()
-        .filter(|holding| **holding == Holding::Absent);
+        .filter(|holding| **holding != Holding::Complete);
     Ok(Message::Holdings {
-        absence_cursor: (earlier.filter(|_| absent.count() >= MIN_WATCHED_ROOTS))
+        absence_cursor: (earlier.filter(|_| incomplete.count() >= MIN_WATCHED_ROOTS))
             .map(|revision| revision.cursor),
         query_number,
         revision,
@@ -297,11 +297,13 @@ pub(super) fn examine_offers(
     Ok(offer_results)
 }
 
-/// Returns the offers of `roots`, each given with its size, in their current classes.
+/// Returns the offers of `roots`, each given with its size, in their current classes. Only with `offers_previews`
+/// are those in class 3 whose previews have not been sent.
 pub(super) fn classify_offers(
     storage: &dyn BlockStorage,
     repository: RepositoryId,
     roots: SizedIds,
+    offers_previews: bool,
 ) -> Result<Vec<Offer>, BlockStorageError> {
     // The offer of a released root transfers nothing, so it needs no class.
     let (released, roots): (Vec<_>, Vec<_>) =
@@ -320,6 +322,14 @@ pub(super) fn classify_offers(
             && let Some(block) = read_verified(storage, &repository, &id)?
         {
             class = class.map(|class| get_stated_class(class, block.count_own_bytes()));
+        }
+        if class == Some(TransferClass::Preview)
+            && !(offers_previews
+                && storage.contains_previews(&repository, &[id])? == [false]
+                && read_verified(storage, &repository, &id)?
+                    .is_some_and(|block| block.has_preview()))
+        {
+            class = Some(TransferClass::Media);
         }
         offers.push(Offer { id, bytes, class });
     }
@@ -343,6 +353,7 @@ pub(super) fn list_offers(
     remote: &PeerKey,
     cursors: &[(RepositoryId, u64, bool)],
     mut limit: usize,
+    offers_previews: bool,
 ) -> Result<Vec<OfferPage>, BlockStorageError> {
     let mut pages = Vec::new();
     for &(repository, after_sequence, is_probed) in cursors {
@@ -354,7 +365,7 @@ pub(super) fn list_offers(
         limit -= roots.len();
         let offers = match is_probed {
             true => Vec::from_iter(roots.iter().map(|root| Offer::for_probe(root.id))),
-            false => classify_offers(storage, repository, list_sized_ids(roots))?,
+            false => classify_offers(storage, repository, list_sized_ids(roots), offers_previews)?,
         };
         pages.push(OfferPage {
             repository,

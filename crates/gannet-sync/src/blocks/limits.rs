@@ -50,7 +50,7 @@ pub const MAX_UNWRITTEN_VERSIONS: usize = 16_384;
 pub const MAX_CHAIN_LOOKUPS: usize = 256;
 /// The most roots in a `Completions` message.
 pub const MAX_COMPLETIONS: usize = 60_000;
-/// A query with fewer absent roots starts no watch. Those are queried again, which also follows their partial uploads.
+/// A query with fewer incomplete roots starts no watch. Those are queried again, which also follows their partial uploads.
 pub const MIN_WATCHED_ROOTS: usize = 32;
 /// The query entries that an unanswered `Watch` counts as, which bounds the memory of the answers.
 pub const WATCH_ENTRY_COUNT: usize = 256;

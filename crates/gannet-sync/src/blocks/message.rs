@@ -199,6 +199,8 @@ pub enum OfferResult {
     ///
     /// [`RELEASED_TREE_BYTES`]: gannet_core::transfer::RELEASED_TREE_BYTES
     Needed,
+    /// The receiver has the preview of a root that was offered in class 3, and has fetched no more of it.
+    Previewed,
 }
 
 impl std::fmt::Display for OfferResult {
@@ -212,12 +214,13 @@ impl std::fmt::Display for OfferResult {
             Self::QuotaExceeded => "the remote's block quota is reached",
             Self::StorageFailed => "the remote's block storage is full or has failed",
             Self::Needed => "the remote needs content whose blocks this device has dropped",
+            Self::Previewed => "the remote has only the preview",
         })
     }
 }
 
 const HOLDINGS: [Holding; 3] = [Holding::Absent, Holding::Present, Holding::Complete];
-const VERDICTS: [OfferResult; 8] = [
+const VERDICTS: [OfferResult; 9] = [
     OfferResult::Held,
     OfferResult::Declined,
     OfferResult::NotGranted,
@@ -226,6 +229,7 @@ const VERDICTS: [OfferResult; 8] = [
     OfferResult::QuotaExceeded,
     OfferResult::StorageFailed,
     OfferResult::Needed,
+    OfferResult::Previewed,
 ];
 
 impl Message {

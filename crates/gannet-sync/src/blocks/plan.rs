@@ -97,7 +97,8 @@ pub(super) fn plan_stream(
         return Ok(plan);
     }
     let classes = storage.classify_roots(&repository, &complete)?;
-    let roots = (complete.into_iter().zip(classes)).filter_map(|(id, class)| Some((id, class?)));
+    let roots = (complete.into_iter().zip(classes))
+        .filter_map(|(id, class)| Some((id, class?.without_preview())));
     let mut reader = BoundedReader::new(storage, repository);
     let mut chains = reader.list_chains(roots.collect(), &seen)?;
     // The sort is stable, so a superseded chain stays behind the newer one that it may rest on.
@@ -227,8 +228,19 @@ impl<'a> BoundedReader<'a> {
                 }
             }
             let lengths = blocks.iter().map(VerifiedBlock::count_own_bytes);
+            let (mut new_bytes, mut class) = (lengths.fold(0, u64::saturating_add), class);
+            // The base of a preview is the whole photograph. A relay, which knows no classes, sees that too.
+            if let Some(base) = (blocks.last())
+                .filter(|block| block.has_preview())
+                .and_then(VerifiedBlock::get_base)
+            {
+                new_bytes = new_bytes.saturating_add(base.tree_bytes);
+                if class == TransferClass::Document {
+                    class = TransferClass::Media;
+                }
+            }
             chains.push(Chain {
-                new_bytes: lengths.fold(0, u64::saturating_add),
+                new_bytes,
                 blocks,
                 class: if has_met_newer {
                     TransferClass::Superseded

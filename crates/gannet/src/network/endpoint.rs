@@ -1,11 +1,14 @@
 //! A device as a network node.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use gannet_core::{
     BlockId, PeerKey, RepositoryId, TransferClass, forward_block_storage,
-    transfer::{BlockStorage, BlockStorageError, Quota, Root, Want, WantKey},
+    transfer::{BlockStorage, BlockStorageError, Quota, Root, Want, WantKey, WantedRoot},
 };
 use gannet_node::{
     blocks::BlockService,
@@ -25,6 +28,8 @@ pub enum ContentScope {
     Fetch(Arc<HashSet<BlockId>>),
     /// It only learns which remotes hold those of these roots that are wanted.
     Query(Arc<HashSet<BlockId>>),
+    /// It fetches only the previews of these roots, each given with its size, whether or not they are wanted.
+    Previews(Arc<BTreeSet<(u64, BlockId)>>),
 }
 
 /// Opens the device's block store in the first storage job, so that its fsync does not delay the first packet.
@@ -48,6 +53,22 @@ impl BlockStorage for LazyBlockStorage {
         after: Option<WantKey>,
         limit: usize,
     ) -> Result<Vec<Want>, BlockStorageError> {
+        if let ContentScope::Previews(roots) = &self.1 {
+            let roots = roots.iter().map(|&(bytes, id)| WantedRoot {
+                class: TransferClass::Preview,
+                ..WantedRoot::new(id, bytes)
+            });
+            let wants = roots
+                .filter(|root| Some(root.get_key()) > after)
+                .map(|root| Want {
+                    root,
+                    holders: Vec::new(),
+                    lacking_remotes: Vec::new(),
+                    has_fallback: false,
+                    is_preview_only: true,
+                });
+            return Ok(wants.take(limit).collect());
+        }
         let (ContentScope::Fetch(roots) | ContentScope::Query(roots)) = &self.1 else {
             return self.get_store()?.list_wants(repository, after, limit);
         };

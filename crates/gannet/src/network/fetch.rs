@@ -9,7 +9,7 @@ use std::{
 };
 
 use gannet_core::{
-    BlockId,
+    BlockId, may_have_preview,
     transfer::{BlockStorage, RootState},
 };
 use gannet_model::content_tags::TagList;
@@ -17,7 +17,7 @@ use gannet_model::content_tags::TagList;
 use super::{
     ContentScope, EventCallback, NetworkError, SyncOptions, SyncProblem, SyncReport, sync,
 };
-use crate::{FileEntry, FileSet, Repository, Result, TreePath, workdir::Workdir};
+use crate::{FileEntry, FileSet, Preview, Repository, Result, TreePath, workdir::Workdir};
 
 /// How often the store is read while a daemon fetches the files.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,16 +61,7 @@ impl Repository {
         let (start_time, files) = (Instant::now(), self.manage_files());
         let get_timeout =
             || (options.timeout).map(|timeout| timeout.saturating_sub(start_time.elapsed()));
-        let run_sync = |content_scope: Option<ContentScope>| {
-            let options = SyncOptions {
-                no_content: content_scope.is_none(),
-                content_scope: content_scope.unwrap_or_default(),
-                timeout: get_timeout(),
-                ..SyncOptions::default()
-            };
-            sync(&self.device, slice::from_ref(self), &options, on_event)
-                .map(list_transfer_problems)
-        };
+        let run_sync = |scope| self.sync_scope(scope, get_timeout(), on_event);
         let mut report = FetchReport::default();
         if options.wake_daemon.is_none() {
             report.problems = run_sync(None)?;
@@ -114,6 +105,58 @@ impl Repository {
         report.pending = absent;
         (report.pending).retain(|path| report.requested.binary_search(path).is_err());
         Ok(report)
+    }
+
+    /// Fetches the previews of the photographs that `options` names, and no other content. It requests nothing.
+    pub fn fetch_previews(
+        &self,
+        options: &FetchOptions,
+        on_event: EventCallback,
+    ) -> Result<FetchReport> {
+        let start_time = Instant::now();
+        let mut report = FetchReport {
+            problems: self.sync_scope(None, options.timeout, on_event)?,
+            ..FetchReport::default()
+        };
+        let mut entries = self.list_fetched_versions(options)?;
+        entries.retain(|entry| may_have_preview(&entry.path, entry.size));
+        let roots = entries
+            .iter()
+            .filter_map(|entry| Some((entry.size, entry.content.get_root()?)));
+        if !report.problems.iter().any(is_unanswered) {
+            let timeout =
+                (options.timeout).map(|timeout| timeout.saturating_sub(start_time.elapsed()));
+            report.problems = self.sync_scope(
+                Some(ContentScope::Previews(Arc::new(roots.collect()))),
+                timeout,
+                on_event,
+            )?;
+        }
+        for entry in entries {
+            match self.read_preview(&entry)? {
+                Preview::Image(_) => report.present.push(entry.path),
+                Preview::Pending => report.pending.push(entry.path),
+                Preview::Absent => {}
+            }
+        }
+        Ok(report)
+    }
+
+    /// Syncs the operations and the content of `scope`. It is an inquiry, so deferred content stays deferred.
+    fn sync_scope(
+        &self,
+        scope: Option<ContentScope>,
+        timeout: Option<Duration>,
+        on_event: EventCallback,
+    ) -> Result<Vec<SyncProblem>> {
+        let options = SyncOptions {
+            no_content: scope.is_none(),
+            is_inquiry: true,
+            content_scope: scope.unwrap_or_default(),
+            timeout,
+            ..SyncOptions::default()
+        };
+        sync(&self.device, slice::from_ref(self), &options, on_event).map(list_transfer_problems)
     }
 
     /// Writes a request for each of `entries` that has none, which makes its holders send it in class 1.

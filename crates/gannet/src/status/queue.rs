@@ -86,7 +86,9 @@ impl Repository {
             } else {
                 continue;
             };
-            let rank = class.map_or(TransferClass::Last, |class| class.refine(bytes));
+            let rank = class.map_or(TransferClass::Last, |class| {
+                class.without_preview().refine(bytes)
+            });
             queue.push(QueuedFile {
                 path: entry.path,
                 direction,

@@ -27,3 +27,16 @@ pub fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
     }
     files
 }
+
+/// Returns a JPEG of noise on a gradient, `width` pixels wide, which takes about 0.6 bytes per pixel of its square.
+pub fn generate_photograph(seed: u64, width: u16) -> Vec<u8> {
+    let (height, mut bytes) = (width / 4 * 3, Vec::new());
+    let mut samples = generate_bytes(seed, 3 * usize::from(width) * usize::from(height));
+    for (index, sample) in samples.iter_mut().enumerate() {
+        *sample = *sample / 2
+            + ((index / usize::from(width) + index % 3 * seed as usize * 37) / 23 % 128) as u8;
+    }
+    let encoder = jpeg_encoder::Encoder::new(&mut bytes, 90);
+    (encoder.encode(&samples, width, height, jpeg_encoder::ColorType::Rgb)).unwrap();
+    bytes
+}

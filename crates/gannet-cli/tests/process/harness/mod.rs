@@ -31,7 +31,7 @@ pub use self::{
     browser::Browser,
     device::Device,
     drive::{Drive, Mount},
-    files::{generate_bytes, read_files},
+    files::{generate_bytes, generate_photograph, read_files},
     namespace::Namespace,
     process::{Output, Process, Signal, spawn_child},
     relay::Relay,

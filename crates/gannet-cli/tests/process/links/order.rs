@@ -224,6 +224,62 @@ fn get_waits_for_a_daemon_that_fetches_the_file_ahead_of_others() {
     assert!(count_photographs(&camp.hut) < 250);
 }
 
+/// Returns the seconds and the bytes on the link until the receiver has `count` previews, and the size of the photographs.
+fn transfer_previews(camp: &Camp, is_upload: bool, count: u64, width: u16) -> (f64, u64, u64) {
+    let [author, receiver] = camp.get_ends(is_upload);
+    let (mut paths, mut total_bytes) = (Vec::new(), 0);
+    for index in 0..count {
+        let photograph = generate_photograph(index, width + (index * 37 % 100) as u16);
+        total_bytes += photograph.len() as u64;
+        author.write_file(paths.push_mut(format!("photos/{index}.jpg")), photograph);
+    }
+    author.run_ok(&[if is_upload { "commit" } else { "sync" }]);
+    let count_bytes = || {
+        let counters = camp.emulator.get_counters(camp.link);
+        if is_upload {
+            counters.upload.wire_bytes
+        } else {
+            counters.download.wire_bytes
+        }
+    };
+    let (start_bytes, _daemons) = (count_bytes(), camp.start_daemons());
+    // Each call starts a process, so the largest photograph, whose preview is the last, is polled first.
+    paths.sort_by_key(|path| author.directory.join(path).metadata().unwrap().len());
+    let has_preview = |path: &String| receiver.run(&["preview", path]).exit_status == Some(0);
+    let seconds = measure_seconds(|| paths.iter().rev().take(3).all(has_preview));
+    let byte_count = count_bytes() - start_bytes;
+    wait_until("every preview has arrived", || {
+        paths.iter().all(has_preview)
+    });
+    (seconds, byte_count, total_bytes)
+}
+
+#[test]
+fn previews_arrive_before_the_photographs() {
+    for is_upload in [true, false] {
+        let Some(camp) = Camp::start(create_link(20, [1000; 2]), LinkProfile::default()) else {
+            return;
+        };
+        let (_, byte_count, total_bytes) = transfer_previews(&camp, is_upload, 40, 800);
+        assert!(
+            byte_count < total_bytes / 2,
+            "{byte_count} of {total_bytes} bytes"
+        );
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_previews() {
+    for is_upload in [true, false] {
+        let camp = Camp::start(create_link(600, [700; 2]), LinkProfile::default()).unwrap();
+        let (seconds, byte_count, total_bytes) = transfer_previews(&camp, is_upload, 365, 1100);
+        println!(
+            "previews, upload {is_upload}: {seconds:.1} s, {byte_count} of {total_bytes} bytes"
+        );
+    }
+}
+
 #[test]
 #[ignore = "a measurement"]
 fn measure_save_during_photographs() {

@@ -250,6 +250,7 @@ impl Link {
     /// Starts the plan, read and listing jobs that are due.
     pub fn start_jobs(&mut self, shared: &mut Shared) {
         self.start_plan(shared);
+        let offers_previews = self.kind == LinkKind::Relay && !self.offerer.ignores_classes;
         if self.offerer.poll_interruption() {
             self.server.cancel_waiting_requests();
         }
@@ -262,8 +263,12 @@ impl Link {
             let peer = self.peer;
             self.start_job(shared, move |context| {
                 let roots = context.storage.rebuild_roots(&peer, &repository, &ids)?;
-                let offers =
-                    job::classify_offers(context.storage, repository, job::list_sized_ids(roots))?;
+                let offers = job::classify_offers(
+                    context.storage,
+                    repository,
+                    job::list_sized_ids(roots),
+                    offers_previews,
+                )?;
                 Ok(LinkCompletion::Rebuilt(repository, offers))
             });
         }
@@ -272,7 +277,8 @@ impl Link {
             && let Some((repository, roots)) = self.offerer.poll_reclassification()
         {
             self.start_job(shared, move |context| {
-                let offers = job::classify_offers(context.storage, repository, roots)?;
+                let offers =
+                    job::classify_offers(context.storage, repository, roots, offers_previews)?;
                 Ok(LinkCompletion::Reclassified(repository, offers))
             });
         }
@@ -281,7 +287,7 @@ impl Link {
         {
             let (peer, limit) = (self.peer, self.offerer.get_page_length());
             self.start_job(shared, move |context| {
-                job::list_offers(context.storage, &peer, &cursors, limit)
+                job::list_offers(context.storage, &peer, &cursors, limit, offers_previews)
                     .map(LinkCompletion::Listed)
             });
         }

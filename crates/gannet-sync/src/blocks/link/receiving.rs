@@ -135,7 +135,10 @@ impl Link {
                 ) {
                     return Err(LinkError::UnexpectedMessage { message: "Receipt" });
                 }
-                if matches!(offer_result, OfferResult::Held | OfferResult::Declined) {
+                if offer_result == OfferResult::Previewed {
+                    (shared.scheduler.writer)
+                        .add_update(TransferUpdate::Preview { repository, roots });
+                } else if matches!(offer_result, OfferResult::Held | OfferResult::Declined) {
                     self.store_acknowledgements(
                         repository,
                         roots,

@@ -369,7 +369,15 @@ impl Offerer {
                     }],
                 );
             }
-            let class = offer.class.filter(|_| self.may_offer(&offer));
+            let mut class = offer.class.filter(|_| self.may_offer(&offer));
+            // An upload of the whole root does not fall back to its preview.
+            if self
+                .outstanding
+                .get(&key)
+                .is_some_and(|sent| sent.class != class)
+            {
+                class = class.map(TransferClass::without_preview);
+            }
             if self.outstanding.set_class(&key, class) {
                 changes.entry(class).or_default().push(offer.id);
             }
@@ -420,9 +428,7 @@ impl Offerer {
     /// Returns whether another root of `class` may be offered. Each class has its own window, so none waits for a later one.
     fn has_window(&self, class: TransferClass) -> bool {
         let initial_window = match class {
-            TransferClass::Preview | TransferClass::Media | TransferClass::Last => {
-                INITIAL_MEDIA_WINDOW
-            }
+            TransferClass::Media | TransferClass::Last => INITIAL_MEDIA_WINDOW,
             _ => INITIAL_WINDOW,
         };
         // A remote that ignores classes would let a small root of this class overtake a sooner class.
@@ -574,6 +580,9 @@ impl Offerer {
         roots: &[BlockId],
         now: Duration,
     ) -> bool {
+        if offer_result == OfferResult::Previewed {
+            return (roots.iter()).all(|id| self.finish_preview((repository, *id)));
+        }
         let mut roots = roots.to_vec();
         if offer_result == OfferResult::Deferred {
             for id in Vec::from_iter(
@@ -632,6 +641,17 @@ impl Offerer {
             }
         }
         true
+    }
+
+    /// Queues the rest of the root `key`, whose preview the remote has. Returns whether it was offered.
+    fn finish_preview(&mut self, key: (RepositoryId, BlockId)) -> bool {
+        self.streamed.remove(&key);
+        let offer = self.outstanding.remove(&key);
+        let class = offer
+            .and_then(|offer| offer.class)
+            .map(TransferClass::without_preview);
+        self.queue_offers(key.0, offer.map(|offer| Offer { class, ..offer }));
+        offer.is_some()
     }
 
     /// Takes back the withdrawn offer `key`, whose hold may have ended since.

@@ -47,6 +47,7 @@ impl Scheduler {
             self.refuse_if_banned(link, index);
             self.wake_root(index);
             self.release_replaced_links(index);
+            self.finish_preview(index);
         }
     }
 
@@ -73,7 +74,7 @@ impl Scheduler {
     }
 
     /// Cancels the requests of `link` for blocks that a root lacks.
-    fn release_root_flights(&mut self, link: LinkId, index: RootIndex) {
+    pub(super) fn release_root_flights(&mut self, link: LinkId, index: RootIndex) {
         self.release_flights(link, |scheduler, key| {
             let waiters = &scheduler.blocks[key].waiters;
             waiters.iter().any(|(other, _)| *other == index)
@@ -157,7 +158,7 @@ impl Scheduler {
         &mut self,
         link: LinkId,
         query_number: u64,
-        holdings: Vec<Holding>,
+        mut holdings: Vec<Holding>,
         absence_cursor: Option<RootCursor>,
     ) -> Result<(RepositoryId, Vec<BlockId>), LinkError> {
         self.note_answer(link, 0);
@@ -169,6 +170,16 @@ impl Scheduler {
             })?;
         source.query_entry_count -= entries.len();
         if let Some(cursor) = absence_cursor {
+            // A relay that has only the preview of a root has nothing more until it reports that root.
+            for (entry, holding) in entries.iter().zip(&mut holdings) {
+                if entry.is_root
+                    && *holding == Holding::Present
+                    && self.sources[&link].is_relay
+                    && (self.roots.get(&entry.root)).is_some_and(Root::has_passed_preview)
+                {
+                    *holding = Holding::Absent;
+                }
+            }
             let answers = entries.iter().zip(&holdings);
             let absent =
                 answers.filter(|(entry, holding)| entry.is_root && **holding == Holding::Absent);

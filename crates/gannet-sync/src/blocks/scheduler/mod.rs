@@ -106,6 +106,10 @@ struct Root {
     successor: Option<BlockId>,
     /// Whether a part of a data block has arrived for it, now or before a cut.
     has_started: bool,
+    /// The data block of its preview, while that is missing.
+    missing_preview: Option<BlockId>,
+    /// See [`gannet_core::transfer::Want::is_preview_only`].
+    is_preview_only: bool,
     /// Whether it lacks a delta base, whose tree length says nothing about the missing bytes.
     lacks_delta: bool,
     permit: sharing::UplinkPermit,

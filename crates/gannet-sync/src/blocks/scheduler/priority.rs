@@ -1,9 +1,9 @@
 //! The order in which a source takes roots, and the roots that it does not take for now.
 
-use gannet_core::{BlockId, RepositoryId, TransferClass};
+use gannet_core::{BlockId, RepositoryId, TransferClass, transfer::TransferUpdate};
 
 use super::{HolderState, Root, RootIndex, Scheduler, Source};
-use crate::blocks::LinkId;
+use crate::blocks::{LinkId, OfferResult};
 
 /// After this many bytes have overtaken a later class, that class gets one block, so that it cannot starve.
 const MAX_OVERTAKING_BYTES: u64 = 8 << 20;
@@ -30,9 +30,21 @@ impl Root {
         let class = match self.class.unwrap_or_default() {
             // It was current when a cut interrupted it. Otherwise a file that keeps changing would never arrive.
             TransferClass::Superseded if self.has_started => TransferClass::Document,
+            TransferClass::Preview if !self.awaits_preview() => TransferClass::Media,
             class => class,
         };
         class.refine(self.estimate_missing_bytes())
+    }
+
+    /// Returns whether it is in class 3, and lacks its top block or the preview below that.
+    pub(super) fn awaits_preview(&self) -> bool {
+        self.class == Some(TransferClass::Preview)
+            && (self.subtree_bytes == 0 || self.missing_preview.is_some())
+    }
+
+    /// Returns whether it was in class 3 and has left it.
+    pub(super) fn has_passed_preview(&self) -> bool {
+        self.class == Some(TransferClass::Preview) && !self.awaits_preview()
     }
 
     pub(super) fn get_priority(&self) -> Priority {
@@ -153,6 +165,25 @@ impl Scheduler {
         }
     }
 
+    /// On a relay, answers the offers of a root whose preview has arrived, and ends them.
+    pub(super) fn finish_preview(&mut self, index: RootIndex) {
+        let Some(root) = (self.roots.get_mut(&index))
+            .filter(|root| root.has_passed_preview() && self.mode == super::PartyKind::Relay)
+        else {
+            return;
+        };
+        root.class = Some(TransferClass::Media);
+        let (repository, roots) = (root.repository, vec![root.id]);
+        let offerers = root.holders.iter().filter(|holder| holder.awaits_receipt);
+        for link in Vec::from_iter(offerers.map(|holder| holder.link)) {
+            if self.roots.contains_key(&index) {
+                self.release_root_flights(link, index);
+                self.remove_holder(link, index, OfferResult::Previewed);
+            }
+        }
+        (self.writer).add_update(TransferUpdate::Preview { repository, roots });
+    }
+
     pub(super) fn set_successor(&mut self, index: RootIndex, successor: Option<BlockId>) {
         let root = self.get_root(index);
         let repository = root.repository;
@@ -173,7 +204,9 @@ impl Scheduler {
 
     /// Returns whether `root` is not requested from `link` for now, even if nothing else is left.
     pub(super) fn is_postponed(&self, root: &Root, link: LinkId) -> bool {
-        self.is_over_budget(root, link) || self.has_better_successor(root)
+        self.is_over_budget(root, link)
+            || self.has_better_successor(root)
+            || (root.is_preview_only && !root.awaits_preview())
     }
 
     pub(super) fn is_over_budget(&self, root: &Root, link: LinkId) -> bool {

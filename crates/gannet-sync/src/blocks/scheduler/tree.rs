@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::VecDeque};
 
 use gannet_core::{
     BlockId, RepositoryId, TransferClass,
-    block::{BlockLink, MAX_BLOCK_BYTES, VerifiedBlock},
+    block::{BlockLink, MAX_BLOCK_BYTES, VerifiedBlock, find_preview},
     transfer::PartialBlock,
 };
 
@@ -300,6 +300,7 @@ impl Scheduler {
 
     /// Opens further manifests of a root, or finishes it.
     fn advance_root(&mut self, index: RootIndex) {
+        self.finish_preview(index);
         let lookahead = if self.blocks.len() > MAX_MISSING_BLOCKS / 4 {
             1
         } else {
@@ -317,6 +318,7 @@ impl Scheduler {
             return;
         };
         while root.count_open_blocks() < lookahead
+            && !root.awaits_preview()
             && let Some(manifest) = root.closed_manifests.pop()
         {
             root.uninspected.push(manifest);
@@ -360,12 +362,14 @@ impl Root {
     /// Notes that the block of `link` is held.
     fn resolve_link(&mut self, link: BlockLink, children: Vec<BlockLink>) {
         if link.is_leaf() {
+            self.missing_preview.take_if(|id| *id == link.id);
             self.held_bytes = self.held_bytes.saturating_add(link.tree_bytes);
             return;
         }
         self.open_manifest_count -= 1;
         self.lacks_delta &= !link.is_delta();
         if link.id == self.id {
+            self.missing_preview = find_preview(&children).map(|preview| preview.id);
             let lengths = children.iter().map(|child| child.tree_bytes);
             self.subtree_bytes = lengths.fold(0, u64::saturating_add);
         }

@@ -92,6 +92,7 @@ impl Scheduler {
                     self.activate_root(repository, root.id, root.bytes, Some(root.class), &lacking);
                 self.update_watched_holders(index, &lacking);
                 self.set_successor(index, root.successor);
+                self.get_root(index).is_preview_only = want.is_preview_only;
                 self.set_class(index, root.class);
                 self.get_root(index).pass_number = Some(pass_number);
                 for peer in want.holders {

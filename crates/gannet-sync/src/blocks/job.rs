@@ -331,7 +331,12 @@ pub(super) fn classify_offers(
         {
             class = Some(TransferClass::Media);
         }
-        offers.push(Offer { id, bytes, class });
+        offers.push(Offer {
+            id,
+            bytes,
+            class,
+            index: 0,
+        });
     }
     Ok(offers)
 }

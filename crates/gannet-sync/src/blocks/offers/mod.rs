@@ -62,6 +62,7 @@ pub(super) struct Offerer {
     /// Whether only the reserve of the daily budget is left.
     pub is_reserved: bool,
     answered_count: usize,
+    listed_count: u64,
     /// By number, the roots of each unanswered `ShortOffer`, which are in `outstanding` too.
     short_offers: BTreeMap<u64, (RepositoryId, SizedIds)>,
     /// Whether the remote answers `ShortOffer`.
@@ -193,6 +194,7 @@ impl Offerer {
                 id,
                 bytes,
                 class: Some(class),
+                index: 0,
             },
         );
         self.streamed.insert((repository, id));
@@ -289,7 +291,7 @@ impl Offerer {
         let mut listing = self.listing.take().unwrap_or_default();
         for OfferPage {
             repository,
-            offers,
+            mut offers,
             sequence,
             is_last,
         } in pages
@@ -301,6 +303,10 @@ impl Offerer {
                 listing.remove(&repository);
             }
             self.cursors.insert(repository, sequence);
+            for offer in &mut offers {
+                self.listed_count += 1;
+                offer.index = self.listed_count;
+            }
             self.queue_offers(repository, offers);
         }
         self.unlisted.append(&mut listing);
@@ -601,6 +607,8 @@ impl Offerer {
                 .and_then(|offer| offer.class))
             .is_some_and(TransferClass::is_work)
         });
+        let offers = (roots.iter()).filter_map(|id| self.outstanding.get(&(repository, *id)));
+        let first_index = offers.map(|offer| offer.index).min().unwrap_or(0);
         // `Needed` for a complete root would have it offered again without end.
         let is_probed = self.is_probed(repository);
         let is_valid = |offer: Offer| {
@@ -635,9 +643,11 @@ impl Offerer {
             *refusal = (refusal.0 + roots.len() as u64, offer_result);
             self.retry_at
                 .get_or_insert(now + RETRY_INTERVAL * (1 << self.retry_count));
-            // These two hold for every root, so the remaining offers would only cost bytes.
-            if matches!(offer_result, OfferResult::NotGranted | OfferResult::Banned) {
-                self.stop_repository(repository);
+            // The remaining offers would only cost bytes, except a removed device's earlier roots, which may be within its cutoff.
+            match offer_result {
+                OfferResult::NotGranted => self.stop_from(repository, first_index),
+                OfferResult::Banned => self.stop_repository(repository),
+                _ => {}
             }
         }
         true
@@ -772,11 +782,16 @@ impl Offerer {
     }
 
     fn stop_repository(&mut self, repository: RepositoryId) {
+        self.stop_from(repository, 0);
+    }
+
+    /// Stops listing `repository`, and drops its unsent offers whose index is at least `start_index`.
+    fn stop_from(&mut self, repository: RepositoryId, start_index: u64) {
         self.unlisted.remove(&repository);
         if let Some(listing) = &mut self.listing {
             listing.remove(&repository);
         }
-        self.queue.remove_repository(repository);
+        self.queue.remove_from(repository, start_index);
         self.withheld.retain(|key, _| key.0 != repository);
         self.parked.retain(|(other, _)| *other != repository);
     }

@@ -13,6 +13,8 @@ pub(in crate::blocks) struct Offer {
     pub bytes: u64,
     /// Absent while it is on hold.
     pub class: Option<TransferClass>,
+    /// Its position among the roots that the connection has listed, which follows their completion, or 0.
+    pub index: u64,
 }
 
 /// The class, the logarithm of the size, the repository, a number within those, and the root.
@@ -21,7 +23,7 @@ type Position = (TransferClass, u32, RepositoryId, u64, BlockId);
 /// The offers that wait for their class's window. A class has the smallest first, and superseded versions the newest.
 #[derive(Default)]
 pub(super) struct OfferQueue {
-    offers: BTreeMap<Position, u64>,
+    offers: BTreeMap<Position, Offer>,
     positions: BTreeMap<BlockKey, Position>,
     inserted_count: u64,
 }
@@ -41,6 +43,7 @@ impl Offer {
             id,
             bytes: RELEASED_TREE_BYTES,
             class: Some(TransferClass::default()),
+            index: 0,
         }
     }
 }
@@ -58,19 +61,22 @@ impl OfferQueue {
         if let Some(previous) = self.positions.insert(key, position) {
             self.offers.remove(&previous);
         }
-        self.offers.insert(position, offer.bytes);
+        self.offers.insert(position, offer);
     }
 
     pub fn remove(&mut self, key: &BlockKey) -> Option<Offer> {
         let position = self.positions.remove(key)?;
-        Some(create_entry((&position, &self.offers.remove(&position)?)).1)
+        self.offers.remove(&position)
     }
 
-    pub fn remove_repository(&mut self, repository: RepositoryId) {
+    /// Removes the offers of `repository` whose index is at least `start_index`.
+    pub fn remove_from(&mut self, repository: RepositoryId, start_index: u64) {
         let range = (repository, BlockId::ZERO)..=(repository, BlockId([u8::MAX; 32]));
-        for (_, position) in self.positions.extract_if(range, |_, _| true) {
-            self.offers.remove(&position);
-        }
+        self.positions
+            .extract_if(range, |_, position| {
+                self.offers[position].index >= start_index && self.offers.remove(position).is_some()
+            })
+            .for_each(drop);
     }
 
     /// Takes the first offer of `class`, unless it is in another repository than `repository`.
@@ -164,8 +170,6 @@ impl SentOffers {
     }
 }
 
-fn create_entry((position, &bytes): (&Position, &u64)) -> (RepositoryId, Offer) {
-    let &(class, _, repository, _, id) = position;
-    let class = Some(class);
-    (repository, Offer { id, bytes, class })
+fn create_entry((position, offer): (&Position, &Offer)) -> (RepositoryId, Offer) {
+    (position.2, *offer)
 }

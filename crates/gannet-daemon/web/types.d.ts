@@ -34,6 +34,7 @@ interface Repository {
   files_not_selected: number;
   files_pending: number;
   files_on_hold: number;
+  has_only_unreserved_uploads: boolean;
   repository_id: string;
   name: string;
   working_directory: string | null;
@@ -61,7 +62,7 @@ interface DeviceStatus {
   is_exchanging: boolean;
   jobs: { label: string; done_bytes: number; total_bytes: number }[];
   bytes_today: number;
-  traffic: { key: string; bytes_today: number; is_over_budget: boolean }[];
+  traffic: { key: string; bytes_today: number; is_over_budget: boolean; is_in_reserve: boolean }[];
   repositories: Repository[];
 }
 interface ScreenProperties {

@@ -151,11 +151,11 @@ export function findBlocker({ traffic }, repository) {
   );
   if (connections.length === 0)
     return "The relay is set to exchange only the list of changes. See the repository's Settings.";
-  const isOverBudget = connections.every(({ key }) =>
-    traffic.some((remote) => remote.key === key && remote.is_over_budget),
-  );
-  return isOverBudget
-    ? "Today's data budget is used up. Files above 4 KiB continue at midnight UTC, and smaller ones are still sent."
+  const usages = connections.map(({ key }) => traffic.find((remote) => remote.key === key));
+  if (usages.every((usage) => usage?.is_over_budget))
+    return "Today's data budget is used up. Files above 4 KiB continue at midnight UTC, and smaller ones are still sent.";
+  return repository.has_only_unreserved_uploads && usages.every((usage) => usage?.is_in_reserve)
+    ? "Today's data budget is used up for photos and large files, which continue at midnight UTC. The rest is kept for documents."
     : null;
 }
 

@@ -359,7 +359,7 @@ impl Reporter {
         }
         let traffic = remotes.into_iter().map(|(key, budget)| {
             let traffic = self.services.device.read_traffic(&key, budget);
-            json!({"key": key.to_string(), "bytes_today": traffic.bytes_today, "is_over_budget": traffic.is_over_budget})
+            json!({"key": key.to_string(), "bytes_today": traffic.bytes_today, "is_over_budget": traffic.is_over_budget, "is_in_reserve": traffic.is_in_reserve})
         });
         traffic.collect()
     }

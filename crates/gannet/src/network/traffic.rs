@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gannet_core::PeerKey;
+use gannet_core::{PeerKey, compute_budget_reserve};
 use gannet_node::driver::{Day, LinkRecords};
 use serde::Serialize;
 
@@ -19,6 +19,8 @@ pub struct RemoteTraffic {
     pub daily_budget: Option<u64>,
     /// Whether `bytes_today` has reached `daily_budget`.
     pub is_over_budget: bool,
+    /// Whether at most the last fifth of `daily_budget` is left, which media cannot spend.
+    pub is_in_reserve: bool,
 }
 
 impl Device {
@@ -44,6 +46,8 @@ impl Device {
                 .collect(),
             daily_budget,
             is_over_budget: daily_budget.is_some_and(|budget| bytes_today >= budget),
+            is_in_reserve: daily_budget
+                .is_some_and(|budget| bytes_today >= budget - compute_budget_reserve(budget)),
         }
     }
 }

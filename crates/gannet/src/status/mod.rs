@@ -65,6 +65,8 @@ pub struct Status {
     pub operations_not_held: u64,
     /// The blocks that no relay has acknowledged as durable. Blocks that are not here are estimated.
     pub blocks_not_held: u64,
+    /// Whether a daily budget is set, and no file that waits to be sent can spend its reserve.
+    pub has_only_unreserved_uploads: bool,
     /// The current files whose operation or content no relay has acknowledged. Another device's
     /// file counts only if this device holds it.
     pub files_not_held: u64,
@@ -358,7 +360,11 @@ impl Repository {
         for (kind, file) in self.classify_pending_files(tree, &pending)? {
             status.add_files(kind, [file]);
         }
-        if status.blocks_not_held > 0 && self.is_stopped_by_budget()? {
+        status.has_only_unreserved_uploads =
+            status.blocks_not_held > 0 && self.has_only_unreserved_uploads()?;
+        if status.blocks_not_held > 0
+            && self.is_stopped_by_budget(status.has_only_unreserved_uploads)?
+        {
             status.add_problem(Problem::new(ProblemKind::OverBudget));
         }
         status.files_pending = pending.waiting.len() as u64;

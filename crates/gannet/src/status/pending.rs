@@ -58,15 +58,22 @@ impl Repository {
         Ok(files)
     }
 
-    /// Returns whether remotes carry this repository's content, and each has used up its daily budget.
-    pub(super) fn is_stopped_by_budget(&self) -> Result<bool> {
-        let mut remotes = self.get_config()?.remotes;
-        remotes.retain(|remote| !remote.operations_only);
-        Ok(!remotes.is_empty()
-            && remotes.iter().all(|remote| {
-                self.get_device()
-                    .read_traffic(&remote.url.pin, remote.daily_budget)
-                    .is_over_budget
+    /// Returns whether each remote with content has a daily budget, and no unsent file can spend its reserve.
+    pub(super) fn has_only_unreserved_uploads(&self) -> Result<bool> {
+        if self.find_remaining_budget()?.is_none() {
+            return Ok(false);
+        }
+        let mut queue = self.list_transfer_queue()?;
+        queue.retain(|file| !file.is_on_hold);
+        Ok(!queue.is_empty() && !queue.iter().any(|file| file.rank.can_spend_reserve()))
+    }
+
+    /// Returns whether each remote with content has used up its daily budget, or with `is_unreserved`, all but its reserve.
+    pub(super) fn is_stopped_by_budget(&self, is_unreserved: bool) -> Result<bool> {
+        Ok(self
+            .find_remaining_budget()?
+            .is_some_and(|(remaining_bytes, reserve_bytes)| {
+                remaining_bytes <= reserve_bytes * u64::from(is_unreserved)
             }))
     }
 }

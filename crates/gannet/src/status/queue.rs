@@ -40,7 +40,7 @@ pub struct QueuedFile {
     /// Whether today's budget does not cover it, after the files before it.
     pub exceeds_budget: bool,
     #[serde(skip)]
-    rank: TransferClass,
+    pub(super) rank: TransferClass,
 }
 
 impl Repository {

@@ -17,6 +17,8 @@ use crate::driver::{BlockLane, LaneReceiver, LaneSender, Node};
 /// The messages, and about the bytes, that pass through the engine under one lock.
 const MAX_BATCH_COUNT: usize = 64;
 const MAX_BATCH_BYTES: usize = 64 * 1024;
+/// The repositories that are granted under one lock.
+const MAX_GRANT_BATCH_COUNT: usize = 1024;
 
 /// Why block transfer on a connection ended before it settled.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,6 +100,21 @@ impl LinkHandle {
     pub fn grant(&self, repository: RepositoryId) {
         self.shared
             .update(|state| state.engine.grant(self.id, repository));
+    }
+
+    /// As [`Self::grant`] for each of `repositories`, of which a mirror has tens of thousands. One
+    /// call each would wake a thread for each job. With `resumes_offers`, it first ends a pause of their offers.
+    pub(crate) fn grant_all(&self, repositories: &[RepositoryId], resumes_offers: bool) {
+        for batch in repositories.chunks(MAX_GRANT_BATCH_COUNT) {
+            self.shared.update(|State { engine, .. }| {
+                for &repository in batch {
+                    if resumes_offers {
+                        engine.set_offers_paused(self.id, repository, false);
+                    }
+                    engine.grant(self.id, repository);
+                }
+            });
+        }
     }
 
     /// Renews the peer's acknowledgements in `repository` without transferring blocks.

@@ -326,7 +326,15 @@ impl<A: Authorizer> Server<A> {
             if is_mirror {
                 self.authorizer.handle_mirror_events(&events);
             }
+            let mut granted = Vec::new();
+            let flush_grants = |granted: &mut Vec<_>| {
+                link.iter().for_each(|link| link.grant_all(granted, false));
+                granted.clear();
+            };
             for event in events {
+                if !matches!(event, ResponderEvent::Authorized(_)) {
+                    flush_grants(&mut granted);
+                }
                 match event {
                     ResponderEvent::Authorized(repository) => {
                         // A member that has found this device shows that a link works.
@@ -336,7 +344,7 @@ impl<A: Authorizer> Server<A> {
                         if self.authorizer.is_operations_only(&key, &repository) {
                             operations_only.insert(repository);
                         } else {
-                            link.iter().for_each(|link| link.grant(repository));
+                            granted.push(repository);
                         }
                         subscription.add_topic(Some(repository));
                     }
@@ -377,6 +385,8 @@ impl<A: Authorizer> Server<A> {
                     }
                 }
             }
+            flush_grants(&mut granted);
+            drop(granted);
             if is_authorized {
                 endpoints.status.unauthorized_input.lock().take();
             }

@@ -219,6 +219,10 @@ impl Client<'_> {
                 }
             }
         }
+        if plan.is_full_mirror && self.kind == Some(PartyKind::Relay) {
+            self.finish_mirrored(&synced);
+            return Ok(());
+        }
         for (repository, membership_error) in self.check_membership(synced).await? {
             if self.pulling.remove(&repository) && membership_error.is_none() {
                 self.request([repository], Cause::Restart).await?;
@@ -227,6 +231,13 @@ impl Client<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Reports every result before it starts the block transfers, since devices wait for the results.
+    fn finish_mirrored(&mut self, repositories: &[RepositoryId]) {
+        let link = self.link.take();
+        (repositories.iter()).for_each(|repository| self.finish(*repository, Ok(())));
+        self.link = link.inspect(|link| link.grant_all(repositories, true));
     }
 
     fn finish(&mut self, repository: RepositoryId, result: Result<(), RepositoryError>) {

@@ -97,12 +97,22 @@ impl Egress {
     }
 
     pub(super) fn open_account(self: Arc<Self>, connection: &Connection) -> EgressAccount {
+        let site = get_site_address(connection.get_remote_address().ip());
+        self.create_account(site, connection.get_counters(), connection.has_own_socket())
+    }
+
+    fn create_account(
+        self: Arc<Self>,
+        site: IpAddr,
+        counters: ByteCounters,
+        has_own_socket: bool,
+    ) -> EgressAccount {
         EgressAccount {
             egress: self,
             sender: Arc::new(Sender {
-                site: get_site_address(connection.get_remote_address().ip()),
-                counters: connection.get_counters(),
-                has_own_socket: connection.has_own_socket(),
+                site,
+                counters,
+                has_own_socket,
                 sampled_totals: Mutex::default(),
                 service: Mutex::default(),
                 is_sampled: AtomicBool::new(false),
@@ -258,5 +268,49 @@ impl Drop for EgressAccount {
             let has_turn = !self.sender.is_waiting.swap(false, Relaxed);
             state.credit_bytes += self.remaining_bytes * i64::from(has_turn);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writes `byte_count` bytes as fast as the turns permit, and returns when that has ended.
+    async fn write_in_turns(egress: Arc<Egress>, byte_count: usize) -> Instant {
+        let mut account =
+            egress.create_account([127, 0, 0, 1].into(), ByteCounters::default(), false);
+        for _ in 0..byte_count / MIN_BULK_BYTES {
+            while account.is_waiting() {
+                account.wait_for_turn().await;
+            }
+            account.record_write(MIN_BULK_BYTES);
+        }
+        Instant::now()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_keeps_to_the_limit_and_a_small_sync_overtakes_it() {
+        let (egress, start_time) = (Egress::new(), Instant::now());
+        egress.state.lock().controller.handle_sample(Sample {
+            delivery_rate: 20e6,
+            site_count: 100,
+            loss_fraction: 0.3,
+            has_demand: false,
+        });
+        egress.is_limited.store(true, Relaxed);
+        let write = |byte_count| tokio::spawn(write_in_turns(egress.clone(), byte_count));
+        let downloads = [(); 50].map(|()| write(1_000_000));
+        sleep(Duration::from_millis(1200)).await;
+        let small_start_time = Instant::now();
+        // An equal share would take 400 ms.
+        let small_time = write(150_000).await.unwrap() - small_start_time;
+        assert!(small_time < Duration::from_millis(20), "{small_time:?}");
+
+        let mut end_time = start_time;
+        for download in downloads {
+            end_time = end_time.max(download.await.unwrap());
+        }
+        let rate = 50e6 / (end_time - start_time).as_secs_f64();
+        assert!((16e6..22e6).contains(&rate), "{rate}");
     }
 }

@@ -164,3 +164,30 @@ session steps 6% and block jobs 6%. Each connection had four periodic checks wit
 | With updates, under `perf` | 77.6 |
 | **The checks share one 500 ms tick, and a step without work changes no thread** (not measured apart) | 58.5 |
 | The same with one network thread instead of two | 64.2 |
+
+## Segments in memory
+
+Each receiver read and decoded every segment again, with one system call per segment. Decoded segments are now cached (`quick_cache`, whose policy survives a scan), and the encoder's dictionary uses `foldhash`.
+The wire encoding stays per receiver, since its dictionary refers to what that receiver was sent. The figures are by the method of [the overload figures](relay-overload.md#result), so the later ones include time accounting and turns.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| `catch-ups`, CPU s per GB | 18.1 (16.1–19.1) | 15.3 (15.1–15.4) | |
+| The same before time accounting, one pair on a loaded machine | 20.7 | 14.0 | |
+| An unchanged sync, µs | 417 (357–442) | 455 (415–518) | |
+| A commit, µs per subscriber | 74 (65–80) | 89 (74–101) | 14 |
+| 64 uploads, CPU s per GB | 5.9 (4.8–7.3) | 6.7 (5.7–7.3) | 1.5 |
+| 64 downloads | 4.6 (4.4–5.1) | 4.6 (4.5–4.6) | 1.5 |
+| A reconnect in `daemon-storm.toml`, ms, single runs under `perf` on a loaded machine | 43 | 33 | 10 |
+
+All three goals are missed, and the wrong guess was that reading and encoding dominate. The profiles are flat:
+
+| Work | Where its time goes |
+|---|---|
+| A reconnect at the storm's rate | The kernel takes 42 to 51%. Sleeps and wake-ups alone are 29%, since a slow link is paced and acknowledged a packet at a time. In a later call graph, handshakes were 10%, steps 10% and block jobs 11%. |
+| A delivery to a subscriber | No function outside the kernel has 2%. Each wake-up polls every branch of the wire, the session and the closer, across 40 kB of state that no processor cache holds. Encoding the update does not show. |
+| Content | Copies 7 to 12%, cryptography 9 to 11%, `malloc` 7 to 9%, and the flow's per-packet estimates of rates and timeouts 4 to 11%. At 1,232 bytes a packet, 1.5 s per GB leaves 1.8 µs for each. |
+| A catch-up | Two cache lookups per segment 10%, copies 7%, `malloc` 9% |
+
+Leads, none tried: handle a coalesced message of up to 48 datagrams as one unit from the socket to the flow; compute the flow's estimates once per transmission; cache runs of segments instead of single ones;
+send an update from the notice without a session step; skip the job that lists wants when a relay grants a repository that has none; and use fewer network threads at low load, so that their timers coincide.

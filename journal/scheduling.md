@@ -67,4 +67,4 @@ The target is missed, by an unknown share of noise. The relay got about 3 of its
 Per-packet cost has to fall for more. Memory follows the number of connections that transfer at once, about 240 kB each, so admitting
 fewer at a time is the next thing to try; `--max-connections` does that by hand, and was not measured.
 
-[The later work on CPU time and memory](relay-cpu.md) moved short steps that need no disk back to the network threads.
+[The later work on CPU time and memory](relay-cpu.md) moved short steps that need no disk back to the network threads. [A relay in overload](relay-overload.md) added turns on those threads and on the link.

@@ -3,6 +3,7 @@
 
 mod collector;
 mod replacement;
+mod undelivered;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},

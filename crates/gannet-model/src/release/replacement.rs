@@ -8,7 +8,7 @@ use gannet_core::{
     ReleasedRoots, ReplicaKind, Role, RootReference,
 };
 
-use super::FileVersion;
+use super::{FileVersion, undelivered::exempt_revived_versions};
 use crate::{Change, CommitSequence, Error, FileData, FileSet, Transaction, VersionRef};
 
 const COPY_MESSAGE: &str = "Store without purged content";
@@ -22,6 +22,14 @@ pub trait ContentSource {
 
     /// Returns whether all blocks of `version` are held, and give its digest.
     fn is_readable(&self, version: &FileVersion) -> Result<bool, Self::Error>;
+
+    /// Returns whether `version` is in the tree, no relay is known to hold it, and it `is_erasable` or selected.
+    /// A sync asks the relays about a selected one.
+    fn is_copy_needed(&self, version: &FileVersion, is_erasable: bool)
+    -> Result<bool, Self::Error>;
+
+    /// Returns [`RepositoryState::list_erasable_references`](gannet_core::RepositoryState::list_erasable_references) with the device's approvals.
+    fn list_erasable_references(&self) -> Result<HashSet<RootReference>, Self::Error>;
 }
 
 /// A version to commit again.
@@ -39,6 +47,10 @@ pub struct ErasurePlan<'a> {
     pub copies: Vec<VersionCopy<'a>>,
     /// The copies by other writers that it must fetch before it erases their originals.
     pub absent_copies: Vec<&'a FileVersion>,
+    /// The roots of the copies from which it could restore an undelivered version, if it had them.
+    pub awaited_roots: Vec<BlockId>,
+    /// The absent versions that need no copy now, each with the `is_erasable` of [`ContentSource::is_copy_needed`].
+    pub exempt_versions: Vec<(&'a FileVersion, bool)>,
     /// The versions that keep the content of an approved purge stored.
     pub blockers: Vec<&'a FileVersion>,
     /// The roots that it withdraws, to which [`Self::protect_roots`] must be applied.
@@ -83,8 +95,32 @@ impl<'a> From<&'a FileVersion> for VersionCopy<'a> {
 
 impl<'a> ErasurePlan<'a> {
     /// Decides for the device `own_key`. `versions` are all that it can decrypt, newest first.
-    /// `is_concurrent` tells whether one is concurrent with a purge.
+    /// `is_concurrent` tells whether one is concurrent with a purge. `coverage` forgets the replacements of the exempt versions.
     pub fn new<S: ContentSource>(
+        versions: &'a [FileVersion],
+        coverage: &mut ReleaseCoverage,
+        membership: &Membership,
+        own_key: &PeerKey,
+        is_concurrent: impl Fn(&FileVersion) -> bool,
+        source: &S,
+    ) -> Result<Self, S::Error> {
+        let exempt_versions = exempt_revived_versions(versions, coverage, source)?;
+        let mut plan = Self::plan_deltas(
+            versions,
+            coverage,
+            membership,
+            own_key,
+            is_concurrent,
+            source,
+        )?;
+        plan.exempt_versions = exempt_versions;
+        if can_write(membership, own_key) {
+            plan.add_undelivered_versions(versions, coverage, membership, source)?;
+        }
+        Ok(plan)
+    }
+
+    fn plan_deltas<S: ContentSource>(
         versions: &'a [FileVersion],
         coverage: &ReleaseCoverage,
         membership: &Membership,
@@ -239,9 +275,7 @@ impl<S: ContentSource> Planner<'_, S> {
         let is_approved = self.coverage.get_reference_state(&reference).is_approved;
         // An author does not wait for the approval, because relays decline its delta after their grace period.
         // Nor do other writers, for a current version that relays may have erased or whose author cannot write.
-        let author_state = self.membership.get_member_state(&version.author);
-        let can_author_write =
-            matches!(author_state, MemberState::Member { role, .. } if role >= Role::Writer);
+        let can_author_write = can_write(self.membership, &version.author);
         let needs_other_writer = is_revived || (version.is_current() && !can_author_write);
         let is_due = base.is_approved || ((is_own || needs_other_writer) && !is_purged);
         // Retention can erase a copy before this device has fetched it.
@@ -290,6 +324,10 @@ impl<S: ContentSource> Planner<'_, S> {
         }
         Ok(None)
     }
+}
+
+pub(super) fn can_write(membership: &Membership, key: &PeerKey) -> bool {
+    matches!(membership.get_member_state(key), MemberState::Member { role, .. } if role >= Role::Writer)
 }
 
 /// Returns those of `versions`, which are oldest first, that satisfy `is_origin` or may derive from one

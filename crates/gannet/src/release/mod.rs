@@ -11,7 +11,6 @@ mod retention;
 mod revived;
 mod sharing;
 mod undecrypted;
-mod undelivered;
 mod unused_references;
 mod versions;
 

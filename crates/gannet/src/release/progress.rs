@@ -217,11 +217,6 @@ impl<'a> PurgeReview<'a> {
     ) -> Result<Self> {
         let history = repository.get_history()?;
         let mut coverage = ReleaseCoverage::read(history, state, releases)?;
-        let exempt_versions = (repository.manage_releases()).exempt_revived_versions(
-            state,
-            versions,
-            &mut coverage,
-        )?;
         let purges = Purge::read_all(history, state, releases)?;
         let is_concurrent = |version: &FileVersion| {
             purges
@@ -234,15 +229,20 @@ impl<'a> PurgeReview<'a> {
             .are_complete(&repository.get_id(), &roots)?;
         let is_complete = HashMap::from_iter(roots.into_iter().zip(are_complete));
         let own_key = repository.local.get_signer()?.get_peer_key();
+        let plan = ErasurePlan::new(
+            versions,
+            &mut coverage,
+            state.get_membership(),
+            &own_key,
+            is_concurrent,
+            &LocalContent(repository),
+        )?;
+        let exempt_versions = (plan.exempt_versions.iter())
+            .filter_map(|(version, is_erasable)| RevivedVersion::new(version, *is_erasable))
+            .collect();
+        let absent_roots = plan.awaited_roots.iter().map(|root| root.0).collect();
         let mut review = Self {
-            plan: ErasurePlan::new(
-                versions,
-                &coverage,
-                state.get_membership(),
-                &own_key,
-                is_concurrent,
-                &LocalContent(repository),
-            )?,
+            plan,
             role: match repository.get_member_state()? {
                 MemberState::Member { role, .. } => Some(role),
                 _ => None,
@@ -252,6 +252,7 @@ impl<'a> PurgeReview<'a> {
             requests: Vec::new(),
             progress: PurgeProgress {
                 exempt_versions,
+                absent_roots,
                 ..PurgeProgress::default()
             },
             repository,
@@ -266,12 +267,6 @@ impl<'a> PurgeReview<'a> {
                     false => review.plan.absent_copies.push(merge),
                 }
             }
-            let undelivered =
-                manager.find_undelivered_versions(state, versions, &review.coverage)?;
-            review.plan.copies.extend(undelivered.copies);
-            (review.progress.exempt_versions).extend(undelivered.held_versions);
-            (review.progress.absent_roots)
-                .extend(undelivered.absent_roots.iter().map(|root| root.0));
         }
         for copy in &review.plan.absent_copies {
             review

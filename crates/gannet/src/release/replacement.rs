@@ -6,11 +6,11 @@ use std::{
 };
 
 use gannet_content::read_blocks;
-use gannet_core::{BlockId, DeltaChain, ExtensionKind};
+use gannet_core::{BlockId, DeltaChain, ExtensionKind, OperationId, RootReference};
 use gannet_local::get_unix_time_s;
 use gannet_model::release::{ContentSource, FileVersion, VersionCopy, commit_copies};
 
-use super::ReleaseManager;
+use super::{ReleaseManager, ReleaseSettings, SETTINGS_EXTENSION, revived::RevivedVersion};
 use crate::{
     ContentRef, Error, FileData, FileSet, Repository, Result, VersionRef,
     content::{ContentError, Importer},
@@ -41,6 +41,19 @@ impl ContentSource for LocalContent<'_> {
             Err(error @ ContentError::Storage(_)) => Err(error.into()),
             result => Ok(result.is_ok()),
         }
+    }
+
+    fn is_copy_needed(&self, version: &FileVersion, is_erasable: bool) -> Result<bool> {
+        (self.0.manage_releases()).is_any_copy_needed(
+            &*self.0.get_state()?,
+            &RevivedVersion::new(version, is_erasable),
+        )
+    }
+
+    fn list_erasable_references(&self) -> Result<HashSet<RootReference>> {
+        let settings: ReleaseSettings = self.0.local.read_json(SETTINGS_EXTENSION)?;
+        let is_approved = |id: &OperationId| settings.approved_ids.contains(&id.0);
+        Ok((self.0.get_state()?).list_erasable_references(self.0.get_history()?, is_approved)?)
     }
 }
 

@@ -178,3 +178,9 @@ fn copy_from_the_last_sync_reaches_a_new_member() {
         gannet_sim::run_theft_seed(seed, false).unwrap();
     }
 }
+
+/// The stolen device renames a replaced delta, and names that version and the delta's copy in forged replacements.
+#[test]
+fn renamed_delta_is_restored_from_a_copy_that_a_thief_has_replaced() {
+    gannet_sim::run_theft_seed(2_311_001_157, false).unwrap();
+}

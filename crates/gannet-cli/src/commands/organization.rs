@@ -364,6 +364,11 @@ fn print_report(ui: &mut Ui, report: &ReconcileReport, change: &ChangeArguments)
     for omission in &report.omissions {
         ui.print_warning(format_args!("{omission}; --replace ends that"));
     }
+    for (person, repository) in &report.retained_admins {
+        ui.print_warning(format_args!(
+            "{person} stays an admin of {repository}, since the former admin who ended that lacked the rank; repeat that change, or run `gannet organization restore`"
+        ));
+    }
     for group in &report.undefined_groups {
         ui.print_warning(format_args!(
             "group {group:?} has no role in any repository; check its spelling"

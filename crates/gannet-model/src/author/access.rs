@@ -269,7 +269,7 @@ impl Transaction<'_> {
         Ok((plan, segments))
     }
 
-    /// Writes the revocations of `plan`, and gives `scope` to those of the devices that can have revoked anything.
+    /// Writes the revocations of `plan`, and gives `scope` to those of the devices that can have revoked anything, and of the withdrawn invitations.
     fn push_revocations(&mut self, plan: &RemovalPlan, scope: CutoffScope) -> Result<()> {
         let (state, mut ids) = (self.state.clone(), Vec::<OperationId>::new());
         let issuers = iter_grants(&state).filter_map(|grant| state.get_grant(&grant.issuer?));
@@ -279,8 +279,13 @@ impl Transaction<'_> {
             let id = self.push_body(Body::Revoke(revoke.clone()))?.id;
             let has_scope = state.get_grant(&revoke.grant).is_some_and(|grant| {
                 scope != CutoffScope::Full
-                    && grant.invitation.is_none()
-                    && (grant.role == Role::Admin || issuers.contains(&grant.key.signing))
+                    && match grant.invitation {
+                        None => grant.role == Role::Admin || issuers.contains(&grant.key.signing),
+                        Some(_) => {
+                            grant.role > Role::Reader
+                                && self.withdrawn_keys.contains(&grant.key.signing)
+                        }
+                    }
             });
             ids.extend(has_scope.then_some(id));
         }

@@ -1,10 +1,15 @@
 //! Operations that are appended together or not at all.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    mem,
+    sync::Arc,
+};
 
 use gannet_core::{
     BlockId, Body, Extension, GrantId, HashedSegment, History, Locator, MAX_BODY_BYTES,
-    OperationId, Origin, RepositoryState, Role, SegmentBuilder, VerifiedSegment, verify_batch,
+    OperationId, Origin, PeerKey, RepositoryState, Role, SegmentBuilder, VerifiedSegment,
+    verify_batch,
 };
 use rand::CryptoRng;
 
@@ -46,6 +51,8 @@ pub struct Transaction<'a> {
     pub(super) epoch_key: Option<EpochKey>,
     /// Whether default cutoffs are [provisional](gannet_core::CutoffScope::Provisional). The caller then ends that after a sync.
     pub has_provisional_cutoffs: bool,
+    /// The keys that an import revokes. The cutoff of a writer's invitation among them is provisional too.
+    pub withdrawn_keys: HashSet<PeerKey>,
     /// The new roots that are token deltas. An operation that names one is pending on an older build.
     pub token_delta_roots: Vec<(BlockId, DeltaForm)>,
     /// By path, the encoded lineage of each file of the next commit that merges the versions it supersedes.
@@ -94,6 +101,7 @@ impl<'a> Transaction<'a> {
             segments: Vec::new(),
             epoch_key: None,
             has_provisional_cutoffs: false,
+            withdrawn_keys: HashSet::new(),
             token_delta_roots: Vec::new(),
             lineages: BTreeMap::new(),
         };

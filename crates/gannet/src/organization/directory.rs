@@ -10,6 +10,9 @@ use unicode_normalization::UnicodeNormalization;
 use super::OrganizationError;
 use crate::{Result, TreePath};
 
+/// The directory of the [`Entry::Departure`] files.
+pub(super) const DEPARTURES_DIRECTORY: &str = "departures";
+
 /// The people, groups and repositories of an organization. Maps by name use [`fold_name`].
 #[derive(Clone, Default)]
 pub struct Directory {
@@ -31,6 +34,8 @@ pub struct Directory {
     pub(super) removed_keys: BTreeSet<PeerKey>,
     /// The causes in the latest [`Entry::Block`] of each key.
     block_causes: BTreeMap<PeerKey, Vec<BlockCause>>,
+    /// By path, each entry that limits somebody's role and that only a former admin has written, with that admin's key.
+    pub(super) former_limits: BTreeMap<TreePath, (Entry, PeerKey)>,
 }
 
 /// A person in a [`Directory`].
@@ -159,6 +164,13 @@ pub(crate) enum Entry {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         causes: Vec<BlockCause>,
     },
+    /// The removal of a device from the directory. Release 0.4.0 skips it.
+    Departure {
+        #[serde(with = "As::<DisplayFromStr>")]
+        key: PeerKey,
+        /// Whether its author has ended the invitations that a remote held before it held the removal.
+        is_reviewed: bool,
+    },
 }
 
 /// The grants and revocations of a key in one repository, for which the directory had no withdrawal.
@@ -185,6 +197,27 @@ impl Entry {
         }
     }
 
+    /// Returns the version of the entry that limits nobody's role, if this one does.
+    pub(super) fn remove_limit(&self) -> Option<Self> {
+        let mut entry = self.clone();
+        match &mut entry {
+            Self::Person { is_removed, .. } if *is_removed => *is_removed = false,
+            Self::Device { record, .. } if record.presence != Presence::Listed => {
+                record.presence = Presence::Listed
+            }
+            Self::Membership {
+                is_member,
+                max_role,
+                ..
+            } if !*is_member || max_role.is_some() => (*is_member, *max_role) = (true, None),
+            Self::Role {
+                role, is_omitted, ..
+            } if *role != Some(Role::Admin) => (*role, *is_omitted) = (Some(Role::Admin), false),
+            _ => return None,
+        }
+        Some(entry)
+    }
+
     /// Returns the path of the entry, which is the same for all that replace one another.
     pub(super) fn compute_path(&self) -> Result<TreePath> {
         let (directory, names) = match self {
@@ -194,6 +227,7 @@ impl Entry {
                 repository, key, ..
             } => ("withdrawals", [repository.to_string(), key.to_string()]),
             Self::Block { key, .. } => ("blocks", [key.to_string(), String::new()]),
+            Self::Departure { key, .. } => (DEPARTURES_DIRECTORY, [key.to_string(), String::new()]),
             Self::Person { name, .. } => ("people", [fold_name(name), String::new()]),
             Self::Device { person, name, .. } => ("devices", [person.clone(), name.clone()]),
             Self::Membership { person, group, .. } => {
@@ -343,6 +377,7 @@ impl Directory {
                 self.block_causes.insert(key, causes);
                 self.blocked_keys.insert(key) | (is_removed && self.removed_keys.insert(key))
             }
+            Entry::Departure { .. } => true,
             Entry::Block { key, .. } => {
                 self.blocked_keys.remove(&key) | self.removed_keys.remove(&key)
             }

@@ -111,7 +111,7 @@ impl Organization {
             return Err(OrganizationError::ForeignKey.into());
         }
         let (mut update, mut planner) = (Update::new(directory), Planner::default());
-        // Release 0.3.0 reads only its own version of a concurrently changed entry.
+        // This ends the conflicts between concurrent versions of an entry.
         update.entries = merged_entries;
         self.add_unlisted_repositories(&mut update)?;
         self.load_repositories(&update.directory, &mut planner)?;
@@ -160,6 +160,7 @@ impl Organization {
                 planner.add_repository(directory, Repository::new(device.clone(), *id), target)?;
             }
         }
+        planner.confirm_excluded_redeemers()?;
         Ok(())
     }
 

@@ -86,12 +86,12 @@ pub(super) struct Planner {
     pub plans: BTreeMap<RepositoryId, Plan>,
     /// The blocked keys that lose their grants in every repository.
     pub removed_keys: BTreeSet<PeerKey>,
-    /// Each repository and key whose planned removal follows from the use of an invitation in [`Self::removed_keys`].
-    pub revoked_uses: HashSet<(RepositoryId, PeerKey)>,
     /// The devices that used each invitation, in any repository.
     redeemers: HashMap<PeerKey, Vec<DeviceKey>>,
     /// The devices whose use of each invitation is excluded. They get no grant, and lose those that followed from that use.
     excluded_redeemers: HashMap<PeerKey, Vec<DeviceKey>>,
+    /// Each of those uses, unless a user has revoked its invitation, with the invitation's key and name.
+    excluded_uses: Vec<(PeerKey, String, DeviceKey)>,
     /// The invitations with an excluded use by a device that has a revocation. No sync admits it, so they get no grant again.
     spent_invitations: HashSet<PeerKey>,
     /// The keys of the directory's devices and admins, if there are [`Self::excluded_redeemers`].
@@ -145,6 +145,10 @@ impl Planner {
                     {
                         if has_revoked_grant(&state, &grant.key.signing) {
                             self.spent_invitations.insert(invitation.key.signing);
+                        } else if !directory.blocked_keys.contains(&invitation.key.signing) {
+                            let name = repository.decrypt_name(&state, invitation)?;
+                            self.excluded_uses
+                                .push((invitation.key.signing, name, grant.key));
                         }
                         let keys =
                             (self.excluded_redeemers.entry(invitation.key.signing)).or_default();
@@ -175,6 +179,29 @@ impl Planner {
             deferred_count: 0,
         };
         self.plans.insert(id, plan);
+        Ok(())
+    }
+
+    /// Counts an excluded use as a use if its device is a member of some repository through an import's grant to that
+    /// person. The author of that import had the use.
+    pub fn confirm_excluded_redeemers(&mut self) -> Result<()> {
+        for (invitation, name, key) in std::mem::take(&mut self.excluded_uses) {
+            let mut is_confirmed = false;
+            for plan in self
+                .plans
+                .values()
+                .filter(|plan| plan.get_role(&key.signing).is_some())
+            {
+                for grant in plan.state.iter_key_grants(&key.signing) {
+                    is_confirmed = is_confirmed
+                        || (is_imported(&plan.state, grant)
+                            && plan.repository.decrypt_name(&plan.state, grant)? == name);
+                }
+            }
+            if is_confirmed && !self.redeemers.contains_key(&invitation) {
+                self.redeemers.insert(invitation, vec![key]);
+            }
+        }
         Ok(())
     }
 
@@ -398,13 +425,7 @@ impl Planner {
                 .get(id)
                 .map_or("the directory", String::as_str)
                 .into();
-            plan.compare_assignments(
-                directory,
-                &self.holders,
-                own_key,
-                &name,
-                &mut report.access_changes,
-            );
+            plan.compare_assignments(directory, &self.holders, own_key, &name, &mut report);
             report.grant_count += plan.grants.len();
             report.role_change_count += plan.role_changes.len();
             report.removal_count += plan.removals.len();
@@ -469,7 +490,6 @@ impl Planner {
                 if is_revoked_use {
                     for key in list_keys(true) {
                         removals.entry(key).or_default().insert(*id, None);
-                        self.revoked_uses.insert((*id, key.signing));
                     }
                 }
             }
@@ -841,6 +861,9 @@ impl Plan {
         {
             return false;
         }
+        if self.has_only_foreign_links(directory, key) {
+            return false;
+        }
         let fingerprint = self.list_deliberate_marks(key);
         match directory.withdrawals.get(&(self.repository.get_id(), *key)) {
             Some(recorded) if fingerprint.is_subset(recorded) => false,
@@ -850,6 +873,77 @@ impl Plan {
                         || self.has_withdrawn_invitation(directory, key))
             }
         }
+    }
+
+    /// Returns whether only non-admins have granted and revoked `key`, and `directory` lists each of them for another
+    /// person than `key`. Any member can link any key, and its removal ends only that link.
+    fn has_only_foreign_links(&self, directory: &Directory, key: &PeerKey) -> bool {
+        let (state, records) = (&*self.state, self.state.get_membership_records());
+        let find_person = |key: &PeerKey| {
+            let invitations = (state.iter_key_grants(key))
+                .filter_map(|grant| state.iter_issuers(grant).next())
+                .filter(|issuer| issuer.invitation.is_some_and(|terms| !terms.is_link));
+            let expiry_times_s = Vec::from_iter(
+                invitations.filter_map(|grant| Some((grant.invitation?.expiry_s, grant.key))),
+            );
+            let has_key = |credential: &Credential| match credential {
+                Credential::Key(other) => other.signing == *key,
+                Credential::Invitation { seed, expiry_s, .. } => {
+                    expiry_times_s.iter().any(|(other_s, invitation)| {
+                        other_s == expiry_s
+                            && DeviceSecret::from_seed(**seed).get_public_key() == *invitation
+                    })
+                }
+            };
+            (directory.people.values()).position(|person| {
+                (person
+                    .devices
+                    .values()
+                    .flat_map(DeviceRecord::iter_credentials))
+                .any(has_key)
+            })
+        };
+        state.iter_key_grants(key).all(|grant| {
+            let revocations = list_revocations(state, &grant.id);
+            let mut revokers =
+                (revocations.iter()).filter_map(|index| state.get_grant(&records[*index].grant));
+            !revocations.is_empty()
+                && revokers.all(|revoker| revoker.role < Role::Admin)
+                && (find_sponsor(state, grant).and_then(|linker| find_person(&linker.key.signing)))
+                    .is_some_and(|person| find_person(key) != Some(person))
+        })
+    }
+
+    /// Returns whether only former admins' entries lower the admin `holder` here, and none of their authors could revoke it.
+    fn lacks_authorized_limit(&self, directory: &Directory, holder: &Holder) -> bool {
+        let state = &*self.state;
+        let Some(grant) = find_active_grant(state, &holder.key.signing).filter(|grant| {
+            grant.role == Role::Admin
+                && grant.invitation.is_none()
+                && !directory.former_limits.is_empty()
+        }) else {
+            return false;
+        };
+        let mut unlimited = directory.clone();
+        for (entry, author) in directory.former_limits.values() {
+            let mut grants = state.iter_key_grants(author);
+            if !grants.any(|revoker| state.get_membership().can_revoke(state, revoker, grant)) {
+                entry
+                    .remove_limit()
+                    .map(|entry| unlimited.apply_entry(entry));
+            }
+        }
+        let is_admin = |directory: &Directory| {
+            (directory.people.get(&fold_name(&holder.person))).is_some_and(|person| {
+                (person.devices.get(&*holder.device))
+                    .is_some_and(|device| device.presence == Presence::Listed)
+                    && directory
+                        .resolve_roles(person)
+                        .get(&self.repository.get_id())
+                        == Some(&Some(Role::Admin))
+            })
+        };
+        is_admin(&unlimited) && !is_admin(directory)
     }
 
     /// Returns whether `key` used an invitation here whose revocations an entry of `directory` lists.
@@ -913,7 +1007,7 @@ impl Plan {
         holders: &[Holder],
         own_key: &DeviceKey,
         repository: &Arc<str>,
-        changes: &mut Vec<AccessChange>,
+        report: &mut ReconcileReport,
     ) {
         let mut assignments = Vec::from_iter(self.assignments.values().copied());
         assignments.sort_unstable_by_key(|(_, index)| *index);
@@ -934,6 +1028,10 @@ impl Plan {
             if (new_role == old_role && !(is_contested && new_role.is_none()))
                 || (*is_blocked && new_role > old_role)
             {
+                continue;
+            }
+            if new_role < old_role && self.lacks_authorized_limit(directory, &holders[index]) {
+                (report.retained_admins).push((person.to_string(), repository.to_string()));
                 continue;
             }
             // A removal does not repeat a lower role, and overrides it when that arrives.
@@ -962,7 +1060,7 @@ impl Plan {
                 }
                 None => {}
             }
-            changes.push(AccessChange {
+            report.access_changes.push(AccessChange {
                 person: person.clone(),
                 repository: repository.clone(),
                 device: device.clone(),

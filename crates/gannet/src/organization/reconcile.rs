@@ -51,6 +51,8 @@ pub struct ReconcileReport {
     pub access_changes: Vec<AccessChange>,
     /// A description of each group, device and role that a listed person or group keeps although the rows omit it.
     pub omissions: Vec<String>,
+    /// The person and the repository of each admin role that a former admin has ended in the directory without the rank for that.
+    pub retained_admins: Vec<(String, String)>,
     /// The groups in which the rows put people, and that have no role, as a misspelt one has.
     pub undefined_groups: BTreeSet<String>,
     /// The people whom the rows list, and who stay removed.
@@ -181,7 +183,7 @@ impl Organization {
         if !leaving.is_empty() {
             let revoker = (options.organization_secret.clone())
                 .map_or(self.0.clone(), |secret| self.0.with_recovery_key(secret));
-            let ending = revoker.end_directory_invitations(false);
+            let ending = revoker.end_directory_invitations(&leaving, false);
             result = result.and(ending.map(|ended| report.ended_invitations = ended));
             result = result.and(apply_plans(last_plans, &mut report));
             report.invitations.clear();

@@ -187,7 +187,7 @@ impl Organization {
             return Ok(Vec::new());
         }
         let _lock = self.lock_directory()?;
-        let versions = self.read_versions(&self.0.get_tree()?)?;
+        let versions = self.read_versions(&self.0.get_tree()?, None)?;
         let denials = self.map_own_denials(&versions)?;
         let (directory, mut planner) = (merge_versions(versions).0, Planner::default());
         let has_removal = directory.people.values().any(|person| {
@@ -214,12 +214,6 @@ impl Organization {
             (devices.flat_map(|device| planner.list_excluded_keys(device))).map(|key| key.signing),
         );
         let mut selector = RemovalSelector::new(self, &directory, &planner, denials);
-        let own_state = self.0.get_state()?;
-        let other_admins = HashSet::<PeerKey>::from_iter(
-            iter_grants(&own_state)
-                .map(|grant| grant.key.signing)
-                .filter(|key| *key != own_key.signing),
-        );
         let (mut descriptions, mut withdrawals) = (Vec::new(), Vec::new());
         for (id, mut plan) in planner.plans {
             let Some(name) = directory.repositories.get(&id) else {
@@ -263,23 +257,7 @@ impl Organization {
                     first.key != *key && excluded_keys.contains(&first.key.signing)
                 }));
                 grants.extend(first_grants);
-                let is_candidate = candidates.contains(&(id, key.signing))
-                    && plan.has_only_unrevoked_grants(&key.signing);
-                let is_concurrent = match selector.is_concurrent(&plan, &origins, &grants)? {
-                    Some(is_concurrent) => is_concurrent,
-                    // Release 0.3.0 states no origin. Only a directory that has just arrived shows that nobody undid the removal.
-                    None => {
-                        is_candidate
-                            && only_repository.is_none()
-                            && !selector.list_denials(id, &key.signing).is_empty()
-                            && grants.iter().all(|grant| {
-                                find_sponsor(&state, grant).is_some_and(|sponsor| {
-                                    other_admins.contains(&sponsor.key.signing)
-                                })
-                            })
-                    }
-                };
-                match is_concurrent {
+                match selector.is_concurrent(&plan, &origins, &grants)? {
                     true => keys.push(*key),
                     false => reported_keys
                         .extend(candidates.contains(&(id, key.signing)).then_some(*key)),
@@ -295,8 +273,6 @@ impl Organization {
             let devices = selector.format_devices(&keys);
             (plan.bodies, plan.grants, plan.role_changes) = Default::default();
             plan.withdrawals = keys.iter().map(|key| key.signing).collect();
-            // No later import may undo the removal of a revoked invitation's user.
-            (plan.withdrawals).retain(|key| !planner.revoked_uses.contains(&(id, *key)));
             plan.removals = keys;
             descriptions.push(match plan.apply(None, &mut withdrawals) {
                 Ok(_) => format!("removed {devices} from {name}, since the directory records a removal"),
@@ -433,14 +409,13 @@ impl<'a> RemovalSelector<'a> {
             .collect()
     }
 
-    /// Returns whether each of `grants` that has an origin was written without knowing one of this device's denials.
-    /// It is `None` if none has an origin.
+    /// Returns whether some of `grants` have an origin, and each of those was written without knowing one of this device's denials.
     fn is_concurrent(
         &mut self,
         plan: &Plan,
         origins: &HashMap<GrantId, GrantOrigin>,
         grants: &[&GrantRecord],
-    ) -> Result<Option<bool>> {
+    ) -> Result<bool> {
         let mut result = None;
         for grant in grants {
             let invitation = (plan.state.iter_issuers(grant).next())
@@ -460,7 +435,7 @@ impl<'a> RemovalSelector<'a> {
                 || plan.has_only_unrevoked_grants(&grant.key.signing));
             result = Some(is_concurrent && result != Some(false));
         }
-        Ok(result)
+        Ok(result == Some(true))
     }
 
     /// Returns the names of the people of `keys`, each with the start of its key.

@@ -2,19 +2,24 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use gannet_core::{OrganizationKey, Role};
+use gannet_core::{OrganizationKey, PeerKey, Role};
 
 use super::{
     Directory, Organization,
     directory::{DeviceRecord, Entry},
 };
-use crate::{Base, Content, Edit, FileData, Result, Tree, TreePath, VersionRef};
+use crate::{
+    Base, Content, Edit, FileData, Result, Tree, TreePath, VersionRef, member::find_active_grant,
+};
 
 /// A live version of an entry that an admin wrote.
 pub(super) struct EntryVersion {
     version: Option<VersionRef>,
     /// The position of its segment.
     pub position: u64,
+    pub author: PeerKey,
+    /// Whether `author` is still an admin of the directory.
+    has_current_author: bool,
     pub entry: Entry,
 }
 
@@ -26,13 +31,18 @@ impl Organization {
 
     /// Returns the directory in `tree`, and the merged value of each entry that has concurrent versions.
     pub(super) fn read_entries(&self, tree: &Tree) -> Result<(Directory, Vec<Entry>)> {
-        Ok(merge_versions(self.read_versions(tree)?))
+        Ok(merge_versions(self.read_versions(tree, None)?))
     }
 
-    /// Returns the live versions of each entry in `tree`.
-    pub(super) fn read_versions(&self, tree: &Tree) -> Result<Vec<Vec<EntryVersion>>> {
-        let (mut files, authors) = (Vec::new(), self.0.local.create_author_index()?);
-        for file in tree.list_files(None)? {
+    /// Returns the live versions of each entry in `tree`, or only of those below `prefix`.
+    pub(super) fn read_versions(
+        &self,
+        tree: &Tree,
+        prefix: Option<&TreePath>,
+    ) -> Result<Vec<Vec<EntryVersion>>> {
+        let (mut files, mut authors) = (Vec::new(), self.0.local.create_author_index()?);
+        let state = self.0.get_state()?;
+        for file in tree.list_files(prefix)? {
             match file.is_view() {
                 true => files.extend(tree.list_live_entries(&file.path)?),
                 false => files.push(file),
@@ -52,9 +62,14 @@ impl Organization {
                 && let Ok(entry) = serde_json::from_slice::<Entry>(&bytes)
             {
                 let (version, position) = (file.base.versions.first().copied(), file.position);
+                let author = authors.get_author(&file)?;
+                let has_current_author = find_active_grant(&state, &author)
+                    .is_some_and(|grant| grant.role == Role::Admin);
                 (versions.entry(file.base.source_path).or_default()).push(EntryVersion {
                     version,
                     position,
+                    author,
+                    has_current_author,
                     entry,
                 });
             }
@@ -103,8 +118,19 @@ pub(super) fn merge_versions(versions: Vec<Vec<EntryVersion>>) -> (Directory, Ve
     for mut entries in versions {
         entries.sort_by_key(|entry| std::cmp::Reverse(entry.version));
         let is_merged = entries.len() > 1;
+        let former_author = (entries.first().map(|version| version.author))
+            .filter(|_| entries.iter().all(|version| !version.has_current_author));
         let entries = entries.into_iter().map(|version| version.entry);
         if let Some(entry) = entries.reduce(merge_entries) {
+            if let Some(author) = former_author.filter(|_| entry.remove_limit().is_some())
+                && let Ok(path) = entry.compute_path()
+            {
+                directory
+                    .former_limits
+                    .insert(path, (entry.clone(), author));
+                directory.apply_entry(entry);
+                continue;
+            }
             merged_entries.extend(is_merged.then(|| entry.clone()));
             directory.apply_entry(entry);
         }

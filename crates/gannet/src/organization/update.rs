@@ -43,7 +43,11 @@ impl Update {
     }
 
     pub fn add_entry(&mut self, entry: Entry) {
-        if self.directory.apply_entry(entry.clone()) {
+        // Repeating a former admin's entry makes it this device's.
+        let is_adopted = !self.directory.former_limits.is_empty()
+            && (entry.compute_path())
+                .is_ok_and(|path| self.directory.former_limits.remove(&path).is_some());
+        if self.directory.apply_entry(entry.clone()) || is_adopted {
             self.entries.push(entry);
         }
     }
@@ -211,7 +215,9 @@ impl Update {
             Presence::Omitted if role.is_some() => Presence::Listed,
             presence => presence,
         };
-        self.add_entry(Entry::from_person(name, presence));
+        if presence == Presence::Listed || row.is_person_removal() {
+            self.add_entry(Entry::from_person(name, presence));
+        }
         let groups = Vec::from_iter(row.groups.iter().map(|name| fold_name(name)));
         for group in groups.clone() {
             self.add_entry(Entry::Membership {

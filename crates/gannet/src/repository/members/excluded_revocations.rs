@@ -66,7 +66,9 @@ impl Repository {
                 {
                     continue;
                 }
-                true if !records[index].is_removal() => CutoffScope::ExceptRemovals,
+                true if !records[index].is_removal() && target.invitation.is_none() => {
+                    CutoffScope::ExceptRemovals
+                }
                 _ => CutoffScope::Full,
             };
             if new_scope > scope {

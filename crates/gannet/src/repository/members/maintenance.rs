@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 
-use gannet_core::{DeviceKey, GrantRecord, PeerKey, RepositoryState, Role};
+use gannet_core::{CutoffScope, DeviceKey, GrantRecord, PeerKey, RepositoryState, Role};
 
 use super::successors::find_open_successor;
 use crate::{
     ModelError, RemovalOptions, Repository, Result,
     member::{
         decrypt_grant_name, find_active_grant, has_revoked_grant, is_grant_active, is_grant_issued,
-        iter_grants, list_redemptions,
+        iter_grants, list_redemptions, list_revocations,
     },
     organization::origin::copy_origin_body,
 };
@@ -28,24 +28,20 @@ impl Repository {
     /// concurrently with its replacement. Returns a description of each change that it wrote.
     pub fn settle_concurrent_changes(&self) -> Result<Vec<String>> {
         let mut descriptions = self.apply_directory_removals()?;
+        descriptions.extend(self.review_departures()?);
         descriptions.extend(self.reveal_organization_keys()?);
         self.tighten_cutoffs(|_| false)?;
         let repeated_keys = self.repeat_excluded_revocations()?;
         let mut removed_keys = self.local.revoke_overridden_grants()?;
-        if self.has_provisional_cutoffs() {
-            // A sync moves this position only after it has pulled all that the remote held.
-            let remotes = self.list_known_remotes(&*self.get_state()?)?;
-            let position = remotes
-                .iter()
-                .map(|remote| remote.held.get_position())
-                .max();
-            self.tighten_cutoffs(|record| Some(record.position) <= position)?;
-        }
         removed_keys.sort_unstable();
         removed_keys.dedup();
         let mut admitted_keys = self.admit_late_redeemers()?;
         admitted_keys.extend(self.end_used_invitations()?);
         let timely_keys = self.admit_timely_redeemers()?;
+        if self.has_provisional_cutoffs() {
+            let position = self.get_synced_position(&*self.get_state()?)?;
+            self.tighten_cutoffs(|record| record.position <= position)?;
+        }
         if !admitted_keys.is_empty() || !timely_keys.is_empty() {
             descriptions.extend(self.end_obsolete_invitations()?);
         }
@@ -84,6 +80,12 @@ impl Repository {
                 .map(describe_change),
         );
         Ok(descriptions)
+    }
+
+    /// Returns the position up to which some remote held everything when this device had pulled all that it held.
+    pub(crate) fn get_synced_position(&self, state: &RepositoryState) -> Result<u64> {
+        let remotes = self.list_known_remotes(state)?.into_iter();
+        Ok((remotes.map(|remote| remote.held.get_position()).max()).unwrap_or(0))
     }
 
     /// Returns the grant that an admin gave `key` directly in place of `invitation`. It has the invitation's name.
@@ -178,9 +180,15 @@ impl Repository {
                     Ok(transaction.add_member(&key, successor.role, &name)?)
                 })?;
             }
-            // A lower role keeps the cutoff, as in any role change.
-            let is_widened =
-                successor.role >= invitation.role && self.widen_cutoff(&invitation.key)?;
+            // After the first sync a lower role keeps the cutoff, since the holder of the link can write at any time.
+            let is_timely = (list_revocations(&state, &invitation.id).iter()).all(|index| {
+                state.get_membership().get_cutoff_scope(*index) == CutoffScope::Provisional
+            });
+            let is_widened = (successor.role >= invitation.role || is_timely)
+                && self.widen_cutoff(&invitation.key)?;
+            if is_widened && successor.role < invitation.role {
+                self.set_role(&key, successor.role)?;
+            }
             if let Some(replacement) = replacement {
                 self.revoke_keys(&[replacement.key], &RemovalOptions::default(), false)?;
             }

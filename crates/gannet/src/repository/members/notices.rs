@@ -19,6 +19,8 @@ impl SyncReport {
         };
         let last_written = repository.local.get_last_written();
         let settlement = repository.settle_concurrent_changes().map(|descriptions| {
+            // Only now does this device know which seals others have repeated. The next sync reports a failure.
+            drop(repository.local.maintain_membership());
             self.has_unsent_releases |=
                 !descriptions.is_empty() || last_written != repository.local.get_last_written();
             let warnings =

@@ -158,7 +158,7 @@ impl Repository {
         let mut ended_invitations = EndedInvitations::default();
         if !request.options.widen && self.is_organization_directory() {
             self.revoke_keys(&targets, &request.options, true)?;
-            ended_invitations = self.end_directory_invitations(request.is_dry_run)?;
+            ended_invitations = self.end_directory_invitations(&keys, request.is_dry_run)?;
         }
         let plan = self.revoke_keys(&targets, &request.options, request.is_dry_run)?;
         let affected = (members.iter()).filter_map(|member| {
@@ -242,6 +242,7 @@ impl Repository {
         }
         writer.append_transaction(|mut transaction| {
             transaction.has_provisional_cutoffs = true;
+            transaction.withdrawn_keys = withdrawn_keys.iter().copied().collect();
             let (plan, segments) = transaction.remove_members(keys, options)?;
             self.record_pending_withdrawals(keys, withdrawn_keys, &segments)?;
             Ok::<_, crate::Error>((plan, segments))

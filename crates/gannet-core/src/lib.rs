@@ -11,6 +11,7 @@ mod extension;
 mod forward;
 mod history;
 mod id;
+mod layered_map;
 mod membership;
 mod memory;
 mod operation;
@@ -43,7 +44,7 @@ pub use id::{
 };
 pub use membership::{
     CUTOFF_SCOPE, CutoffScope, GrantRecord, GrantStatus, MemberState, Membership, MembershipRecord,
-    Override, OverrideExtent, REMOVAL_MARKER, ROLE_CHANGE, RoleChangeIndex,
+    Override, OverrideExtent, REMOVAL_MARKER, ROLE_CHANGE, Rank, RoleChangeIndex,
 };
 pub use memory::MemoryHistory;
 pub use operation::{

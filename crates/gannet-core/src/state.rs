@@ -1,11 +1,12 @@
 //! The summary of a repository that a replica keeps in memory. Its size follows the number of logs and
 //! membership operations, not the length of the history.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use crate::{
     Checksum, Cursor, GrantId, GrantRecord, History, Locator, LogId, Membership, MembershipRecord,
-    OperationId, PeerKey, RepositoryId, SegmentSource, StorageError, membership::MembershipLog,
+    OperationId, PeerKey, RepositoryId, SegmentSource, StorageError, layered_map::LayeredMap,
+    membership::MembershipLog,
 };
 
 /// An operation names every head while there are at most this many.
@@ -66,7 +67,7 @@ pub struct RepositoryState {
     repository: RepositoryId,
     totals: Totals,
     branches: Vec<Branch>,
-    log_branches: Arc<HashMap<LogId, Vec<BranchIndex>>>,
+    log_branches: Arc<LayeredMap<LogId, Vec<BranchIndex>>>,
     membership_log: Arc<MembershipLog>,
 }
 
@@ -113,8 +114,7 @@ impl RepositoryState {
                 Some(existing) => *existing = branch,
                 None => {
                     Arc::make_mut(&mut self.log_branches)
-                        .entry(branch.tip.log)
-                        .or_default()
+                        .get_or_insert_default(branch.tip.log)
                         .push(index);
                     self.branches.push(branch);
                 }
@@ -194,7 +194,7 @@ impl RepositoryState {
     }
 
     /// Returns every admitted operation whose body is not `Changes`, in admission order.
-    pub fn get_membership_records(&self) -> &[MembershipRecord] {
+    pub fn get_membership_records(&self) -> &[Arc<MembershipRecord>] {
         &self.membership_log.records
     }
 

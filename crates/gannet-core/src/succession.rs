@@ -3,7 +3,7 @@
 //! Each key commits to the next one and to that key's own commitment, so the whole chain is fixed in advance. Revealing
 //! a successor therefore needs no authority, and a former holder cannot name another.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use crate::{
     Body, DeviceKey, Extension, ExtensionKind, GrantId, MembershipRecord, Point, RepositoryId,
@@ -91,7 +91,7 @@ pub fn commit_to_successor(nonce: &[u8; 32], successor: &GrantId) -> [u8; 32] {
 }
 
 impl Authorities {
-    pub fn new(repository: &RepositoryId, records: &[MembershipRecord]) -> Self {
+    pub fn new(repository: &RepositoryId, records: &[Arc<MembershipRecord>]) -> Self {
         let mut authorities = Self {
             grants: Vec::new(),
             adoption: None,

@@ -1,6 +1,9 @@
 //! The epoch keys that one device can open, and what they encrypt.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use gannet_core::{
@@ -187,7 +190,7 @@ impl Keyring {
 }
 
 impl RecordPrefix {
-    fn new(records: &[MembershipRecord]) -> Self {
+    fn new(records: &[Arc<MembershipRecord>]) -> Self {
         Self {
             count: records.len(),
             last: records.last().map(|last| (last.position, last.locator.id)),

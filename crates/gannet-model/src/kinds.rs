@@ -160,7 +160,7 @@ impl UnknownKind {
 
 /// Iterates over the effective operations whose body is critical and unknown to this build.
 pub fn iter_unsupported_bodies(state: &RepositoryState) -> impl Iterator<Item = &MembershipRecord> {
-    state.get_membership_records().iter().filter(|record| {
+    state.get_membership_records().iter().map(|record| &**record).filter(|record| {
         matches!(&record.body, Body::Extension(body) if body.kind.is_critical && !BODY_KINDS.contains(&body.kind))
             && state.is_effective(record.point)
     })

@@ -1,11 +1,11 @@
 //! Indexes repositories by member, so that a summary is answered from memory.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::{Arc, OnceLock},
 };
 
-use gannet_core::{History, PeerKey, RepositoryId, RepositoryState, Totals};
+use gannet_core::{GrantId, History, PeerKey, RepositoryId, RepositoryState, Totals};
 use gannet_store::{Store, Subscription};
 use parking_lot::RwLock;
 use tokio::task::block_in_place;
@@ -34,7 +34,7 @@ struct Repository {
     totals: Totals,
     /// The number of membership operations that `members` reflects.
     record_count: usize,
-    members: Vec<PeerKey>,
+    members: HashSet<PeerKey>,
 }
 
 impl MemberIndex {
@@ -102,24 +102,31 @@ impl Entries {
             return;
         }
         entry.totals = *state.get_totals();
-        let record_count = state.get_membership_records().len();
-        if std::mem::replace(&mut entry.record_count, record_count) == record_count {
+        let records = state.get_membership_records();
+        let known_count = std::mem::replace(&mut entry.record_count, records.len());
+        if known_count == records.len() {
             return;
         }
         let membership = state.get_membership();
-        let keys = membership
-            .get_ranking()
-            .iter()
-            .filter_map(|grant| Some(state.get_grant(grant)?.key.signing));
-        // An invitation expires without a change of the state.
-        let members = keys
-            .filter(|key| membership.is_member(key) && !membership.is_invitation(key))
-            .collect();
-        for key in std::mem::replace(&mut entry.members, members) {
-            self.by_member.entry(key).or_default().remove(&index);
-        }
-        for key in &entry.members {
-            self.by_member.entry(*key).or_default().insert(index);
+        let find_key = |grant: &GrantId| Some(state.get_grant(grant)?.key.signing);
+        let changed_keys = match records.get(known_count..) {
+            Some(new_records) if known_count >= membership.get_decided_count() => {
+                let grants = (new_records.iter()).map(|record| GrantId(record.locator.id.0));
+                Vec::from_iter(grants.filter_map(|grant| find_key(&grant)))
+            }
+            _ => (membership.get_ranking().iter().filter_map(find_key))
+                .chain(entry.members.iter().copied())
+                .collect(),
+        };
+        for key in changed_keys {
+            // An invitation expires without a change of the state.
+            if membership.is_member(&key) && !membership.is_invitation(&key) {
+                if entry.members.insert(key) {
+                    self.by_member.entry(key).or_default().insert(index);
+                }
+            } else if entry.members.remove(&key) {
+                self.by_member.entry(key).or_default().remove(&index);
+            }
         }
     }
 }

@@ -83,7 +83,7 @@ impl RepositoryState {
         }
         if (self.get_grant(&record.grant)).is_some_and(|issuer| issuer.role == Role::Admin) {
             let removals = (log.iter_removals(&grant.key.signing))
-                .map(|index| &log.records[index])
+                .map(|index| &*log.records[index])
                 .filter(|removal| !past.contains(self, removal.point));
             let ancestors = self.select_ancestors(source, record, removals.collect())?;
             past.points.extend(ancestors);
@@ -106,7 +106,7 @@ impl RepositoryState {
                     && grant.depth > target.depth
                     && !has_earlier_revocation(self, grant, removal)
             });
-            let candidates = promotions.map(|grant| &log.records[grant.record_index]);
+            let candidates = promotions.map(|grant| &*log.records[grant.record_index]);
             let record = &log.records[remover.record_index];
             past.points = self.select_ancestors(source, record, candidates.collect())?;
         }

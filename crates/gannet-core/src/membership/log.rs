@@ -1,31 +1,31 @@
 //! The membership operations of a state, and their indexes.
 
 use std::{
-    collections::{BTreeSet, HashMap},
-    sync::OnceLock,
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
 };
 
 use super::{GrantRecord, Membership, MembershipRecord, causality::CausalPast};
 use crate::{
     Body, DeviceKey, EpochId, GrantId, LogId, OperationId, OrganizationKey, PeerKey, RepositoryId,
-    RepositoryState, Role,
+    RepositoryState, Role, layered_map::LayeredMap,
 };
 
 /// The membership operations of a state, shared between its snapshots. Each index is one in `records`.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct MembershipLog {
-    pub(crate) records: Vec<MembershipRecord>,
-    pub(crate) grants: HashMap<GrantId, GrantRecord>,
-    grants_by_key: HashMap<PeerKey, Vec<GrantId>>,
+    pub(crate) records: Vec<Arc<MembershipRecord>>,
+    pub(crate) grants: LayeredMap<GrantId, GrantRecord>,
+    grants_by_key: LayeredMap<PeerKey, Vec<GrantId>>,
     /// By the grant that they name, which may not be admitted yet.
-    revocation_indexes: HashMap<GrantId, Vec<usize>>,
+    revocation_indexes: LayeredMap<GrantId, Vec<usize>>,
     /// By the key of the grant that they name.
-    removal_indexes: HashMap<PeerKey, Vec<usize>>,
+    removal_indexes: LayeredMap<PeerKey, Vec<usize>>,
     /// The operations that start an epoch.
-    epoch_indexes: HashMap<LogId, Vec<usize>>,
+    epoch_indexes: LayeredMap<LogId, Vec<usize>>,
     /// The grants and removals whose [`CausalPast`] is needed and has not been read.
     pub(super) unresolved_indexes: BTreeSet<usize>,
-    pub(super) pasts: HashMap<usize, CausalPast>,
+    pub(super) pasts: LayeredMap<usize, CausalPast>,
     membership: OnceLock<Membership>,
 }
 
@@ -42,14 +42,14 @@ impl MembershipLog {
         let depth = issuer.map_or(0, |_| record.depth);
         match &record.body {
             Body::Revoke(revoke) => {
-                (self.revocation_indexes.entry(revoke.grant).or_default()).push(index)
+                (self.revocation_indexes.get_or_insert_default(revoke.grant)).push(index)
             }
             Body::Keys(keys) if keys.starts_epoch => {
-                (self.epoch_indexes.entry(record.locator.log).or_default()).push(index)
+                (self.epoch_indexes.get_or_insert_default(record.locator.log)).push(index)
             }
             _ => {}
         }
-        self.records.push(record);
+        self.records.push(Arc::new(record));
         self.index_removal(index);
         for (id, key, role) in grants {
             let grant = GrantRecord {
@@ -62,7 +62,9 @@ impl MembershipLog {
                 record_index: index,
             };
             self.grants.insert(id, grant);
-            self.grants_by_key.entry(key.signing).or_default().push(id);
+            self.grants_by_key
+                .get_or_insert_default(key.signing)
+                .push(id);
             if issuer.is_some() && self.iter_removals(&key.signing).next().is_some() {
                 self.unresolved_indexes.insert(index);
             }
@@ -70,7 +72,11 @@ impl MembershipLog {
                 self.index_removal(index);
             }
         }
-        self.membership = OnceLock::new();
+        if let Some(mut membership) = self.membership.take()
+            && membership.try_extend(self)
+        {
+            self.membership = membership.into();
+        }
     }
 
     /// Records the operation at `index` under its key, if it is a removal of an admitted grant.
@@ -95,7 +101,7 @@ impl MembershipLog {
             }
         }
         self.unresolved_indexes.extend(indexes);
-        self.removal_indexes.entry(key).or_default().push(index);
+        self.removal_indexes.get_or_insert_default(key).push(index);
     }
 
     pub(super) fn insert_pasts(&mut self, pasts: Vec<(usize, CausalPast)>) {

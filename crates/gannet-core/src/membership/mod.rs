@@ -8,6 +8,7 @@
 
 mod causality;
 mod cutoff_scope;
+mod incremental;
 mod log;
 mod removal;
 mod role_changes;
@@ -15,6 +16,7 @@ mod role_changes;
 use std::{
     cmp::Reverse,
     collections::{HashMap, HashSet},
+    sync::Arc,
 };
 
 use self::cutoff_scope::{ScopeStatements, map_scope_statements};
@@ -26,7 +28,7 @@ pub use self::{
 };
 use crate::{
     Body, CourierConsent, DeviceKey, ExtensionKind, GrantId, InvitationTerms, Locator, OperationId,
-    PeerKey, Point, RepositoryState, Role, succession::Authorities,
+    PeerKey, Point, RepositoryState, Role, layered_map::LayeredMap, succession::Authorities,
 };
 
 /// A non-admin may revoke the grants that descend from its own through at most this many.
@@ -91,10 +93,15 @@ pub struct GrantRecord {
     pub record_index: usize,
 }
 
-impl GrantRecord {
-    /// Orders the grants that are neither an organization's, the recovery key's nor the creator's, highest rank first.
-    fn get_rank_key(&self) -> (Reverse<Role>, u64, GrantId) {
-        (Reverse(self.role), self.depth, self.id)
+/// The order of grants. The least value is the highest rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank(usize, Reverse<Role>, u64, GrantId);
+
+impl Rank {
+    /// `leader_index` is the index of `grant` among those of the organization keys, the recovery key and the creator.
+    fn new(leader_index: Option<usize>, grant: &GrantRecord) -> Self {
+        let index = leader_index.unwrap_or(usize::MAX);
+        Self(index, Reverse(grant.role), grant.depth, grant.id)
     }
 }
 
@@ -113,8 +120,8 @@ pub enum MemberState {
 /// What the revocations decide about one grant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GrantStatus {
-    /// The grant's index in rank order. 0 is the highest rank.
-    pub rank: usize,
+    /// The grant's rank.
+    pub rank: Rank,
     /// Whether the operation that issued it is effective.
     pub is_issued: bool,
     /// The revocations whose cutoffs apply, as indexes in [`RepositoryState::get_membership_records`].
@@ -124,6 +131,16 @@ pub struct GrantStatus {
 }
 
 impl GrantStatus {
+    /// Returns the status of a grant that is not decided yet.
+    fn new(rank: Rank) -> Self {
+        Self {
+            rank,
+            is_issued: false,
+            revocations: Vec::new(),
+            overrides: Vec::new(),
+        }
+    }
+
     /// Returns whether the grant gives access. Every operation under it is then effective, including future ones.
     pub fn is_active(&self) -> bool {
         self.is_issued && self.revocations.is_empty() && self.overrides.is_empty()
@@ -146,14 +163,17 @@ impl GrantStatus {
 #[derive(Clone, Debug, Default)]
 pub struct Membership {
     ranking: Vec<GrantId>,
-    statuses: HashMap<GrantId, GrantStatus>,
-    member_states: HashMap<PeerKey, MemberState>,
+    statuses: LayeredMap<GrantId, GrantStatus>,
+    member_states: LayeredMap<PeerKey, MemberState>,
     /// The expiry time of each open invitation.
-    expiry_times_s: HashMap<PeerKey, u64>,
+    expiry_times_s: LayeredMap<PeerKey, u64>,
     contested_keys: HashSet<PeerKey>,
     void_grants: HashSet<GrantId>,
     void_keys: HashSet<PeerKey>,
-    role_changes: RoleChangeIndex,
+    /// The keys that a courier's consent names.
+    courier_keys: HashSet<PeerKey>,
+    decided_count: usize,
+    role_changes: Arc<RoleChangeIndex>,
     /// By the index of a revocation that applies, its scope unless that is [`CutoffScope::Full`].
     cutoff_scopes: HashMap<usize, CutoffScope>,
 }
@@ -272,9 +292,7 @@ impl Membership {
         target: &GrantRecord,
     ) -> bool {
         let get_rank = |grant: &GrantRecord| {
-            self.statuses
-                .get(&grant.id)
-                .map_or(usize::MAX, |status| status.rank)
+            (self.statuses.get(&grant.id)).map_or(Rank::new(None, grant), |status| status.rank)
         };
         get_rank(revoker) < get_rank(target)
             && (revoker.role == Role::Admin
@@ -307,17 +325,22 @@ impl Membership {
                 .get(&grant.id)
                 .filter(|_| grant.issuer.is_none())
         };
+        let get_rank = |grant: &GrantRecord| Rank::new(find_leader_index(grant).copied(), grant);
         let mut grants: Vec<_> = log.grants.values().collect();
-        grants.sort_by_cached_key(|grant| {
-            let leader_index = find_leader_index(grant).copied().unwrap_or(usize::MAX);
-            (leader_index, grant.get_rank_key())
-        });
+        grants.sort_by_cached_key(|grant| get_rank(grant));
+        let create_statuses = || {
+            let statuses = grants
+                .iter()
+                .map(|grant| (grant.id, GrantStatus::new(get_rank(grant))));
+            statuses.collect()
+        };
         let mut membership = Self {
             ranking: grants.iter().map(|grant| grant.id).collect(),
-            role_changes: RoleChangeIndex::new(state, log),
+            statuses: create_statuses(),
+            decided_count: log.records.len(),
+            role_changes: Arc::new(RoleChangeIndex::new(state, log)),
             ..Self::default()
         };
-        membership.reset_statuses();
         let (candidates, statements) = (
             membership.map_candidates(state, log),
             map_scope_statements(log),
@@ -326,7 +349,8 @@ impl Membership {
         let mut junior_extents = HashMap::<usize, Option<OverrideExtent>>::new();
         loop {
             // Only grants of a higher rank are issued when a grant is decided.
-            for (rank, grant) in grants.iter().enumerate() {
+            for grant in &grants {
+                let rank = get_rank(grant);
                 let is_issued = match (find_leader_index(grant), authorities.adoption) {
                     (Some(index), Some((first, point)))
                         if (first..authorities.grants.len()).contains(index) =>
@@ -375,12 +399,16 @@ impl Membership {
             if !has_changed {
                 break;
             }
-            membership.reset_statuses();
+            (membership.statuses, membership.cutoff_scopes) = (create_statuses(), HashMap::new());
         }
         membership.find_void_grants(state, log, &grants);
         membership.decide_member_states(state, log, grants);
         for record in &log.records {
-            if let Some(consent) = CourierConsent::from_body(&record.body)
+            let consent = CourierConsent::from_body(&record.body);
+            membership
+                .courier_keys
+                .extend(consent.map(|consent| consent.key));
+            if let Some(consent) = consent
                 && membership.has_only_excluded_grants(state, &consent.key)
                 && membership.is_effective(state, record.point)
             {
@@ -388,19 +416,6 @@ impl Membership {
             }
         }
         membership
-    }
-
-    /// Gives each grant of `ranking` its rank, and no other decision.
-    fn reset_statuses(&mut self) {
-        let create_status = |rank| GrantStatus {
-            rank,
-            is_issued: false,
-            revocations: Vec::new(),
-            overrides: Vec::new(),
-        };
-        let ranks = self.ranking.iter().enumerate();
-        self.statuses = ranks.map(|(rank, id)| (*id, create_status(rank))).collect();
-        self.cutoff_scopes.clear();
     }
 
     /// Iterates over the overrides of the issuer of `grant` that end `grant` and leave it issued.
@@ -551,16 +566,21 @@ impl Membership {
             self.contested_keys
                 .extend((contest > Contest::Won).then_some(key));
             if contest != Contest::LaterRedemption {
-                self.member_states.insert(
-                    key,
-                    MemberState::Member {
-                        grant: grant.id,
-                        role: grant.role,
-                    },
-                );
-                self.expiry_times_s
-                    .extend(grant.invitation.map(|terms| (key, terms.expiry_s)));
+                self.insert_member(grant);
             }
+        }
+    }
+
+    /// Makes the key of `grant` a member through it.
+    fn insert_member(&mut self, grant: &GrantRecord) {
+        let state = MemberState::Member {
+            grant: grant.id,
+            role: grant.role,
+        };
+        self.member_states.insert(grant.key.signing, state);
+        if let Some(terms) = grant.invitation {
+            self.expiry_times_s
+                .insert(grant.key.signing, terms.expiry_s);
         }
     }
 
@@ -609,13 +629,13 @@ impl Membership {
             return candidates;
         }
         let get_rank = |index: usize| self.statuses[&records[index].grant].rank;
-        let mut replacer_ranks: HashMap<OperationId, usize> = HashMap::new();
+        let mut replacer_ranks: HashMap<OperationId, Rank> = HashMap::new();
         for &index in &candidates {
             let Body::Revoke(revoke) = &records[index].body else {
                 continue;
             };
             for replaced in &revoke.replaces {
-                let rank = replacer_ranks.entry(*replaced).or_insert(usize::MAX);
+                let rank = replacer_ranks.entry(*replaced).or_insert(get_rank(index));
                 *rank = get_rank(index).min(*rank);
             }
         }

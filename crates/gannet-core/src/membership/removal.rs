@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::{
     CutoffScope, GrantRecord, MAX_REVOCABLE_DEPTH, Membership, MembershipLog, MembershipRecord,
-    RoleChangeIndex,
+    Rank, RoleChangeIndex,
 };
 use crate::{GrantId, OperationId, PeerKey, RepositoryState, Role};
 
@@ -383,6 +383,7 @@ pub(super) fn has_earlier_revocation(
         let (revocation, revoker) = (&log.records[index], &log.grants[&log.records[index].grant]);
         revocation.depth < removal.depth
             && (issuers.contains(&revoker.id)
-                || (revoker.role == Role::Admin && revoker.get_rank_key() < grant.get_rank_key()))
+                || (revoker.role == Role::Admin
+                    && Rank::new(None, revoker) < Rank::new(None, grant)))
     })
 }

@@ -87,15 +87,18 @@ impl StateCache {
         let entries = &mut *self.0.lock();
         let replaced = entries.by_repository.remove(&state.get_repository());
         let records = state.get_membership_records();
-        let record_bytes = match &replaced {
-            Some(entry) if entry.state.get_membership_records().len() == records.len() => {
-                entry.record_bytes
-            }
-            _ => records
-                .iter()
-                .map(|record| ESTIMATED_RECORD_OVERHEAD_BYTES + record.body.get_encoded_length())
-                .sum(),
-        };
+        let (known_count, known_bytes) = (replaced.as_ref())
+            .map(|entry| {
+                (
+                    entry.state.get_membership_records().len(),
+                    entry.record_bytes,
+                )
+            })
+            .filter(|(count, _)| *count <= records.len())
+            .unwrap_or_default();
+        let record_bytes = (records[known_count..].iter())
+            .map(|record| ESTIMATED_RECORD_OVERHEAD_BYTES + record.body.get_encoded_length())
+            .fold(known_bytes, usize::saturating_add);
         let byte_count = ESTIMATED_STATE_BYTES
             + state.get_branches().len() * ESTIMATED_BRANCH_BYTES
             + record_bytes;

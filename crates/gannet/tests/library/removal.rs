@@ -3,12 +3,12 @@
 //! Each action runs the product's transaction on a device that has received any causally closed subset of the earlier
 //! actions. That includes forks, in which a device lacks its own.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use gannet::{Cutoff, RemovalOptions};
 use gannet_core::{
-    Body, GrantId, History, InvitationTerms, MemberState, REMOVAL_MARKER, RepositoryState, Revoke,
-    Role, StateUpdate, VerifiedSegment,
+    Body, GrantId, History, InvitationTerms, MemberState, OperationId, PeerKey, REMOVAL_MARKER,
+    RepositoryState, Revoke, Role, StateUpdate, VerifiedSegment,
 };
 use gannet_model::member::{RoleChanges, find_active_grant, list_linked_keys};
 use rand::{RngExt, SeedableRng};
@@ -25,7 +25,9 @@ const READER: u8 = 3;
 const TABLET: u8 = 4;
 /// The key of the creator's open invitation for a writer.
 const INVITATION: u8 = 5;
-const DEVICES: [u8; 5] = [CREATOR, ADMIN, LAPTOP, READER, TABLET];
+/// Has no grant at first.
+const NEWCOMER: u8 = 6;
+const DEVICES: [u8; 6] = [CREATOR, ADMIN, LAPTOP, READER, TABLET, NEWCOMER];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Verb {
@@ -84,7 +86,7 @@ impl Scenario {
             node
         };
         let (mut link, mut tablet) = (
-            invite(&mut laptop, 6, true),
+            invite(&mut laptop, NEWCOMER + 1, true),
             Node::new(TABLET, creator.get_repository()),
         );
         (link.run_transaction(|t| t.redeem_invitation(&tablet.get_key(), [""; 2]))).unwrap();
@@ -122,11 +124,13 @@ impl Scenario {
         add_actions(&admins, Verb::Add(Role::Writer), &person);
         add_actions(&[CREATOR], Verb::Add(Role::Admin), &[ADMIN]);
         add_actions(&[LAPTOP, READER], Verb::Add(Role::Reader), &[TABLET]);
-        add_actions(&[INVITATION], Verb::Redeem, &person);
+        add_actions(&[INVITATION], Verb::Redeem, &[LAPTOP, TABLET, NEWCOMER]);
+        add_actions(&[ADMIN, LAPTOP], Verb::Add(Role::Writer), &[NEWCOMER]);
         add_actions(&[READER], Verb::AddAndRemove, &[ADMIN, TABLET]);
         add_actions(&[ADMIN], Verb::AddAndRemove, &[CREATOR]);
+        let newcomer = Node::new(NEWCOMER, creator.get_repository());
         Self {
-            nodes: vec![creator, admin, laptop, reader, tablet, invitation],
+            nodes: vec![creator, admin, laptop, reader, tablet, invitation, newcomer],
             actions,
         }
     }
@@ -135,6 +139,8 @@ impl Scenario {
     fn create_node<'a>(&self, number: u8, steps: impl IntoIterator<Item = &'a Step>) -> Node {
         let mut node = self.nodes[number as usize].clone();
         for step in steps {
+            // A decided membership is extended in place where that is possible.
+            node.get_state().get_membership();
             node.append_segments(step.segments.clone());
             if step.action.actor == number {
                 let last = step
@@ -293,13 +299,17 @@ impl Scenario {
 struct Summary {
     /// By device, its role, and whether it is contested. A replica serves the contender that it admitted first.
     roles: [(Option<Role>, bool); DEVICES.len()],
+    ranking: Vec<GrantId>,
+    is_invitation_open: bool,
     /// By the id of each membership operation, whether it is effective.
-    effective: BTreeMap<gannet_core::OperationId, bool>,
+    effective: BTreeMap<OperationId, bool>,
 }
 
 fn summarize_state(state: &RepositoryState) -> Summary {
-    static KEYS: std::sync::LazyLock<[gannet_core::PeerKey; DEVICES.len()]> =
-        std::sync::LazyLock::new(|| DEVICES.map(|number| create_secret(number).get_peer_key()));
+    static KEYS: LazyLock<[PeerKey; DEVICES.len()]> =
+        LazyLock::new(|| DEVICES.map(|number| create_secret(number).get_peer_key()));
+    static INVITATION_KEY: LazyLock<PeerKey> =
+        LazyLock::new(|| create_secret(INVITATION).get_peer_key());
     let (membership, records) = (state.get_membership(), state.get_membership_records());
     Summary {
         roles: KEYS.map(|key| match membership.get_member_state(&key) {
@@ -307,6 +317,8 @@ fn summarize_state(state: &RepositoryState) -> Summary {
             MemberState::Member { role, .. } => (Some(role), false),
             _ => (None, false),
         }),
+        ranking: membership.get_ranking().to_vec(),
+        is_invitation_open: membership.is_invitation(&INVITATION_KEY),
         effective: (records
             .iter()
             .map(|record| (record.locator.id, state.is_effective(record.point))))
@@ -324,7 +336,11 @@ fn reload_state(node: &Node) -> RepositoryState {
     let update = StateUpdate {
         totals: *stored.get_totals(),
         branches: (0..).zip(stored.get_branches().iter().cloned()).collect(),
-        records: stored.get_membership_records().to_vec(),
+        records: (stored
+            .get_membership_records()
+            .iter()
+            .map(|record| (**record).clone()))
+        .collect(),
     };
     state.apply(update).unwrap();
     state.resolve_causality(&node.history);
@@ -402,7 +418,7 @@ fn may_lose_access(steps: &[Step], number: u8) -> bool {
             && matches!(step.action.verb, Verb::Add(_))
             && removal_mask & !step.known_mask == 0
     });
-    removal_mask != 0 && !is_added_again
+    number == NEWCOMER || (removal_mask != 0 && !is_added_again)
 }
 
 #[test]

@@ -215,7 +215,9 @@ fn index_rows_keep_their_encodings() {
     let entry = history.list_entries(&repository, 2, 1).unwrap()[0];
     assert_vector("segment_entry", entry.to_bytes());
     let records = get_list_vector("membership_records").into_iter();
-    let records = Vec::from_iter(records.map(|row| MembershipRecord::from_bytes(row).unwrap()));
+    let records = Vec::<std::sync::Arc<_>>::from_iter(
+        records.map(|row| MembershipRecord::from_bytes(row).unwrap().into()),
+    );
     assert_eq!(records, state.get_membership_records());
     let checkpoint = Checkpoint {
         remote_cursor: entry.get_cursor(),

@@ -429,8 +429,8 @@ const MUTATIONS: &[Mutation] = &[
     simulate(
         "rank grants by arrival order",
         "gannet-core/src/membership/mod.rs",
-        "(Reverse(self.role), self.depth, self.id)",
-        "(Reverse(self.role), self.record_index as u64, self.id)",
+        "Reverse(grant.role), grant.depth, grant.id)",
+        "Reverse(grant.role), grant.record_index as u64, grant.id)",
     ),
     Mutation {
         name: "acknowledge segments without an fsync",

@@ -1,6 +1,6 @@
 //! Relay addresses that admins announce in the history, so that a move reaches devices through sync.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use gannet_core::{
     Body, DeviceKey, Extension, MemberState, MembershipRecord, RepositoryState, Role,
@@ -228,7 +228,7 @@ impl Repository {
     /// former admin added holds its removal. Until then it may be the only relay that works.
     fn select_valid_urls(
         &self,
-        announcements: &[(RemoteUrl, MembershipRecord)],
+        announcements: &[(RemoteUrl, Arc<MembershipRecord>)],
         seen: &BTreeMap<String, bool>,
     ) -> Result<Vec<RemoteUrl>> {
         let state = self.get_state()?;
@@ -254,7 +254,7 @@ impl Repository {
                 false => ([grant].into_iter().chain(state.iter_issuers(grant)))
                     .find_map(|grant| list_revocations(&state, &grant.id).first())?,
             };
-            Some(&state.get_membership_records()[*index])
+            Some(&*state.get_membership_records()[*index])
         };
         let mut witnesses = Vec::new();
         if announcements
@@ -285,7 +285,7 @@ impl Repository {
     }
 
     /// Returns all announcements, oldest first, or `None` if there never was one.
-    fn list_announcements(&self) -> Result<Option<Vec<(RemoteUrl, MembershipRecord)>>> {
+    fn list_announcements(&self) -> Result<Option<Vec<(RemoteUrl, Arc<MembershipRecord>)>>> {
         let (history, state, mut announcements) =
             (self.get_history()?, self.get_state()?, None::<Vec<_>>);
         for record in state.get_membership_records() {

@@ -25,9 +25,9 @@ Until an admin of this build syncs, a device of 0.4.0 can show the work of an ov
 
 ## The enumeration
 
-`removal::` in the library tests runs the product's transactions: 32 actions of two admins, a writer, its tablet, a reader and an invitation, each after any causally closed subset of the
+`removal::` in the library tests runs the product's transactions: 35 actions of two admins, a writer, its tablet, a reader, a newcomer and an invitation, each after any causally closed subset of the
 earlier ones, forks included. Each history is checked in every order of arrival and after a reload: the removed key is out, nobody else is, and the plain revocations change no decision.
-CI runs every history of two actions and 300 of five. All 145,744 of up to three actions take about 2 minutes on 8 threads. It found three faults in the first version, none of which the 289 regression cases of this subject showed:
+CI runs every history of two actions and 300 of five. An ignored test runs all of up to three, which were 145,744 before the newcomer was added. It found three faults in the first version, none of which the 289 regression cases of this subject showed:
 
 | Actions | Fault |
 |---|---|
@@ -37,9 +37,19 @@ CI runs every history of two actions and 300 of five. All 145,744 of up to three
 
 The regression cases found one more: a removal beyond a cutoff counted although its author had added the device again.
 
+## Lines
+
+The function and the fixes of contests and couriers added 1,863 lines of product source and removed 886. Gone are `member/concurrent.rs`, the file `lowered-grants`, and each caller's own search for overridden keys.
+The source grew because the rule covers more, and because relays now need the causal order.
+
+The repairs of organizations stay: `removals.rs`, `withdrawals.rs` and `origin.rs`, with their files `checked-origins` and `withdrawals`. They relate a removal in the directory to a grant in another repository, in which
+the key may have had no grant to name, so no function of one history decides them. Replacing them needs a removal of a key without a grant, written to each repository of the organization, and 0.4.0 would still need the repairs.
+So do `redemption-receipts` and `uncertain-invitations`, which record times.
+
 ## What stays
 
 - `has_earlier_revocation` and the epoch test are evidence, not proof. A grant of 0.3.0 that knew a removal of 0.4.0, named none of its descendants and lacked its epoch is now overridden; 0.4.0 guessed from its role.
 - A void grant, and the contender that a replica serves, still follow the order of arrival. Neither gives a removed key access.
 - A lowering is not final: a concurrent grant keeps the higher role. One beyond a provisional cutoff is repeated, as before.
 - One key's removals times its grants is quadratic. Only a relay's quota bounds that.
+- [access2-8](bugs/access2-8.md) and [access2-9](bugs/access2-9.md) stay open. In each, the deciding device holds the same history in a safe and in an unsafe case.

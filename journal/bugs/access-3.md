@@ -9,3 +9,5 @@
 - **Its test.** `crates/gannet-cli/tests/regressions/access/concurrent_import_overrides_omission.py`, `crates/gannet-cli/tests/regressions/access/import_overrides_concurrent_grant.py`
 - **Still open.** The last case above. Expected to fail: `crates/gannet-cli/tests/regressions/access/import_by_0_3_0_overrides_omission.py`.
 - **Two histories.** (1) An admin on 0.3.0 grants Bob by an import that is concurrent with the omission. (2) It has seen the omission, and grants him deliberately with `member add` and the same name. Release 0.3.0 relates no grant to the directory's heads, so the repository has the same operation in both. Revoking such grants was tried, and caused [access2-7](access2-7.md), which is (2).
+
+**Closed** with the end of support for the program of 0.3.0. With an admin on 0.4.0 the remaining script passed. It was deleted, and so was the guess about grants without an origin.

@@ -1,4 +1,4 @@
-# access10-2: A device that a repeated `invite revoke` admits stays out of its further repositories (open)
+# access10-2: A device that a repeated `invite revoke` admits stays out of its further repositories
 
 **Found by** the independent tester of access.
 
@@ -6,6 +6,6 @@
 
 **Cause** `revoke_concurrent_grants` records no withdrawal for `revoked_uses`. The repeated revocation ends the invitation's removal, but that revocation stays foreign, so Bob's key is blocked.
 
-**Fix** Not attempted, for lack of time. The withdrawal is omitted on purpose, so that no import undoes the removal of [access9-1](access9-1.md). The repeated revocation would have to record it afterwards, in each repository.
+**Fix** The withdrawal is recorded. While the invitation counts as revoked, its user is no device of the directory, so no import undoes the removal of [access9-1](access9-1.md). The omission was needless.
 
 **Test** `crates/gannet-cli/tests/regressions/access/repeated_invite_revoke_leaves_further_repository_closed.py`

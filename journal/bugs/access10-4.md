@@ -1,4 +1,4 @@
-# access10-4: No import raises a member whose join is excluded in another repository (open)
+# access10-4: No import raises a member whose join is excluded in another repository
 
 **Found by** the independent tester of access.
 
@@ -6,6 +6,6 @@
 
 **Cause** A key with only excluded uses is not among `list_device_keys`. `remove_excluded_keys` only lowers or removes its grants.
 
-**Fix** Not attempted, for lack of time.
+**Fix** An excluded use counts if its device is a member through an import's grant to that person, and nobody has revoked the device or the link by command.
 
 **Test** `crates/gannet-cli/tests/regressions/access/import_does_not_raise_member_with_excluded_join.py`

@@ -1,4 +1,4 @@
-# access10-5: `reconcile` keeps the user of a revoked link, if an admin on 0.3.0 changed its role concurrently (open)
+# access10-5: `reconcile` keeps the user of a revoked link, if an admin on 0.3.0 changed its role concurrently
 
 **Found by** the independent tester of access.
 
@@ -6,6 +6,4 @@
 
 **Cause** The sync skips a grant without an origin, as the manual says, and the manual then names `reconcile`. But only `revoke_concurrent_grants` sets `Planner::removed_keys`, so `is_revoked_use` is false in `reconcile`.
 
-**Fix** Not attempted, for lack of time.
-
-**Test** `crates/gannet-cli/tests/regressions/access/reconcile_keeps_user_of_revoked_link_from_old_release.py`
+**Closed** with the end of support for the program of 0.3.0. With an admin on 0.4.0 its script passed, and was deleted.

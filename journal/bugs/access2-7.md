@@ -7,3 +7,5 @@
 - **Test.** `crates/gannet-cli/tests/regressions/access/sync_removes_member_added_after_removal.py`
 - **Still open.** After `member remove --all`, a sync undoes a deliberate `member add` by an admin on 0.3.0 if the directory lists that repository for the person. Expected to fail: `crates/gannet-cli/tests/regressions/access/sync_removes_member_added_by_0_3_0_after_removal.py`.
 - **Two histories.** They are those of [access-3](access-3.md): a concurrent import and a deliberate `member add` by 0.3.0 write the same grant. Keeping it would leave access to a device that was removed by name. `organization restore --device` states the intention.
+
+**Closed** with the end of support for the program of 0.3.0. With an admin on 0.4.0 the remaining script passed. It was deleted, and so was the guess about grants without an origin.

@@ -1,4 +1,4 @@
-# limits-10: a current reader can block a colleague's key in the organization (open)
+# limits-10: a current reader can block a colleague's key in the organization
 
 **Found by** a review of the journal, as a remainder of [input6-10](input6-10.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Those operations equal the ones of a reader who removes a stolen tablet of their own.
 
-**Not fixed.** Ignoring a removal by a non-admin would let an import grant a stolen device. No change was built.
+**Fix.** A non-admin's removal ends only its own link. It blocks the key in imports unless the directory lists the remover for another person than that key, so an older file still does not bring back a stolen tablet.
 
-**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/inputs/reader_blocks_key_in_organization.py`.
+**Test.** `crates/gannet-cli/tests/regressions/inputs/reader_blocks_key_in_organization.py`.

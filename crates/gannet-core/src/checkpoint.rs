@@ -80,6 +80,8 @@ pub struct Checkpoint {
     pub acknowledged: Vec<Locator>,
     /// The remote's ticket, which survives a reset of the other fields.
     pub ticket: Option<Ticket>,
+    /// Whether release 0.4.0 or earlier stored `ticket`. One from a relay of 0.3.0 names no key, and looks the same.
+    pub has_legacy_ticket: bool,
     /// Whether the remote refused the last push for its quota, so that the next one waits for its tips.
     pub is_over_quota: bool,
 }

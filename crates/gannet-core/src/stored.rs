@@ -8,6 +8,10 @@ use crate::{
     codec::{DecodeError, Reader, Writer},
 };
 
+/// The bits of the optional last byte of a [`Checkpoint`].
+const OVER_QUOTA_FLAG: u8 = 1;
+const CURRENT_TICKET_FLAG: u8 = 2;
+
 /// A value with a binary encoding.
 pub trait Encoded: Sized {
     /// Appends the encoding.
@@ -164,13 +168,16 @@ impl Encoded for Checkpoint {
         writer.write_option(self.ticket.as_ref(), |writer, ticket| {
             writer.write_raw(ticket)
         });
-        if self.is_over_quota {
-            writer.write_u8(1);
+        let has_current_ticket = self.ticket.is_some() && !self.has_legacy_ticket;
+        let flags = (u8::from(self.is_over_quota) * OVER_QUOTA_FLAG)
+            | (u8::from(has_current_ticket) * CURRENT_TICKET_FLAG);
+        if flags != 0 {
+            writer.write_u8(flags);
         }
     }
 
     fn read(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
+        let mut checkpoint = Self {
             remote_cursor: Cursor::read(reader)?,
             local_cursor: Cursor::read(reader)?,
             acknowledged: reader.read_list(
@@ -179,7 +186,18 @@ impl Encoded for Checkpoint {
                 Reader::read_locator,
             )?,
             ticket: reader.read_option("ticket flag", Reader::read_array)?,
-            is_over_quota: !reader.is_empty() && reader.read_bool("quota flag")?,
-        })
+            ..Self::default()
+        };
+        let flags = match reader.is_empty() {
+            true => 0,
+            false => reader.read_bounded(
+                "checkpoint flags",
+                (OVER_QUOTA_FLAG | CURRENT_TICKET_FLAG).into(),
+            )? as u8,
+        };
+        checkpoint.is_over_quota = flags & OVER_QUOTA_FLAG != 0;
+        checkpoint.has_legacy_ticket =
+            checkpoint.ticket.is_some() && flags & CURRENT_TICKET_FLAG == 0;
+        Ok(checkpoint)
     }
 }

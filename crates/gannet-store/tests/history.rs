@@ -49,6 +49,7 @@ fn save_checkpoint(store: &Store, repository: RepositoryId) -> Checkpoint {
         local_cursor: cursor,
         acknowledged: Vec::new(),
         is_over_quota: false,
+        has_legacy_ticket: false,
         ticket: Some([3; 32]),
     };
     store

@@ -70,7 +70,6 @@ fn theft_seeds_lose_no_version() {
         "replacement: forged",
         "replacement: other writer's version",
         "replacement: own version",
-        "replacement: revived version",
         "sync: removal withheld",
     ] {
         assert!(
@@ -179,8 +178,14 @@ fn copy_from_the_last_sync_reaches_a_new_member() {
     }
 }
 
-/// The stolen device renames a replaced delta, and names that version and the delta's copy in forged replacements.
+/// In the first seed, the stolen device renames a replaced delta, and names that version and the delta's copy in forged
+/// replacements. One seed in 250 needs such a copy, and a change of the block engine makes it another.
 #[test]
-fn renamed_delta_is_restored_from_a_copy_that_a_thief_has_replaced() {
-    gannet_sim::run_theft_seed(2_311_001_157, false).unwrap();
+fn revived_version_is_restored_from_its_copy() {
+    let has_case = (2_311_001_157..).take(2000).any(|seed| {
+        let counters = gannet_sim::run_theft_seed(seed, false)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        (counters.iter()).any(|(name, _)| name == "replacement: revived version")
+    });
+    assert!(has_case, "no seed restores a revived version");
 }

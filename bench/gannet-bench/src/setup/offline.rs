@@ -139,6 +139,7 @@ impl Builder {
                     local_cursor: cursor,
                     acknowledged: Vec::new(),
                     is_over_quota: false,
+                    has_legacy_ticket: false,
                     ticket: Some(ticket),
                 };
                 builder.apply_write(Write::Checkpoint {

@@ -53,7 +53,7 @@ fn describe_event(event: &LogEvent) -> (&'static str, String) {
             "invitation",
             "Listed the further repositories of an invitation".to_owned(),
         ),
-        LogEvent::GrantsAnnotated => ("relay", "Recorded how a grant came about".to_owned()),
+        LogEvent::GrantsAnnotated => ("relay", "Annotated a grant or a revocation".to_owned()),
         LogEvent::RelayAnnounced => ("relay", "Announced a relay".to_owned()),
         LogEvent::AdminsNamed => ("relay", "Named the admins of the organization".to_owned()),
         LogEvent::Released => ("release", "Released versions for erasure".to_owned()),

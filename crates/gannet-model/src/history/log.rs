@@ -57,7 +57,7 @@ pub enum LogEvent {
     InvitationExtended,
     /// It named a relay for members to add.
     RelayAnnounced,
-    /// A member stated how other grants came about.
+    /// A member stated how other grants came about, or the scope of a cutoff.
     GrantsAnnotated,
     /// An admin of an organization named the other admins.
     AdminsNamed,

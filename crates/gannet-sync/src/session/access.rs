@@ -153,6 +153,14 @@ pub(super) fn is_peer_revoked(state: &RepositoryState, peer: &PeerKey, is_mirror
         && (!is_mirror || state.is_proven_device(peer))
 }
 
+/// Returns whether a grant of `key` descends from an invitation.
+pub(super) fn has_used_invitation(state: &RepositoryState, key: &PeerKey) -> bool {
+    (state
+        .iter_key_grants(key)
+        .flat_map(|grant| state.iter_issuers(grant)))
+    .any(|issuer| issuer.invitation.is_some())
+}
+
 /// Returns the segments that issued the active grant of `key`, or its consent as a courier, and those of its issuers, oldest first.
 pub(super) fn build_grant_chain(
     history: &dyn History,

@@ -161,19 +161,6 @@ pub(super) fn record_contact_results(device: &Device, results: ContactResults) {
     }
 }
 
-/// Settles each synced repository of `results` that has provisional cutoffs. A single sync does that with its notices.
-pub(super) fn settle_provisional_cutoffs(device: &Device, results: &ContactResults) {
-    for (_, id, result) in results {
-        let repository = Repository::new(device.clone(), *id);
-        if matches!(result, ContactResult::Synced { .. }) && repository.has_provisional_cutoffs() {
-            let settlement = repository.settle_concurrent_changes();
-            for description in settlement.unwrap_or_else(|error| vec![error.to_string()]) {
-                tracing::warn!(repository = %id, "{description}");
-            }
-        }
-    }
-}
-
 fn apply_result(repository: &Repository, remote: &PeerKey, result: &ContactResult) -> Result<()> {
     match result {
         ContactResult::Synced { was_reset, .. } => {

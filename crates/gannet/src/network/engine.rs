@@ -110,6 +110,8 @@ pub(super) struct Engine {
     /// Signalled when a repository's members, and a remote's results, may have changed.
     pub members_changed: Notify,
     pub results_changed: Notify,
+    /// The repositories with cutoffs that a sync makes final.
+    pub provisional_ids: Mutex<Vec<RepositoryId>>,
     pub outstanding_work: Mutex<OutstandingWork>,
     /// Signalled when that needs an earlier retry.
     pub problems_changed: Notify,
@@ -151,6 +153,7 @@ impl Engine {
             observer,
             members_changed: Notify::new(),
             results_changed: Notify::new(),
+            provisional_ids: Mutex::default(),
             outstanding_work: Mutex::default(),
             problems_changed: Notify::new(),
             work_changed: Notify::new(),

@@ -7,15 +7,18 @@ use std::{collections::BTreeMap, sync::LazyLock};
 
 use gannet::{Cutoff, RemovalOptions};
 use gannet_core::{
-    Body, GrantId, History, InvitationTerms, MemberState, OperationId, PeerKey, REMOVAL_MARKER,
-    RepositoryState, Revoke, Role, StateUpdate, VerifiedSegment,
+    Body, GrantId, History, InvitationTerms, MemberState, MemoryHistory, OperationId, PeerKey,
+    REMOVAL_MARKER, RepositoryState, Revoke, Role, StateUpdate, VerifiedSegment,
 };
-use gannet_model::member::{RoleChanges, find_active_grant, list_linked_keys};
+use gannet_model::{
+    list_revocable_overridden_grants,
+    member::{RoleChanges, find_active_grant, list_linked_keys},
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::node::{Node, RECOVERY_NODE, create_secret, sync_all};
+use crate::node::{Node, RECOVERY_NODE, create_secret, list_segments, sync_all};
 
 const CREATOR: u8 = 0;
 const ADMIN: u8 = 1;
@@ -244,7 +247,7 @@ impl Scenario {
             );
         }
         assert_eq!(
-            summarize_state(&reload_state(&node)),
+            summarize_state(&reload_state(&node, &node.history)),
             expected,
             "reloaded {description:?}"
         );
@@ -326,8 +329,8 @@ fn summarize_state(state: &RepositoryState) -> Summary {
     }
 }
 
-/// Returns the state of `node` as a store loads it from its rows.
-fn reload_state(node: &Node) -> RepositoryState {
+/// Returns the state of `node` as a store loads it from its rows, with the segments of `source`.
+fn reload_state(node: &Node, source: &MemoryHistory) -> RepositoryState {
     let stored = node
         .history
         .get_state_or_empty(&node.get_repository())
@@ -343,7 +346,7 @@ fn reload_state(node: &Node) -> RepositoryState {
         .collect(),
     };
     state.apply(update).unwrap();
-    state.resolve_causality(&node.history);
+    state.resolve_causality(source);
     state
 }
 
@@ -451,4 +454,67 @@ fn removal_is_final_in_random_interleavings_of_five_actions() {
 #[ignore = "takes minutes of CPU time"]
 fn removal_is_final_in_every_interleaving_of_three_actions() {
     println!("{} histories", Scenario::new().check_extensions(&[], 3));
+}
+
+#[test]
+fn withheld_part_of_a_removal_ends_access_and_excludes_no_work() {
+    let mut creator = Node::create_repository(CREATOR);
+    let mut laptop = creator.add_node(LAPTOP, Role::Writer);
+    laptop.write_file("a", "under the first grant");
+    (creator.run_transaction(|t| t.raise_role(&laptop.get_key(), Role::Admin))).unwrap();
+    let mut reader = creator.add_node(READER, Role::Reader);
+    sync_all(&mut [&mut creator, &mut laptop, &mut reader]);
+    (creator.remove_member(&laptop.get_key(), Cutoff::Current, false)).unwrap();
+
+    let mut segments = list_segments(
+        &creator.history,
+        creator.get_repository(),
+        &reader.get_state(),
+    );
+    assert_eq!(segments.len(), 3, "expected two revocations and an epoch");
+    segments.truncate(1);
+    reader.append_segments(segments);
+    assert!(!reader.is_member(&laptop));
+    reader.assert_files(&[("a", "under the first grant")]);
+}
+
+#[test]
+fn junior_admin_cannot_remove_a_senior_through_its_former_grant() {
+    let mut creator = Node::create_repository(CREATOR);
+    let mut promoter = creator.add_node(ADMIN, Role::Admin);
+    let senior = creator.add_node(LAPTOP, Role::Writer);
+    promoter.pull_from(&creator);
+    let former_grant = find_active_grant(&creator.get_state(), &senior.get_key().signing)
+        .unwrap()
+        .id;
+    (promoter.run_transaction(|t| t.raise_role(&senior.get_key(), Role::Admin))).unwrap();
+    promoter.write_file("a", "between the promotion and the junior's grant");
+    creator.pull_from(&promoter);
+    let mut junior = creator.add_node(READER, Role::Admin);
+
+    let revoke = Revoke {
+        grant: former_grant,
+        cutoff: Vec::new(),
+        replaces: vec![REMOVAL_MARKER],
+    };
+    (junior.run_transaction(|t| t.push_body(Body::Revoke(revoke)))).unwrap();
+    creator.pull_from(&junior);
+    assert!(creator.is_member(&senior));
+}
+
+#[test]
+fn grant_whose_segment_is_unreadable_gives_no_access_and_is_not_revoked() {
+    let mut creator = Node::create_repository(CREATOR);
+    let key = creator.add_node(LAPTOP, Role::Writer).get_key();
+    creator.remove_member(&key, Cutoff::Current, false).unwrap();
+    let mut laptop = creator.add_node(LAPTOP, Role::Writer);
+    let operation = laptop.write_file("a", "after the second grant");
+
+    let mut state = reload_state(&laptop, &MemoryHistory::default());
+    let (point, _) = state.locate(&laptop.history, &operation).unwrap().unwrap();
+    let own_grant = find_active_grant(&state, &creator.get_key().signing).unwrap();
+    assert!(!state.get_membership().is_member(&key.signing) && state.is_effective(point));
+    assert_eq!(list_revocable_overridden_grants(&state, own_grant), []);
+    state.resolve_causality(&laptop.history);
+    assert!(state.get_membership().is_member(&key.signing));
 }

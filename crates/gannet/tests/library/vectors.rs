@@ -224,6 +224,7 @@ fn index_rows_keep_their_encodings() {
         local_cursor: state.get_totals().cursor,
         acknowledged: vec![LOCATOR],
         is_over_quota: false,
+        has_legacy_ticket: true,
         ticket: Some([9; 32]),
     };
     assert_eq!(

@@ -9,7 +9,8 @@ use gannet_core::{
 
 use super::{ExchangeCounts, ExchangeOptions, RetryReason};
 use crate::session::{
-    ExchangeError, Open, Refusal, RepositoryName, access::build_grant_chain,
+    ExchangeError, Open, Refusal, RepositoryName,
+    access::{build_grant_chain, has_used_invitation},
     message::MAX_STATED_REVOCATIONS,
 };
 
@@ -128,7 +129,10 @@ impl Job {
                 false => Vec::new(),
             },
             ticket: self.checkpoint.ticket.filter(|_| !has_cursor),
-            grant_chain: match self.has_grant_chain {
+            // A relay answers a grant chain with a ticket for this key, which outlasts the expiry of an invitation in it.
+            grant_chain: match self.has_grant_chain
+                || (self.checkpoint.has_legacy_ticket && has_used_invitation(state, &local_key))
+            {
                 true => build_grant_chain(history, state, &local_key)?,
                 false => Vec::new(),
             },
@@ -148,6 +152,7 @@ impl Job {
             local_cursor,
             acknowledged: Vec::new(),
             is_over_quota: false,
+            has_legacy_ticket: false,
             ticket: ticket
                 .filter(|_| !self.options.ignores_ticket)
                 .or(old.ticket),

@@ -1,20 +1,22 @@
 //! The tasks of a live network: they follow its syncs, its members, its results and local commits.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use gannet_core::transfer::BlockStorage;
+use gannet_core::{RepositoryId, transfer::BlockStorage};
 use gannet_node::driver::{ConnectionState, Remote, run_blocking};
 use tokio::time::sleep;
 
 use super::Shared;
-use crate::network::{
-    ContactResult,
-    contacts::{
-        ContactResults, list_contact_results, record_contact_results, settle_provisional_cutoffs,
+use crate::{
+    Repository,
+    network::{
+        ContactResult,
+        contacts::{ContactResults, list_contact_results, record_contact_results},
+        engine::Engine,
     },
 };
 
@@ -87,11 +89,12 @@ impl Shared {
             }));
             if !results.is_empty() {
                 let device = self.device.clone();
-                run_blocking(move || {
-                    settle_provisional_cutoffs(&device, &results);
-                    record_contact_results(&device, results)
-                })
-                .await;
+                run_blocking(move || record_contact_results(&device, results)).await;
+            }
+            let ids = std::mem::take(&mut *self.engine.provisional_ids.lock());
+            if !ids.is_empty() {
+                let engine = self.engine.clone();
+                run_blocking(move || settle_provisional_cutoffs(&engine, ids)).await;
             }
         }
     }
@@ -122,6 +125,22 @@ impl Shared {
                     self.engine.resume_waiting_repositories();
                 }
             }
+        }
+    }
+}
+
+/// Settles each repository of `ids`, and notes again those whose cutoffs stay provisional. A single sync does that with its notices.
+fn settle_provisional_cutoffs(engine: &Engine, ids: Vec<RepositoryId>) {
+    for id in BTreeSet::from_iter(ids) {
+        let repository = Repository::new(engine.device.clone(), id);
+        let settlement = repository.settle_concurrent_changes();
+        for description in settlement.unwrap_or_else(|error| vec![error.to_string()]) {
+            tracing::warn!(repository = %id, "{description}");
+        }
+        match repository.has_provisional_cutoffs() {
+            true => engine.provisional_ids.lock().push(id),
+            // A history that cannot be read fails the next update.
+            false => drop(engine.announce_commit(&repository)),
         }
     }
 }

@@ -541,6 +541,10 @@ impl Pass<'_> {
             }
             Err(error) => self.report.maintenance_error = Some(error),
         }
+        if self.open.repository.has_provisional_cutoffs() {
+            self.engine.provisional_ids.lock().push(self.id);
+            self.engine.results_changed.notify_one();
+        }
     }
 
     fn maintain_membership(&mut self) {

@@ -29,9 +29,34 @@ impl Repository {
     /// Returns whether [`Self::tighten_cutoffs`] may have something to write after a sync.
     pub(crate) fn has_provisional_cutoffs(&self) -> bool {
         self.get_state().is_ok_and(|state| {
-            (state.get_membership().iter_partial_cutoffs())
-                .any(|(_, scope)| scope == CutoffScope::Provisional)
+            self.list_tightenable_cutoffs(&state).is_ok_and(|cutoffs| {
+                cutoffs
+                    .iter()
+                    .any(|(_, scope, _)| *scope == CutoffScope::Provisional)
+            })
         })
+    }
+
+    /// Returns the index, scope and target of each revocation whose scope this device can make stricter.
+    fn list_tightenable_cutoffs<'a>(
+        &self,
+        state: &'a RepositoryState,
+    ) -> Result<Vec<(usize, CutoffScope, &'a GrantRecord)>> {
+        let (membership, own_key) = (
+            state.get_membership(),
+            self.local.get_signer()?.get_peer_key(),
+        );
+        let cutoffs = membership
+            .iter_partial_cutoffs()
+            .filter_map(|(index, scope)| {
+                let Body::Revoke(revoke) = &state.get_membership_records()[index].body else {
+                    return None;
+                };
+                let target = state.get_grant(&revoke.grant)?;
+                (membership.can_revoke(state, find_active_grant(state, &own_key)?, target))
+                    .then_some((index, scope, target))
+            });
+        Ok(cutoffs.collect())
     }
 
     /// Ends the provisional scope of each revocation that `is_shared`, and the exception for the removals by a lowered member
@@ -40,21 +65,10 @@ impl Repository {
         &self,
         is_shared: impl Fn(&MembershipRecord) -> bool,
     ) -> Result<()> {
-        let (state, own_key) = (self.get_state()?, self.local.get_signer()?.get_peer_key());
+        let state = self.get_state()?;
         let (membership, records) = (state.get_membership(), state.get_membership_records());
-        let Some(own_grant) = find_active_grant(&state, &own_key) else {
-            return Ok(());
-        };
         let mut ids = BTreeMap::<CutoffScope, Vec<_>>::new();
-        for (index, scope) in membership.iter_partial_cutoffs() {
-            let Body::Revoke(revoke) = &records[index].body else {
-                continue;
-            };
-            let Some(target) = (state.get_grant(&revoke.grant))
-                .filter(|target| membership.can_revoke(&state, own_grant, target))
-            else {
-                continue;
-            };
+        for (index, scope, target) in self.list_tightenable_cutoffs(&state)? {
             let is_pending = |index: &usize| {
                 membership.get_cutoff_scope(*index) == CutoffScope::Provisional
                     && !is_shared(&records[*index])

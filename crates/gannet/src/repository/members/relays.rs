@@ -14,6 +14,9 @@ use crate::{
     member::{RoleChanges, iter_grants, list_revocations},
 };
 
+/// A relay's URL, and the operation that announces it.
+type Announcement = (RemoteUrl, Arc<MembershipRecord>);
+
 /// The file that maps each announced URL that this device has seen to whether it added a remote for it.
 /// The id of each operation that it has seen announce one is a further key.
 const ANNOUNCED_EXTENSION: &str = "announced";
@@ -228,7 +231,7 @@ impl Repository {
     /// former admin added holds its removal. Until then it may be the only relay that works.
     fn select_valid_urls(
         &self,
-        announcements: &[(RemoteUrl, Arc<MembershipRecord>)],
+        announcements: &[Announcement],
         seen: &BTreeMap<String, bool>,
     ) -> Result<Vec<RemoteUrl>> {
         let state = self.get_state()?;
@@ -285,7 +288,7 @@ impl Repository {
     }
 
     /// Returns all announcements, oldest first, or `None` if there never was one.
-    fn list_announcements(&self) -> Result<Option<Vec<(RemoteUrl, Arc<MembershipRecord>)>>> {
+    fn list_announcements(&self) -> Result<Option<Vec<Announcement>>> {
         let (history, state, mut announcements) =
             (self.get_history()?, self.get_state()?, None::<Vec<_>>);
         for record in state.get_membership_records() {

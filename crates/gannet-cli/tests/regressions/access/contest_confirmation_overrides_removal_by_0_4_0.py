@@ -1,8 +1,8 @@
 # Bug: access5-4
-# Requires: GANNET_0_3_0
-"""MB-11, UP-3: a contest winner's plain sync does not undo a concurrent removal, by release 0.3.0, of a device that the winner added.
+# Requires: GANNET_0_4_0
+"""MB-11, UP-3: a contest winner's plain sync does not undo a concurrent removal, by release 0.4.0, of a device that the winner added.
 
-The winner adds a tablet offline while Alice removes the other device. Ann, on 0.3.0, removes the tablet while the winner's sync
+The winner adds a tablet offline while Alice removes the other device. Ann, on 0.4.0, removes the tablet while the winner's sync
 confirms it. Then Alice commits a file. --control: Ann syncs before the winner does.
 """
 
@@ -11,7 +11,7 @@ import pathlib
 from common import *
 
 root = set_up()
-driver, new_binary, old_binary = sys.modules["driver"], harness.BINARY, pathlib.Path(os.environ["GANNET_0_3_0"])
+driver, new_binary, old_binary = sys.modules["driver"], harness.BINARY, pathlib.Path(os.environ["GANNET_0_4_0"])
 url, _, alice, carol = create_repository(root, Relay(root), {"carol": "writer"})
 driver.BINARY = old_binary
 ann = Device(root, "ann")

@@ -14,6 +14,7 @@ use serde_json::Value;
 use crate::{
     content::{identify_content, ignore_missing, list_files, strip_conflict_suffix},
     process::{COMMAND_TIMEOUT, Process},
+    programs::Programs,
     record::{Answer, Event, Exit, Recorder, Version},
 };
 
@@ -55,13 +56,13 @@ pub struct Device<'a> {
 
 impl<'a> Device<'a> {
     /// Names a device below `root`, without creating anything.
-    pub fn new(binary: &'a Path, recorder: &'a Recorder, root: &Path, name: &str) -> Self {
+    pub fn new(programs: &'a Programs, recorder: &'a Recorder, root: &Path, name: &str) -> Self {
         Self {
             name: name.to_owned(),
             home: root.join(format!("{name}-home")),
             directory: root.join(format!("{name}-files")),
             recorder,
-            binary,
+            binary: programs.get_binary(name),
         }
     }
 

@@ -17,6 +17,7 @@ use crate::{
     content::{MARKER, find_cleartext},
     device::Device,
     process::{COMMAND_TIMEOUT, Process},
+    programs::Programs,
     record::{Event, Exit, MIRROR, OBSERVER, RELAY, Recorder, Route},
 };
 
@@ -41,12 +42,16 @@ pub struct Fleet<'a> {
     /// Whether a device's server is `daemon` instead of `serve`.
     pub uses_daemons: bool,
     relay_url: OnceLock<String>,
-    binary: &'a Path,
+    programs: &'a Programs,
 }
 
 impl<'a> Fleet<'a> {
     /// Opens the fleet below `data_directory`, and sets it up from nothing unless the record says that it is ready.
-    pub fn open(binary: &'a Path, recorder: &'a Recorder, data_directory: &Path) -> Result<Self> {
+    pub fn open(
+        programs: &'a Programs,
+        recorder: &'a Recorder,
+        data_directory: &Path,
+    ) -> Result<Self> {
         let root = std::path::absolute(data_directory)?.join("gannet-check");
         let mut fleet = Self {
             devices: Vec::new(),
@@ -55,7 +60,7 @@ impl<'a> Fleet<'a> {
             servers: Mutex::default(),
             uses_daemons: false,
             relay_url: OnceLock::new(),
-            binary,
+            programs,
         };
         fleet.devices = (0..DEVICE_COUNT)
             .map(|index| fleet.get_device(&format!("device{index}")))
@@ -68,7 +73,7 @@ impl<'a> Fleet<'a> {
 
     /// Returns the device `name`, which need not exist yet.
     pub fn get_device(&self, name: &str) -> Device<'a> {
-        Device::new(self.binary, self.recorder, &self.root, name)
+        Device::new(self.programs, self.recorder, &self.root, name)
     }
 
     fn create_repository(&self) -> Result<()> {
@@ -111,7 +116,7 @@ impl<'a> Fleet<'a> {
     /// Starts the relay, the mirror, or the server of the device `node`, at that node's fixed address, and returns its URL.
     pub fn start_server(&self, node: &str, options: &[&str]) -> Result<String> {
         let index = self.devices.iter().position(|device| device.name == node);
-        let mut command = Command::new(self.binary);
+        let mut command = Command::new(self.programs.get_binary(node));
         match index {
             Some(index) => {
                 command.arg("--home").arg(&self.devices[index].home);
@@ -236,7 +241,7 @@ impl<'a> Fleet<'a> {
     /// Returns its `history_digest` if the clone is complete.
     pub fn record_observer(&self, server_url: &str) -> Result<Option<Value>> {
         let directory = tempfile::tempdir()?;
-        let observer = Device::new(self.binary, self.recorder, directory.path(), OBSERVER);
+        let observer = Device::new(self.programs, self.recorder, directory.path(), OBSERVER);
         copy_directory(&self.get_device(OBSERVER).home, &observer.home)?;
         let repository_url = self.recorder.lock_checker().repository_url.clone();
         let repository_id = (repository_url.as_deref())

@@ -12,5 +12,6 @@ mod field;
 mod fleet;
 mod load;
 mod process;
+pub mod programs;
 pub mod record;
 pub mod scenario;

@@ -13,7 +13,8 @@ use anyhow::{Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use gannet_check::{
     checker::Checker,
-    record::{Recorder, read_events},
+    programs::Programs,
+    record::{MIRROR, OBSERVER, RELAY, Recorder, read_events},
     scenario,
 };
 use parking_lot::Mutex;
@@ -27,6 +28,12 @@ struct Arguments {
     /// The binary to check [default: `gannet` beside this binary]
     #[arg(long, global = true)]
     gannet: Option<PathBuf>,
+    /// An earlier release, which the nodes of --old-nodes run
+    #[arg(long, global = true, requires = "old_nodes")]
+    old_gannet: Option<PathBuf>,
+    /// The nodes that run --old-gannet, separated by commas
+    #[arg(long, global = true, requires = "old_gannet", value_delimiter = ',', value_parser = [RELAY, MIRROR, OBSERVER, "device0", "device1", "device2"])]
+    old_nodes: Vec<String>,
     /// The seed of the load and the faults; `run` gives its fleets consecutive seeds
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
@@ -118,20 +125,24 @@ impl Summary {
 
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
-    let binary = match arguments.gannet {
-        Some(binary) => binary,
-        None => env::current_exe()?.with_file_name("gannet"),
+    let programs = Programs {
+        current: match arguments.gannet {
+            Some(binary) => binary,
+            None => env::current_exe()?.with_file_name("gannet"),
+        },
+        old: arguments.old_gannet,
+        old_nodes: arguments.old_nodes,
     };
     let mut summary = Summary::default();
     match &arguments.command {
-        Command::Run(run) => summary = run_fleets(&binary, run, arguments.seed)?,
+        Command::Run(run) => summary = run_fleets(&programs, run, arguments.seed)?,
         Command::Load(load) | Command::Finish(load) => {
             let recorder = Recorder::open(&load.record)?;
             let result = match arguments.command {
                 Command::Load(_) => {
-                    scenario::run_until_killed(&binary, &recorder, &load.data, arguments.seed)
+                    scenario::run_until_killed(&programs, &recorder, &load.data, arguments.seed)
                 }
-                _ => scenario::finish_load(&binary, &recorder, &load.data),
+                _ => scenario::finish_load(&programs, &recorder, &load.data),
             };
             summary.add_record(&load.record, &recorder.lock_checker(), result);
         }
@@ -148,7 +159,7 @@ fn main() -> Result<ExitCode> {
     )))
 }
 
-fn run_fleets(binary: &Path, run: &RunArguments, first_seed: u64) -> Result<Summary> {
+fn run_fleets(programs: &Programs, run: &RunArguments, first_seed: u64) -> Result<Summary> {
     ensure!(run.jobs > 0, "--jobs must be at least 1");
     fs::create_dir_all(&run.directory)?;
     let next_seed = AtomicU64::new(first_seed);
@@ -164,7 +175,7 @@ fn run_fleets(binary: &Path, run: &RunArguments, first_seed: u64) -> Result<Summ
             let record = data_directory.with_extension("jsonl");
             fs::write(&record, "")?;
             let recorder = Recorder::open(&record)?;
-            let result = run_scenario(binary, &recorder, &data_directory, seed, run.steps);
+            let result = run_scenario(programs, &recorder, &data_directory, seed, run.steps);
             let mut summary = summary.lock();
             if summary.add_record(&record, &recorder.lock_checker(), result) {
                 fs::remove_dir_all(data_directory)?;

@@ -11,6 +11,7 @@ use crate::{
     field::{Phase, run_phase},
     fleet::Fleet,
     load::{Load, rewrite_truncated_edits, run_load},
+    programs::Programs,
     record::{Event, Recorder},
 };
 
@@ -18,14 +19,14 @@ use crate::{
 ///
 /// It stops at the first violation, which leaves the disks as they were then.
 pub fn run_faults(
-    binary: &Path,
+    programs: &Programs,
     recorder: &Recorder,
     data_directory: &Path,
     seed: u64,
     step_count: usize,
 ) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut fleet = Fleet::open(binary, recorder, data_directory)?;
+    let mut fleet = Fleet::open(programs, recorder, data_directory)?;
     let mut faults = Fault::ALL;
     faults.shuffle(&mut rng);
     let run_period = |fleet: &Fleet, seed| {
@@ -64,14 +65,14 @@ pub fn run_faults(
 ///
 /// It stops at the first violation, like [`run_faults`].
 pub fn run_field_use(
-    binary: &Path,
+    programs: &Programs,
     recorder: &Recorder,
     data_directory: &Path,
     seed: u64,
     step_count: usize,
 ) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut fleet = Fleet::open(binary, recorder, data_directory)?;
+    let mut fleet = Fleet::open(programs, recorder, data_directory)?;
     let mut phases = Phase::ALL;
     phases.shuffle(&mut rng);
     for phase in phases {
@@ -95,12 +96,12 @@ pub fn run_field_use(
 
 /// Audits what survived the last power loss, then runs the load until the process is killed.
 pub fn run_until_killed(
-    binary: &Path,
+    programs: &Programs,
     recorder: &Recorder,
     data_directory: &Path,
     seed: u64,
 ) -> Result<()> {
-    let fleet = recover_fleet(binary, recorder, data_directory)?;
+    let fleet = recover_fleet(programs, recorder, data_directory)?;
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(recorder.lock_checker().line_number as u64);
     println!("load started");
@@ -116,23 +117,23 @@ pub fn run_until_killed(
 }
 
 /// Audits what survived the last power loss, then converges.
-pub fn finish_load(binary: &Path, recorder: &Recorder, data_directory: &Path) -> Result<()> {
+pub fn finish_load(programs: &Programs, recorder: &Recorder, data_directory: &Path) -> Result<()> {
     ensure!(
         recorder.lock_checker().repository_url.is_some(),
         "the record has no load; run `gannet-check load` first"
     );
-    let fleet = recover_fleet(binary, recorder, data_directory)?;
+    let fleet = recover_fleet(programs, recorder, data_directory)?;
     fleet.converge_through_relay()?;
     fleet.audit_nodes()
 }
 
 fn recover_fleet<'a>(
-    binary: &'a Path,
+    programs: &'a Programs,
     recorder: &'a Recorder,
     data_directory: &Path,
 ) -> Result<Fleet<'a>> {
     let is_resumed = recorder.lock_checker().repository_url.is_some();
-    let fleet = Fleet::open(binary, recorder, data_directory)?;
+    let fleet = Fleet::open(programs, recorder, data_directory)?;
     if is_resumed {
         fleet.devices.iter().try_for_each(rewrite_truncated_edits)?;
         recorder.append_event(Event::PowerLoss)?;

@@ -1,11 +1,11 @@
 //! Runs one fleet through each scenario. It needs the `gannet` binary, which `cargo test --workspace` builds.
 
-use std::process::Command;
+use std::{env, process::Command};
 
 use serde_json::Value;
 
-/// Requires a run of `scenario` with no violation, which counts each of `expected_kinds`.
-fn check_scenario(scenario: &str, expected_kinds: &[&str]) {
+/// Requires a run of `scenario` with `options` and no violation, which counts each of `expected_kinds`.
+fn check_scenario(scenario: &str, options: &[&str], expected_kinds: &[&str]) {
     let directory = tempfile::tempdir().unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_gannet-check"))
         .args([
@@ -21,6 +21,7 @@ fn check_scenario(scenario: &str, expected_kinds: &[&str]) {
             "--directory",
         ])
         .arg(directory.path())
+        .args(options)
         .output()
         .unwrap();
     assert!(
@@ -41,6 +42,7 @@ fn check_scenario(scenario: &str, expected_kinds: &[&str]) {
 fn one_fleet_keeps_every_promise_through_every_fault() {
     check_scenario(
         "disks",
+        &[],
         &[
             "kill relay",
             "bit flip",
@@ -57,6 +59,7 @@ fn one_fleet_keeps_every_promise_through_every_fault() {
 fn one_fleet_keeps_every_promise_in_field_use() {
     check_scenario(
         "field",
+        &[],
         &[
             "bundle convergence",
             "daemon convergence",
@@ -65,4 +68,63 @@ fn one_fleet_keeps_every_promise_in_field_use() {
             "checked refilled file",
         ],
     );
+}
+
+/// Runs the field scenario with release 0.4.0 on `old_nodes`. Skipped without `GANNET_0_4_0`.
+fn check_mixed_fleet(old_nodes: &str) {
+    let Ok(old_binary) = env::var("GANNET_0_4_0") else {
+        assert!(
+            env::var_os("GANNET_TEST_NO_SKIP").is_none(),
+            "GANNET_0_4_0 is not set"
+        );
+        eprintln!("skipped: GANNET_0_4_0 is not set");
+        return;
+    };
+    check_scenario(
+        "field",
+        &["--old-gannet", &old_binary, "--old-nodes", old_nodes],
+        &[
+            "bundle convergence",
+            "daemon convergence",
+            "checked excluded file",
+            "checked mirrored file",
+        ],
+    );
+}
+
+#[test]
+fn mixed_fleet_keeps_every_promise_with_an_old_relay_and_an_old_removed_device() {
+    check_mixed_fleet("relay,device2");
+}
+
+#[test]
+fn mixed_fleet_keeps_every_promise_with_an_old_mirror_and_an_old_admin() {
+    check_mixed_fleet("mirror,device0");
+}
+
+#[test]
+fn each_old_node_runs_the_old_program() {
+    for node in ["relay", "device0"] {
+        let directory = tempfile::tempdir().unwrap();
+        let output = Command::new(env!("CARGO_BIN_EXE_gannet-check"))
+            .args([
+                "run",
+                "--jobs",
+                "1",
+                "--kills",
+                "1",
+                "--steps",
+                "1",
+                "--old-gannet",
+                "/missing/gannet",
+                "--old-nodes",
+                node,
+                "--directory",
+            ])
+            .arg(directory.path())
+            .output()
+            .unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(stderr.contains("/missing/gannet"), "{node}: {stderr}");
+    }
 }

@@ -7,6 +7,7 @@ mod metered;
 mod mirror;
 mod narrow;
 mod order;
+mod profiles;
 mod time_shares;
 
 use std::{fs, net::IpAddr, process::Command, time::Duration};

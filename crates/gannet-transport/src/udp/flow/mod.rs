@@ -11,6 +11,8 @@ mod liveness;
 mod loss_estimate;
 mod pacer;
 mod paged_bytes;
+#[cfg(test)]
+mod profile_tests;
 mod receive_buffer;
 mod received_packets;
 mod resumption;

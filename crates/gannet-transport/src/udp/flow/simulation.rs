@@ -1,8 +1,8 @@
 //! Runs flows over the link emulator's model in virtual time, and checks every delivered byte.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
 
-use gannet_link::{Direction, Impairment, Link, LinkParameters};
+use gannet_link::{Direction, Impairment, Link, LinkParameters, LinkProfile};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,6 +19,8 @@ const IP_AND_UDP_HEADER_BYTES: usize = 28;
 const PACKET_OVERHEAD_BYTES: usize = 27;
 /// The idle timeout of the driver, which ends a connection once the flow's allowance has passed too.
 const DRIVER_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The period of every stream. It is a large prime, so a misplaced range shows.
+const PATTERN_BYTES: usize = 1_000_003;
 /// Timers fire at multiples of this, as tokio's do.
 const TIMER_TICK_US: u64 = 1000;
 
@@ -26,6 +28,7 @@ const TIMER_TICK_US: u64 = 1000;
 #[derive(Clone, Debug)]
 pub(super) struct Scenario {
     pub link: LinkParameters,
+    pub profile: LinkProfile,
     pub impairment: Option<Impairment>,
     pub seed: u64,
     pub upload_bytes: Vec<usize>,
@@ -71,6 +74,8 @@ pub(super) struct Outcome {
     pub timeout_count: usize,
     /// The longest time that a packet waited in a queue during the second half of the run.
     pub max_late_queue_delay: Duration,
+    /// The median of that time over the large packets of the whole run.
+    pub median_queue_delay: Duration,
 }
 
 struct Party {
@@ -107,6 +112,7 @@ struct Network {
     /// When the queue of each direction is empty.
     drain_times: [Duration; 2],
     queue_delays: Vec<(Duration, Duration)>,
+    large_packet_delays: Vec<Duration>,
     packet_count: usize,
     sent_bytes: usize,
     /// The bytes of all downloads, and of the uploads that were not dropped.
@@ -122,6 +128,7 @@ impl Scenario {
     ) -> Self {
         Self {
             link,
+            profile: LinkProfile::default(),
             impairment: None,
             seed,
             upload_bytes: upload_bytes.to_vec(),
@@ -178,11 +185,12 @@ impl Scenario {
             }
         }
         let mut network = Network {
-            link: Link::new(self.link, self.seed),
+            link: Link::with_profile(self.link, self.profile, self.seed),
             random: ChaCha8Rng::seed_from_u64(self.seed),
             in_flight: BTreeMap::new(),
             drain_times: [Duration::ZERO; 2],
             queue_delays: Vec::new(),
+            large_packet_delays: Vec::new(),
             packet_count: 0,
             sent_bytes: 0,
             server_bytes: 0,
@@ -320,7 +328,10 @@ impl Scenario {
                     .queue_delays
                     .iter()
                     .filter(|(time, _)| *time > now / 2);
+                let delays = &mut network.large_packet_delays;
+                delays.sort_unstable();
                 return Ok(Outcome {
+                    median_queue_delay: delays.get(delays.len() / 2).copied().unwrap_or_default(),
                     completion_times,
                     throttlings: clients.map(|party| party.throttling).collect(),
                     bytes_before_throttling,
@@ -400,14 +411,10 @@ impl Party {
         let allowed_bytes = (scenario.read_rate * now.as_secs_f64()) as usize - self.read_bytes;
         let mut bytes = vec![0; self.flow.count_readable_bytes().min(allowed_bytes)];
         self.flow.read(&mut bytes);
-        for byte in bytes {
-            assert_eq!(
-                byte,
-                get_stream_byte(self.read_bytes),
-                "offset {}",
-                self.read_bytes
-            );
-            self.read_bytes += 1;
+        for chunk in bytes.chunks(PATTERN_BYTES) {
+            let expected = get_stream_bytes(self.read_bytes, chunk.len());
+            assert!(chunk == expected, "offset {}", self.read_bytes);
+            self.read_bytes += chunk.len();
         }
         let (client_bytes, server_bytes) = (
             MESSAGE_BYTES + upload_bytes,
@@ -421,9 +428,8 @@ impl Party {
         };
         while self.written_bytes < due_bytes && self.flow.is_writable() {
             let end = due_bytes.min(self.written_bytes + 4096);
-            self.written_bytes += self.flow.write(&Vec::from_iter(
-                (self.written_bytes..end).map(get_stream_byte),
-            ));
+            let bytes = get_stream_bytes(self.written_bytes, end - self.written_bytes);
+            self.written_bytes += self.flow.write(bytes);
         }
         if self.written_bytes == due_bytes {
             self.flow.flush();
@@ -475,7 +481,10 @@ impl Network {
             return;
         };
         self.server_bytes += if is_upload { size } else { 0 };
-        *drain_time = due_time - link.rtt / 2;
+        *drain_time = due_time.saturating_sub(link.rtt / 2).max(now);
+        if size > MAX_DATAGRAM_BYTES / 2 {
+            self.large_packet_delays.push(*drain_time - now);
+        }
         self.queue_delays.push((now, *drain_time - now));
         let copy_count = 1 + usize::from(self.random.random_bool(scenario.disorder_fraction));
         for _ in 0..copy_count {
@@ -492,10 +501,12 @@ impl Network {
     }
 }
 
-/// Returns the byte at `offset` of every stream. It has no short period, so a misplaced range shows.
-fn get_stream_byte(offset: usize) -> u8 {
-    ((offset as u64)
-        .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-        .wrapping_pow(2)
-        >> 56) as u8
+/// Returns up to [`PATTERN_BYTES`] of every stream, from `offset`.
+fn get_stream_bytes(offset: usize, length: usize) -> &'static [u8] {
+    static PATTERN: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        let mut pattern = vec![0; PATTERN_BYTES];
+        ChaCha8Rng::seed_from_u64(0).fill(&mut pattern[..]);
+        pattern.repeat(2)
+    });
+    &PATTERN[offset % PATTERN_BYTES..][..length]
 }

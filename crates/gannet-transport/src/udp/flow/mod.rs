@@ -2,6 +2,7 @@
 //!
 //! Times are durations since the connection began.
 
+mod bbr;
 mod congestion;
 mod erasure_code;
 #[cfg(test)]

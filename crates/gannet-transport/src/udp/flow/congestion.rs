@@ -99,8 +99,6 @@ pub(super) struct RateController {
     interval: Option<(Sample, Delays)>,
     empty_queue_start: Option<f64>,
     backoff: Option<Backoff>,
-    model: super::bbr::Model,
-    pub window_bytes: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -143,8 +141,6 @@ impl RateController {
             interval: None,
             empty_queue_start: None,
             backoff: None,
-            model: Default::default(),
-            window_bytes: f64::MAX,
         }
     }
 
@@ -248,12 +244,6 @@ impl RateController {
                 .add_freed_shares(rate, sample.pacing.sharer_count)
                 .min(rate.max(self.rate));
             self.update_baseline(&interval);
-        }
-        if !sample.pacing.is_first_flight
-            && self.capacity.is_some()
-            && let Some(output) = self.model.handle_sample(sample, self.get_control_rtt())
-        {
-            (self.rate, self.window_bytes) = output;
         }
         self.rate = self.rate.clamp(self.limit_to_share(MIN_RATE), MAX_RATE);
     }

@@ -2,7 +2,6 @@
 //!
 //! Times are durations since the connection began.
 
-mod bbr;
 mod congestion;
 mod erasure_code;
 #[cfg(test)]

@@ -522,7 +522,7 @@ impl Flow {
             MIN_IN_FLIGHT_BYTES.max((self.controller.get_rate() * duration.as_secs_f64()) as usize)
         };
         if self.controller.has_capacity() {
-            return limit.min(MIN_IN_FLIGHT_BYTES.max(self.controller.window_bytes as usize));
+            return limit;
         }
         // Until the link is measured, the limit grows with the bytes delivered, as in slow start.
         // A server's first flight may have waited for validation, so on an unshared link a second follows it.

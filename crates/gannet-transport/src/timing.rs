@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// The most that measurements add to a timeout.
@@ -14,6 +15,9 @@ pub const MAX_DELAY_ALLOWANCE: Duration = Duration::from_secs(20 * 60);
 const SILENCE_FACTOR: u32 = 3;
 /// A silence is recent for this many times its own length.
 const SILENCE_MEMORY_FACTOR: u32 = 10;
+/// The remembered loss covers about the first number of packets, and counts at least the second.
+const LOSS_MEMORY_PACKETS: u64 = 2000;
+const MIN_LOSS_PACKETS: u64 = 40;
 
 /// A handle to one connection's measurements. Clones share them and outlive the connection.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +38,38 @@ pub(crate) struct Allowance {
     pub incoming_capacity: u64,
     /// Whether other connections are known to send over the link.
     pub is_link_shared: bool,
+    pub loss_counts: LossCounts,
+    /// Whether the path drops large packets, if the connection has shown it.
+    pub has_mtu_black_hole: Option<bool>,
+}
+
+/// Received packets, and the gaps between their numbers. A gap counts once, so an overflow or an outage adds little.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LossCounts {
+    pub(crate) packet_count: u32,
+    pub(crate) gap_count: u32,
+}
+
+impl LossCounts {
+    /// Returns the sum, scaled down to [`LOSS_MEMORY_PACKETS`].
+    pub(crate) fn add_counts(self, other: Self) -> Self {
+        let packet_count = u64::from(self.packet_count) + u64::from(other.packet_count);
+        let gap_count = u64::from(self.gap_count) + u64::from(other.gap_count);
+        let divisor = packet_count.max(LOSS_MEMORY_PACKETS);
+        // Rounding down lets old gaps fade on a link that has become clean.
+        let scale = |count: u64| (count * LOSS_MEMORY_PACKETS / divisor) as u32;
+        Self {
+            packet_count: scale(packet_count),
+            gap_count: scale(gap_count),
+        }
+    }
+
+    /// Returns the percentage of lost packets, without the first gap, which may be chance.
+    pub(crate) fn compute_percent(self) -> u8 {
+        let gap_count = u64::from(self.gap_count.saturating_sub(1));
+        (100 * gap_count / u64::from(self.packet_count).max(MIN_LOSS_PACKETS)).min(100) as u8
+    }
 }
 
 #[derive(Debug, Default)]

@@ -51,7 +51,7 @@ pub(super) async fn detect_address_change(next_hop: NextHop, counters: &ByteCoun
 }
 
 /// Returns `None` if there is no route, in which case the old address may still return. It sends nothing.
-fn find_source(destination: SocketAddr) -> Option<IpAddr> {
+pub(super) fn find_source(destination: SocketAddr) -> Option<IpAddr> {
     let socket = UdpSocket::bind(get_wildcard_address(destination)).ok()?;
     socket.connect(destination).ok()?;
     Some(socket.local_addr().ok()?.ip())

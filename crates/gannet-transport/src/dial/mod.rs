@@ -8,6 +8,7 @@ mod probe;
 mod prober;
 mod race;
 pub(crate) mod schedule;
+mod verdicts;
 
 use std::{
     net::{IpAddr, Ipv4Addr},
@@ -33,6 +34,7 @@ pub use options::{DialOptions, Persistence, Protocol, Route, RouteMemory};
 use probe::Answer;
 use prober::{Event, Prober};
 use race::{Race, RacePlan};
+use verdicts::Network;
 
 /// Longer timeouts are cut to this, so that a deadline cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -57,6 +59,8 @@ pub struct Dialer {
     failure_count: u32,
     timeout_count: u32,
     neighbor_count: u64,
+    /// How long the latest wait for an absent server took.
+    previous_outage: Option<Duration>,
 }
 
 /// Reads the state of a [`Dialer`] while another task uses it.
@@ -154,6 +158,7 @@ impl Dialer {
             failure_count: 0,
             timeout_count: 0,
             neighbor_count: 0,
+            previous_outage: None,
         })
     }
 
@@ -168,6 +173,10 @@ impl Dialer {
         let probe_round_trip = (probe_result.as_ref())
             .filter(|(_, answer)| !answer.may_follow_retransmission())
             .map(|(_, answer)| answer.round_trip);
+        let network = match memory.verdicts.needs_network() {
+            true => self.server.identify_network(probe_round_trip),
+            false => Network::default(),
+        };
         let plan = RacePlan {
             server: self.server.clone(),
             timeout: timeout.min(MAX_TIMEOUT),
@@ -181,17 +190,21 @@ impl Dialer {
                     && probe_round_trip.is_some_and(|time| memory.matches_round_trip(time)),
                 has_short_answer: self.server.options.expects_short_answer,
                 neighbor_count: self.neighbor_count,
+                has_mtu_black_hole: memory.verdicts.has_mtu_black_hole(),
+                loss_percent: memory.loss_counts.compute_percent(),
                 timeout_count: self.timeout_count,
                 keepalive_interval: memory
                     .keepalive_ms
                     .map(|time| Duration::from_millis(time.into())),
             },
             is_stream_unproven: self.failure_count > 0,
-            prefers_tcp: self.fallback.prefers_tcp,
+            prefers_tcp: self.fallback.prefers_tcp || memory.verdicts.has_udp_failure(network),
             throttled_period_limit: match self.server.options.is_local {
                 // No firewall throttles a local network, and a trial would interrupt the site's heartbeats.
                 true => u32::MAX,
-                false => self.fallback.get_throttled_period_limit(),
+                false => {
+                    fallback::compute_period_limit(memory.verdicts.count_failed_trials(network))
+                }
             },
             observations: self.fallback.observations.clone(),
             probe_round_trip,
@@ -226,6 +239,9 @@ impl Dialer {
     ) {
         let (mut prober, no_request) = (Prober::new(self.server.clone()), Notify::new());
         prober.delay_streams(schedule::compute_stream_delay(self.failure_count));
+        self.previous_outage
+            .inspect(|&outage| prober.expect_return(outage));
+        let start_time = Instant::now();
         let (mut deadline, mut on_error) =
             (Instant::now() + timeout.min(MAX_TIMEOUT), Some(on_error));
         let (last_socket, mut packet_count) = (self.server.last_socket.lock().take(), 0);
@@ -248,6 +264,9 @@ impl Dialer {
             };
             let error = match event {
                 Ok(Event::Answered(answer)) => {
+                    if prober.find_probe_gap(&answer).is_some() {
+                        self.previous_outage = Some(start_time.elapsed());
+                    }
                     return *self.probe_result.get_mut() = Some((prober, answer));
                 }
                 Ok(Event::Resolved) => continue,
@@ -317,13 +336,20 @@ impl Dialer {
             .keepalive_interval
             .filter(|_| !self.server.memory.lock().is_loopback());
         let outage = keepalive_interval.map(|interval| {
-            outage::detect_outage(
-                &self.server,
-                &self.counters,
-                &timing,
-                interval,
-                probe_request,
-            )
+            let timing = &timing;
+            async move {
+                if self.server.options.persistence != Persistence::Always {
+                    self.fallback.observations.socket.wait().await;
+                }
+                outage::detect_outage(
+                    &self.server,
+                    &self.counters,
+                    timing,
+                    interval,
+                    probe_request,
+                )
+                .await
+            }
         });
         let address_change = async {
             let next_hop = *self.fallback.observations.next_hop.wait().await;
@@ -331,7 +357,7 @@ impl Dialer {
         };
         tokio::select! {
             () = address_change => {}
-            () = self.fallback.wait_for_protocol_change(udp_retry_delay) => {}
+            () = self.fallback.wait_for_protocol_change(&self.server, udp_retry_delay) => {}
             Some(silence) = futures_util::future::OptionFuture::from(outage) => {
                 self.outage.get_or_init(|| silence);
                 // Otherwise the kernel sends the old bytes beside their copy once the link returns.
@@ -351,7 +377,8 @@ impl Dialer {
     pub fn record_end(&mut self, end: ConnectionEnd) -> bool {
         let memory = self.get_handle().get_memory();
         *self.server.memory.lock() = memory;
-        self.fallback.record_end(end);
+        self.fallback
+            .record_end(&self.server, end, self.outage.get().is_some());
         (self.counters, self.outage) =
             (self.server.probe_counters.create_sibling(), OnceLock::new());
         let is_established = std::mem::take(&mut *self.server.timing.lock())
@@ -376,14 +403,18 @@ impl Dialer {
 impl DialerHandle {
     /// Returns what a later dialer for this server should start from.
     pub fn get_memory(&self) -> RouteMemory {
-        let memory = self.0.memory.lock().clone();
+        let mut memory = self.0.memory.lock().clone();
         let allowance = self.get_timing().get_allowance().unwrap_or_default();
+        if let Some(has_black_hole) = allowance.has_mtu_black_hole {
+            memory.verdicts.set_mtu_black_hole(has_black_hole);
+        }
         let keepalive_ms = (allowance.keepalive_interval).map(|time| time.as_millis() as u32);
         let select_known = |measured, remembered| if measured > 0 { measured } else { remembered };
         RouteMemory {
             download_capacity: select_known(allowance.incoming_capacity, memory.download_capacity),
             upload_capacity: select_known(allowance.outgoing_capacity, memory.upload_capacity),
             keepalive_ms: keepalive_ms.or(memory.keepalive_ms),
+            loss_counts: memory.loss_counts.add_counts(allowance.loss_counts),
             ..memory
         }
     }
@@ -411,6 +442,16 @@ impl Server {
     fn is_former_address(&self, address: IpAddr) -> bool {
         let resolved = self.resolved_addresses.lock();
         !resolved.is_empty() && resolved.iter().all(|other| other.ip() != address)
+    }
+
+    /// Identifies the current network by the local address, and by `round_trip` or else the remembered one.
+    fn identify_network(&self, round_trip: Option<Duration>) -> Network {
+        let address = self.memory.lock().addresses.first().copied();
+        let round_trip = round_trip.unwrap_or_else(|| self.get_round_trip());
+        Network {
+            local_address: address.and_then(local_address::find_source),
+            round_trip_ms: round_trip.as_millis().try_into().unwrap_or(u16::MAX),
+        }
     }
 
     fn get_round_trip(&self) -> Duration {

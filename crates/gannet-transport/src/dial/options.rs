@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, net::SocketAddr, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{TransportError, resolve::MAX_ADDRESS_COUNT};
+use super::verdicts::Verdicts;
+use crate::{TransportError, resolve::MAX_ADDRESS_COUNT, timing::LossCounts};
 
 /// The variation of a round trip that does not indicate another path.
 const ROUND_TRIP_JITTER: Duration = Duration::from_millis(10);
@@ -47,6 +48,7 @@ pub struct DialOptions {
     /// Whether probes for an absent server stay below 3 MB a day. Otherwise one leaves every second.
     pub is_metered: bool,
     /// How often the server sends keepalives on a stream. With it, an outage ends a connection within seconds.
+    /// With [`Persistence::UntilDone`] that holds only for a stream, since UDP resumes sooner by itself.
     pub keepalive_interval: Option<Duration>,
     /// Whether the server was found on the local network, so that `Auto` tries no HTTPS and assumes no throttling.
     pub is_local: bool,
@@ -84,6 +86,10 @@ pub struct RouteMemory {
     pub download_capacity: u64,
     /// The interval of UDP keepalives, as adapted to the NATs on the path.
     pub keepalive_ms: Option<u32>,
+    /// The recent packets that UDP received and missed.
+    pub loss_counts: LossCounts,
+    /// What the network does to UDP.
+    pub verdicts: Verdicts,
 }
 
 impl DialOptions {
@@ -124,6 +130,7 @@ impl RouteMemory {
                 duration = duration.min(round_trip * 3 / 2 + ROUND_TRIP_JITTER);
                 if !self.matches_round_trip(round_trip) {
                     (self.upload_capacity, self.download_capacity) = (0, 0);
+                    self.loss_counts = LossCounts::default();
                 }
             }
         }

@@ -71,8 +71,9 @@ async fn dial_https_port(
 ) -> Result<TcpStream, TransportError> {
     #[cfg(feature = "https")]
     if let Some(proxy) = &server.proxy {
+        let is_remembered = server.memory.lock().route == Some(Route::Https(port));
         return proxy
-            .open_tunnel(&server.build_url(port).format_authority())
+            .open_tunnel(&server.build_url(port).format_authority(), is_remembered)
             .await;
     }
     Ok(dial_port(server, port, excluded).await?)

@@ -349,6 +349,10 @@ impl Race {
 
     fn start_waiting_tcp(&mut self) {
         if let Some((_, answer)) = self.waiting_tcp.take() {
+            // An MTU black hole drops a full first flight and passes TCP's handshake, but then nothing of TCP.
+            self.flights
+                .iter()
+                .for_each(|flight| flight.monitor.request_ping());
             self.start_stream(answer);
         }
     }
@@ -447,6 +451,7 @@ impl Race {
             if has_udp && round_trip > LOCAL_NETWORK_RTT {
                 drop(plan.observations.choice.set(Choice::Tcp {
                     counters: plan.counters,
+                    handshake_time: Instant::now(),
                 }));
             }
         }

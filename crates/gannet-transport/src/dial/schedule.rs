@@ -16,6 +16,11 @@ const SHORT_LIFETIME: Duration = Duration::from_millis(950);
 const LONG_PROBE_PERIOD: u32 = 32;
 const LONG_STREAM_LIFETIME: Duration = Duration::from_millis(3900);
 const UDP_LIFETIMES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(300)];
+/// An unlikely route is probed too rarely to wait for a long probe, so each lasts until the second repeated SYN.
+const UNLIKELY_LIFETIME: Duration = Duration::from_millis(1950);
+/// After an outage up to this long, the next gets this many probes in each such time, for twice that time.
+const MAX_SHORT_OUTAGE: Duration = Duration::from_secs(25);
+const PROBES_PER_SHORT_OUTAGE: u32 = 20;
 /// Probes behind an unanswered first flight slow to this fraction of its age, because they share its queue.
 const PENDING_AGE_DIVISOR: u32 = 12;
 const MAX_PENDING_INTERVAL: Duration = Duration::from_secs(30);
@@ -91,9 +96,23 @@ impl ProbeHistory {
                 LONG_STREAM_LIFETIME + 4 * round_trip
             }
             (_, true) => LONG_STREAM_LIFETIME + 16 * round_trip,
+            (_, false) if self.rank == Rank::Unlikely => UNLIKELY_LIFETIME.max(2 * round_trip),
             (_, false) => SHORT_LIFETIME.max(2 * round_trip),
         }
     }
+}
+
+/// Returns for how long an outage after one of `previous_outage` gets more probes, and their interval.
+/// They cost at most about as much as one reconnection.
+pub(super) fn plan_short_outage(
+    previous_outage: Duration,
+    round_trip: Duration,
+) -> Option<(Duration, Duration)> {
+    let interval = (previous_outage / PROBES_PER_SHORT_OUTAGE)
+        .max(FIRST_INTERVAL)
+        .max(round_trip / 2);
+    (previous_outage <= MAX_SHORT_OUTAGE)
+        .then_some((2 * PROBES_PER_SHORT_OUTAGE * interval, interval))
 }
 
 /// Returns the shortest interval of probes while a first flight of this `age` is unanswered.
@@ -155,6 +174,15 @@ mod tests {
     }
 
     #[test]
+    fn short_outage_adds_at_most_40_probes_to_the_next() {
+        let [seconds, milliseconds] = [Duration::from_secs, Duration::from_millis];
+        let plan_outage = |length| plan_short_outage(seconds(length), milliseconds(50));
+        assert_eq!(plan_outage(2), Some((seconds(8), milliseconds(200))));
+        assert_eq!(plan_outage(10), Some((seconds(20), milliseconds(500))));
+        assert_eq!(plan_outage(60), None);
+    }
+
+    #[test]
     fn probes_for_a_server_that_was_reached_over_udp_cost_under_3_mb_a_day() {
         for (address, header_bytes) in [("192.0.2.1:1", 20), ("[2001:db8::1]:1", 40)] {
             for is_rejected in [false, true] {
@@ -168,7 +196,12 @@ mod tests {
                         Rank::Preferred,
                         udp_bytes,
                     ),
-                    (Route::Tcp, Rank::Unlikely, tcp_bytes + udp_bytes),
+                    // A silent probe includes one repeated SYN.
+                    (
+                        Route::Tcp,
+                        Rank::Unlikely,
+                        (2 - u32::from(is_rejected)) * tcp_bytes + udp_bytes,
+                    ),
                     (Route::Https(443), Rank::Unlikely, tcp_bytes),
                 ];
                 let intervals = routes.map(|(route, rank, _)| {

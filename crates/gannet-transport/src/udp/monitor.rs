@@ -37,6 +37,11 @@ impl PathMonitor {
         self.0.update(|endpoint| endpoint.timing = timing.clone());
     }
 
+    /// Sends a ping, which carries the handshake in a small packet.
+    pub fn request_ping(&self) {
+        self.0.update(|endpoint| endpoint.flow.request_probe());
+    }
+
     /// Reports that a probe from `probe_time` was answered before the handshake.
     pub fn declare_first_flight_lost(&self, probe_time: Instant) {
         self.0

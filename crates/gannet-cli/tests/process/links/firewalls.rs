@@ -18,6 +18,58 @@ fn assert_used_udp(site: &Site, device: &Device) {
     );
 }
 
+/// Returns the verdicts in the device's record of its link.
+fn read_verdicts(device: &Device) -> Value {
+    let record = fs::read(&list_files(&device.home.join("links"))[0]).unwrap();
+    serde_json::from_slice::<Value>(&record).unwrap()["routes"][0][1]["verdicts"].take()
+}
+
+/// Returns a link with `profile`, and a device behind it.
+fn add_profiled_device(site: &Site, profile: &str) -> (LinkId, Device) {
+    let link =
+        (site.emulator).add_profiled_link(create_link(200, [8000; 2]), profile.parse().unwrap());
+    let address = site
+        .emulator
+        .add_route(link, site.relay_link, RELAY_PORT)
+        .unwrap();
+    (link, site.create_device(profile, address.ip()))
+}
+
+#[test]
+fn second_sync_sends_no_data_over_udp_that_was_blocked_after_its_handshake() {
+    let Some(site) = Site::start(create_link(200, [8000; 2]), &[]) else {
+        return;
+    };
+    let (_, alice) = add_profiled_device(&site, "udp_dies");
+    // On a loaded machine, TCP can win the first handshake.
+    let has_verdict = |seed| {
+        fs::remove_dir_all(alice.home.join("links")).unwrap();
+        push_file(&alice, seed, 100_000);
+        !read_verdicts(&alice)["udp_failure"].is_null()
+    };
+    assert!((1..5).any(has_verdict));
+    let rule = "udp length > 100 counter";
+    run_tool("nft", &format!("add rule inet site output {rule}"));
+    push_file(&alice, 5, 100_000);
+    let rules = Process::spawn(Command::new("nft").args(["list", "ruleset"])).wait();
+    rules.assert_stdout_contains("counter packets 0 ");
+}
+
+#[test]
+fn second_sync_loses_only_probes_in_an_mtu_black_hole() {
+    let Some(site) = Site::start(create_link(200, [8000; 2]), &[]) else {
+        return;
+    };
+    let (link, mut alice) = add_profiled_device(&site, "mtu_1200");
+    alice.variables.push(("GANNET_TRANSPORT", "udp".into()));
+    let count_dropped_bytes = || site.emulator.get_counters(link).upload.filtered_bytes;
+    push_file(&alice, 1, 20_000);
+    let dropped_bytes = count_dropped_bytes();
+    assert!(dropped_bytes > 5000, "{dropped_bytes}");
+    push_file(&alice, 2, 20_000);
+    assert!(count_dropped_bytes() - dropped_bytes <= 1260);
+}
+
 #[test]
 fn sync_passes_a_router_that_rejects_tcp_and_forwards_udp() {
     let Some(site) = start_site(600) else { return };

@@ -13,6 +13,9 @@ pub(super) fn classify_end(result: &Result<(), ConnectionError>) -> ConnectionEn
         Err(ConnectionError::Transport(
             TransportError::ConnectTimeout { .. } | TransportError::HandshakeTimeout { .. },
         )) => ConnectionEnd::Timeout,
+        Err(ConnectionError::Silent { .. } | ConnectionError::Stalled { .. }) => {
+            ConnectionEnd::Silent
+        }
         _ => ConnectionEnd::Other,
     }
 }

@@ -371,7 +371,7 @@ impl RemoteContext {
                     RetryPolicy::Live => Persistence::Always,
                 },
                 is_metered: self.policy == RetryPolicy::Live && node.kind == PartyKind::Device,
-                keepalive_interval: (self.policy == RetryPolicy::Live)
+                keepalive_interval: (!matches!(self.policy, RetryPolicy::AfterCut(_)))
                     .then(|| self.get_keepalive_request()),
                 is_local: plan.is_member_only,
                 other_https_ports: plan.other_https_ports.clone(),
@@ -487,7 +487,9 @@ impl RemoteContext {
             let end = classify_end(&result);
             let was_established = dialer.record_end(end);
             has_contact |= was_established;
-            let is_reachable = result.is_ok() || (was_established && end != ConnectionEnd::Other);
+            let is_reachable = result.is_ok()
+                || (was_established
+                    && !matches!(end, ConnectionEnd::Other | ConnectionEnd::Silent));
             should_probe = !is_reachable && !matches!(self.policy, RetryPolicy::AfterCut(_));
             let error = match result {
                 Ok(()) if *self.stop.borrow() => return,

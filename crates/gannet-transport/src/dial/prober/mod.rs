@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{
     Protocol, Route, Server,
     probe::{Answer, run_probe},
-    schedule::{ProbeHistory, Rank, compute_pending_interval},
+    schedule::{ProbeHistory, Rank, compute_pending_interval, plan_short_outage},
 };
 use crate::{DEFAULT_HTTPS_PORT, TransportError, resolve::resolve_host};
 
@@ -28,7 +28,8 @@ const KERNEL_RETRY_PERIOD: Duration = Duration::from_secs(8);
 
 /// More than can leave before the answer to one arrives.
 const MAX_RECENT_PROBES: usize = 32;
-const PROXY_PROBE_LIFETIME: Duration = Duration::from_secs(8);
+/// A proxy gets a new request for an absent server only every 12 s, so each stays open until the next.
+const PROXY_PROBE_LIFETIME: Duration = Duration::from_secs(13);
 
 type Resolution = BoxFuture<'static, Result<bool, TransportError>>;
 /// Yields `None` if nothing answers within the probe's lifetime.
@@ -54,6 +55,8 @@ pub(super) struct Prober {
     /// When the resolver, TCP or the proxy first failed.
     rejection_time: Option<Instant>,
     is_unreachable: bool,
+    /// Until when the previous outage would have ended, with a margin, and the longest interval of probes meanwhile.
+    expected_return: Option<(Instant, Duration)>,
     /// The timeout of the connection that these probes are for.
     connect_timeout: Option<Duration>,
     /// Since when a first flight over UDP is unanswered.
@@ -98,6 +101,7 @@ impl Prober {
             resolution_error: None,
             rejection_time: None,
             is_unreachable: false,
+            expected_return: None,
             connect_timeout: None,
             flight_time: None,
             failed_addresses: Vec::new(),
@@ -120,6 +124,12 @@ impl Prober {
                 candidate.earliest_time += delay;
             }
         }
+    }
+
+    /// Probes the preferred route more often while an outage as short as `previous_outage` may end.
+    pub fn expect_return(&mut self, previous_outage: Duration) {
+        self.expected_return = plan_short_outage(previous_outage, self.server.get_round_trip())
+            .map(|(duration, interval)| (Instant::now() + duration, interval));
     }
 
     /// Forgets earlier failures, and gives the first probe of each route the `timeout` of a connection.
@@ -389,7 +399,13 @@ impl Prober {
         let age = self
             .flight_time
             .map(|time| probe_time.saturating_duration_since(time));
-        let interval = self.describe_candidate(candidate).compute_interval();
+        let history = self.describe_candidate(candidate);
+        let interval = match self.expected_return {
+            Some((end, interval)) if probe_time < end && history.rank == Rank::Preferred => {
+                interval.min(history.compute_interval())
+            }
+            _ => history.compute_interval(),
+        };
         let interval = interval.max(age.map_or(Duration::ZERO, compute_pending_interval));
         Some(candidate.earliest_time.max(probe_time + interval))
     }

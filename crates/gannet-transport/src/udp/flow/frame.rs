@@ -35,6 +35,7 @@ pub(super) struct Frame {
     /// The sender has more stream data waiting.
     pub has_backlog: bool,
     /// The sender has unsent data, and its rate is far below the capacity that its first packets showed.
+    /// With an empty body it means instead that packets still arrive as close together as those did.
     pub is_throttled: bool,
     pub body: Body,
 }

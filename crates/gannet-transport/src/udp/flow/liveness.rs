@@ -58,6 +58,8 @@ impl Flow {
             keepalive_interval: Some(self.liveness.keepalive_interval),
             outgoing_capacity: self.outgoing_capacity,
             is_link_shared: self.controller.is_link_shared(),
+            loss_counts: self.received_packets.get_loss_counts(),
+            has_mtu_black_hole: self.sent_packets.mtu.has_black_hole(),
             incoming_capacity: self.received_packets.estimate_capacity(),
         }
     }

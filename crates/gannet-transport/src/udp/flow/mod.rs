@@ -8,9 +8,9 @@ mod erasure_code;
 mod field_tests;
 mod frame;
 mod liveness;
-mod loss_estimate;
 mod pacer;
 mod paged_bytes;
+mod path_mtu;
 #[cfg(test)]
 mod profile_tests;
 mod receive_buffer;
@@ -61,7 +61,9 @@ const PACKET_BYTES: f64 = MAX_DATAGRAM_BYTES as f64;
 /// The stream bytes that may be sent before the receiver states its window.
 const INITIAL_WINDOW_BYTES: u64 = 256 * 1024;
 /// The most stream bytes that either side buffers per direction.
-const MAX_WINDOW_BYTES: u64 = 8 << 20;
+const MAX_WINDOW_BYTES: u64 = 32 << 20;
+/// A client's first window. Each side's window grows by the bytes that it has read.
+const INITIAL_CLIENT_WINDOW_BYTES: u64 = 8 << 20;
 /// A write is refused while this much time of data is unsent, within `UNSENT_BYTES`.
 const UNSENT_SECONDS: f64 = 0.010;
 const UNSENT_BYTES: std::ops::RangeInclusive<usize> = 4 * 1024..=512 * 1024;
@@ -158,7 +160,7 @@ impl Flow {
             role,
             send_buffer: SendBuffer::default(),
             receive_buffer: ReceiveBuffer::new(match role {
-                Role::Client => MAX_WINDOW_BYTES,
+                Role::Client => INITIAL_CLIENT_WINDOW_BYTES,
                 Role::Server => INITIAL_WINDOW_BYTES,
             }),
             sent_packets: SentPackets::default(),
@@ -289,6 +291,10 @@ impl Flow {
         }
         let time = packet.arrival_time;
         self.has_peer_backlog = frame.has_backlog;
+        self.sent_packets.mtu.record_arrival(packet.size);
+        if frame.body == Body::Empty {
+            self.controller.has_tight_pairs = frame.is_throttled;
+        }
         let is_first_answer = self.is_unanswered();
         self.measure_first_flight(&frame, packet.size, time);
         if frame.ack.is_none() && self.get_unanswered_time(time) > self.get_stall_timeout() / 2 {
@@ -390,6 +396,7 @@ impl Flow {
                 arrival_time: ack.arrival.time.as_secs_f64(),
                 arrived_bytes: ack.arrival.total_bytes as f64,
                 rtt: round_trip.latest.as_secs_f64(),
+                ack_time: now.as_secs_f64(),
             };
             let capacity = (ack.capacity > 0).then_some(ack.capacity as f64);
             self.controller.handle_sample(sample, capacity);

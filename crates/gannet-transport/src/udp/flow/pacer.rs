@@ -14,6 +14,8 @@ const MAX_PREEMPTION_SLACK_BYTES: f64 = 16.0 * PACKET_BYTES;
 /// A train holds the packets of this fraction of a round trip, within `TRAIN_PACKETS`.
 const TRAIN_RTT_FRACTION: f64 = 1.0 / 16.0;
 const TRAIN_PACKETS: RangeInclusive<f64> = 1.0..=16.0;
+/// With more packets per round trip, they leave at least in pairs, which keep the capacity up to date.
+const MIN_PAIRED_WINDOW_PACKETS: f64 = 4.8;
 /// The shortest train, and the size of the bucket, until the link is measured.
 const UNMEASURED_PACKETS: RangeInclusive<f64> = 4.0..=10.0;
 
@@ -69,10 +71,10 @@ impl Pacer {
 fn compute_train_bytes(controller: &RateController) -> f64 {
     let rtt = controller.get_min_rtt().unwrap_or_default().as_secs_f64();
     let packet_count = controller.get_rate() * rtt * TRAIN_RTT_FRACTION / PACKET_BYTES;
-    let min_count = if controller.has_capacity() {
-        TRAIN_PACKETS
-    } else {
-        UNMEASURED_PACKETS
+    let min_count = match controller.has_capacity() {
+        true if packet_count / TRAIN_RTT_FRACTION > MIN_PAIRED_WINDOW_PACKETS => 2.0,
+        true => *TRAIN_PACKETS.start(),
+        false => *UNMEASURED_PACKETS.start(),
     };
-    packet_count.clamp(*min_count.start(), *TRAIN_PACKETS.end()) * PACKET_BYTES
+    packet_count.clamp(min_count, *TRAIN_PACKETS.end()) * PACKET_BYTES
 }

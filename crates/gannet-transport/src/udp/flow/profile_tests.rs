@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gannet_link::{Direction, Link, LinkParameters, LinkProfile};
+use gannet_link::{Direction, Impairment, Link, LinkParameters, LinkProfile};
 use rayon::prelude::*;
 
 use super::simulation::Scenario;
@@ -46,16 +46,21 @@ impl Case {
     fn create_scenario(self, index: u64, [upload, download]: [usize; 2]) -> Scenario {
         Scenario {
             profile: self.profile,
+            remembers_mtu_black_hole: self.profile.get_mtu().is_some_and(|mtu| mtu < 1260),
             start_times: vec![Duration::from_millis(index * 7919 % 60_000)],
             ..Scenario::new(self.link, self.first_seed + index, &[upload], download)
         }
     }
 
     /// Returns the median, the 95th and the 99th percentile of the time over the floor.
-    /// With `has_probed`, the time includes the probe, and the device remembers the nominal capacity.
+    /// With `has_probed`, the time includes the probe, and the device remembers the nominal capacity and an earlier sync's loss.
     fn measure_syncs(self, byte_counts: [usize; 2], has_probed: bool, count: u64) -> [f64; 3] {
+        let earlier_sync = self.create_scenario(count, [0, 1_000_000]).run();
+        let remembered_loss_percent =
+            earlier_sync.map_or(0, |outcome| outcome.allowance.loss_counts.compute_percent());
         let measure_ratio = |index| {
             let scenario = Scenario {
+                remembered_loss_percent,
                 memory_factor: has_probed.then_some(1.0),
                 ..self.create_scenario(index, byte_counts)
             };
@@ -158,7 +163,7 @@ fn measure_profiles() {
         for (byte_counts, has_probed) in
             [(SMALL_SYNC, false), (SMALL_SYNC, true), (EDIT_SYNC, true)]
         {
-            let [p50, p95, p99] = case.measure_syncs(byte_counts, has_probed, sync_count);
+            let [p50, p95, p99] = case.measure_syncs(byte_counts, has_probed, sync_count.max(1));
             row += &format!("{p50:.2} {p95:.2} {p99:.2} | ");
         }
         for direction in [Direction::Download, Direction::Upload] {
@@ -178,4 +183,185 @@ fn measure_profiles() {
     let names = Vec::from_iter(names.split_whitespace());
     let rows: Vec<_> = names.into_par_iter().map(measure_row).collect();
     println!("{}", rows.join("\n"));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_shared_links() {
+    println!(
+        "Flows, kbit/s, round trip and queue in ms, loss | one address, separate addresses, a relay's link with three times its rate behind it: floors, dropped, queue in round trips, first over last completion"
+    );
+    let measure_row =
+        |(flow_count, kbit_s, rtt_ms, queue_ms, loss_fraction): (u32, u64, u64, u64, f64)| {
+            let link = LinkParameters {
+                queue_delay: Duration::from_millis(queue_ms),
+                ..LinkParameters::for_site(
+                    Duration::from_millis(rtt_ms),
+                    [kbit_s; 2],
+                    loss_fraction,
+                )
+            };
+            let byte_count = (kbit_s * 125 * (3 + rtt_ms / 15)) as usize / flow_count as usize;
+            let cells = [(false, false), (true, false), (true, true)].map(
+                |(has_separate_addresses, has_device_link)| {
+                    let scenario = Scenario {
+                        has_separate_addresses,
+                        device_link: has_device_link.then(|| {
+                            LinkParameters::for_site(
+                                Duration::ZERO,
+                                [3 * kbit_s / u64::from(flow_count); 2],
+                                0.0,
+                            )
+                        }),
+                        start_times: (0..flow_count)
+                            .map(|index| link.rtt * 20 * index / flow_count)
+                            .collect(),
+                        ..Scenario::new(link, 1, &vec![0; flow_count as usize], byte_count)
+                    };
+                    let outcome = scenario.run().unwrap();
+                    let counters = outcome.link.get_counters().download;
+                    let ends = Vec::from_iter(
+                        (scenario.start_times.iter().zip(&outcome.completion_times))
+                            .map(|(start, time)| *start + *time),
+                    );
+                    let times = outcome.completion_times.iter();
+                    format!(
+                        "{:.2} {:.3} {:.2} {:.2}",
+                        ends.iter()
+                            .max()
+                            .unwrap()
+                            .div_duration_f64(scenario.compute_floor()),
+                        counters.overflow_bytes as f64 / counters.wire_bytes as f64,
+                        outcome.median_queue_delay.div_duration_f64(link.rtt),
+                        times
+                            .clone()
+                            .min()
+                            .unwrap()
+                            .div_duration_f64(*times.max().unwrap()),
+                    )
+                },
+            );
+            format!(
+                "{flow_count:2} {kbit_s:6} {rtt_ms:3} {queue_ms:4} {loss_fraction:.2} | {}",
+                cells.join(" | ")
+            )
+        };
+    let links = vec![
+        (2, 8000, 50, 1000, 0.0),
+        (4, 20_000, 50, 1000, 0.0),
+        (4, 20_000, 50, 200, 0.1),
+        (8, 2000, 650, 650, 0.005),
+        (8, 2000, 650, 6000, 0.005),
+        (16, 20_000, 50, 0, 0.0),
+        (32, 50_000, 50, 50, 0.0),
+        (32, 20_000, 300, 50, 0.0),
+    ];
+    let rows: Vec<_> = links.into_par_iter().map(measure_row).collect();
+    println!("{}", rows.join("\n"));
+}
+
+#[test]
+fn bulk_transfer_is_near_its_floor_under_loss_jitter_and_policing() {
+    // Headers alone make 1.05.
+    for (name, max_floor_ratio, max_byte_ratio) in [
+        ("wifi_loss_10", 1.12, 1.2),
+        ("vsat_burst_loss", 1.13, 1.12),
+        ("cell_jitter", 1.09, 1.06),
+        ("certus", 1.17, 1.1),
+        ("vsat_policer", 1.12, 1.4),
+    ] {
+        let case = Case {
+            first_seed: 100,
+            ..Case::new(name)
+        };
+        let count = if case.link.upload_kbit_s < 1000 {
+            12
+        } else {
+            2
+        };
+        let bulk = case.measure_bulk(Direction::Upload, count);
+        assert!(
+            bulk.floor_ratio < max_floor_ratio
+                && bulk.byte_ratio < max_byte_ratio
+                && bulk.queue_rounds < 1.0,
+            "{name}: {bulk:?}"
+        );
+    }
+}
+
+#[test]
+fn bulk_transfer_and_a_cubic_flow_each_keep_a_part_of_the_link() {
+    for (name, max_floor_ratio) in [
+        ("cubic_short_buffer", 1.2),
+        ("cubic_vsat_short_buffer", 1.4),
+        ("cubic_vsat", 2.5),
+    ] {
+        let bulk = Case::new(name).measure_bulk(Direction::Download, 4);
+        assert!(
+            bulk.floor_ratio < max_floor_ratio && bulk.competitor_share > 1.0 / 3.0,
+            "{name}: {bulk:?}"
+        );
+    }
+}
+
+#[test]
+fn aggregation_does_not_count_as_throttling() {
+    for name in [
+        "cell_aggregation",
+        "cell_uplink_grants",
+        "vsat_tdma",
+        "starlink",
+    ] {
+        let bulk = Case::new(name).measure_bulk(Direction::Upload, 2);
+        assert!(bulk.throttled_fraction == 0.0, "{name}: {bulk:?}");
+    }
+}
+
+#[test]
+fn transfer_follows_a_path_that_becomes_much_longer() {
+    let link = LinkParameters::for_site(Duration::from_millis(40), [4000; 2], 0.0);
+    let handover = Impairment::Handover {
+        period: Duration::from_secs(10),
+        outage: Duration::ZERO,
+        capacity_fraction: 1.0,
+        extra_delay: Duration::from_millis(100),
+    };
+    let scenario = Scenario {
+        impairment: Some(handover),
+        ..Scenario::new(link, 1, &[15_000_000], 0)
+    };
+    let time = scenario.run().unwrap().completion_times[0];
+    assert!(time < scenario.compute_floor().mul_f64(1.4), "{time:?}");
+}
+
+#[test]
+fn remembered_loss_keeps_an_edit_within_one_and_a_half_floors() {
+    let [_, _, p99] = Case::new("wifi_loss_10").measure_syncs(EDIT_SYNC, true, 1000);
+    assert!(p99 < 1.5, "{p99}");
+}
+
+#[test]
+fn remembered_mtu_black_hole_costs_no_round_trip() {
+    let [median, ..] = Case::new("vsat_mtu_1200").measure_syncs(SMALL_SYNC, true, 1);
+    assert!(median < 1.15, "{median}");
+}
+
+#[test]
+fn wrong_memory_of_an_mtu_black_hole_is_corrected() {
+    let scenario = Scenario {
+        memory_factor: Some(1.0),
+        remembers_mtu_black_hole: true,
+        ..Case::new("steady").create_scenario(0, [2_000_000; 2])
+    };
+    let outcome = scenario.run().unwrap();
+    assert_eq!(outcome.allowance.has_mtu_black_hole, Some(false));
+    let counters = outcome.link.get_counters();
+    assert!(
+        counters
+            .upload
+            .packet_count
+            .max(counters.download.packet_count)
+            < 2600,
+        "{counters:?}"
+    );
 }

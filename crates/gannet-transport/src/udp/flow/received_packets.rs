@@ -1,11 +1,12 @@
 //! Which packets have arrived, when to acknowledge them, and the capacity that their spacing shows.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{cmp::Ordering, collections::VecDeque, ops::Range, time::Duration};
 
 use super::{
     frame::{Arrival, Frame, MAX_ACK_RANGES, MAX_NUMBER},
     tail_repair::SPLIT_PACKET_BYTES,
 };
+use crate::timing::LossCounts;
 
 /// The most ranges that are remembered. A packet before them counts as a duplicate.
 const MAX_TRACKED_RANGES: usize = 256;
@@ -19,12 +20,17 @@ const MIN_PAIR_PACKET_BYTES: usize = SPLIT_PACKET_BYTES / 2;
 const PAIR_DECAY: f64 = 31.0 / 32.0;
 /// The spacing of pairs that must have been measured for an estimate, unless there were two pairs.
 const MIN_PAIR_SECONDS: f64 = 0.002;
+/// The first pairs, which a token bucket passes at the line's rate. A tight pair is at most this many times as far apart.
+const BURST_PAIR_COUNT: u32 = 32;
+const TIGHT_PAIR_FACTOR: f64 = 3.0;
+const MIN_TIGHT_PAIR_FRACTION: f64 = 0.6;
 
 #[derive(Default)]
 pub(super) struct ReceivedPackets {
     /// Received packet numbers in ascending order.
     ranges: VecDeque<Range<u64>>,
     total_bytes: u64,
+    loss_counts: LossCounts,
     latest_arrival: Arrival,
     /// The lowest packet number that was new at each of the latest acknowledgements, and since then.
     lowest_new_numbers: [u64; ACK_REDUNDANCY],
@@ -33,6 +39,9 @@ pub(super) struct ReceivedPackets {
     pair_count: u32,
     pair_bytes: f64,
     pair_seconds: f64,
+    /// The highest early estimate of the capacity, and the recent fraction of pairs that arrived at about that rate.
+    max_capacity: u64,
+    tight_pair_fraction: f64,
 }
 
 impl ReceivedPackets {
@@ -56,6 +65,13 @@ impl ReceivedPackets {
         max_ack_delay: Duration,
     ) {
         let is_in_order = number == self.ranges.back().map_or(0, |range| range.end);
+        let counts = &mut self.loss_counts;
+        counts.packet_count = counts.packet_count.saturating_add(1);
+        counts.gap_count = match number.cmp(&self.ranges.back().map_or(0, |range| range.end)) {
+            Ordering::Greater => counts.gap_count.saturating_add(1),
+            Ordering::Equal => counts.gap_count,
+            Ordering::Less => counts.gap_count.saturating_sub(1),
+        };
         self.insert_number(number);
         self.total_bytes += size as u64;
         self.lowest_new_numbers[0] = self.lowest_new_numbers[0].min(number);
@@ -70,6 +86,13 @@ impl ReceivedPackets {
             self.pair_count = self.pair_count.saturating_add(1);
             self.pair_bytes = self.pair_bytes * PAIR_DECAY + size as f64;
             self.pair_seconds = self.pair_seconds * PAIR_DECAY + spacing.as_secs_f64();
+            if self.pair_count <= BURST_PAIR_COUNT {
+                self.max_capacity = self.max_capacity.max(self.estimate_capacity());
+            }
+            let is_tight =
+                spacing.as_secs_f64() * self.max_capacity as f64 <= TIGHT_PAIR_FACTOR * size as f64;
+            self.tight_pair_fraction =
+                self.tight_pair_fraction * PAIR_DECAY + f64::from(is_tight) * (1.0 - PAIR_DECAY);
         }
         if number >= self.latest_arrival.number {
             self.latest_arrival = Arrival {
@@ -105,6 +128,10 @@ impl ReceivedPackets {
         self.total_bytes
     }
 
+    pub fn get_loss_counts(&self) -> LossCounts {
+        self.loss_counts
+    }
+
     pub fn get_latest_arrival(&self) -> Arrival {
         self.latest_arrival
     }
@@ -115,6 +142,11 @@ impl ReceivedPackets {
             return 0;
         }
         MAX_NUMBER.min((self.pair_bytes / self.pair_seconds) as u64)
+    }
+
+    /// Returns whether pairs still arrive as the first ones did. Behind a shaper few do.
+    pub fn has_tight_pairs(&self) -> bool {
+        self.tight_pair_fraction > MIN_TIGHT_PAIR_FRACTION
     }
 
     /// Returns the ranges to acknowledge, highest first.

@@ -24,6 +24,11 @@ const SHARED_QUEUE_BYTES: u64 = 24_000;
 const NEIGHBOR_ARRIVALS_PER_SECOND: u64 = 100;
 /// The round trips of data that may be in flight, which covers the delay of the first acknowledgement.
 const WINDOW_ROUND_TRIPS: f64 = 1.25;
+/// An announcement has hints in place of the sharer count: a flag that asks for the smaller packet size, and the loss.
+const SMALL_PACKETS_FLAG: u64 = 1;
+const LOSS_PERCENT_SHIFT: u32 = 1;
+const LOSS_PERCENT_MASK: u64 = 0x3f;
+const MAX_LOSS_PERCENT: u64 = 25;
 /// A late timer is made up for by this much.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
@@ -44,6 +49,10 @@ pub(crate) struct LinkExpectation {
     pub neighbor_count: u64,
     /// The consecutive handshakes that have timed out. Each halves the first flight.
     pub timeout_count: u32,
+    /// The percentage of packets that earlier connections lost at random.
+    pub loss_percent: u8,
+    /// Whether the path dropped large packets.
+    pub has_mtu_black_hole: bool,
     /// The keepalive interval that earlier connections have arrived at.
     pub keepalive_interval: Option<Duration>,
 }
@@ -120,6 +129,17 @@ impl Flow {
         if let Some(interval) = link.keepalive_interval {
             self.set_keepalive_interval(interval);
         }
+        // The loss of sharers is mostly their own overflow.
+        let is_alone = link.neighbor_count == 0;
+        let hints = SMALL_PACKETS_FLAG * u64::from(link.has_mtu_black_hole)
+            + (MAX_LOSS_PERCENT.min(u64::from(link.loss_percent) * u64::from(is_alone))
+                << LOSS_PERCENT_SHIFT);
+        self.apply_hints(hints);
+        self.transmission.expected_capacity = if is_alone {
+            link.upload_capacity as f64
+        } else {
+            0.0
+        };
         let Some(round_trip) = link.round_trip else {
             return;
         };
@@ -137,7 +157,7 @@ impl Flow {
             contiguous_offset: 0,
             window_bytes: self.receive_buffer.get_window_bytes(),
             capacity: download_capacity,
-            sharer_count: 0,
+            sharer_count: hints,
             queue_allowance: Duration::ZERO,
         });
     }
@@ -148,6 +168,7 @@ impl Flow {
             return;
         }
         self.expect_share(0, Some(ack.delay));
+        self.apply_hints(ack.sharer_count);
         if self.transmission.permitted_bytes > 0 {
             self.send_buffer.handle_ack(0, ack.window_bytes);
             self.resume(ack.capacity, ack.delay);
@@ -169,6 +190,14 @@ impl Flow {
     /// Returns the remembered bytes per second while they are in use, or else 0.
     pub(super) fn get_resumed_rate(&self) -> f64 {
         (self.resumption.as_ref()).map_or(0.0, |resumption| resumption.capacity)
+    }
+
+    fn apply_hints(&mut self, hints: u64) {
+        if hints & SMALL_PACKETS_FLAG != 0 {
+            self.sent_packets.mtu.use_small_packets();
+        }
+        let loss_percent = MAX_LOSS_PERCENT.min((hints >> LOSS_PERCENT_SHIFT) & LOSS_PERCENT_MASK);
+        self.sent_packets.remembered_loss_fraction = loss_percent as f64 / 100.0;
     }
 
     fn resume(&mut self, capacity: u64, round_trip: Duration) {

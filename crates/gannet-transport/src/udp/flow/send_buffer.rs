@@ -112,6 +112,10 @@ impl SendBuffer {
         }
     }
 
+    pub fn has_lost_span(&self) -> bool {
+        !self.lost_spans.is_empty()
+    }
+
     pub fn mark_lost(&mut self, span: Span) {
         self.lost_spans.push_back(span);
         self.discard_delivered_spans();

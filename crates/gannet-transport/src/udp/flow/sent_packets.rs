@@ -2,18 +2,18 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use super::{FALLBACK_DATAGRAM_BYTES, congestion::Pacing, frame::Ack, send_buffer::Span};
+use super::{congestion::Pacing, frame::Ack, path_mtu::PathMtu, send_buffer::Span};
 
 /// The shortest wait for a packet that later ones have overtaken.
 const MIN_REORDER_WINDOW: Duration = Duration::from_millis(1);
 /// The most packets declared lost that are remembered, to notice reordering.
 const MAX_REMEMBERED_LOSSES: usize = 16;
-/// The rounds in which only small packets arrive, after which the path's MTU is taken as too small.
-const BLACK_HOLE_ROUND_COUNT: u32 = 4;
-/// The large packets that must have been lost in those rounds.
-const BLACK_HOLE_PACKET_COUNT: u32 = 8;
 /// Until packets are counted, the loss estimate is one in this many.
 const PRIOR_PACKET_COUNT: f64 = 100.0;
+/// Higher loss is mostly congestion, which more repair symbols would worsen, unless earlier connections had it too.
+const MAX_LOSS_FRACTION: f64 = 0.05;
+/// From this remembered loss on, a link counts as lossy.
+const MIN_LOSSY_FRACTION: f64 = 0.025;
 /// The loss estimate follows about this many of the latest packets.
 const LOSS_MEMORY_PACKETS: f64 = 4000.0;
 
@@ -49,16 +49,9 @@ pub(super) struct SentPackets {
     round_trip: Option<RoundTrip>,
     decided_count: f64,
     lost_count: f64,
-    large_losses: LargeLosses,
-}
-
-/// Losses of packets above [`FALLBACK_DATAGRAM_BYTES`] since one of them last arrived.
-#[derive(Default)]
-struct LargeLosses {
-    packet_count: u32,
-    round_count: u32,
-    /// A lost packet that was sent at or after this time starts another round.
-    round_start_time: Duration,
+    /// The loss of earlier connections, or 0.
+    pub remembered_loss_fraction: f64,
+    pub mtu: PathMtu,
 }
 
 impl SentPackets {
@@ -80,19 +73,36 @@ impl SentPackets {
         Some(self.in_flight.front()?.time)
     }
 
-    /// Returns whether the path delivers small packets but no large ones.
-    pub fn has_mtu_black_hole(&self) -> bool {
-        self.large_losses.round_count >= BLACK_HOLE_ROUND_COUNT
-            && self.large_losses.packet_count >= BLACK_HOLE_PACKET_COUNT
+    /// The same for the packets whose stream data has not been sent again.
+    pub fn get_oldest_stream_send_time(&self) -> Option<Duration> {
+        Some(
+            self.in_flight
+                .iter()
+                .find(|packet| packet.span.is_some())?
+                .time,
+        )
     }
 
-    /// Lets large packets be tried again.
-    pub fn forget_mtu_black_hole(&mut self) {
-        self.large_losses = LargeLosses::default();
+    /// Lists the packets in flight that left until `time`.
+    pub fn list_packets_until(&mut self, time: Duration) -> impl Iterator<Item = &mut SentPacket> {
+        self.in_flight
+            .iter_mut()
+            .take_while(move |packet| packet.time <= time)
     }
 
     pub fn estimate_loss_fraction(&self) -> f64 {
-        (self.lost_count + 1.0) / (self.decided_count + PRIOR_PACKET_COUNT)
+        let prior_fraction = if self.is_known_lossy() {
+            self.remembered_loss_fraction
+        } else {
+            PRIOR_PACKET_COUNT.recip()
+        };
+        let fraction = (self.lost_count + prior_fraction * PRIOR_PACKET_COUNT)
+            / (self.decided_count + PRIOR_PACKET_COUNT);
+        fraction.min(MAX_LOSS_FRACTION.max(prior_fraction))
+    }
+
+    pub fn is_known_lossy(&self) -> bool {
+        self.remembered_loss_fraction >= MIN_LOSSY_FRACTION
     }
 
     /// Lists the stream ranges of the packets in flight from number `first_number` on.
@@ -127,9 +137,7 @@ impl SentPackets {
             }
             self.in_flight_bytes -= packet.size;
             self.count_outcome(false);
-            if packet.size > FALLBACK_DATAGRAM_BYTES {
-                self.forget_mtu_black_hole();
-            }
+            self.mtu.record_delivery(packet.size);
             if packet.number == ack.arrival.number {
                 self.update_round_trip(now.saturating_sub(packet.time).saturating_sub(ack.delay));
                 timed_packet = Some(packet);
@@ -157,14 +165,6 @@ impl SentPackets {
         let (_, packet) = self.overtaken.pop_front()?;
         self.in_flight_bytes -= packet.size;
         self.count_outcome(true);
-        if packet.size > FALLBACK_DATAGRAM_BYTES {
-            let losses = &mut self.large_losses;
-            losses.packet_count += 1;
-            if packet.time >= losses.round_start_time {
-                losses.round_count += 1;
-                losses.round_start_time = now;
-            }
-        }
         self.lost_numbers.truncate(MAX_REMEMBERED_LOSSES - 1);
         self.lost_numbers.push_front(packet.number);
         Some(packet)

@@ -10,6 +10,7 @@ use super::{Flow, FlowError, LinkExpectation, MAX_DATAGRAM_BYTES, Packet, Role, 
 use crate::{
     dial::schedule::compute_pending_interval,
     noise::{REQUEST_BYTES, RESPONSE_BYTES},
+    timing::Allowance,
     udp::{PROBE, endpoint::VALIDATION_TIMEOUT},
 };
 
@@ -44,12 +45,19 @@ pub(super) struct Scenario {
     pub mtu: usize,
     /// A bound on each queue, for queues below the link model's minimum.
     pub max_queue_bytes: usize,
+    /// Whether the server cannot tell that the devices share a link.
+    pub has_separate_addresses: bool,
+    /// A further link of each device, which makes `link` that of the relay.
+    pub device_link: Option<LinkParameters>,
     /// When each device starts. Those beyond the list start at time 0.
     pub start_times: Vec<Duration>,
     /// How long each device stays connected after it has finished.
     pub idle_time: Duration,
     /// If the devices have probed the link: the remembered capacity over the real one, or 0 for none.
     pub memory_factor: Option<f64>,
+    /// The loss that such devices remember.
+    pub remembered_loss_percent: u8,
+    pub remembers_mtu_black_hole: bool,
     /// The run fails with [`FlowError::IdleTimeout`] at this time.
     pub time_limit: Duration,
 }
@@ -70,6 +78,8 @@ pub(super) struct Outcome {
     /// The same without the dropped uploads, which the server's side of the link does not see.
     pub server_bytes_before_protocol_change: usize,
     pub link: Link,
+    /// What the first device has measured.
+    pub allowance: Allowance,
     /// The arrivals before which the driver or the address validation would have timed out.
     pub timeout_count: usize,
     /// The longest time that a packet waited in a queue during the second half of the run.
@@ -106,6 +116,7 @@ enum Datagram {
 
 struct Network {
     link: Link,
+    device_links: Vec<Link>,
     random: ChaCha8Rng,
     /// The receiver's index and the datagram, by arrival time and order.
     in_flight: BTreeMap<(Duration, usize), (usize, Datagram)>,
@@ -139,9 +150,13 @@ impl Scenario {
             max_time_slice: Duration::ZERO,
             mtu: gannet_link::MTU,
             max_queue_bytes: usize::MAX,
+            has_separate_addresses: false,
+            device_link: None,
             start_times: Vec::new(),
             idle_time: Duration::ZERO,
             memory_factor: None,
+            remembered_loss_percent: 0,
+            remembers_mtu_black_hole: false,
             time_limit: Duration::MAX,
         }
     }
@@ -176,6 +191,8 @@ impl Scenario {
                 upload_capacity: remember(self.link.upload_kbit_s),
                 round_trip: Some(self.link.rtt),
                 is_path_confirmed: true,
+                loss_percent: self.remembered_loss_percent,
+                has_mtu_black_hole: self.remembers_mtu_black_hole,
                 neighbor_count: self.upload_bytes.len() as u64 - 1,
                 ..LinkExpectation::default()
             };
@@ -186,6 +203,13 @@ impl Scenario {
         }
         let mut network = Network {
             link: Link::with_profile(self.link, self.profile, self.seed),
+            device_links: (self
+                .device_link
+                .iter()
+                .cycle()
+                .zip(0..self.upload_bytes.len() as u64))
+            .map(|(link, index)| Link::new(*link, self.seed + index))
+            .collect(),
             random: ChaCha8Rng::seed_from_u64(self.seed),
             in_flight: BTreeMap::new(),
             drain_times: [Duration::ZERO; 2],
@@ -273,7 +297,14 @@ impl Scenario {
                     continue;
                 }
                 if party.flow.role == Role::Server {
-                    party.flow.set_sharer_counts(sharer_counts, local_time);
+                    party.flow.set_sharer_counts(
+                        if self.has_separate_addresses {
+                            [1; 2]
+                        } else {
+                            sharer_counts
+                        },
+                        local_time,
+                    );
                     party.flow.raise_queue_allowance(queue_allowance);
                 }
                 party.run_application(self, self.upload_bytes[index / 2], local_time);
@@ -342,6 +373,7 @@ impl Scenario {
                         .max()
                         .unwrap_or_default(),
                     timeout_count: parties.iter().map(|party| party.timeout_count).sum(),
+                    allowance: parties[0].flow.get_allowance(),
                     link: network.link,
                 });
             }
@@ -486,6 +518,13 @@ impl Network {
             self.large_packet_delays.push(*drain_time - now);
         }
         self.queue_delays.push((now, *drain_time - now));
+        let Some(due_time) = (self.device_links.get_mut(receiver / 2))
+            .map_or(Some(due_time), |link| {
+                link.transmit(direction, size, due_time)
+            })
+        else {
+            return;
+        };
         let copy_count = 1 + usize::from(self.random.random_bool(scenario.disorder_fraction));
         for _ in 0..copy_count {
             let mut arrival_time = due_time;

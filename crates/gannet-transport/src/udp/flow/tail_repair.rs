@@ -13,8 +13,6 @@ use super::{
 
 /// The accepted probability that a block loses more packets than it has symbols.
 const TARGET_FAILURE_PROBABILITY: f64 = 0.002;
-/// Higher loss is mostly congestion, which more symbols would worsen.
-const MAX_LOSS_FRACTION: f64 = 0.05;
 /// The most blocks that one tail has. Earlier packets are left to retransmission.
 const MAX_BLOCK_COUNT: usize = 4;
 /// A short tail is split into packets of at most this many stream bytes.
@@ -77,7 +75,7 @@ pub(super) fn build_repair_symbols(
 
 /// Returns the fewest symbols, at least one, that meet the target if losses follow a Poisson distribution.
 fn count_symbols(packet_count: usize, loss_fraction: f64) -> u8 {
-    let mean = (packet_count + 1) as f64 * loss_fraction.min(MAX_LOSS_FRACTION);
+    let mean = (packet_count + 1) as f64 * loss_fraction;
     let mut term = (-mean).exp();
     let mut success_probability = term;
     let is_enough = |&symbol_count: &u8| {

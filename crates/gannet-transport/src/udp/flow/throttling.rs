@@ -14,7 +14,7 @@ use super::{
 const MIN_PERIOD: Duration = Duration::from_millis(1500);
 const PERIOD_ROUND_TRIP_COUNT: u32 = 30;
 
-/// The latest of consecutive periods in which most stream packets were marked as throttled.
+/// The latest of consecutive periods in which over three quarters of the stream packets were marked as throttled.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Throttling {
     pub period_count: u32,
@@ -57,7 +57,7 @@ impl Flow {
             // A pause or an outage would understate the rate.
             *state = next_period;
         } else if period >= min_period {
-            let is_throttled = 2 * state.throttled_packet_count > state.packet_count;
+            let is_throttled = 4 * state.throttled_packet_count > 3 * state.packet_count;
             let throttling = is_throttled.then(|| Throttling {
                 period_count: 1 + state.throttling.map_or(0, |latest| latest.period_count),
                 period,

@@ -1,13 +1,14 @@
 //! What a flow sends next, and when.
 
 mod ping;
+mod resend;
 
 use std::{collections::VecDeque, time::Duration};
 
 use gannet_core::codec::{ByteCounter, Writer};
 
 use super::{
-    FALLBACK_DATAGRAM_BYTES, Flow, FlowError, MAX_DATAGRAM_BYTES, PAUSE_DURATION, Role,
+    Flow, FlowError, MAX_DATAGRAM_BYTES, PAUSE_DURATION, Role,
     frame::{Ack, Body, Frame, MAX_REPAIR_HEADER_BYTES},
     resumption::MAX_FIRST_FLIGHT_BYTES,
     send_buffer::Span,
@@ -23,6 +24,8 @@ const SERVER_FIRST_FLIGHT_BYTES: usize = 10 * MAX_DATAGRAM_BYTES;
 const EXTENDED_FLIGHT_INTERVAL: Duration = Duration::from_millis(1);
 /// The first packets of each side, which each carry its handshake message. Random loss spares one of them.
 const HANDSHAKE_COPY_COUNT: u64 = 2;
+/// The same on a link that is remembered to be lossy.
+const LOSSY_HANDSHAKE_COPY_COUNT: u64 = 4;
 /// A longer round trip is a queue of the flows that share the link, even for one that has never seen it empty.
 /// Each then keeps only this much of its share in flight.
 const MAX_SHARED_ROUND_TRIP: Duration = Duration::from_millis(2500);
@@ -37,7 +40,11 @@ const STREAM_BYTES_PER_SYMBOL: u64 = 10_000;
 /// Over a series of tails, symbols may exceed this fraction of the stream only by the allowance. Otherwise
 /// a writer that pauses after every packet, as under a rate limit, would send everything twice.
 const STREAM_BYTES_PER_REPAIR_BYTE: i64 = 16;
-const REPAIR_ALLOWANCE_BYTES: i64 = 3 * MAX_DATAGRAM_BYTES as i64;
+/// The second allowance is for a link that is remembered to be lossy.
+const REPAIR_ALLOWANCE_BYTES: [i64; 2] = [
+    3 * MAX_DATAGRAM_BYTES as i64,
+    12 * MAX_DATAGRAM_BYTES as i64,
+];
 const MAX_EARNED_REPAIR_BYTES: i64 = 8 * MAX_DATAGRAM_BYTES as i64;
 /// A pause of the stream for this long starts a new series.
 const REPAIR_SERIES_GAP: Duration = Duration::from_secs(1);
@@ -62,6 +69,8 @@ pub(super) struct State {
     /// When a packet in flight was last acknowledged or a probe was sent, and the probes since.
     progress_time: Duration,
     probe_count: u32,
+    /// Since when no stream data has been ready, as of the last poll.
+    idle_start: Option<Duration>,
     is_probe_requested: bool,
     /// Whether a client has been answered, and has sent nothing since that would be repeated if lost.
     pub is_confirmation_due: bool,
@@ -75,6 +84,9 @@ pub(super) struct State {
     unearned_repair_bytes: i64,
     first_flight_limit: Option<u64>,
     first_ping_delay: Option<Duration>,
+    /// The remembered bytes per second of a link that this flow has to itself, or 0.
+    pub expected_capacity: f64,
+    resend: resend::State,
     /// What a client that has proved its address lets a server send before any acknowledgement.
     pub permitted_bytes: usize,
     /// The further bytes that its announcement permits. They outlast the resumption, which may have sent them.
@@ -96,6 +108,7 @@ impl State {
     pub fn record_progress(&mut self, now: Duration) {
         self.progress_time = now;
         self.probe_count = 0;
+        self.resend = resend::State::default();
     }
 }
 
@@ -135,10 +148,13 @@ impl Flow {
         if self.is_address_validated && !self.is_in_first_flight() {
             return false;
         }
+        if self.get_resend_deadline().is_some_and(|time| time <= now) {
+            return false;
+        }
         let state = &self.transmission;
         let work = self.find_work().filter(|(time, _)| *time <= now);
         let is_handshake_sent = state.next_number
-            >= state.handshake_start_number + HANDSHAKE_COPY_COUNT
+            >= state.handshake_start_number + self.count_handshake_copies()
             && !state.is_probe_requested;
         match self.role {
             Role::Client => is_handshake_sent && state.probe_count == 0 && work.is_some(),
@@ -147,6 +163,13 @@ impl Flow {
             Role::Server => {
                 is_handshake_sent && self.get_probe_deadline().is_none_or(|time| time > now)
             }
+        }
+    }
+
+    fn count_handshake_copies(&self) -> u64 {
+        match self.sent_packets.is_known_lossy() {
+            true => LOSSY_HANDSHAKE_COPY_COUNT,
+            false => HANDSHAKE_COPY_COUNT,
         }
     }
 
@@ -176,9 +199,21 @@ impl Flow {
             return Err(FlowError::IdleTimeout);
         }
         while let Some(packet) = self.sent_packets.pop_lost_packet(now) {
+            if self.sent_packets.mtu.record_loss(
+                packet.size,
+                packet.time,
+                now,
+                self.controller.is_link_shared(),
+            ) {
+                // Those losses said nothing about the rate.
+                self.controller.restart();
+            }
             if let Some(span) = packet.span {
                 self.send_buffer.mark_lost(span);
             }
+        }
+        if self.get_resend_deadline().is_some_and(|time| time <= now) {
+            self.resend_tail(now);
         }
         self.pacer.refill(now, &self.controller);
         let opened_bytes =
@@ -186,11 +221,14 @@ impl Flow {
         if opened_bytes >= self.receive_buffer.get_window_bytes() / 4 {
             self.received_packets.schedule_ack(now);
         }
-        let datagram_bytes = match self.sent_packets.has_mtu_black_hole() {
-            true => FALLBACK_DATAGRAM_BYTES,
-            false => MAX_DATAGRAM_BYTES,
-        };
+        let datagram_bytes = self.sent_packets.mtu.get_datagram_bytes();
         let new_offset = self.send_buffer.get_sent_offset();
+        if let Some(start) = self.transmission.idle_start.take() {
+            self.controller.add_idle_time(now.saturating_sub(start));
+        }
+        if self.send_buffer.peek_span(MAX_DATAGRAM_BYTES).is_none() {
+            self.transmission.idle_start = Some(now);
+        }
         let Some((mut frame, span)) = self.select_frame(now, datagram_bytes - overhead_bytes)
         else {
             return Ok(false);
@@ -199,7 +237,10 @@ impl Flow {
         let last_send_time = self.transmission.last_send_time;
         frame.is_back_to_back = last_send_time.is_some_and(|time| now <= time + BACK_TO_BACK_GAP);
         let has_unsent_bytes = self.send_buffer.count_unsent_bytes() > 0;
-        frame.is_throttled = has_unsent_bytes && self.controller.is_throttled();
+        frame.is_throttled = match frame.body {
+            Body::Empty => self.received_packets.has_tight_pairs(),
+            _ => has_unsent_bytes && self.controller.is_throttled(),
+        };
         frame.has_backlog = match (self.role, &frame.body) {
             (Role::Client, _) | (_, Body::Repair { .. }) => has_unsent_bytes,
             // This tells a client that gets only small packets that it is missing others.
@@ -233,6 +274,7 @@ impl Flow {
             None,
             None,
             self.get_idle_deadline(),
+            self.get_resend_deadline(),
         ];
         if self.has_amplification_budget(SMALL_PACKET_BYTES) {
             deadlines[1] = self.received_packets.get_ack_deadline();
@@ -256,6 +298,17 @@ impl Flow {
         let symbol_bytes = capacity - MAX_REPAIR_HEADER_BYTES;
         while let Some((_, work)) = self.find_work().filter(|(time, _)| *time <= now) {
             match work {
+                Work::Stream
+                    if self.is_address_validated
+                        && !self.is_in_first_flight()
+                        && self.sent_packets.mtu.take_probe() =>
+                {
+                    // The frame's flags take one byte.
+                    let padding_bytes = capacity + MAX_DATAGRAM_BYTES
+                        - self.sent_packets.mtu.get_datagram_bytes()
+                        - 1;
+                    return Some((Frame::new(None, Body::Ping { padding_bytes }), None));
+                }
                 Work::Stream => return self.build_stream_frame(now, symbol_bytes),
                 Work::BuildRepair => {
                     let first_number = self.transmission.first_unprotected_number.take()?;
@@ -269,9 +322,9 @@ impl Flow {
                     // A client's first flight has had its own symbol.
                     let earned_count = self.send_buffer.get_sent_offset() / STREAM_BYTES_PER_SYMBOL
                         + u64::from(self.role == Role::Server);
-                    self.transmission
-                        .repair_symbols
-                        .truncate(earned_count.max(1) as usize);
+                    if !self.sent_packets.is_known_lossy() {
+                        (self.transmission.repair_symbols).truncate(earned_count.max(1) as usize);
+                    }
                 }
                 Work::SendRepair => {
                     let body = self.transmission.repair_symbols.pop_front()?;
@@ -295,7 +348,7 @@ impl Flow {
             && missing_bytes > 0
             && !state.is_padding_waived
         {
-            let overhead_bytes = MAX_DATAGRAM_BYTES - capacity;
+            let overhead_bytes = self.sent_packets.mtu.get_datagram_bytes() - capacity;
             let padding_bytes = missing_bytes
                 .saturating_sub(overhead_bytes)
                 .min(symbol_bytes);
@@ -333,7 +386,7 @@ impl Flow {
         }
         let send_time = self.pacer.get_send_time(&self.controller);
         let has_data = self.send_buffer.peek_span(MAX_DATAGRAM_BYTES).is_some();
-        if has_data && self.sent_packets.get_in_flight_bytes() < self.get_in_flight_limit() {
+        if has_data && self.count_unresolved_bytes() < self.get_in_flight_limit() {
             return Some((send_time, Work::Stream));
         }
         if !state.repair_symbols.is_empty() {
@@ -343,7 +396,8 @@ impl Flow {
         let is_first_flight = self.is_in_first_flight();
         let is_extended_flight = is_first_flight
             && has_data
-            && self.send_buffer.get_sent_offset() < self.get_first_flight_limit();
+            && (self.send_buffer.get_sent_offset() < self.get_first_flight_limit()
+                || (state.resend.count > 0 && self.send_buffer.has_lost_span()));
         if is_extended_flight && state.has_built_repair {
             return Some((
                 state.last_stream_send_time + EXTENDED_FLIGHT_INTERVAL,
@@ -375,7 +429,8 @@ impl Flow {
         let symbol_bytes = self.count_buffered_bytes().min(MAX_DATAGRAM_BYTES);
         self.estimate_shared_transmission_time(MIN_REPAIR_WINDOW_SYMBOLS * symbol_bytes as f64)
             <= gain
-            && self.transmission.unearned_repair_bytes < REPAIR_ALLOWANCE_BYTES
+            && self.transmission.unearned_repair_bytes
+                < REPAIR_ALLOWANCE_BYTES[usize::from(self.sent_packets.is_known_lossy())]
     }
 
     fn build_stream_frame(
@@ -388,10 +443,9 @@ impl Flow {
         {
             self.controller.restart();
             self.resumption = None;
-            self.sent_packets.forget_mtu_black_hole();
         }
         let is_announcing =
-            self.is_unanswered() && self.transmission.next_number < HANDSHAKE_COPY_COUNT;
+            self.is_unanswered() && self.transmission.next_number < self.count_handshake_copies();
         let ack = match is_announcing {
             true => self.transmission.announcement.clone(),
             false => self.build_ack(now),
@@ -516,6 +570,8 @@ impl Flow {
         {
             let rate = self.controller.get_rate().min(self.controller.get_share());
             MAX_DATAGRAM_BYTES.max((rate * MAX_SHARED_ROUND_TRIP.as_secs_f64()) as usize)
+        } else if let Some(window_bytes) = self.controller.get_window_bytes() {
+            MIN_IN_FLIGHT_BYTES.max(window_bytes as usize)
         } else {
             let round_trip = self.controller.get_window_rtt(rtt.smoothed);
             let duration = 2 * (round_trip + self.get_max_ack_delay()) + Duration::from_millis(10);

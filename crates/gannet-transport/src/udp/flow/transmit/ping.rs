@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Flow, MIN_IN_FLIGHT_BYTES, Role};
+use crate::udp::flow::sent_packets::RoundTrip;
 
 /// A client that has written nothing for this long opens the connection with a ping.
 const OPENING_PING_DELAY: Duration = Duration::from_millis(20);
@@ -18,7 +19,9 @@ const MIN_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Backing off stops here, so that a link that returns is noticed soon.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The unanswered probes after which the rate is forgotten.
-const PROBES_BEFORE_RESTART: u32 = 3;
+const PROBES_BEFORE_RESTART: u32 = 5;
+/// With data outstanding, each wait is this much longer, so the end of a short outage is noticed within a quarter of its length.
+const DATA_BACKOFF_FACTOR: f64 = 1.25;
 
 impl Flow {
     /// Times the pings of an unanswered client for a link on which it expects `share` bytes per second and `round_trip`.
@@ -46,6 +49,7 @@ impl Flow {
         state.is_probe_requested = false;
         if self.sent_packets.get_oldest_send_time().is_some() {
             state.probe_count += 1;
+            self.controller.record_timeout();
         }
         if state.probe_count == PROBES_BEFORE_RESTART {
             self.controller.restart();
@@ -92,12 +96,21 @@ impl Flow {
     }
 
     /// Returns how long after one acknowledgement the next is due, for a packet that is older than a round trip.
-    fn get_max_ack_gap(&self) -> Duration {
+    pub(super) fn get_max_ack_gap(&self) -> Duration {
         let Some(rtt) = self.sent_packets.get_round_trip() else {
             return Duration::MAX;
         };
         let gap = 4 * rtt.variation + 2 * self.get_max_ack_delay();
         gap.max(self.get_min_ping_interval())
+    }
+
+    /// Returns the time after which a packet's acknowledgement is overdue, if a round trip is measured or remembered.
+    pub(super) fn get_ack_timeout(&self) -> Option<Duration> {
+        let compute_timeout = |rtt: RoundTrip| {
+            rtt.smoothed.max(rtt.latest) + 4 * rtt.variation + 2 * self.get_max_ack_delay()
+        };
+        (self.sent_packets.get_round_trip().map(compute_timeout))
+            .or(self.transmission.first_ping_delay)
     }
 
     fn get_probe_interval(&self) -> Duration {
@@ -124,17 +137,22 @@ impl Flow {
             // One early ping confirms the handshake, and shows whether the first flight's end was dropped.
             return INITIAL_PROBE_TIMEOUT.min(rtt.smoothed + 2 * self.get_max_ack_delay());
         }
-        let timeout =
-            rtt.smoothed.max(rtt.latest) + 4 * rtt.variation + 2 * self.get_max_ack_delay();
+        let timeout = self.get_ack_timeout().unwrap_or_default();
         // A round trip of many seconds was mostly a queue, which may be gone by now.
         let timeout = timeout
             .min(MAX_PROBE_INTERVAL.max(rtt.latest / 4))
             .max(self.get_min_ping_interval());
         let is_keepalive = self.is_delivered() && !self.is_finished();
-        let timeout = match is_keepalive {
-            true => timeout.max(MIN_KEEPALIVE_TIMEOUT),
-            false => timeout,
+        let (timeout, factor) = match is_keepalive {
+            true => (
+                timeout.max(MIN_KEEPALIVE_TIMEOUT),
+                f64::from(backoff_factor),
+            ),
+            false => (
+                timeout,
+                DATA_BACKOFF_FACTOR.powi(state.probe_count.min(32) as i32),
+            ),
         };
-        (timeout * backoff_factor).min(MAX_PROBE_INTERVAL.max(timeout))
+        timeout.mul_f64(factor).min(MAX_PROBE_INTERVAL.max(timeout))
     }
 }

@@ -24,6 +24,9 @@ pub const MAX_SEPARATE_SYNCS: usize = 32;
 /// A flush waits for the members of the previous one for at most that one's duration divided by this.
 const GATHER_DIVISOR: u32 = 2;
 
+/// One repository flushes its blocks beside its files or its history, and its next step waits for both.
+const MAX_REQUESTS_PER_REPOSITORY: usize = 2;
+
 /// The queue of each file system that has a [`FlushSharing`]. A relay has none.
 static QUEUES: RwLock<Vec<Weak<Queue>>> = RwLock::new(Vec::new());
 
@@ -153,7 +156,8 @@ impl Membership {
         *group.outcome.lock() = Some(is_covered);
         let gather_time: Duration = start_time.elapsed() / GATHER_DIVISOR;
         let expected_count = group.request_count + state.next.request_count;
-        state.expected = Some((expected_count, Instant::now() + gather_time));
+        state.expected = (expected_count > MAX_REQUESTS_PER_REPOSITORY)
+            .then(|| (expected_count, Instant::now() + gather_time));
         state.is_flushing = false;
         self.queue.has_changed.notify_all();
         is_covered

@@ -126,7 +126,7 @@ const MUTATIONS: &[Mutation] = &[
     simulate_directories(
         "directories: keep only the last earlier base",
         "gannet-workdir-rules/src/earlier_bases.rs",
-        ["self.0.push(base);", "self.0 = vec![base];"],
+        ["self.bases.push(base);", "self.bases = vec![base];"],
         RECORD_LOST,
     ),
     simulate_directories(

@@ -48,6 +48,8 @@ A stale save of a version that only the old name had still conflicts instead of 
 ## Wrong guesses
 
 - That only written files can displace a loaded one. With `--no-content` the new name arrived first, and 7 of 20 updates were lost in `stale_save_after_edited_renames_drops_update.py --rotated-and-fetched-later`.
+- That the version before an update is always superseded. After a change of names in a conflict it is a live copy, and deleting the unread file removed that (seed 2031 of the directory simulation).
+  Such a deletion is not committed either.
 - That a removed file with an equal new one is only renamed. The equal file can be a backup beside the edited one (files9-6).
 
 ## Scripts whose outcome changed

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use gannet_model::{FileSet, TreePath, VersionRef};
+use gannet_model::{Base, FileSet, TreePath, VersionRef};
 
 use super::Committer;
 use crate::{ManageFiles, Notice, Result, Workdir, record::Record, renames::RenamedSave};
@@ -92,6 +92,16 @@ impl Committer<'_> {
                     true => updates.extend(paths.into_iter().map(|part| (part, versions.clone()))),
                     false => _ = updates.remove(&path),
                 }
+            }
+        }
+        // After a change of names in a conflict, the version before is a live one, which the deletion must not remove.
+        for (path, versions) in &mut updates {
+            let base = Base {
+                source_path: path.clone(),
+                versions: versions.clone(),
+            };
+            if self.versions.is_live(&base)? {
+                versions.clear();
             }
         }
         let (update, mut kept_paths) = (&mut self.batch.update, Vec::new());

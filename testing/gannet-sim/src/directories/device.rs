@@ -147,7 +147,9 @@ impl Device {
                 record.earlier_bases.allow_deletion();
                 self.cases.push("commit: deletion of an unread update");
             }
-            edits.extend(is_live(&record.base).then(|| create_edit(&path, None, Some(base))));
+            // The version before an unread update may be a live one, in a conflict copy.
+            let is_committed = is_live(&record.base) && (base == record.base || !is_live(&base));
+            edits.extend(is_committed.then(|| create_edit(&path, None, Some(base))));
             self.removed_records.insert(path, record);
         }
         let Ok(rewritten_paths) =

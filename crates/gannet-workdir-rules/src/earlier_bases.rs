@@ -93,8 +93,12 @@ impl EarlierBases {
     }
 
     /// Returns whether a deletion must leave the file's update alone, if provably nobody read that.
-    pub fn protects_from_deletion(&self) -> bool {
-        self.has_known_base() && !self.is_deletion_allowed
+    ///
+    /// Most files with only an unknown base are new ones, so their deletion stands unless the commit `has_new_file`,
+    /// which may be the same file, renamed and overwritten.
+    pub fn protects_from_deletion(&self, has_new_file: bool) -> bool {
+        (self.has_known_base() || has_new_file && self.unknown_base.is_some())
+            && !self.is_deletion_allowed
     }
 
     fn push_base(&mut self, base: EarlierBase) {

@@ -23,6 +23,7 @@ use super::{
     error::CheckoutError,
     file_sets::{fail_whole_sets, sort_keeping_sets},
     filesystem::{DirectoryCache, FileStat, set_mtime},
+    ignore::is_local_ignore_name,
     merge::{KeyCheckFailures, UncommittedKeyChecker, ViewScope},
     plan::{Plan, Task},
     record::Record,
@@ -240,8 +241,10 @@ impl Locked<'_> {
         &self,
         tasks: impl IntoIterator<Item = Task>,
     ) -> Result<CheckoutReport> {
+        // Only the user and received rules change a local ignore file, even one that release 0.4.0 tracked.
+        let is_synced = |task: &Task| !is_local_ignore_name(task.path.get_name().as_bytes());
         self.run_batches(
-            tasks.into_iter().map(Ok),
+            tasks.into_iter().filter(is_synced).map(Ok),
             None,
             &KeyCheckFailures::new(),
             &ProgressCounter::default(),

@@ -351,7 +351,7 @@ impl Locked<'_> {
                 .filter(|(_, record)| record.executable)
                 .map(|(_, record)| *record.content.get_digest())
                 .collect(),
-            unread_deletions: workdir.find_unread_deletions(&scan.missing),
+            unread_deletions: workdir.find_unread_deletions(&scan),
             batch: Batch::default(),
             report,
         };

@@ -16,7 +16,7 @@ use gannet_store::ReachableBlocks;
 
 use super::{
     BlockedFile, Locked, Scope, Selection, Workdir, WorkdirError, error::CheckoutError,
-    file_sets::sort_keeping_sets, filesystem::DirectoryCache, ignore::is_ignore_file, plan::Task,
+    file_sets::sort_keeping_sets, filesystem::DirectoryCache, ignore::has_ignore_rules, plan::Task,
     refill::WorkingFile, release::Release,
 };
 use crate::{FileManager, ManageFiles, Result};
@@ -110,7 +110,7 @@ impl FileManager<'_> {
         let writer = self.repository.lock()?;
         let (mut evicted, mut kept): (Vec<_>, Vec<_>) =
             (self.repository.get_tree()?.list_files(None)?.into_iter()).partition(|entry| {
-                is_matched(&entry.base.source_path) && !is_ignore_file(&entry.path)
+                is_matched(&entry.base.source_path) && !has_ignore_rules(&entry.path)
             });
         if evicted.is_empty() {
             return Err(WorkdirError::NoSuchFile {

@@ -319,6 +319,11 @@ pub(super) fn is_unsynced_path(path: &str) -> bool {
             && (path.split('/')).any(|name| is_local_ignore_name(name.as_bytes()))
 }
 
+/// Returns whether `path` is an ignore file or a local one. Release 0.4.0 may have tracked the latter.
+pub(super) fn has_ignore_rules(path: &TreePath) -> bool {
+    is_ignore_file(path) || is_local_ignore_name(path.get_name().as_bytes())
+}
+
 pub(super) fn is_ignore_file(path: &TreePath) -> bool {
     path.get_name() == IGNORE_FILE_NAME
 }

@@ -5,19 +5,22 @@ use std::collections::{BTreeMap, HashSet};
 use gannet_model::{Base, FileSet, TreePath, VersionRef};
 
 use super::Committer;
-use crate::{ManageFiles, Notice, Result, Workdir, record::Record, renames::RenamedSave};
+use crate::{
+    ManageFiles, Notice, Result, Workdir, record::Record, renames::RenamedSave, scan::Scan,
+};
 
 /// By path, what the deletion of a file supersedes in place of its base. If that is nothing, the deletion is not committed.
 pub(super) type KeptUpdates = BTreeMap<TreePath, Vec<VersionRef>>;
 
 impl Workdir {
-    /// Returns those of the `missing` files whose update provably nobody read, and whose bytes have no other name.
+    /// Returns those of the missing files of `scan` whose update provably nobody read, and whose bytes have no other name.
     /// It precedes the examination of new files, since SQLite's reads change the access time.
-    pub(super) fn find_unread_deletions(&self, missing: &[(TreePath, Record)]) -> KeptUpdates {
+    pub(super) fn find_unread_deletions(&self, scan: &Scan) -> KeptUpdates {
+        let has_new_file = scan.candidates.iter().any(|file| file.record.is_none());
         let (mut updates, mut seen_sets) = (KeptUpdates::new(), HashSet::new());
-        for (path, record) in missing {
+        for (path, record) in &scan.missing {
             let (bases, set) = (&record.earlier_bases, FileSet::find(path));
-            if !bases.protects_from_deletion()
+            if !bases.protects_from_deletion(has_new_file)
                 || set.as_ref().is_some_and(|set| !set.holds_data(path))
             {
                 continue;
@@ -30,7 +33,10 @@ impl Workdir {
             .unwrap_or(true)
             {
                 // Deleting one version of a merge or a conflict would change what the others mean.
-                true if record.base.source_path == *path && record.base.versions.len() == 1 => {
+                true if record.base.source_path == *path
+                    && record.base.versions.len() == 1
+                    && bases.has_known_base() =>
+                {
                     updates.insert(path.clone(), bases.get_superseded(0).to_vec());
                 }
                 true => _ = updates.insert(path.clone(), Vec::new()),

@@ -37,7 +37,8 @@ pub(super) struct Device {
     pub linear_updates: Vec<[Base; 2]>,
     /// The paths whose file was deleted unread since the last commit.
     pub unread_deletions: BTreeSet<TreePath>,
-    removed_records: BTreeMap<TreePath, Record>,
+    /// Each with whether provably nothing had read its file.
+    removed_records: BTreeMap<TreePath, (Record, bool)>,
     update_changes: BTreeMap<TreePath, UpdateChanges>,
 }
 
@@ -142,7 +143,9 @@ impl Device {
             .extract_if(.., |path, _| !self.files.contains_key(path))
         {
             let mut base = record.base.clone();
-            if unread_deletions.contains(&path) && record.earlier_bases.protects_from_deletion() {
+            if unread_deletions.contains(&path)
+                && record.earlier_bases.protects_from_deletion(false)
+            {
                 base.versions = record.earlier_bases.get_superseded(0).to_vec();
                 record.earlier_bases.allow_deletion();
                 self.cases.push("commit: deletion of an unread update");
@@ -150,7 +153,8 @@ impl Device {
             // The version before an unread update may be a live one, in a conflict copy.
             let is_committed = is_live(&record.base) && (base == record.base || !is_live(&base));
             edits.extend(is_committed.then(|| create_edit(&path, None, Some(base))));
-            self.removed_records.insert(path, record);
+            let is_unread = unread_deletions.contains(&path);
+            self.removed_records.insert(path, (record, is_unread));
         }
         let Ok(rewritten_paths) =
             list_rewritten_paths::<Infallible>(&edits, |path| Ok(self.records.contains_key(path)));
@@ -360,15 +364,17 @@ impl Device {
     fn install(&mut self, path: TreePath, entry: Option<FileEntry>) {
         let old = self.records.remove(&path);
         let Some(FileEntry { base, content, .. }) = entry else {
-            self.files.remove(&path);
-            self.removed_records.extend(old.map(|old| (path, old)));
+            let is_unread = self.files.remove(&path).is_some_and(|file| file.is_unread)
+                || self.unread_deletions.remove(&path);
+            self.removed_records
+                .extend(old.map(|old| (path, (old, is_unread))));
             return;
         };
         let blob = self.blobs[&BlockId(*content.get_digest())].clone();
         let earlier_bases = match old.clone() {
             Some(old) if old.blob.root == blob.root => old.earlier_bases,
             old => {
-                self.unread_deletions.remove(&path);
+                let was_deleted_unread = self.unread_deletions.remove(&path);
                 let is_unread = self.has_access_times && !self.uses.contains_key(&path);
                 let file = File {
                     blob: blob.clone(),
@@ -377,13 +383,16 @@ impl Device {
                 };
                 let was_unread =
                     (self.files.insert(path.clone(), file)).is_some_and(|file| file.is_unread);
+                let old = old.map(|old| (old, was_unread || was_deleted_unread));
                 match old.or_else(|| self.removed_records.remove(&path)) {
                     None => EarlierBases::default(),
                     // The same version returns.
-                    Some(old) if old.blob.root == blob.root && old.base.overlaps(&base) => {
+                    Some((old, _)) if old.blob.root == blob.root && old.base.overlaps(&base) => {
                         old.earlier_bases
                     }
-                    Some(old) => (old.earlier_bases).with_replaced(&old.base.versions, was_unread),
+                    Some((old, was_unread)) => {
+                        (old.earlier_bases).with_replaced(&old.base.versions, was_unread)
+                    }
                 }
             }
         };
@@ -419,7 +428,7 @@ impl Device {
 
 impl Record {
     pub fn protects_from_deletion(&self) -> bool {
-        self.earlier_bases.protects_from_deletion()
+        self.earlier_bases.protects_from_deletion(false)
     }
 
     pub fn has_earlier_base(&self) -> bool {

@@ -61,6 +61,8 @@ A stale save of a version that only the old name had still conflicts instead of 
 | `deleted_update_keeps_its_space_on_full_disk.py`, `deleted_update_keeps_working_disk_full.py` | They still require that the space is freed and the commit succeeds, and now also the conflict. |
 | `stale_save_after_edited_renames_drops_update.py --control` | It reads the unrelated table that it edits. |
 
+The simulation's bound on live versions counts a refused deletion as it counts a stale save: a new file under that name is concurrent with the kept update (seed 14929).
+
 ## Size
 
 Rust: 1,474 lines added and 1,329 removed, moved code and the simulation included. `renamed_bases.rs`, `edited_renames.rs`, `renamed_saves.rs` and `sample.rs` (1,029 lines) are gone.

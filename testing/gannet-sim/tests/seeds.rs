@@ -109,7 +109,7 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
 #[test]
 fn directory_seeds_that_once_failed_pass() {
     for seed in [
-        400, 1194, 2031, 6966, 21_734, 22_445, 23_033, 83_171, 98_496, 91_054_535,
+        400, 1194, 2031, 6966, 14_929, 21_734, 22_445, 23_033, 83_171, 98_496, 91_054_535,
     ] {
         let result = gannet_sim::run_directory_seed(seed, false);
         assert!(result.is_ok(), "seed {seed}: {:?}", result.err());

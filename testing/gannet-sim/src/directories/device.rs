@@ -109,7 +109,8 @@ impl Device {
         })
     }
 
-    /// Commits every change, and returns the paths that got a stale save.
+    /// Commits every change, and returns the paths that got a stale save or a deletion of an unread update.
+    /// Each leaves a live version that the device's next version of that path does not supersede.
     pub fn commit(&mut self) -> Result<Vec<TreePath>, Violation> {
         let entries = self.list_entries()?;
         let is_live = |base: &Base| entries.iter().any(|entry| entry.base.overlaps(base));
@@ -148,6 +149,7 @@ impl Device {
             {
                 base.versions = record.earlier_bases.get_superseded(0).to_vec();
                 record.earlier_bases.allow_deletion();
+                stale_paths.push(base.source_path.clone());
                 self.cases.push("commit: deletion of an unread update");
             }
             // The version before an unread update may be a live one, in a conflict copy.

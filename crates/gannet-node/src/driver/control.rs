@@ -258,9 +258,8 @@ fn read_hello(reader: &mut Reader) -> Result<Hello, DecodeError> {
             String::from_utf8_lossy(&text).parse().map_err(|_| invalid)
         })?,
         is_token_accepted: reader.read_bool("token acceptance")?,
-        unix_hour: (!reader.is_empty())
-            .then(|| reader.read_varint())
-            .transpose()?,
+        // Release 0.4.0 ends here, and ignores whatever follows.
+        unix_hour: reader.read_varint().ok(),
     })
 }
 

@@ -153,6 +153,8 @@ fn search_ignores_accents_and_finds_deleted_files_which_are_restored_whole() {
         browser.wait_for_text("All your work here is held");
         assert!(!browser.get_text().contains("Received the deletion"));
         alice.run_ok(&["sync"]);
+        // This also reads the restored files, without which their next deletion would keep them.
+        assert!(alice.read_files().keys().eq(expected.keys()));
     }
     browser.activate_control("Files");
     browser.activate_control("Versions: nests.shp");

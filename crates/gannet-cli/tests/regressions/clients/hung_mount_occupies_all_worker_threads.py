@@ -1,6 +1,6 @@
 # Bug: network7-3
 # Variants: --subdirectory
-"""Six working directories on a file system that does not answer stop a daemon's other repositories, once each receives a change.
+"""Sixteen working directories on a file system that does not answer stop a daemon's other repositories, once each receives a change.
 
 The file system is a FUSE mount that no process serves. --control mounts nothing.
 --subdirectory has one such repository, receives nothing, and mounts below its working directory.
@@ -12,7 +12,7 @@ IS_SUBDIRECTORY = "--subdirectory" in sys.argv
 root = set_up()
 relay = Relay(root)
 _, (laptop, office) = create_team(root, relay.url, ["laptop", "office"])
-share, names = laptop.root / "share", [f"site{index}" for index in range(1 if IS_SUBDIRECTORY else 6)]
+share, names = laptop.root / "share", [f"site{index}" for index in range(1 if IS_SUBDIRECTORY else 16)]
 for name in names:
     url = laptop.get_json("init", share / name, "--relay", relay.url)["url"]
     (share / name / "drive").mkdir()

@@ -13,12 +13,16 @@ ATTEMPT_COUNT = 1 if IS_CONTROL else 6
 
 root = set_up()
 volume = root / "volume"
-relay = Relay(root, "relay", "--volume", volume, "--repository-quota", 3_050_000)
+relay = Relay(root, "relay", "--volume", volume)
 url, (author,) = create_team(root, relay.url, ["author"])
 reader = add_member(root, author, "reader")
 for index in range(6):
     author.write_file(f"photo-{index}.jpg", os.urandom(500_000))
 author.run("sync")
+# Padding varies, so the quota follows the stored bytes. What it leaves is less than one file.
+relay.stop()
+relay.arguments += ["--repository-quota", sum(path.stat().st_size for path in volume.glob("*.pack")) + 10_000]
+relay.start()
 expected_tree = author.get_tree()
 author.run("evict", ".", "--trust-relay")
 require(not author.get_tree(), "evict kept files")

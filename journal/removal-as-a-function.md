@@ -25,7 +25,7 @@ Until an admin of this build syncs, a device of 0.4.0 can show the work of an ov
 
 ## The enumeration
 
-`removal::` in the library tests runs the product's transactions: 35 actions of two admins, a writer, its tablet, a reader, a newcomer and an invitation, each after any causally closed subset of the
+`removal::` in the library tests runs the product's transactions: 36 actions of two admins, a writer, its tablet, a reader, a newcomer and an invitation, each after any causally closed subset of the
 earlier ones, forks included. Each history is checked in every order of arrival and after a reload: the removed key is out, nobody else is, and the plain revocations change no decision.
 CI runs every history of two actions and 300 of five. An ignored test runs all of up to three, which were 145,744 before the newcomer was added. It found three faults in the first version, none of which the 289 regression cases of this subject showed:
 
@@ -35,7 +35,7 @@ CI runs every history of two actions and 300 of five. An ignored test runs all o
 | 5 | A laptop that was added again got a cutoff without a scope, since only its former grant had issued anything. |
 | 5 | A removal by an overridden admin did not count until the plain revocation made it count. |
 
-The regression cases found one more: a removal beyond a cutoff counted although its author had added the device again.
+The regression cases found one more: a removal beyond a cutoff counted although its author had added the device again. An independent tester found [access12-1](bugs/access12-1.md).
 
 ## Lines
 

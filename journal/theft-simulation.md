@@ -18,3 +18,5 @@ Seed 2311001157 then showed a fault of the product. The thief renamed a replaced
 It now skips only purged ones.
 
 With the exemption, 6 of 400 seeds copy a revived version where 22 did, and 4 of 1,100 on the current block engine. The first 100 have none, so a test of its own now requires that case.
+
+After these changes, 10,000 seeds passed: 2,500 each from 2311001158, 2312000000, 2313000000 and 2314000000. One in 20,000 failed before, so that does not show that none fails.

@@ -365,8 +365,11 @@ impl Membership {
                 };
                 let revocations = membership.select_revocations(state, grant);
                 let mut overrides = Vec::new();
-                if let Some(candidates) =
-                    candidates.get(&grant.id).filter(|_| revocations.is_empty())
+                // A removal or a wider cutoff among `revocations` has decided about the grants under this one.
+                let is_plain = |index: &usize| matches!(&log.records[*index].body, Body::Revoke(revoke) if revoke.replaces.is_empty());
+                if let Some(candidates) = candidates
+                    .get(&grant.id)
+                    .filter(|_| revocations.iter().all(is_plain))
                 {
                     overrides = Self::select_overrides(log, grant, candidates, |index| {
                         match membership.statuses[&log.records[index].grant].rank < rank {
@@ -374,6 +377,10 @@ impl Membership {
                             false => *junior_extents.entry(index).or_default(),
                         }
                     });
+                }
+                // The cutoff of a revocation, such as that of a concurrent lowering, decides only about the work.
+                for other in overrides.iter_mut().filter(|_| !revocations.is_empty()) {
+                    other.extent = other.extent.min(OverrideExtent::Delegation);
                 }
                 for index in (revocations.iter().copied())
                     .chain(overrides.iter().map(|other| other.record_index))

@@ -1,7 +1,7 @@
 //! Removal is final: a removal ends every grant of its key that does not causally follow it.
 //!
 //! A revocation names one grant. A *removal* is a revocation with the [`REMOVAL_MARKER`], and *overrides* the grants that it
-//! does not name, or cannot revoke by rank. A revocation that applies to such a grant replaces the override, so that
+//! does not name, or cannot revoke by rank. A revocation that applies to such a grant decides about its work, so that
 //! release 0.4.0, which decides per grant, agrees once an admin has written one.
 
 use std::collections::{HashMap, HashSet};
@@ -19,7 +19,7 @@ pub const REMOVAL_MARKER: OperationId = OperationId([0; 32]);
 /// A grant is traced back through at most this many links and role changes.
 const MAX_LINK_DEPTH: usize = 64;
 
-/// The effect of a removal on a grant to which no revocation applies.
+/// The effect of a removal on a grant to which it does not apply as a revocation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Override {
     /// The index of the removal in [`RepositoryState::get_membership_records`].

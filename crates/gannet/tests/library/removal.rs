@@ -128,7 +128,11 @@ impl Scenario {
         add_actions(&[CREATOR], Verb::Add(Role::Admin), &[ADMIN]);
         add_actions(&[LAPTOP, READER], Verb::Add(Role::Reader), &[TABLET]);
         add_actions(&[INVITATION], Verb::Redeem, &[LAPTOP, TABLET, NEWCOMER]);
-        add_actions(&[ADMIN, LAPTOP], Verb::Add(Role::Writer), &[NEWCOMER]);
+        add_actions(
+            &[ADMIN, LAPTOP, TABLET],
+            Verb::Add(Role::Writer),
+            &[NEWCOMER],
+        );
         add_actions(&[READER], Verb::AddAndRemove, &[ADMIN, TABLET]);
         add_actions(&[ADMIN], Verb::AddAndRemove, &[CREATOR]);
         let newcomer = Node::new(NEWCOMER, creator.get_repository());
@@ -268,6 +272,11 @@ impl Scenario {
             );
         }
 
+        assert!(
+            is_member(TABLET) || !is_member(NEWCOMER) || !is_added_concurrently_by_tablet(steps),
+            "the removed tablet has added a member in {description:?}"
+        );
+
         // After the plain revocations, no override is left, so release 0.4.0 decides the same.
         let is_overridden = |state: &RepositoryState| {
             let membership = state.get_membership();
@@ -402,6 +411,24 @@ fn may_keep_access(state: &RepositoryState, steps: &[Step], index: usize) -> boo
                 _ => false,
             }
         })
+}
+
+/// Returns whether only [`TABLET`] has added [`NEWCOMER`], and each such step is concurrent with each removal of the tablet.
+fn is_added_concurrently_by_tablet(steps: &[Step]) -> bool {
+    let select_steps = |is_selected: fn(&Action) -> bool| {
+        Vec::from_iter((steps.iter().enumerate()).filter(|(_, step)| is_selected(&step.action)))
+    };
+    let removals =
+        select_steps(|action| action.target == TABLET && matches!(action.verb, Verb::Remove(_)));
+    !removals.is_empty()
+        && select_steps(|action| action.target == NEWCOMER)
+            .iter()
+            .all(|(index, step)| {
+                step.action.actor == TABLET
+                    && (removals.iter()).all(|(other_index, other)| {
+                        (step.known_mask >> other_index | other.known_mask >> index) & 1 == 0
+                    })
+            })
 }
 
 /// Returns whether any step may end the access of the device `number`.

@@ -1,6 +1,6 @@
 //! What follows the arrival of a repository's operations, by a sync or a bundle.
 
-use gannet_core::MemberState;
+use gannet_core::{Body, MemberState, RepositoryState, Role};
 
 use crate::{
     Error, ModelError, Repository,
@@ -19,8 +19,11 @@ impl SyncReport {
         };
         let last_written = repository.local.get_last_written();
         let settlement = repository.settle_concurrent_changes().map(|descriptions| {
-            // Only now does this device know which seals others have repeated. The next sync reports a failure.
-            drop(repository.local.maintain_membership());
+            // Only now does this device know whether another writer has repeated a reader's seals. Other keys wait for
+            // the next sync, which saves a round trip, and which also reports a failure.
+            if (repository.get_state()).is_ok_and(|state| has_seals_by_reader(&state)) {
+                drop(repository.local.maintain_membership());
+            }
             self.has_unsent_releases |=
                 !descriptions.is_empty() || last_written != repository.local.get_last_written();
             let warnings =
@@ -61,4 +64,11 @@ impl SyncReport {
             });
         }
     }
+}
+
+fn has_seals_by_reader(state: &RepositoryState) -> bool {
+    state.get_membership_records().iter().any(|record| {
+        matches!(record.body, Body::Keys(_))
+            && (state.get_grant(&record.grant)).is_some_and(|author| author.role == Role::Reader)
+    })
 }

@@ -435,7 +435,7 @@ const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "acknowledge segments without an fsync",
         path: "gannet-store/src/history/log.rs",
-        original: "self.preallocate_space()?;\n        self.file.sync_data().with_path(\"sync\", self.path)?;",
+        original: "self.preallocate_space()?;\n        gannet_platform::sync_data(self.file).with_path(\"sync\", self.path)?;",
         replacement: "self.preallocate_space()?;",
         checker: DISK_FAULTS,
     },
@@ -449,7 +449,7 @@ const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "index blocks before their fsync",
         path: "gannet-store/src/blocks/writer.rs",
-        original: "(file.0.sync_data().with_path(\"sync\", path)).inspect_err(record_failure)?;",
+        original: "(gannet_platform::sync_data(&file.0).with_path(\"sync\", path))\n            .inspect_err(record_failure)?;",
         replacement: "",
         checker: DISK_FAULTS,
     },

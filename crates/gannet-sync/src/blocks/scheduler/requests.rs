@@ -197,6 +197,8 @@ impl Scheduler {
         let (now, is_congested) = (self.now, self.is_congested(link));
         let source = self.get_source(link);
         if is_congested {
+            // Storing the partial blocks of all sources would take a full disk's time from the whole ones.
+            source.saved_at = now;
             return source.meter.exclude_paused_time(now);
         }
         let has_stalled = source.is_waiting() && source.meter.detect_stall(now);

@@ -73,6 +73,23 @@ The link carries 90 to 92% of its capacity under the limit. Untested: sites with
 Requests are scaled so that their sum fits 1/32 of the budget, and each uploader still gets one block. A strict budget was rejected on paper: a few thousand slow
 uploaders would hold all of it with bytes that are not in memory yet. With 500 uploads that the cores, and not the disk, held back, the peak did not fall: 696 against 661 MB.
 
+In `slow-disk`, 1,000 uploaders of one file of about 1.1 MB each, with a budget of 8 GiB, the peak was 1,749 MB (1,339–1,888) before and 1,378 (1,320–1,390) after. **That misses the 1 GiB for transfers.**
+With a budget of 2 GiB it was 1,058 MB in one run. An uploader takes about 1 MB however little is requested: probably its partial block, its lane, and a receive buffer that keeps its largest capacity. Only fewer uploaders at a time would bound that.
+
+Turns made that scenario slower, 19.5 s against 12.9. All uploaders advanced together, so each had a partial block to store every 2 s, and the relay wrote 2.11 GB for 1.12 GB of blocks.
+Time in which the writer is congested no longer counts towards those 2 s. In one pair on a loaded machine, it then wrote 1.37 GB, and took 16.3 s instead of 24.9.
+
+## Why one relay suffices
+
+| At ten times the fleet | Measured | Needs |
+|---|---|---|
+| 40,000 repositories | An unchanged sync takes 520 µs (505–550) against 558 (503–603) with 4,000. With the fixed cache it was 1,225 against 565. | 1.4 GB |
+| 140,000 idle connections | 24,000 take 1,081 MB and 0.2 cores, under a limit of 20,000 descriptors. More were not run: one address has 28,000 client ports. | 6.3 GB and 1.2 cores, extrapolated |
+| 100 reconnects a second | 33 to 61 ms each | 3 to 6 cores, extrapolated |
+| 3 TB a day, each byte fetched ten times | 6.7 and 4.6 s per GB | 2 cores on average, extrapolated |
+
+By these unit costs 16 cores suffice, and would be full at about twice that fleet. A full link of 10 Gbit/s would need 6 to 8 of them. The tenfold storm itself was not run again, and no store held more than 320,000 segments.
+
 ## What remains
 
 - A full **incoming** link. Pushes then queue behind uploads at the provider. Pacing the requests would be the counterpart of the limit.

@@ -27,8 +27,11 @@ link for narrow and pinged late. It is now saved after 0.5 s, or 20 µs per conn
 | 4,000 repositories, SIGTERM: the mirror has compared all, s | 2.9 (2.3–4.4) | 0.96 (0.74–1.03) | 2 |
 | A sync meanwhile at p99, ms | 2,376 | 615 | |
 | SIGKILL: the last daemon is synced again, s | 20.8 (20.4–22.7) | 1.9 (1.8–2.3) | 10 |
+| SIGKILL without a mirror, 24,000 daemons, s | Not all could connect | 5.0 (4.9–5.6) | 10 |
 | 40,000 repositories: compared, s | 29 (27–39) | **2.3** (2.3–2.5) | 2 |
 | Syncs that failed, of 400 | 391 to 398 | 0 | 0 |
+
+A relay and a mirror of 0.4.0 and of this build, in each order, copied 50 repositories and a later file across a restart.
 
 ## What remains
 

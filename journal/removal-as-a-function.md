@@ -27,7 +27,7 @@ Until an admin of this build syncs, a device of 0.4.0 can show the work of an ov
 
 `removal::` in the library tests runs the product's transactions: 36 actions of two admins, a writer, its tablet, a reader, a newcomer and an invitation, each after any causally closed subset of the
 earlier ones, forks included. Each history is checked in every order of arrival and after a reload: the removed key is out, nobody else is, and the plain revocations change no decision.
-CI runs every history of two actions and 300 of five. An ignored test runs all of up to three, which were 145,744 before the newcomer was added. It found three faults in the first version, none of which the 289 regression cases of this subject showed:
+CI runs every history of two actions and 300 of five. An ignored test runs all 217,204 of up to three, in 98 s on 4 cores. The enumeration found three faults in the first version, none of which the 289 regression cases of this subject showed:
 
 | Actions | Fault |
 |---|---|
@@ -41,6 +41,7 @@ The regression cases found one more: a removal beyond a cutoff counted although 
 
 The function and the fixes of contests and couriers added 1,863 lines of product source and removed 886. Gone are `member/concurrent.rs`, the file `lowered-grants`, and each caller's own search for overridden keys.
 The source grew because the rule covers more, and because relays now need the causal order.
+The fixes of organizations, the theft simulation's rules, the ticket migration and the [in-place membership](membership-cost.md) added another 1,021 and removed 408.
 
 The repairs of organizations stay: `removals.rs`, `withdrawals.rs` and `origin.rs`, with their files `checked-origins` and `withdrawals`. They relate a removal in the directory to a grant in another repository, in which
 the key may have had no grant to name, so no function of one history decides them. Replacing them needs a removal of a key without a grant, written to each repository of the organization, and 0.4.0 would still need the repairs.
@@ -50,6 +51,8 @@ So do `redemption-receipts` and `uncertain-invitations`, which record times.
 
 - `has_earlier_revocation` and the epoch test are evidence, not proof. A grant of 0.3.0 that knew a removal of 0.4.0, named none of its descendants and lacked its epoch is now overridden; 0.4.0 guessed from its role.
 - A void grant, and the contender that a replica serves, still follow the order of arrival. Neither gives a removed key access.
+- A removal that an admin wrote beyond its cutoff ends access at once, but the device's writes and revocations stay effective until an admin has revoked it. So does the work that a concurrent lowering's author held.
 - A lowering is not final: a concurrent grant keeps the higher role. One beyond a provisional cutoff is repeated, as before.
 - One key's removals times its grants is quadratic. Only a relay's quota bounds that.
 - [access2-8](bugs/access2-8.md) and [access2-9](bugs/access2-9.md) stay open. In each, the deciding device holds the same history in a safe and in an unsafe case.
+- The enumeration models an import as a named grant in one repository. It has no directory, no wider cutoff, and no statement that ends a provisional scope; only regression cases cover those.

@@ -305,6 +305,12 @@ fn bulk_transfer_and_a_cubic_flow_each_keep_a_part_of_the_link() {
 }
 
 #[test]
+fn flow_recovers_from_a_very_low_ceiling() {
+    let bulk = Case::new("wifi_loss_20").measure_bulk(Direction::Upload, 15);
+    assert!(bulk.floor_ratio < 1.3, "{bulk:?}");
+}
+
+#[test]
 fn aggregation_does_not_count_as_throttling() {
     for name in [
         "cell_aggregation",

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Interval, MIN_INTERVAL_BYTES, PACKET_BYTES};
+use super::{Interval, PACKET_BYTES};
 
 /// Loss is measured over at least this many round trips and packets.
 const MEMORY_ROUNDS: f64 = 1.5;
@@ -99,7 +99,8 @@ struct Backoff {
 #[derive(Clone, Copy)]
 struct Ceiling {
     rate: f64,
-    start_time: f64,
+    /// Its age. An interval counts as one round trip at most, so that it rises no faster than its effect is measured.
+    round_count: f64,
     doubling_rounds: f64,
 }
 
@@ -143,7 +144,7 @@ impl LossResponse {
         self.ceiling = None;
     }
 
-    pub fn compute_max_rate(&self, now: f64, path: PathState) -> f64 {
+    pub fn compute_max_rate(&self, path: PathState) -> f64 {
         let max_share = if path.is_link_shared {
             path.share
         } else {
@@ -152,13 +153,8 @@ impl LossResponse {
         let rate = self.add_random_loss(match (&self.backoff, self.ceiling) {
             (Some(backoff), _) => BACKOFF_FACTOR * backoff.get_delivery_rate().min(max_share),
             (None, Some(ceiling)) => {
-                // The ceiling must not rise faster than intervals can report its effect.
-                let round_time = path
-                    .round_time
-                    .max(MIN_INTERVAL_BYTES / ceiling.rate.max(1.0));
-                let round_count = (now - ceiling.start_time) / round_time;
-                ceiling.rate * (1.0 + (round_count / ceiling.doubling_rounds).powi(2))
-                    + CEILING_INCREMENT_BYTES * round_count / round_time
+                ceiling.rate * (1.0 + (ceiling.round_count / ceiling.doubling_rounds).powi(2))
+                    + CEILING_INCREMENT_BYTES * ceiling.round_count / path.round_time
             }
             (None, None) => f64::INFINITY,
         });
@@ -184,6 +180,9 @@ impl LossResponse {
         let (tally, now) = (interval.tally, interval.last_sample.ack_time);
         let round_count = tally.duration / path.round_time;
         self.random_fraction *= 1.0 - RANDOM_LOSS_DECAY * round_count.min(1.0);
+        if let Some(ceiling) = &mut self.ceiling {
+            ceiling.round_count += round_count.min(1.0);
+        }
         self.average.sent_bytes /= 1.0 + round_count / AVERAGE_LOSS_ROUNDS;
         self.average.lost_bytes /= 1.0 + round_count / AVERAGE_LOSS_ROUNDS;
         if !interval.is_from_jump {
@@ -279,9 +278,15 @@ impl LossResponse {
         if after.duration < VERDICT_ROUNDS[usize::from(!is_significant)] * path.round_time {
             return self.backoff = Some(backoff);
         }
-        let [old_excess, new_excess] = [before, after]
-            .map(|tally| (tally.get_loss_fraction() - self.random_fraction).max(0.0));
         let fraction = after.lost_bytes / after.sent_bytes;
+        // A few packets at a low rate must not count as cured by the allowance for one lost packet.
+        let new_fraction = if is_significant {
+            after.get_loss_fraction()
+        } else {
+            fraction
+        };
+        let [old_excess, new_excess] = [before.get_loss_fraction(), new_fraction]
+            .map(|value| (value - self.random_fraction).max(0.0));
         let max_fraction = match backoff.failure_count < MAX_FAILURE_COUNT {
             true => MAX_RANDOM_FRACTION.min(
                 MAX_RANDOM_FRACTION_PER_SHARE * after.sent_bytes / after.duration / path.share,
@@ -290,12 +295,13 @@ impl LossResponse {
         };
         if new_excess <= CURED_LOSS_FRACTION * old_excess {
             let rate = backoff.get_delivery_rate();
-            let is_repeated = self.ceiling.is_some_and(|previous| {
-                rate.max(previous.rate) < SIMILAR_CEILING_FACTOR * rate.min(previous.rate)
-            });
+            let is_repeated = is_significant
+                && self.ceiling.is_some_and(|previous| {
+                    rate.max(previous.rate) < SIMILAR_CEILING_FACTOR * rate.min(previous.rate)
+                });
             self.ceiling = (!backoff.follows_timeout).then_some(Ceiling {
                 rate,
-                start_time: interval.last_sample.ack_time,
+                round_count: 0.0,
                 doubling_rounds: CEILING_DOUBLING_ROUNDS[usize::from(is_repeated)],
             });
         } else if !path.has_queue && fraction < max_fraction {

@@ -402,11 +402,7 @@ impl RateController {
             true => self.compute_queued_rate(interval, increment),
             false => self.compute_unqueued_rate(interval, increment),
         };
-        let rate = rate.min(
-            self.loss
-                .compute_max_rate(sample.ack_time, path)
-                .max(increment),
-        );
+        let rate = rate.min(self.loss.compute_max_rate(path).max(increment));
         let min_share = self.history.get_min_capacity() / self.sharer_count;
         let contended_rate = (min_share
             * self.loss.compute_contended_fraction(sample.ack_time, path))

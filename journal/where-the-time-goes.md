@@ -7,7 +7,7 @@ Later gains are measured against it. `docs/fleet-benchmark.md` has the commands.
 Media takes 1.21 floors at the median and 9.1 at p99, against goals of 1.15 and 1.5. The relay is not the limit. In order of size:
 
 1. **Flushes on the device.** A disk with 20 ms flushes takes an office from 1.7 floors to 4.1, a camp from 3.0 to 7.7, and a large working directory from 2.2 to 17.
-2. **Work behind media.** It hardly moves a median, but it makes the tail on every thin link: p99 rises from 2 to 4 floors to 9 to 19.
+2. **Work behind media.** It moves only the ships' median, from 1.0 to 1.4 floors, but it makes the tail on every thin link: p99 rises from 2 to 4 floors to 9 to 19.
 3. **Camps** take 3.0 floors with neither. Part of that is this run's shared cores.
 4. **Noticing the link** takes 0.6 s at the median before any time below starts. That is 2.4 times an office's whole sync.
 

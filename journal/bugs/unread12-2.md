@@ -1,11 +1,11 @@
-# unread12-2: a directory over an unread update deletes it (open)
+# unread12-2: a directory over an unread update deletes it
 
 **Found by** the [checks of 0.5.0](../checks-of-0.5.0.md).
 
 **Symptom.** Under a daemon, 0 to 11 of 150 unread updates that were replaced by directories of their names left the tree. With no daemon, each became a conflict copy.
 
-**Likely cause,** not confirmed by a fix. The log has the file inside the directory in one commit, and the deletion in the next. The checkout between them may drop the proof that the update is unread.
+**Cause.** One commit had the file inside the directory, which moved the update to a conflict name. The checkout that followed took that for a received deletion, and removed the link that proved the update unread. The next commit then deleted it.
 
-**Lead.** Commit the deletion of a path together with any new file below it.
+**Fix.** A checkout keeps the link of a version that has only moved.
 
 **Test.** `crates/gannet-cli/tests/regressions/files/directory_over_unread_update_deletes_it.py`.

@@ -436,7 +436,11 @@ impl Locked<'_> {
             }
         }
         for (task, error) in failures {
-            if task.entry.is_none() && matches!(error, CheckoutError::UncommittedEdit) {
+            // A version that has only moved to a conflict name is live, and its link must outlast this checkout.
+            if task.entry.is_none()
+                && !task.has_moved_base
+                && matches!(error, CheckoutError::UncommittedEdit)
+            {
                 // The edit keeps its record, but the deleted or purged version must not stay on disk.
                 workdir.state.unread_links.remove(&task.path);
             }

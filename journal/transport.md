@@ -75,6 +75,8 @@ Devices that share a link but not an address get the last row, and overflow the 
 
 ## Congestion control: what went wrong
 
+This is the controller of 0.4.0. [Another](congestion-control.md) has replaced it, and the trial of TCP [has changed](remembered-networks.md).
+
 The first controller reacted only to delay, with BBR's peak filter under loss and a Reno window as a floor. Its storm figures were as
 good as the final ones, and it was unfit to ship. Long flows in the simulator showed it:
 

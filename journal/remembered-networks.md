@@ -56,7 +56,7 @@ round trip, which is 1.54 floors at p95. The slowest 1% also wait for a timeout.
 
 | Case | Change | Basis |
 |---|---|---|
-| Absent remotes behind tinyproxy | Each unanswered CONNECT holds one of its connections for 130 s, so one remote alone would hold 60. A process now makes one every 12 s for reached remotes and one every 40 s for the rest, so it holds about 15 | A daemon with 16 absent remotes held 33 to 45 in its first 130 s, since the first request to each address and port leaves at once, and then 13 to 15. After an outage of 140 s its edit was held in 3.9 s (one run) |
+| Absent remotes behind tinyproxy | Each unanswered CONNECT holds one of its connections for 130 s, so one remote alone would hold 60. A process now makes one every 12 s for reached remotes and one every 40 s for the rest, so it holds about 15 | A daemon with 16 absent remotes held 33 to 45 in its first 130 s, since the first request to each address and port leaves at once, and then 13 to 15. After an outage of 140 s its edit was held in 3.9 s. 0.4.0 held all 100 throughout, and had not pushed after 40 s (one run each) |
 | A link that comes and goes | After an outage of up to 25 s, the next gets 40 faster probes | The wait for a probe falls from at most 1.25 s to 0.2 s after outages of up to 4 s. This is computed, not measured |
 
 **Miss: one round trip less after a silent return.** A push needs the link to be known as up, and then its own round trip. To save the first, each probe must carry the push. A day of probes at 1.25 s has 43 bytes each within 3 MB, and the

@@ -51,7 +51,8 @@ pub struct Device<'a> {
     pub directory: PathBuf,
     /// The record of its commands.
     pub recorder: &'a Recorder,
-    binary: &'a Path,
+    /// The program that it runs.
+    pub binary: &'a Path,
 }
 
 impl<'a> Device<'a> {

@@ -84,7 +84,11 @@ pub fn inject_fault(
             copy_device(&fleet.get_device("backup"), device, rng.random())?;
         }
         Fault::DeviceClone => {
-            let clone = fleet.get_device(&format!("device{}", fleet.devices.len()));
+            // The copied home still names the original's directory, which a later release would upgrade.
+            let clone = Device {
+                binary: device.binary,
+                ..fleet.get_device(&format!("device{}", fleet.devices.len()))
+            };
             copy_device(device, &clone, false)?;
             fleet.devices.push(clone);
         }

@@ -116,7 +116,10 @@ impl<'a> Fleet<'a> {
     /// Starts the relay, the mirror, or the server of the device `node`, at that node's fixed address, and returns its URL.
     pub fn start_server(&self, node: &str, options: &[&str]) -> Result<String> {
         let index = self.devices.iter().position(|device| device.name == node);
-        let mut command = Command::new(self.programs.get_binary(node));
+        let mut command = Command::new(match index {
+            Some(index) => self.devices[index].binary,
+            None => self.programs.get_binary(node),
+        });
         match index {
             Some(index) => {
                 command.arg("--home").arg(&self.devices[index].home);

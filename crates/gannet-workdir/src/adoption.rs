@@ -141,7 +141,31 @@ impl Workdir {
     /// Bases each untracked file on the current or earlier version of its path that it equals, and
     /// rebuilds the blocks of the current ones. An outdated copy is then updated, and is no conflict.
     pub fn adopt_files(&self) -> Result<()> {
-        self.lock()?.adopt_files()
+        let locked = self.lock()?;
+        self.forget_copied_records()?;
+        locked.adopt_files()
+    }
+
+    /// Removes each record that does not describe the very file at its path. A copy of a working directory has the
+    /// records of the original, by which a file that the copy lacks or has in part would count as a deletion or an edit.
+    fn forget_copied_records(&self) -> Result<()> {
+        let (mut directories, mut update) =
+            (DirectoryCache::new(&self.root), StateUpdate::default());
+        self.state.for_each_stat("", |path, recorded| {
+            let path = TreePath::new_unchecked(path);
+            if !matches!(directories.get_node(&path), Ok(Some(Node::File(stat))) if stat.inode == recorded.inode) {
+                update.records.push((path, None));
+            }
+        })?;
+        if update.records.is_empty() {
+            return Ok(());
+        }
+        (update.variables).extend([
+            (Variable::CheckoutCursor, None),
+            (Variable::RecordCursor, None),
+        ]);
+        self.state.apply(&update)?;
+        Ok(self.state.sync()?)
     }
 
     /// Calls `visit` with each current file or set within `prefix`, and then with the versions of each
@@ -239,6 +263,7 @@ impl Locked<'_> {
         if candidates.is_empty() {
             return Ok((workdir.state).set_variable(Variable::IsInitialized, Some(Vec::new()))?);
         }
+        workdir.store_absent_rules(candidates.iter().map(|candidate| &candidate.path))?;
         let mut update = self.match_candidates(&candidates, None)?;
         (update.variables).push((Variable::IsInitialized, Some(Vec::new())));
         self.record_adopted_files(update)

@@ -10,7 +10,7 @@ use std::{
     io::{self, Write},
 };
 
-use gannet_content::Digest;
+use gannet_content::{Digest, compute_digest};
 use gannet_local::{LogOptions, Tree};
 use gannet_model::{Change, LogEvent, STATE_DIRECTORY_NAME, TreePath};
 use serde::Deserialize;
@@ -132,6 +132,45 @@ impl Workdir {
             );
         }
         Ok(failures)
+    }
+
+    /// Applies the repository's ignore files that a copy lacks, or has in another version, to those of its untracked
+    /// `paths` that the repository lacks. The first commit precedes their checkout.
+    pub(crate) fn store_absent_rules<'a>(
+        &self,
+        paths: impl Iterator<Item = &'a TreePath>,
+    ) -> Result<()> {
+        let (tree, mut directories, mut files) =
+            (self.get_tree()?, BTreeSet::from([""]), BTreeMap::new());
+        let mut has_new_file = false;
+        for path in paths {
+            if tree.get_file(path)?.is_none() {
+                has_new_file = true;
+                directories.extend(list_ancestors(split_path(path).0).chain([split_path(path).0]));
+            }
+        }
+        for directory in directories.into_iter().filter(|_| has_new_file) {
+            let path = TreePath::new_unchecked(join_path(directory, IGNORE_FILE_NAME));
+            let digest = (fs::read(self.root_path.join(path.as_str())).ok())
+                .map(|bytes| compute_digest(&bytes));
+            if (tree.get_file(&path)?)
+                .is_some_and(|entry| Some(entry.content.get_digest()) != digest.as_ref())
+            {
+                let target_id = compute_target_id(&path, digest.as_ref());
+                files.insert(path, target_id);
+            }
+        }
+        drop(tree);
+        match self
+            .store_received_rules(&PendingIgnoreFiles(files))?
+            .first()
+        {
+            Some(failure) => Err(WorkdirError::from_io(
+                "write",
+                &self.root_path.join(&failure.path),
+            )(io::Error::other(failure.reason.to_string()))),
+            None => Ok(()),
+        }
     }
 
     /// Removes the received rules of each of `directories`, in which they alone ignore no file, unless they are still `pending`.

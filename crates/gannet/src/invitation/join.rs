@@ -518,9 +518,11 @@ fn create_workdir(
         .map(|name| parent.join(name))
         .find(is_available)
         .expect("finitely many paths exist");
+    // A directory with the repository's marker may be a copy of another device's.
+    let is_copy = matches!(Workdir::read_marker(&path), Ok(Some(_)));
     Ok((
         Workdir::create(repository, &path)?.get_root().to_owned(),
-        false,
+        is_copy,
     ))
 }
 

@@ -102,6 +102,12 @@ fn one_sync_resumes_by_itself_after_each_cut() {
     for index in 0..1000 {
         let note = generate_bytes(index as u8, 3000 + index);
         std::fs::write(alice.directory.join(index.to_string()), note).unwrap();
+        // A larger commit stores its small files as blocks, so no cut would fall among the operations.
+        if index % 50 == 49 {
+            let workdir =
+                gannet::workdir::Workdir::open(&alice.repository, &alice.directory).unwrap();
+            workdir.commit(&Default::default()).unwrap();
+        }
     }
     alice.sync_ok();
     let proxy = Proxy::start(relay.get_url()).unwrap();

@@ -24,6 +24,9 @@ url, (author,) = create_team(root, unlimited.url, ["author"])
 require(wait_until(lambda: limited.run_command("usage")["repositories"], 20), "the repository was not mirrored")
 for index in range(600):
     author.write_file(f"{index}.bin", os.urandom(4000))
+    # A larger commit stores its small files as blocks, and not in its operations.
+    if index % 50 == 49:
+        author.run("commit")
 author.run("sync", expected=None if IS_CONTROL else (0,))
 
 

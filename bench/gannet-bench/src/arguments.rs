@@ -225,6 +225,9 @@ pub struct MergeArguments {
     /// Report on the rest if up to this many hosts have no record, or one from before their verification
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub max_lost_hosts: usize,
+    /// The relay's metrics at time 0 and at the end of the measured phase, for its time shares
+    #[arg(long, num_args = 2, value_names = ["FIRST", "LAST"])]
+    pub relay_metrics: Vec<PathBuf>,
     /// Count only samples that were in progress at or after this time
     #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
     pub from: f64,

@@ -15,7 +15,7 @@ use clap::Parser;
 use gannet_bench::{
     history::HistoryShape,
     plan::Plan,
-    report::{DeviceTraffic, PooledReport, Record, render_plot},
+    report::{DeviceTraffic, PooledReport, Record, compute_relay_shares, render_plot},
     run::{RemoteOptions, RunOptions, StartTime, relay::create_relay_command, run_workload},
     saturation::{SaturationOptions, SaturationRecord, saturate_relays},
     setup::{Layout, SetupInput, Share, create_fleet, create_relay_identity},
@@ -147,6 +147,13 @@ fn merge_records(global: &Arguments, arguments: &MergeArguments) -> Result<usize
     let mut record = Record::merge(read_records(&arguments.records)?, arguments.max_lost_hosts)?;
     let plan = Plan::new(record.workload.clone());
     record.evaluate_samples(&plan)?;
+    if let [first_path, last_path] = &arguments.relay_metrics[..] {
+        let read_text = |path: &Path| {
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        record.relay.relay_time_shares =
+            compute_relay_shares(&read_text(first_path)?, &read_text(last_path)?);
+    }
     if let Some(path) = &arguments.output {
         record.write_file(path)?;
     }

@@ -342,9 +342,15 @@ fn daemons_on_a_lan_finish_their_document_changes() {
     }
     let directory = tempfile::tempdir().unwrap();
     let arguments = format!("{DOCUMENT_ARGUMENTS} --set device_mode=daemon --set site_lan=true");
-    let group = &run_bench(directory.path(), &arguments, 0)["groups"][0];
+    let report = run_bench(directory.path(), &arguments, 0);
+    let group = &report["groups"][0];
     assert_eq!(group["sample_count"], 4);
     assert!(group["patch_bytes"].as_u64().unwrap() > 0);
+    for shares in [&group["time_shares"], &report["relay_time_shares"]] {
+        let shares = shares.as_object().unwrap().values();
+        let sum: f64 = shares.map(|share| share.as_f64().unwrap()).sum();
+        assert!((sum - 1.0).abs() < 0.01, "{report}");
+    }
     assert!(group["work_p99_ms"].as_f64().unwrap() >= group["sync_p99_ms"].as_f64().unwrap());
 }
 

@@ -32,6 +32,7 @@ pub use patches::PatchSizes;
 pub use plot::render_plot;
 pub use pool::PooledReport;
 pub use samples::{DeviceTraffic, DocumentChange, GroupReport, Sample, Summary};
+pub use time_shares::compute_relay_shares;
 pub use timeline::{Item, OnlinePeriod, Save, TimeTotals, Timeline, add_totals};
 
 use crate::{
@@ -142,6 +143,9 @@ pub struct RelayFigures {
     pub relay_disk_usage_bytes: u64,
     /// The time until it accepted connections: with a cold cache, then after each fault.
     pub relay_start_ms: Vec<f64>,
+    /// The time of its connections by cause, since its last restart.
+    #[serde(default)]
+    pub relay_time_shares: TimeTotals,
 }
 
 /// The result of a run. `docs/benchmarks.md` defines each field.

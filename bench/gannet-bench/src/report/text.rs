@@ -138,6 +138,11 @@ impl Display for Report {
             conditions.device_cpu_seconds,
             conditions.device_peak_rss_bytes / 1_000_000,
         )?;
+        write_shares(
+            formatter,
+            "relay's connection time",
+            &relay.relay_time_shares,
+        )?;
         writeln!(
             formatter,
             "timings {}: core utilization up to {:.0}%, stolen time up to {:.0}%, thread {:?} up to {:.0}%, windows up to {} ms late, {:.2}% of packets late ({:.2}% in the baseline)",

@@ -20,3 +20,40 @@ pub(super) fn compute_typical_shares(samples: &[&Sample]) -> TimeTotals {
     samples.truncate((samples.len() * 9).div_ceil(10));
     compute_shares(samples.iter().map(|sample| &sample.time_ms))
 }
+
+/// Returns the shares of a relay's connection time between two readings of its metrics.
+pub fn compute_relay_shares(earlier_metrics: &str, later_metrics: &str) -> TimeTotals {
+    let parse_line = |line: &str| {
+        let (cause, seconds) = line
+            .strip_prefix("gannet_connection_time_seconds_total{cause=\"")?
+            .split_once("\"} ")?;
+        Some((cause.to_owned(), seconds.trim().parse().ok()?))
+    };
+    let mut totals: TimeTotals = later_metrics.lines().filter_map(parse_line).collect();
+    add_totals(
+        &mut totals,
+        &earlier_metrics.lines().filter_map(parse_line).collect(),
+        -1.0,
+    );
+    compute_shares([&totals].into_iter())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relay_shares_cover_only_the_time_between_the_readings() {
+        let format_metrics = |disk_s, sending_s| {
+            let name = "gannet_connection_time_seconds_total";
+            format!(
+                "# TYPE {name} counter\r\n{name}{{cause=\"disk\"}} {disk_s}\n{name}{{cause=\"sending\"}} {sending_s}\n"
+            )
+        };
+        let shares = compute_relay_shares(&format_metrics(9.0, 1.0), &format_metrics(10.0, 4.0));
+        assert_eq!(
+            shares,
+            [("disk".to_owned(), 0.25), ("sending".to_owned(), 0.75)].into()
+        );
+    }
+}

@@ -34,7 +34,7 @@ const PROGRESS_INTERVAL_S: u64 = 60;
 pub fn measure_sites(
     run: &Run,
     sites: &mut [(Site, Option<Receiver<SiteMessage>>)],
-    relay: Option<&mut LocalRelay>,
+    mut relay: Option<&mut LocalRelay>,
     cores: &CoreAssignment,
     record: &mut Record,
 ) -> Result<()> {
@@ -42,6 +42,7 @@ pub fn measure_sites(
         .iter()
         .map(|(site, _)| (site.index, site.get_sender()))
         .collect();
+    relay.iter_mut().for_each(|relay| relay.start_time_shares());
     let mut targets = FaultTargets {
         relay,
         sites: &senders,

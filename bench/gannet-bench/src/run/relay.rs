@@ -1,13 +1,19 @@
 //! The relay process of a run on one machine, and the faults that act on it.
 
-use std::{io::Write, net::SocketAddr, path::Path, process::Command};
+use std::{
+    io::{Read, Write},
+    net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
+    path::Path,
+    process::Command,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use gannet_transport::url::RemoteUrl;
 
 use super::{Run, double::RelayFaults};
 use crate::{
-    report::{RelayFigures, statistics::round_figure},
+    report::{RelayFigures, compute_relay_shares, statistics::round_figure},
     setup::Layout,
     system::{
         files::{evict_from_page_cache, measure_disk_usage, remove_directory},
@@ -17,11 +23,16 @@ use crate::{
     workload::{FaultKind, Firewall},
 };
 
+const METRICS_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The relay across its restarts.
 pub struct LocalRelay {
     server: Option<Server>,
     url: RemoteUrl,
     cores: Vec<usize>,
+    metrics_address: SocketAddr,
+    /// Its metrics at time 0, or nothing after a restart.
+    initial_metrics: String,
     /// The usage of the processes that have ended.
     earlier_usage: Usage,
     start_times_ms: Vec<f64>,
@@ -52,12 +63,14 @@ impl LocalRelay {
     /// Starts the relay on `cores`, with none of its files in the page cache.
     pub fn start(run: &Run, cores: &[usize]) -> Result<Self> {
         evict_from_page_cache(&run.options.layout.get_relay_directory())?;
-        let server = start_server(run, cores, 0)?;
+        let (server, metrics_address) = start_server(run, cores, 0)?;
         Ok(Self {
             url: server.url.clone(),
             start_times_ms: vec![round_figure(server.start_time.as_secs_f64() * 1000.0)],
             server: Some(server),
             cores: cores.to_vec(),
+            metrics_address,
+            initial_metrics: String::new(),
             earlier_usage: Usage::default(),
             down_count: 0,
             double_fault_indexes: Vec::new(),
@@ -67,6 +80,11 @@ impl LocalRelay {
     /// Returns the URL that the relay printed.
     pub fn get_url(&self) -> &RemoteUrl {
         &self.url
+    }
+
+    /// Leaves the time of setup out of the time shares.
+    pub fn start_time_shares(&mut self) {
+        self.initial_metrics = self.read_metrics().unwrap_or_default();
     }
 
     /// Returns the relay's resources so far. Exceeding its memory limit is a violation.
@@ -92,6 +110,10 @@ impl LocalRelay {
             relay_disk_write_bytes: usage.disk_write_bytes,
             relay_disk_usage_bytes: measure_disk_usage(&run.options.layout.get_relay_directory()),
             relay_start_ms: self.start_times_ms.clone(),
+            // The test double has no metrics, and nor has a relay that is down.
+            relay_time_shares: (self.read_metrics())
+                .map(|metrics| compute_relay_shares(&self.initial_metrics, &metrics))
+                .unwrap_or_default(),
         }
     }
 
@@ -117,6 +139,15 @@ impl LocalRelay {
             run.relay.set_disturbed(false);
         }
         Ok(())
+    }
+
+    fn read_metrics(&self) -> Result<String> {
+        let mut stream = TcpStream::connect_timeout(&self.metrics_address, METRICS_TIMEOUT)?;
+        stream.set_read_timeout(Some(METRICS_TIMEOUT))?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n")?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response)?;
+        Ok(response)
     }
 
     fn kill(&mut self, run: &Run, kind: FaultKind, fault_index: usize) -> Result<()> {
@@ -147,7 +178,8 @@ impl LocalRelay {
         if self.down_count > 0 {
             return Ok(());
         }
-        let server = start_server(run, &self.cores, self.url.port)?;
+        let (server, metrics_address) = start_server(run, &self.cores, self.url.port)?;
+        (self.metrics_address, self.initial_metrics) = (metrics_address, String::new());
         self.start_times_ms
             .push(round_figure(server.start_time.as_secs_f64() * 1000.0));
         self.server = Some(server);
@@ -195,7 +227,8 @@ fn needs_double(run: &Run) -> bool {
 }
 
 /// Starts the relay on `port`, or on a free one if it is 0, and opens its store for observation.
-fn start_server(run: &Run, cores: &[usize], port: u16) -> Result<Server> {
+/// Also returns the address of its metrics.
+fn start_server(run: &Run, cores: &[usize], port: u16) -> Result<(Server, SocketAddr)> {
     let layout = &run.options.layout;
     let program = if needs_double(run) {
         std::env::current_exe()?
@@ -218,7 +251,11 @@ fn start_server(run: &Run, cores: &[usize], port: u16) -> Result<Server> {
     {
         command.args(["--https", &SocketAddr::new(address.ip(), 443).to_string()]);
     }
+    let metrics_address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+    if !needs_double(run) {
+        command.args(["--metrics", &metrics_address.to_string()]);
+    }
     let server = Server::start(&mut command, cores, &layout.get_log_path("relay"))?;
     run.relay.attach_store(&layout.get_relay_directory())?;
-    Ok(server)
+    Ok((server, metrics_address))
 }

@@ -108,6 +108,10 @@ impl RepositoryLedger {
     pub fn record_segment(&self, author_index: Option<usize>, segment: &HashedSegment) {
         let live = &mut *self.live.write();
         for (offset, id) in segment.get_ids().iter().enumerate() {
+            // A sender may have joined the end of a log's history with its later operations.
+            if self.is_archived(&segment.get_locator(offset)) {
+                continue;
+            }
             let operation = segment.get_operation(offset);
             let previous_index = match operation.origin {
                 Origin::After(previous) => live.indexes.get(&previous.id).copied(),
@@ -129,6 +133,10 @@ impl RepositoryLedger {
 
     /// Returns whether the operation `locator` is in the archive or recorded.
     pub fn is_known(&self, locator: &Locator) -> bool {
+        self.is_archived(locator) || self.live.read().indexes.contains_key(&locator.id)
+    }
+
+    fn is_archived(&self, locator: &Locator) -> bool {
         let branch = self.archive.find_branch(&locator.log);
         let record = branch.and_then(|branch| {
             self.archive.get_branch_record(
@@ -136,7 +144,7 @@ impl RepositoryLedger {
                 self.archive.count_segments_before(branch, locator.sequence),
             )
         });
-        record.is_some() || self.live.read().indexes.contains_key(&locator.id)
+        record.is_some()
     }
 
     /// Records that the device `author_index` lost its live operations to a restore.
@@ -395,5 +403,33 @@ pub(super) fn compute_floor_bytes(body: &Body) -> u64 {
     match body {
         Body::Changes(changes) => changes.ciphertext.len() as u64 + FLOOR_OVERHEAD_BYTES,
         _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        history::{HistoryShape, Identities, RepositoryGenerator},
+        plan::Plan,
+        workload::Workload,
+    };
+
+    #[test]
+    fn archived_operations_in_a_recorded_segment_count_once() {
+        let text = "repository_count = 1\nhistory_operation_count = 20";
+        let plan = Plan::new(Workload::parse(text, &[]).unwrap());
+        let identities = Identities::new(&plan);
+        let mut generator =
+            RepositoryGenerator::new(&plan, &identities, 0, HistoryShape::Workload).unwrap();
+        let segments = generator.generate_until(20).unwrap();
+        let repository = generator.finish();
+        let ledger = RepositoryLedger::new(repository.archive);
+        ledger.record_segment(None, &segments.last().unwrap().0);
+        let holdings = ledger.observe_state(&repository.states[&20]).unwrap();
+        let changes = ledger
+            .list_changes(&holdings.subtract(&Holdings::default()))
+            .unwrap();
+        assert_eq!(changes.len(), 20);
     }
 }

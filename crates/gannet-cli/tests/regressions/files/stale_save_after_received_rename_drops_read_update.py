@@ -1,0 +1,24 @@
+# Bug: saves12-1
+"""A colleague renames and edits a file, and some program reads it here. A buffer of the old name is then saved over it.
+The colleague's row must stay in a current file. Release 0.4.0 made that a conflict.
+
+--control: nothing reads the file.
+"""
+
+from harness import *
+
+root = create_root()
+alice, bob = create_team(root, Relay(root), ["alice", "bob"])
+alice.write_file("draft.csv", "id,count\n" + "".join(f"{index},{index * 7}\n" for index in range(20)))
+sync_devices(alice, bob)
+buffer = bob.read_file("draft.csv")
+(alice.directory / "draft.csv").unlink()
+alice.write_file("counts.csv", buffer + b"100,alice\n")
+sync_devices(alice, bob)
+if not IS_CONTROL:
+    bob.read_file("counts.csv")
+bob.write_file("counts.csv", buffer.replace(b"\n5,35\n", b"\n5,bob\n"))
+sync_devices(bob, alice)
+content = b"".join(alice.read_files().values())
+actual = [row for row in ("100,alice", "5,bob") if row.encode() in content]
+report_result(len(actual) == 2, "both rows", (actual, bob.get_status(), bob.get_json("status")["notices"]))

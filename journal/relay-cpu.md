@@ -178,7 +178,8 @@ The wire encoding stays per receiver, since its dictionary refers to what that r
 | A commit, µs per subscriber | 74 (65–80) | 89 (74–101) | 14 |
 | 64 uploads, CPU s per GB | 5.9 (4.8–7.3) | 6.7 (5.7–7.3) | 1.5 |
 | 64 downloads | 4.6 (4.4–5.1) | 4.6 (4.5–4.6) | 1.5 |
-| A reconnect in `daemon-storm.toml`, ms, single runs under `perf` on a loaded machine | 43 | 33 | 10 |
+| A reconnect in `daemon-storm.toml` with `arrival_s=[0,30]`, ms | 33.6 (32.9–33.6) | 32.0 (30.3–32.7) | 10 |
+| Its peak memory, MB | 89 | 49 | |
 
 All three goals are missed, and the wrong guess was that reading and encoding dominate. The profiles are flat:
 

@@ -24,7 +24,7 @@ The later build also has time accounting. Medians, with the range of p99.
 | `full-link` at 1.8 times the link: a push | 92; 126 (123–128) | 40; 77 (43–91) | 220 |
 | The same: a pull of 150 kB | 913; 3,222 (2,708–3,445) | 87; 98 (93–**863**) | 245 |
 
-Bulk lost nothing. The downloads on the full link took 14.9 s at the median in both, and 23.0 against 18.1 s at p99. 500 uploads moved 138 against 212 MB/s, and 500 downloads 277 against 374.
+Bulk lost nothing in these, unlike [on a slow disk](#memory). The downloads on the full link took 14.9 s at the median in both, and 23.0 against 18.1 s at p99. 500 uploads moved 138 against 212 MB/s, and 500 downloads 277 against 374.
 The cold syncs were unchanged, at about 1,200 in the phase.
 
 The figures below are single runs on a machine with a load average of 60 to 110, with the relay on one reserved core.
@@ -79,13 +79,17 @@ With a budget of 2 GiB it was 1,058 MB in one run. An uploader takes about 1 MB 
 Turns made that scenario slower, 19.5 s against 12.9. All uploaders advanced together, so each had a partial block to store every 2 s, and the relay wrote 2.11 GB for 1.12 GB of blocks.
 Time in which the writer is congested no longer counts towards those 2 s. In one pair on a loaded machine, it then wrote 1.37 GB, and took 16.3 s instead of 24.9.
 
+**A loss remains.** In three pairs on the idle machine, that disk of 100 MB/s took 70 MB/s of content instead of 91, the median upload took 14.0 s instead of 6.7, and the peak was 1,276 MB instead of 1,736.
+The probable cause is that the disk is shared equally: every congested link is woken after each job, and service decays while a link waits for the disk, so all stay in the first level.
+Waking the congested links one at a time, in the order of a `ServiceQueue`, should restore the order of arrival and leave few partial blocks. It was not tried.
+
 ## Why one relay suffices
 
 | At ten times the fleet | Measured | Needs |
 |---|---|---|
 | 40,000 repositories | An unchanged sync takes 520 µs (505–550) against 558 (503–603) with 4,000. With the fixed cache it was 1,225 against 565. | 1.4 GB |
 | 140,000 idle connections | 24,000 take 1,081 MB and 0.2 cores, under a limit of 20,000 descriptors. More were not run: one address has 28,000 client ports. | 6.3 GB and 1.2 cores, extrapolated |
-| 100 reconnects a second | 33 to 61 ms each | 3 to 6 cores, extrapolated |
+| 100 reconnects a second | 32 ms each in a small storm, 61 in the full one before these changes | 3 to 6 cores, extrapolated |
 | 3 TB a day, each byte fetched ten times | 6.7 and 4.6 s per GB | 2 cores on average, extrapolated |
 
 By these unit costs 16 cores suffice, and would be full at about twice that fleet. A full link of 10 Gbit/s would need 6 to 8 of them. The tenfold storm itself was not run again, and no store held more than 320,000 segments.

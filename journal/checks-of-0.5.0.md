@@ -10,12 +10,23 @@ The random drivers were throwaway scripts on the regression harness. Each find b
 | [access12-1](bugs/access12-1.md): a concurrent lowering kept a device that a removed one added | Random histories | Fixed |
 | [access12-2](bugs/access12-2.md): the same, if the remover first lowers the device and is lowered itself | Random histories, after that fix | **Open** |
 | [private12-1](bugs/private12-1.md): `evict` deleted a `.gannetignore.local` that 0.4.0 had committed | Commands on an upgraded directory | Fixed |
-| [private12-2](bugs/private12-2.md): an adopted copy without `.gannetignore` sends ignored files | Adoption of imperfect copies | **Open**, also in 0.4.0 |
-| [adopt12-1](bugs/adopt12-1.md): an incomplete copy with `.gannet/` deletes files everywhere | The same | **Open**, also in 0.4.0 |
+| [private12-2](bugs/private12-2.md): an adopted copy without `.gannetignore` sends ignored files | Adoption of imperfect copies | Fixed |
+| [adopt12-1](bugs/adopt12-1.md): an incomplete copy with `.gannet/` deletes files everywhere | The same | Fixed |
 | [unread12-1](bugs/unread12-1.md): a stale save after two renames dropped an unread update | Random file operations | Fixed |
 | [unread12-2](bugs/unread12-2.md): a directory over an unread update deleted it | The same, under a daemon | Fixed |
+| adopt12-2: `clone` into an outdated copy with `.gannet/` publishes its deleted and purged files | The same copies, after the fix of adopt12-1 | **Open at e4697946**, and not in 0.4.0 |
 
-The scripts of the four fixed bugs were run again on a build with the fix.
+The scripts of the six fixed bugs were run again on a build with the fix.
+
+### adopt12-2
+
+1. Commit and sync ten files, and copy the directory with its `.gannet/`.
+2. In the original, update one file, delete one and purge one. Add a member, and sync.
+3. That member clones into the copy, and both sync.
+
+The deleted and the purged file return on both devices, and the outdated one becomes a conflict. `join --adopt`, and a copy without `.gannet/`, are right.
+A directory with the repository's marker is not "occupied", so `clone` attaches it before it has pulled any operation. Since c803b4cd that drops the copied records, while the adoption has nothing to compare with,
+and `IsInitialized` stays set. The cause is from reading the code. Such a directory should be attached after the pull, as any other copy is.
 
 ## The promise check
 
@@ -50,7 +61,7 @@ These passed too, on a build with the faster merge:
 | Purge | 12 merged CSV files and databases, with holds and daemons | No disk has the marker, and `--at OPERATION^` reads nothing |
 | Previews | 4 fleets with 0.4.0 or without, through compaction, a refill and a purge; 1 hold | Correct |
 | Equal content, a rotated log, a large import, `member dismiss` | 1 or 2 cases each; the equal source was edited, deleted or purged | Correct |
-| Adoption | 7 kinds of stale or incomplete copy and command | 2 finds |
+| Adoption | 7 kinds of stale or incomplete copy and command | 3 finds |
 
 ### Outcomes that are limits
 
@@ -74,10 +85,11 @@ One message is wrong: after a held file is deleted, `status` says that `gannet s
 | `cached_reads.rs` | As strict for answers. It now also counts the cached ones. |
 | The seven scripts of [unread updates](unread-updates.md) | Safe: the update stays. Four only read the file first, and three also require the conflict. `deleted_update_keeps_working_disk_full.py` no longer requires exit status 0, but that the deletion reached the colleague. |
 | The simulation's bound on live versions | Looser by one version for each refused deletion, which the rule requires. Its checks for lost records are unchanged. |
+| The theft simulation's [three exemptions](theft-simulation.md) | **Looser.** Two cover only versions of the stolen device, and one a copy that its own user overwrote, so each is safe. No seed exercises `has_only_approved_copies`. The revived version keeps a test of its own. |
 | `failed_write_of_acknowledgement_stalls_daemon.py` | Fails writes too. Stricter. |
 | `replaced_invitation_admits_one_device.py` | `--reader` now keeps the file, and `--late-reader` has the former assertion. |
 | `restored_relay_locks_out_member_of_0_3_0.py` | Narrower: the member must sync once after the upgrade and before the restore. That is a migration's limit, and a restore before that sync is untested. |
-| `corrupt_version_of_0_3_0_is_not_stored_again.py`, four scripts that now use a relay of 0.4.0, `commit_inline_files`, the quota of store2-3, the 16 directories of network7-3, the page's search | Only the set-up changed. |
+| `corrupt_version_of_0_3_0_is_not_stored_again.py`, four scripts that now use a relay of 0.4.0, `commit_inline_files`, the quota of store2-3, the 16 directories of network7-3, the page's search, the batches of `interruptions.rs` and operator2-14 | Only the set-up changed. |
 | The fallback to TCP, and the bytes of a silent probe | They state the new thresholds as exactly as the old ones. |
 | `a_lock_file_that_appears_during_a_long_batch_counts` | It passes a new filter, so it does not cover the cached listing. A unit test bounds that by one run of files. |
 | Deleted: `old_release_shows_other_merged_rows.py` and two scripts of contested invitations | **Objection.** The first was the only script that required equal merged rows on two releases. All three are back, with 0.4.0, and pass. |

@@ -141,7 +141,7 @@ impl PendingClone {
         // The name is encrypted, and a copy is recognized by its files, so both wait for the operations.
         let deferred_path = match &target {
             CloneTarget::Bare => None,
-            CloneTarget::Directory(path) if !self.is_occupied(path)? => {
+            CloneTarget::Directory(path) if !self.needs_adoption(path)? => {
                 self.attach_directory(path).map(|()| None)?
             }
             CloneTarget::Directory(path) | CloneTarget::NamedUnder(path) => Some(path),
@@ -164,7 +164,7 @@ impl PendingClone {
             _ => path.clone(),
         };
         // Against a part of the history, a current file would look like an edit.
-        if first.is_complete() || !self.is_occupied(&path)? {
+        if first.is_complete() || !self.needs_adoption(&path)? {
             self.attach_directory(&path)?;
         }
         if !first.is_complete() {
@@ -184,6 +184,14 @@ impl PendingClone {
             Workdir::read_marker(path)? != Some(self.repository.get_id())
                 && fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()),
         )
+    }
+
+    /// Returns whether the files in `path` must be compared with the whole history. That includes a copy of another
+    /// device's working directory, whose records are dropped.
+    fn needs_adoption(&self, path: &Path) -> Result<bool> {
+        Ok(self.is_occupied(path)?
+            || self.repository.get_config()?.working_directory.is_none()
+                && fs::read_dir(path).is_ok_and(|entries| entries.count() > 1))
     }
 
     fn attach_directory(&mut self, path: &Path) -> Result<()> {

@@ -182,7 +182,11 @@ fn other_traffic_is_link_queue() {
         sleep(DELAY / 20);
         send_packet();
     }
-    assert_delay(&wait_for_daemon_shares(&daemon, 1), "link_queue");
+    // A quick sync may end between the first one and the planted delay.
+    let shares = (1..)
+        .map(|index| wait_for_daemon_shares(&daemon, index))
+        .find(|shares| shares["elapsed_ms"].as_f64() > Some(DELAY_MS / 2.0));
+    assert_delay(&shares.unwrap(), "link_queue");
 }
 
 #[test]

@@ -35,8 +35,13 @@ fn a_file_is_sent_first_while_its_directory_is_on_hold() {
 
     relay.restart();
     wait_for_order(browser, &[0]);
-    wait_for_problem(browser, "on hold");
-    assert!(!browser.get_text().contains("Stay online"));
+    // The verdict follows the queue by one poll.
+    browser.activate_control("Gannet");
+    wait_for_problem(browser, "Files that are on hold are not sent");
+    wait_for_title(browser, "Your work has not reached a relay");
+    for control in ["survey", "Transfers"] {
+        browser.activate_control(control);
+    }
     bob.run(&["sync"]).assert_status(3);
     assert_eq!(Vec::from_iter(bob.read_files().into_keys()), paths[1..]);
     browser.activate_control("End the hold: /photos");

@@ -1,0 +1,18 @@
+//! Sealed packs: immutable objects with an authenticated index, and the catalog that lists them.
+//!
+//! Every call blocks. `docs/object-storage.md` specifies the formats.
+
+mod authentication;
+mod catalog;
+mod error;
+mod local;
+mod memory;
+mod pack;
+mod storage;
+
+pub use catalog::Catalog;
+pub use error::PackError;
+pub use local::LocalStorage;
+pub use memory::MemoryStorage;
+pub use pack::{MAX_PACK_BYTES, PackBuilder, PackEntry, PackInfo, PackKind, Trailer};
+pub use storage::{ByteStream, ObjectInfo, PackStorage, Version};

@@ -161,7 +161,7 @@ pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
 }
 
 /// Returns the key in `file`, or `None` if it holds anything else.
-pub fn read_key_file(file: File) -> io::Result<Option<KeyFile>> {
+pub fn read_key_file(file: impl Read) -> io::Result<Option<KeyFile>> {
     let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_SECRET_FILE_BYTES as usize));
     file.take(MAX_SECRET_FILE_BYTES).read_to_end(&mut bytes)?;
     let text = str::from_utf8(&bytes).unwrap_or_default();

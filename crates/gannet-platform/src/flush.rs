@@ -7,7 +7,6 @@
 use std::{
     cell::RefCell,
     collections::HashMap,
-    fs::File,
     io,
     sync::{Arc, Weak},
     time::{Duration, Instant},
@@ -15,7 +14,10 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
-use crate::{Directory, FileSystemSync, system_flush};
+use crate::{
+    FileSystemSync, system_flush,
+    vfs::{DirectoryHandle, FileHandle},
+};
 
 /// With more unwritten data than this on the machine, a few files get an fsync each.
 const MAX_DIRTY_BYTES: u64 = 16 << 20;
@@ -65,7 +67,7 @@ struct Group {
 
 /// A request to flush what has been written so far. Any shared flush that starts later serves it.
 pub struct FlushRequest<'a> {
-    directory: &'a Directory,
+    directory: &'a dyn DirectoryHandle,
     file_count: usize,
     membership: Option<Membership>,
 }
@@ -78,7 +80,7 @@ struct Membership {
 /// Makes files durable as they were at their [`FlushRequest`]. That holds once [`Self::finish`] has succeeded.
 #[must_use]
 pub struct Flush<'a> {
-    directory: &'a Directory,
+    directory: &'a dyn DirectoryHandle,
     /// The file system that a shared flush has covered, or on Apple's systems that `finish` will cover.
     shared_device: Option<u64>,
     /// For a request of many files, each file system that was synced for it, and whether that has covered them.
@@ -87,9 +89,9 @@ pub struct Flush<'a> {
 
 impl FlushSharing {
     /// Starts sharing on the file system of `directory`.
-    pub fn start(directory: &Directory) -> Self {
+    pub fn start(directory: &dyn DirectoryHandle) -> Self {
         let device = (directory.get_file_system_sync() == FileSystemSync::Complete)
-            .then(|| system_flush::read_directory_device(directory))
+            .then(|| directory.read_device())
             .flatten();
         let create_queue = |device| {
             let mut queues = QUEUES.write();
@@ -97,7 +99,7 @@ impl FlushSharing {
             find_in(&queues, device).unwrap_or_else(|| {
                 let queue = Arc::new(Queue {
                     device,
-                    is_in_memory: system_flush::is_in_memory(directory),
+                    is_in_memory: directory.is_in_memory(),
                     state: Mutex::default(),
                     has_changed: Condvar::new(),
                 });
@@ -167,8 +169,8 @@ impl Membership {
 impl<'a> FlushRequest<'a> {
     /// Requests a flush of `file_count` files and directories, most of which are on the file system of `directory`.
     /// Only a write error that follows the opening of `directory` is certain to be reported for a closed file.
-    pub fn new(directory: &'a Directory, file_count: usize) -> Self {
-        let read_device = || system_flush::read_directory_device(directory);
+    pub fn new(directory: &'a dyn DirectoryHandle, file_count: usize) -> Self {
+        let read_device = || directory.read_device();
         Self {
             directory,
             file_count,
@@ -183,16 +185,12 @@ impl<'a> FlushRequest<'a> {
     pub fn wait(self) -> Flush<'a> {
         let directory = self.directory;
         let is_shared = match self.membership {
-            Some(membership) => {
-                membership.wait(|_| system_flush::sync_file_system(directory).is_ok())
-            }
-            None => system_flush::DEFERS_CACHE_FLUSH && self.file_count > 1,
+            Some(membership) => membership.wait(|_| directory.sync_file_system().is_ok()),
+            None => directory.get_semantics().defers_cache_flush && self.file_count > 1,
         };
         let flush = Flush {
             directory,
-            shared_device: is_shared
-                .then(|| system_flush::read_directory_device(directory))
-                .flatten(),
+            shared_device: is_shared.then(|| directory.read_device()).flatten(),
             synced_devices: (self.file_count > MAX_SEPARATE_SYNCS).then(RefCell::default),
         };
         flush.cover_directory(directory);
@@ -202,59 +200,64 @@ impl<'a> FlushRequest<'a> {
 
 impl Flush<'_> {
     /// Makes the content and the metadata of `file` durable.
-    pub fn sync_file(&self, file: &File) -> io::Result<()> {
-        self.sync_with(file, crate::sync_file)
+    pub fn sync_file(&self, file: &dyn FileHandle) -> io::Result<()> {
+        self.sync_with(file, |file| file.sync_all())
     }
 
     /// Like [`Self::sync_file`], for a file that is open only for reading.
-    pub fn sync_read_only_file(&self, file: &File) -> io::Result<()> {
-        self.sync_with(file, crate::sync_read_only_file)
+    pub fn sync_read_only_file(&self, file: &dyn FileHandle) -> io::Result<()> {
+        self.sync_with(file, |file| file.sync_read_only())
     }
 
     /// Makes the content of `file` durable.
-    pub fn sync_data(&self, file: &File) -> io::Result<()> {
-        self.sync_with(file, system_flush::sync_data)
+    pub fn sync_data(&self, file: &dyn FileHandle) -> io::Result<()> {
+        self.sync_with(file, |file| file.sync_data())
     }
 
     /// Makes the entries of `directory` durable.
-    pub fn sync_directory(&self, directory: &Directory) -> io::Result<()> {
+    pub fn sync_directory(&self, directory: &dyn DirectoryHandle) -> io::Result<()> {
         self.cover_directory(directory);
-        match self.is_shared(|| system_flush::read_directory_device(directory)) {
-            true => system_flush::sync_shared_directory(directory),
+        match self.is_shared(|| directory.read_device()) {
+            true => directory.sync_shared(),
             false => directory.sync(),
         }
     }
 
     /// For a request of many files, syncs the file system of `directory` once. Returns whether its files
     /// are durable without a call for each.
-    pub fn cover_directory(&self, directory: &Directory) -> bool {
+    pub fn cover_directory(&self, directory: &dyn DirectoryHandle) -> bool {
         let Some(devices) = &self.synced_devices else {
             return false;
         };
         let sync = || match directory.get_file_system_sync() {
-            FileSystemSync::Complete => system_flush::sync_file_system(directory).is_ok(),
+            FileSystemSync::Complete => directory.sync_file_system().is_ok(),
             FileSystemSync::Unconfirmed => {
                 // The fsyncs then have nothing to write, and report any error.
-                let _ = system_flush::sync_file_system(directory);
+                let _ = directory.sync_file_system();
                 false
             }
             FileSystemSync::Absent => false,
         };
-        system_flush::read_directory_device(directory)
+        directory
+            .read_device()
             .is_some_and(|device| *devices.borrow_mut().entry(device).or_insert_with(sync))
     }
 
     /// Completes the flush. After an error, no file is known to be durable.
     pub fn finish(self) -> io::Result<()> {
         match self.shared_device {
-            Some(_) if system_flush::DEFERS_CACHE_FLUSH => self.directory.sync(),
+            Some(_) if self.directory.get_semantics().defers_cache_flush => self.directory.sync(),
             _ => Ok(()),
         }
     }
 
-    fn sync_with(&self, file: &File, sync: fn(&File) -> io::Result<()>) -> io::Result<()> {
-        match self.is_shared(|| system_flush::read_device(file)) {
-            true => system_flush::sync_shared_file(file),
+    fn sync_with(
+        &self,
+        file: &dyn FileHandle,
+        sync: impl FnOnce(&dyn FileHandle) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match self.is_shared(|| file.read_device()) {
+            true => file.sync_shared(),
             false => sync(file),
         }
     }
@@ -269,17 +272,17 @@ impl Flush<'_> {
 }
 
 /// Makes the content of `file` durable, together with the flushes of other threads if there is a [`FlushSharing`].
-pub fn sync_data(file: &File) -> io::Result<()> {
+pub fn sync_data(file: &dyn FileHandle) -> io::Result<()> {
     let mut own_result = None;
     let run_flush = |file_count| match file_count {
-        1 => own_result.insert(system_flush::sync_data(file)).is_ok(),
-        _ => system_flush::sync_file_system_of(file).is_ok(),
+        1 => own_result.insert(file.sync_data()).is_ok(),
+        _ => file.sync_file_system().is_ok(),
     };
-    let is_covered = Membership::join(|| system_flush::read_device(file), 1)
+    let is_covered = Membership::join(|| file.read_device(), 1)
         .is_some_and(|membership| membership.wait(run_flush));
     own_result.unwrap_or_else(|| match is_covered {
-        true => system_flush::sync_shared_file(file),
-        false => system_flush::sync_data(file),
+        true => file.sync_shared(),
+        false => file.sync_data(),
     })
 }
 

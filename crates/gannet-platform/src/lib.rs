@@ -18,6 +18,7 @@ mod thread_clock;
 #[cfg(unix)]
 mod unix;
 mod uptime;
+pub mod vfs;
 #[cfg(windows)]
 mod windows;
 
@@ -52,15 +53,6 @@ pub const HAS_CLOSE_EVENTS: bool = cfg!(any(target_os = "linux", target_os = "an
 
 /// Whether a write may raise no notification until the file is closed or flushed.
 pub const DELAYS_WRITE_EVENTS: bool = cfg!(any(target_vendor = "apple", windows));
-
-/// Whether reading a file from [`Directory::open_file`] leaves its access time as it is.
-pub const READS_KEEP_ACCESS_TIMES: bool = cfg!(target_os = "linux");
-
-/// Whether a file can be deleted whatever program has it open.
-pub const CAN_REMOVE_OPEN_FILES: bool = cfg!(unix);
-
-/// Whether [`is_database_open`] and [`run_exclusively`] work even where [`get_file_use`] has no answer.
-pub const ALWAYS_DETECTS_OPEN_DATABASES: bool = cfg!(windows);
 
 /// The kind of an advisory file lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,10 +2,6 @@
 
 use std::path::{MAIN_SEPARATOR, Path};
 
-/// Whether a name may come back in another Unicode normalization form. HFS+ decomposes every name,
-/// and on APFS many applications do when they save a file.
-pub const MAY_NORMALIZE_NAMES: bool = cfg!(target_vendor = "apple");
-
 /// Returns the relative `path` with `/` as its separator, or `None` if it is not valid Unicode.
 pub fn format_relative_path(path: &Path) -> Option<String> {
     Some(path.to_str()?.replace(MAIN_SEPARATOR, "/"))

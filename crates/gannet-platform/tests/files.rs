@@ -101,9 +101,9 @@ fn open_like_sqlite(path: &std::path::Path) -> File {
 #[cfg(windows)]
 #[test]
 fn exclusive_write_permits_a_new_connection_and_is_refused_beside_one() {
-    let (root, directory) = create_fixture();
+    let (root, _directory) = create_fixture();
     let path = root.path().join("old");
-    let file = reopen_for_writing(&path, directory.open_file("old").unwrap().1.inode).unwrap();
+    let file = open_without_following(&path).unwrap();
     let _connection = run_exclusively(&file, || open_like_sqlite(&path)).unwrap();
     let error = run_exclusively(&file, || ()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::WouldBlock);
@@ -249,7 +249,7 @@ fn journal_that_is_being_read_is_gone_once_its_deletion_succeeds() {
     let handle = Directory::open(directory.path()).unwrap();
     let _journal = handle.open_file("points.db-journal").unwrap();
     let is_deleted = std::fs::remove_file(&path).is_ok();
-    assert_eq!(is_deleted, gannet_platform::CAN_REMOVE_OPEN_FILES);
+    assert_eq!(is_deleted, cfg!(unix));
     assert_eq!(path.exists(), !is_deleted);
 }
 

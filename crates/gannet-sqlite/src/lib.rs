@@ -4,7 +4,6 @@ mod error;
 mod vfs;
 
 use std::{
-    fs::{self, File, OpenOptions},
     io,
     path::{Path, PathBuf},
     sync::{
@@ -15,7 +14,10 @@ use std::{
     time::Duration,
 };
 
-use gannet_platform::filesystem::{self, LockedFile};
+use gannet_platform::{
+    filesystem,
+    vfs::{self as fs, File, FileHandle, LockedFile, OpenMode},
+};
 use parking_lot::Mutex;
 use rusqlite::{Connection, config::DbConfig, wal::CheckpointMode};
 
@@ -126,7 +128,7 @@ impl Database {
         let mut database = Self::open_unsynced(path, schema, true, BaseVfs::Default)?;
         database.defers_flushes = true;
         let marker_path = database.get_sibling_path(UNSYNCED_SUFFIX);
-        if marker_path.exists() || database.get_sibling_path(FAILURE_SUFFIX).exists() {
+        if fs::exists(&marker_path) || fs::exists(database.get_sibling_path(FAILURE_SUFFIX)) {
             database.sync_wal()?;
             // A marker that stays costs only a flush. The transaction excludes a commit that needs it.
             let _ = database.run_transaction("BEGIN IMMEDIATE", true, |_| {
@@ -180,9 +182,7 @@ impl Database {
     /// Like [`Self::open`], but with a rollback journal on a network or FUSE file system, which lacks the
     /// shared memory of WAL mode. There a write waits for all reads, so no call may nest in another.
     pub fn open_on_any_file_system(path: &Path, schema: Schema) -> Result<Self, DatabaseError> {
-        let has_wal = path
-            .parent()
-            .is_none_or(gannet_platform::has_coherent_mappings);
+        let has_wal = path.parent().is_none_or(fs::has_coherent_mappings);
         Self::open_with_journal(path, schema, has_wal, BaseVfs::Default)
     }
 
@@ -274,7 +274,7 @@ impl Database {
             return self.run_transaction("BEGIN IMMEDIATE", true, update);
         }
         // The failed flush may have lost pages of earlier commits, without which this one is void.
-        if self.get_sibling_path(FAILURE_SUFFIX).exists() {
+        if fs::exists(self.get_sibling_path(FAILURE_SUFFIX)) {
             self.sync_wal()?;
         }
         self.run_transaction("BEGIN IMMEDIATE", true, |connection| {
@@ -518,25 +518,25 @@ impl Database {
     /// Like [`Self::sync_wal`], with `sync` making the log's content durable.
     pub fn sync_wal_with(
         &self,
-        sync: impl FnOnce(&File) -> io::Result<()>,
+        sync: impl FnOnce(&dyn FileHandle) -> io::Result<()>,
     ) -> Result<(), DatabaseError> {
         // SQLite holds no lock on this file, so closing a second descriptor releases none.
         let path = self.get_sibling_path("-wal");
-        let wal = match OpenOptions::new().read(true).write(true).open(&path) {
+        let wal = match File::open_with(&path, OpenMode::ReadWrite) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             wal => wal.with_path("open", &path)?,
         };
         let failure_path = self.get_sibling_path(FAILURE_SUFFIX);
-        if !failure_path.exists() {
-            return sync(&wal)
+        if !fs::exists(&failure_path) {
+            return sync(&*wal)
                 .with_path("sync", &path)
                 .inspect_err(|_| self.record_failed_commit());
         }
         // The transaction keeps other writers out of the file.
         self.run_transaction("BEGIN IMMEDIATE", true, |_| {
-            let rewrite = || filesystem::rewrite_range(&wal, 0..wal.metadata()?.len());
+            let rewrite = || filesystem::rewrite_range(&*wal, 0..wal.metadata()?.len());
             rewrite()
-                .and_then(|()| gannet_platform::sync_data(&wal))
+                .and_then(|()| gannet_platform::sync_data(&*wal))
                 .with_path("write", &path)?;
             // Another process may have removed it first.
             let _ = fs::remove_file(&failure_path);
@@ -623,8 +623,8 @@ fn open_connection(path: &Path, vfs: BaseVfs) -> Result<Connection, DatabaseErro
     disable_memory_statistics();
     // An absolute path cannot be mistaken for a `file:` URI.
     let path = std::path::absolute(path).with_path("resolve", path)?;
-    let connection =
-        Connection::open_with_flags_and_vfs(path, Default::default(), vfs.register_wrapper())?;
+    let vfs_name = fs::get_sqlite_vfs(&path).unwrap_or_else(|| vfs.register_wrapper());
+    let connection = Connection::open_with_flags_and_vfs(path, Default::default(), vfs_name)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // SQLite otherwise compiles a statement again whenever a parameter of a range or a limit is bound.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;

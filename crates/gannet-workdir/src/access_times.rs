@@ -5,12 +5,11 @@
 //! [`super::unread_links`] preserves the access time across a save by rename.
 
 use std::{
-    fs::{File, FileTimes, Metadata},
     io::{self, Read, Seek, Write},
     time::{Duration, SystemTime},
 };
 
-use gannet_platform::set_file_times;
+use gannet_platform::vfs::{File, Metadata, TemporaryFile};
 
 use super::{Workdir, filesystem::FileStat};
 
@@ -20,10 +19,7 @@ const UNREAD_OFFSET: Duration = Duration::new(1, 700);
 /// Marks `file`, which has its final modification time, as not read yet.
 pub(super) fn mark_unread(file: &File) -> io::Result<()> {
     let access_time = file.metadata()?.modified()?.checked_sub(UNREAD_OFFSET);
-    set_file_times(
-        file,
-        FileTimes::new().set_accessed(access_time.ok_or(io::ErrorKind::InvalidInput)?),
-    )
+    file.set_times(access_time.ok_or(io::ErrorKind::InvalidInput)?, None)
 }
 
 /// Returns whether the file has not been read or written since [`mark_unread`].
@@ -60,7 +56,7 @@ pub(super) fn convert_unread_mark(
         return Ok(has_unread_mark(&metadata, checked_out));
     }
     let access_time = metadata.accessed()? + offset - UNREAD_OFFSET;
-    set_file_times(file, FileTimes::new().set_accessed(access_time)).map(|()| true)
+    file.set_times(access_time, None).map(|()| true)
 }
 
 fn has_mark(metadata: &Metadata, checked_out: &FileStat, offset: Duration) -> bool {
@@ -79,7 +75,7 @@ impl Workdir {
         checked_out: &FileStat,
     ) -> io::Result<bool> {
         let links = &self.state.unread_links;
-        let is_unread = match FileStat::read(file)?.inode == checked_out.inode {
+        let is_unread = match file.read_stat()?.inode == checked_out.inode {
             // A new file may have the inode number of the deleted one.
             true => {
                 has_unread_mark(&file.metadata()?, checked_out)
@@ -101,9 +97,10 @@ impl Workdir {
 
     /// Returns whether reading updates access times, which a mount option such as `noatime` prevents.
     fn probe_access_times(&self) -> io::Result<bool> {
-        let mut probe = tempfile::NamedTempFile::new_in(self.get_staging_path())?;
+        let temporary = TemporaryFile::new_in(self.get_staging_path())?;
+        let mut probe = temporary.as_file();
         probe.write_all(&[0])?;
-        match mark_unread(probe.as_file()) {
+        match mark_unread(probe) {
             Err(error)
                 if matches!(
                     error.kind(),
@@ -117,9 +114,9 @@ impl Workdir {
             result => result?,
         }
         // A file system with coarse times, such as exFAT, cannot hold the mark.
-        let is_marked = is_unread(&probe.as_file().metadata()?);
+        let is_marked = is_unread(&probe.metadata()?);
         probe.rewind()?;
         probe.read_exact(&mut [0])?;
-        Ok(is_marked && !is_unread(&probe.as_file().metadata()?))
+        Ok(is_marked && !is_unread(&probe.metadata()?))
     }
 }

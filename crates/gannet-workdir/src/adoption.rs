@@ -217,7 +217,7 @@ impl Workdir {
         let stat = issue_stat(&file, candidate.stat, clock_ns).ok()?;
         let header = Header::read(&file).ok()?;
         let digest = compute_prefix_digest(&file, stat.size).ok()?;
-        (FileStat::read(&file).ok()? == candidate.stat).then_some((digest, stat, header))
+        (file.read_stat().ok()? == candidate.stat).then_some((digest, stat, header))
     }
 }
 

@@ -3,9 +3,11 @@
 //! Two files in `.gannet/` tell: the marker, which is not executable, and a probe, which is. They
 //! are remounted, copied and restored along with the user's files, and lose what those lose.
 
+use gannet_platform::vfs::Semantics;
+
 use super::{
     Locked, MARKER_FILE_NAME, Workdir,
-    filesystem::{DirectoryCache, FileStat, Node, set_executable},
+    filesystem::{DirectoryCache, Node},
     state::StateUpdate,
 };
 use crate::Result;
@@ -13,6 +15,10 @@ use crate::Result;
 const PROBE_FILE_NAME: &str = "Executable";
 
 impl Workdir {
+    pub(super) fn get_semantics(&self) -> Semantics {
+        self.root.get_semantics()
+    }
+
     /// Returns whether the executable flags in the directory are the files' own. On FAT, exFAT and
     /// usually NTFS they follow a mount option instead.
     pub(super) fn has_modes(&self) -> bool {
@@ -23,7 +29,7 @@ impl Workdir {
     /// Returns whether the file system treats names that differ in letter case or normalization form as equal.
     pub(super) fn is_name_folding(&self) -> bool {
         let marker_name = MARKER_FILE_NAME.to_uppercase();
-        gannet_platform::MAY_NORMALIZE_NAMES
+        self.get_semantics().may_normalize_names
             || matches!(self.state_directory.get_node(&marker_name), Ok(Some(_)))
     }
 
@@ -71,7 +77,7 @@ impl Locked<'_> {
         for (name, executable) in [(MARKER_FILE_NAME, false), (PROBE_FILE_NAME, true)] {
             // After a failure, flags are still not compared, and the next command tries again.
             let _ = (state_directory.open_file(name))
-                .and_then(|(file, _)| set_executable(&file, executable));
+                .and_then(|(file, _)| file.set_executable(executable));
         }
         Ok(())
     }
@@ -79,8 +85,8 @@ impl Locked<'_> {
     fn can_change_modes(&self) -> bool {
         let file = &self.lock.0;
         [true, false].into_iter().all(|executable| {
-            set_executable(file, executable)
-                .and_then(|()| FileStat::read(file))
+            file.set_executable(executable)
+                .and_then(|()| file.read_stat())
                 .is_ok_and(|stat| stat.executable == executable)
         })
     }

@@ -4,6 +4,7 @@
 use std::{collections::HashMap, io};
 
 use gannet_content::get_thread_pool;
+use gannet_platform::vfs::TemporaryFile;
 use rayon::prelude::*;
 
 use super::{
@@ -73,8 +74,8 @@ impl Workdir {
     }
 
     fn probe_change_times(&self) -> io::Result<bool> {
-        let probe = tempfile::NamedTempFile::new_in(self.get_staging_path())?;
+        let probe = TemporaryFile::new_in(self.get_staging_path())?;
         set_mtime(probe.as_file(), PROBE_MTIME_NS)?;
-        Ok(has_separate_ctime(&FileStat::read(probe.as_file())?))
+        Ok(has_separate_ctime(&probe.as_file().read_stat()?))
     }
 }

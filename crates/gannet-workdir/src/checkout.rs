@@ -1,16 +1,13 @@
 //! Brings the working directory up to date with the tree.
 
-use std::{fs::File, io::Write, iter::Peekable};
+use std::{io::Write, iter::Peekable};
 
 use gannet_content::{
     ContentError, MAX_PARALLEL_FILE_BYTES, get_thread_pool, read_from_local_copy,
 };
 use gannet_local::{FileEntry, RepositoryBlocks, TreeCursor};
 use gannet_model::{BlockContent, Content, ContentRef, FileSet, TreePath};
-use gannet_platform::{
-    FileExt, FileSystemSync, FlushRequest, MAX_SEPARATE_SYNCS, READS_KEEP_ACCESS_TIMES,
-    start_writeback, sync_file,
-};
+use gannet_platform::{FileSystemSync, FlushRequest, MAX_SEPARATE_SYNCS, vfs::File};
 use gannet_store::filesystem::DiskSpace;
 use gannet_workdir_rules::EarlierBases;
 use parking_lot::Mutex;
@@ -533,14 +530,14 @@ impl Stager<'_> {
         if slots.is_empty() {
             return Ok(());
         }
-        let flush = FlushRequest::new(staging, slots.len() + 1).wait();
+        let flush = FlushRequest::new(staging.as_handle(), slots.len() + 1).wait();
         let results = match &self.flush_mode {
             FlushMode::KeepOpen(files) => {
                 let files = std::mem::take(&mut *files.lock()).into_iter();
-                Vec::from_iter(files.map(|(slot, file)| (slot, flush.sync_file(&file))))
+                Vec::from_iter(files.map(|(slot, file)| (slot, flush.sync_file(&*file))))
             }
-            FlushMode::AfterClose if !flush.cover_directory(staging) => {
-                let sync = |slot: usize| flush.sync_file(&staging.open_file(&slot.to_string())?.0);
+            FlushMode::AfterClose if !flush.cover_directory(staging.as_handle()) => {
+                let sync = |slot: usize| flush.sync_file(&*staging.open_file(&slot.to_string())?.0);
                 Vec::from_iter(slots.into_iter().map(|slot| (slot, sync(slot))))
             }
             _ => Vec::new(),
@@ -552,8 +549,10 @@ impl Stager<'_> {
                 staged[slot] = Err(error.into());
             }
         }
-        (flush.sync_directory(staging).and_then(|()| flush.finish()))
-            .map_err(workdir.describe_io("sync the new files of"))
+        (flush
+            .sync_directory(staging.as_handle())
+            .and_then(|()| flush.finish()))
+        .map_err(workdir.describe_io("sync the new files of"))
     }
 
     fn stage(
@@ -648,16 +647,16 @@ impl Stager<'_> {
         };
         // Only a second attempt tells that from a transient error, which would lose the mark.
         let _ = set_times().or_else(|_| set_times());
-        let stat = FileStat::read(&file).map_err(ContentError::Output)?;
+        let stat = file.read_stat().map_err(ContentError::Output)?;
         let is_in_place = self.locked.installer.is_copied_in_place(name, old.clone());
         match &self.flush_mode {
             // A record has vouched for the content of a moved file, so that is durable.
             _ if is_moved || is_in_place.map_err(ContentError::Output)? => {}
             FlushMode::KeepOpen(files) => {
-                start_writeback(&file, 0..stat.size);
+                file.start_writeback(0..stat.size);
                 files.lock().push((slot, file));
             }
-            FlushMode::BeforeClose => sync_file(&file).map_err(ContentError::Output)?,
+            FlushMode::BeforeClose => file.sync_all().map_err(ContentError::Output)?,
             FlushMode::AfterClose => {}
         }
         // The file may have only the changed pages of a database.
@@ -677,7 +676,10 @@ impl Stager<'_> {
         output: &mut StagedOutput,
     ) -> Result<bool, ContentError> {
         // A read that updates the access time would destroy the proof that no program has loaded the file.
-        let record = task.record.as_ref().filter(|_| READS_KEEP_ACCESS_TIMES);
+        let record = task
+            .record
+            .as_ref()
+            .filter(|_| self.locked.workdir.get_semantics().reads_keep_access_times);
         let (Some((old, None)), Some(ContentRef::Blocks(old_content))) =
             (old, record.map(|record| &record.content))
         else {

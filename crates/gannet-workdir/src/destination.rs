@@ -281,13 +281,19 @@ impl<'a> Destinations<'a> {
             .map(|path| (path, Some(DirectoryState::PendingRemoval)));
         update.directories.extend(rows);
         let (changed, root) = (&self.changed_directories, &self.workdir.root);
-        let flush = FlushRequest::new(root, changed.len() + usize::from(staging.is_some())).wait();
+        let flush = FlushRequest::new(
+            root.as_handle(),
+            changed.len() + usize::from(staging.is_some()),
+        )
+        .wait();
         let synced = (changed.iter())
             .try_for_each(|path| match root.open_descendant(path) {
                 Err(error) if is_absent(&error) => Ok(()),
-                directory => flush.sync_directory(&*directory?),
+                directory => flush.sync_directory(directory?.as_handle()),
             })
-            .and_then(|()| staging.map_or(Ok(()), |staging| flush.sync_directory(staging)))
+            .and_then(|()| {
+                staging.map_or(Ok(()), |staging| flush.sync_directory(staging.as_handle()))
+            })
             .and_then(|()| flush.finish());
         synced.map_err(self.workdir.describe_io("sync the directories of"))
     }

@@ -3,20 +3,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    fs::File,
     path::Path,
     time::UNIX_EPOCH,
 };
 
 use gannet_core::codec::Writer;
 use gannet_model::TreePath;
+use gannet_platform::vfs::File;
 
-use super::{
-    Workdir,
-    filesystem::{FileStat, split_path},
-    state::Variable,
-    walk::FoundFile,
-};
+use super::{Workdir, filesystem::split_path, state::Variable, walk::FoundFile};
 use crate::Result;
 
 /// What a directory keeps in a rename. The creation time tells a reused inode apart.
@@ -34,9 +29,9 @@ impl DirectoryId {
     /// Returns `None` where the system has no creation time or cannot open a directory as a file.
     fn read(path: &Path) -> Option<Self> {
         let file = File::open(path).ok()?;
-        let created = file.metadata().ok()?.created().ok()?;
+        let created = file.metadata().ok()?.created?;
         Some(Self {
-            inode: FileStat::read(&file).ok()?.inode,
+            inode: file.read_stat().ok()?.inode,
             created_ns: created.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64,
         })
         .filter(|id| id.created_ns > 0)

@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
-    fs::File,
     io::{self, Read, Seek},
     sync::Arc,
 };
@@ -14,6 +13,7 @@ use gannet_content::Digest;
 use gannet_core::codec::Writer;
 use gannet_local::{LogOptions, Tree};
 use gannet_model::{Base, LogEvent, TreePath, VersionRef};
+use gannet_platform::vfs::File;
 use gannet_workdir_rules::{EarlierBases, UnknownBase};
 use parking_lot::Mutex;
 

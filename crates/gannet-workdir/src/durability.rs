@@ -6,16 +6,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
     io,
 };
 
 use gannet_core::codec::Writer;
 use gannet_model::TreePath;
-use gannet_platform::{
-    FileUse, Flush, FlushRequest, SQLITE_SIDE_FILE_SUFFIXES, probe_writer, release_cache,
-    sync_read_only_file,
-};
+use gannet_platform::{FileUse, Flush, FlushRequest, SQLITE_SIDE_FILE_SUFFIXES, vfs::File};
 
 use super::{
     Locked, Workdir,
@@ -38,7 +34,7 @@ pub(super) type SyncFailures = BTreeMap<TreePath, String>;
 /// A store through a shared mapping changes no timestamp if its page is already dirty, so the metadata
 /// of a file that has a writer is untrusted.
 pub(super) fn issue_stat(file: &File, stat: FileStat, clock_ns: i64) -> io::Result<FileStat> {
-    match probe_writer(file) {
+    match file.probe_writer() {
         FileUse::Open => return Ok(stat.to_untrusted()),
         FileUse::Unknown => sync_before_reading(file)?,
         FileUse::Closed => {}
@@ -49,18 +45,18 @@ pub(super) fn issue_stat(file: &File, stat: FileStat, clock_ns: i64) -> io::Resu
 /// Unless `file` is known to have no writer, writes its dirty pages, so that the next store through a
 /// mapping changes its timestamps.
 pub(super) fn clean_mapped_pages(file: &File) -> io::Result<()> {
-    match probe_writer(file) {
+    match file.probe_writer() {
         FileUse::Closed => Ok(()),
         FileUse::Open | FileUse::Unknown => sync_before_reading(file),
     }
 }
 
 fn sync_before_reading(file: &File) -> io::Result<()> {
-    sync_file(file, sync_read_only_file).inspect_err(|_| drop(release_file_cache(file)))
+    sync_file(file, |file| file.sync_read_only()).inspect_err(|_| drop(release_file_cache(file)))
 }
 
 fn release_file_cache(file: &File) -> io::Result<()> {
-    release_cache(file, 0..file.metadata()?.len());
+    file.release_cache(0..file.metadata()?.len());
     Ok(())
 }
 
@@ -82,7 +78,7 @@ impl Workdir {
         other_count: usize,
     ) -> FlushRequest<'_> {
         let file_count = paths.len() + list_all_parents(paths).len() + other_count;
-        FlushRequest::new(&self.root, file_count)
+        FlushRequest::new(self.root.as_handle(), file_count)
     }
 
     /// Like [`Self::sync_paths`], as a part of `flush`.
@@ -93,15 +89,15 @@ impl Workdir {
         let mut covered = BTreeSet::new();
         for parent in parents {
             let result = self.root.open_descendant(parent).and_then(|directory| {
-                if flush.cover_directory(&directory) {
+                if flush.cover_directory(directory.as_handle()) {
                     covered.insert(parent);
                 }
-                flush.sync_directory(&directory)
+                flush.sync_directory(directory.as_handle())
             });
             errors.extend(ignore_impossible(result).err().map(|error| (parent, error)));
         }
         let mut directories = DirectoryCache::new(&self.root);
-        let sync = |file: &File| sync_file(file, |file| flush.sync_read_only_file(file));
+        let sync = |file: &File| sync_file(file, |file| flush.sync_read_only_file(&**file));
         for &path in paths {
             let result = match covered.contains(split_path(path).0) {
                 true => Ok(()),

@@ -3,15 +3,13 @@
 //! A digest alone proves nothing, since a writer could state that of another repository's secret. A version becomes
 //! complete only if encrypting the local file gives the root that its operation names.
 
-use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    fs::File,
-};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use gannet_content::{Digest, read_blocks};
 use gannet_core::{BlockId, RepositoryId};
 use gannet_local::{LocalRepository, Tree};
 use gannet_model::{BlockContent, ContentRef, TreePath};
+use gannet_platform::vfs::File;
 
 use super::{Workdir, filesystem::DirectoryCache, refill::WorkingFile, space::SelectedFile};
 use crate::{FileManager, Result};
@@ -181,7 +179,7 @@ impl SourceReader {
             .is_content_complete(&ContentRef::Blocks(source.content.clone()))
             .ok()?
         {
-            let mut output = tempfile::tempfile_in(device.get_home()).ok()?;
+            let mut output = File::new(tempfile::tempfile_in(device.get_home()).ok()?);
             let blocks = repository.get_blocks().ok()?;
             read_blocks(&blocks, &source.content, file.size, &mut output).ok()?;
             return Some(output);

@@ -12,6 +12,7 @@ use gannet_model::{
     Content, ContentRef, FileSet, LogEvent, TreePath,
     custody::{CustodyError, Removal, Trust},
 };
+use gannet_platform::vfs as fs;
 use gannet_store::ReachableBlocks;
 
 use super::{
@@ -501,7 +502,7 @@ impl Workdir {
             }
         }
         let block_bytes = (modified.iter())
-            .filter_map(|path| self.root_path.join(&**path).symlink_metadata().ok())
+            .filter_map(|path| fs::symlink_metadata(self.root_path.join(&**path)).ok())
             .map(|metadata| metadata.len())
             .fold(checkout_bytes, u64::saturating_add);
         files.has_space_for(block_bytes, checkout_bytes)

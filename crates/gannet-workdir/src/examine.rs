@@ -5,7 +5,6 @@ mod secrets;
 
 use std::{
     collections::{BTreeSet, HashSet},
-    fs::File,
     io::{self, Read, Seek},
     sync::{
         OnceLock,
@@ -19,6 +18,7 @@ use gannet_content::{
 };
 use gannet_local::{FileEntry, Importer, LocalError, RepositoryWriter};
 use gannet_model::{BlockContent, Content, ContentRef, FileData, MAX_INLINE_BYTES};
+use gannet_platform::vfs::File;
 use gannet_store::ReachableBlocks;
 use parking_lot::Mutex;
 
@@ -27,7 +27,7 @@ use super::{
     database::{self, Database, Header, Snapshot, VolatileFields, is_database_size},
     displaced_files::RemovedFileCache,
     durability::{clean_mapped_pages, issue_stat},
-    filesystem::{DirectoryCache, FileStat, has_writer, is_absent},
+    filesystem::{DirectoryCache, FileStat, is_absent},
     record::{Fingerprint, Record},
     renames::RenameSources,
     saves::{SavedFile, StaleBase},
@@ -271,7 +271,7 @@ impl Examiner<'_> {
         match stale_base.as_deref() {
             Some(StaleBase::Ambiguous {
                 is_truncated: true, ..
-            }) if database.is_none() && has_writer(file) => Err(Failure::Unstable),
+            }) if database.is_none() && file.has_writer() => Err(Failure::Unstable),
             _ => Ok(result),
         }
     }
@@ -285,7 +285,7 @@ impl Examiner<'_> {
         is_update_unread: bool,
     ) -> Result<ExaminationResult, Failure> {
         if stat.ctime_ns.abs_diff(self.clock_ns.max(stat.ctime_ns)) < SETTLING_TIME_NS as u64
-            && has_writer(file)
+            && file.has_writer()
         {
             return Err(Failure::Unstable);
         }
@@ -303,7 +303,7 @@ impl Examiner<'_> {
                 return Err(Failure::Unstable);
             }
         }
-        match FileStat::read(file)? == stat {
+        match file.read_stat()? == stat {
             true => Ok(result),
             false => Err(Failure::Unstable),
         }
@@ -746,7 +746,7 @@ impl Read for StableInput<'_> {
         } = self.source;
         let length = file.take(self.remaining_bytes).read(buffer)?;
         let is_short = length == 0 && self.remaining_bytes > 0 && !buffer.is_empty();
-        if is_short || required_stat.is_some() && Some(FileStat::read(file)?) != required_stat {
+        if is_short || required_stat.is_some() && Some(file.read_stat()?) != required_stat {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         self.remaining_bytes -= length as u64;

@@ -7,7 +7,7 @@ use std::{
 
 use gannet_content::Digest;
 use gannet_model::TreePath;
-use gannet_platform::{FileUse, PathMetadata, get_file_use, is_database_open, read_path_metadata};
+use gannet_platform::{FileUse, PathMetadata, vfs as fs};
 use parking_lot::Mutex;
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     database::{convert_absence, has_database_header},
     destination::OldFile,
     error::CheckoutError,
-    filesystem::{Directory, DirectoryCache, has_writer, split_path},
+    filesystem::{Directory, DirectoryCache, split_path},
     plan::Task,
 };
 use crate::{ManageFiles, Result};
@@ -63,7 +63,7 @@ impl LockFilter {
             self.remaining_count = Self::MIN_RUN_LENGTH;
         } else if self.remaining_count == 0 {
             let (mut name_count, mut has_lock) = (0, false);
-            let listed = directory.for_each_name(|name, _| {
+            let listed = directory.for_each_name(&mut |name, _| {
                 name_count += 1;
                 has_lock |= may_be_lock_name(name);
             });
@@ -92,7 +92,7 @@ impl Workdir {
     pub(super) fn is_being_written(&self, directories: &mut DirectoryCache, path: &str) -> bool {
         let file = (directories.open_parent(path))
             .and_then(|(directory, _)| self.open_guarded(directory, path));
-        file.is_ok_and(|file| has_writer(&file) && !has_database_header(&file))
+        file.is_ok_and(|file| file.has_writer() && !has_database_header(&file))
     }
 
     /// Returns why the file `old`, which `task` replaces or removes, must stay for now.
@@ -115,7 +115,7 @@ impl Workdir {
             };
             // An application may hold the keys of rows, which such an update can give to other rows.
             if let (Some(record), Some(entry)) = (&task.record, &task.entry)
-                && get_file_use(&file) != FileUse::Closed
+                && file.get_use() != FileUse::Closed
             {
                 let digests = [record.content.clone(), entry.content.clone()]
                     .map(|content| *content.get_digest());
@@ -127,7 +127,9 @@ impl Workdir {
                             .manage_files()
                             .may_change_keys(&record.base, &entry.base)?
                 {
-                    return Ok(is_database_open(&file).then_some(CheckoutError::DatabaseOpen));
+                    return Ok(file
+                        .is_database_open()
+                        .then_some(CheckoutError::DatabaseOpen));
                 }
             }
             return Ok(None);
@@ -150,17 +152,17 @@ impl Workdir {
         }
         let parent_path = self.root_path.join(parent);
         for lock_name in list_lock_names(name) {
-            let metadata = match convert_absence(read_path_metadata(&parent_path.join(&lock_name)))
-            {
-                Ok(Some(metadata)) => metadata,
-                Ok(None) => continue,
-                Err(error) => return Ok(Some(error.into())),
-            };
+            let metadata =
+                match convert_absence(fs::read_path_metadata(&parent_path.join(&lock_name))) {
+                    Ok(Some(metadata)) => metadata,
+                    Ok(None) => continue,
+                    Err(error) => return Ok(Some(error.into())),
+                };
             let file_use = (self.open_guarded(directory, path))
-                .map_or(FileUse::Unknown, |file| get_file_use(&file));
+                .map_or(FileUse::Unknown, |file| file.get_use());
             let timeout = match file_use {
                 FileUse::Open => Duration::MAX,
-                _ if (directory.open_file(&lock_name)).is_ok_and(|(file, _)| has_writer(&file)) => {
+                _ if (directory.open_file(&lock_name)).is_ok_and(|(file, _)| file.has_writer()) => {
                     Duration::MAX
                 }
                 FileUse::Closed => CLOSED_LOCK_TIMEOUT,
@@ -219,6 +221,7 @@ fn list_lock_names(name: &str) -> [String; 9] {
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods)]
 mod tests {
     use super::*;
 

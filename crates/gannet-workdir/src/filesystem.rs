@@ -2,23 +2,22 @@
 //! path in a repository can reach outside the working directory.
 
 use std::{
-    fs::{File, FileTimes},
     io,
     ops::Deref,
     path::Path,
     time::{Duration, UNIX_EPOCH},
 };
 
-pub(super) use gannet_platform::{
-    FileStat, Node, has_writer, is_absent, read_clock_ns, set_executable,
-};
+use gannet_platform::vfs::{self, File};
+
+pub(super) use gannet_platform::{FileStat, Node, is_absent};
 
 /// An open directory that also resolves relative paths.
 #[derive(Debug)]
-pub(super) struct Directory(gannet_platform::Directory);
+pub(super) struct Directory(vfs::Directory);
 
 impl Deref for Directory {
-    type Target = gannet_platform::Directory;
+    type Target = vfs::Directory;
 
     fn deref(&self) -> &Self::Target {
         &self.0
@@ -28,7 +27,7 @@ impl Deref for Directory {
 impl Directory {
     /// Opens `path`, which the user chose and which may therefore contain symbolic links.
     pub fn open(path: &Path) -> io::Result<Self> {
-        gannet_platform::Directory::open(path).map(Self)
+        vfs::Directory::open(path).map(Self)
     }
 
     /// Opens the subdirectory `name`.
@@ -57,7 +56,7 @@ impl Directory {
     /// Returns the names that are valid UTF-8.
     pub fn list_names(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        self.for_each_name(|name, _| names.extend(str::from_utf8(name).map(String::from)))?;
+        self.for_each_name(&mut |name, _| names.extend(str::from_utf8(name).map(String::from)))?;
         Ok(names)
     }
 
@@ -85,8 +84,7 @@ pub(super) fn set_mtime(file: &File, mtime_ns: i64) -> io::Result<()> {
     } else {
         UNIX_EPOCH + offset
     };
-    let times = FileTimes::new().set_modified(mtime).set_accessed(mtime);
-    gannet_platform::set_file_times(file, times)
+    file.set_times(mtime, Some(mtime))
 }
 
 /// Splits a relative path into its directory, which is empty at the top level, and its name.

@@ -16,19 +16,19 @@ mod groups;
 mod moved_files;
 pub(super) mod recovery;
 
-use std::{fs::File, io, path::PathBuf};
+use std::{io, path::PathBuf};
 
 use gannet_core::OperationId;
 use gannet_local::tree::format_conflict_path;
 use gannet_model::{FileSet, STATE_DIRECTORY_NAME, TreePath, VersionRef};
-use gannet_platform::{FileUse, get_file_use};
+use gannet_platform::{FileUse, vfs::File};
 
 use super::{
     Workdir,
     database::{Database, Header, ReplacedDatabase, VolatileFields, is_database_size},
     destination::{CleanFile, Destinations, OldFile, remove_empty_tree},
     error::CheckoutError,
-    filesystem::{Directory, DirectoryCache, FileStat, Node, has_writer, is_absent},
+    filesystem::{Directory, DirectoryCache, FileStat, Node, is_absent},
     reach_fault_point,
     record::{Fingerprint, Record},
     state::{StateUpdate, Variable},
@@ -172,7 +172,7 @@ impl<'a> Installer<'a> {
             && FileSet::find(path).is_none_or(|set| !set.list_main_paths().iter().any(has_record))
             && (DirectoryCache::new(&self.workdir.root).open_parent(path))
                 .and_then(|(directory, _)| self.workdir.open_guarded(directory, path))
-                .is_ok_and(|file| get_file_use(&file) == FileUse::Open);
+                .is_ok_and(|file| file.get_use() == FileUse::Open);
         Ok(Step {
             was_open,
             database: old.clone().and_then(|(_, database)| database),
@@ -316,7 +316,7 @@ impl<'a> Installer<'a> {
         // so its access time is final once it has no other descriptor.
         if let Some((base, old)) = step.unread_base.as_ref().zip(old)
             && !(self.staging.open_file(&slot)).is_ok_and(|(file, _)| {
-                get_file_use(&file) != FileUse::Open
+                file.get_use() != FileUse::Open
                     && (self.workdir.was_never_read(&step.path, &file, &old.stat)).unwrap_or(false)
             })
         {
@@ -325,7 +325,7 @@ impl<'a> Installer<'a> {
         // The first check precedes the journal's fsync, so a program that merely reads the file fails one of the two.
         if step.was_open
             && (self.staging.open_file(&slot))
-                .is_ok_and(|(file, _)| get_file_use(&file) == FileUse::Open)
+                .is_ok_and(|(file, _)| file.get_use() == FileUse::Open)
         {
             record.earlier_bases.mark_newest_open();
         }
@@ -448,7 +448,7 @@ impl<'a> Installer<'a> {
         name: &str,
     ) -> Result<(), CheckoutError> {
         let renamed = match (old, &step.new) {
-            (Some(old), Some(_)) => (self.staging).exchange(slot, directory, name, |file| {
+            (Some(old), Some(_)) => (self.staging).exchange(slot, directory, name, &mut |file| {
                 check_displaced_file(file, old).is_err()
             }),
             (Some(_), None) => directory.rename_to_private(name, &self.staging, slot),
@@ -506,7 +506,9 @@ impl<'a> Installer<'a> {
             }
             let is_replaceable = is_unused(directory, name)?;
             reach_fault_point()?;
-            if is_replaceable && (self.staging.exchange(slot, directory, name, |_| true)).is_ok() {
+            if is_replaceable
+                && (self.staging.exchange(slot, directory, name, &mut |_| true)).is_ok()
+            {
                 reach_fault_point()?;
                 if !matches!(self.staging.get_node(slot), Ok(None))
                     && !is_unused(&self.staging, slot)?
@@ -546,7 +548,7 @@ impl<'a> Installer<'a> {
             identity.is_present = node.is_some();
             if identity.is_present {
                 let (file, stat) = directory.open_file(name)?;
-                identity.has_writer = has_writer(&file);
+                identity.has_writer = file.has_writer();
                 identity.fingerprint = Some(Fingerprint::compute(&file, &stat)?);
             }
             Ok(())
@@ -635,10 +637,10 @@ fn check_open_file(
     is_same_stat: impl FnOnce(&FileStat) -> bool,
 ) -> Result<(), CheckoutError> {
     // The writer check comes first: once it passes, the metadata reflects every earlier writer.
-    if has_writer(file) {
+    if file.has_writer() {
         return Err(CheckoutError::OpenForWriting);
     }
-    let stat = FileStat::read(file)?;
+    let stat = file.read_stat()?;
     if is_same_stat(&stat) || Fingerprint::compute(file, &stat)? == old.fingerprint {
         Ok(())
     } else {

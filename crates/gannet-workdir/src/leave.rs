@@ -1,10 +1,11 @@
 //! Forgets a repository on this device.
 
-use std::{fs, io};
+use std::io;
 
 use gannet_core::BlockId;
 use gannet_local::LocalError;
 use gannet_model::{STATE_DIRECTORY_NAME, custody::CustodyError};
+use gannet_platform::vfs as fs;
 
 use super::{
     EvictOptions, EvictReport, MARKER_FILE_NAME, Workdir, WorkdirError, merge::VIEWS_EXTENSION,
@@ -68,7 +69,7 @@ impl FileManager<'_> {
         }
         if let Some(path) = &state_path {
             // After power loss, a marker would register the directory again.
-            gannet_platform::sync_directory(path).map_err(WorkdirError::from_io("sync", path))?;
+            fs::sync_directory(path).map_err(WorkdirError::from_io("sync", path))?;
         }
         // It is absent unless a file was merged.
         let _ = fs::remove_dir_all(

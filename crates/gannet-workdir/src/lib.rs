@@ -74,14 +74,15 @@ mod walk;
 mod wants;
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
 
 use gannet_core::RepositoryId;
-use gannet_store::filesystem::{LockedFile, create_directory, replace_file};
+use gannet_platform::vfs::{self as fs, LockedFile};
+use gannet_store::filesystem::{create_directory, replace_file};
 
 pub use self::{
     checkout::{BlockedFile, CheckoutReport},
@@ -113,7 +114,7 @@ use gannet_local::LocalRepository;
 use gannet_model::STATE_DIRECTORY_NAME;
 
 use self::{
-    filesystem::{Directory, Node, read_clock_ns},
+    filesystem::{Directory, Node},
     install::Installer,
     state::State,
 };
@@ -184,14 +185,13 @@ impl Workdir {
             }
             Some(_) => {}
         }
-        let root_path =
-            gannet_platform::canonicalize(root).map_err(WorkdirError::from_io("resolve", root))?;
+        let root_path = fs::canonicalize(root).map_err(WorkdirError::from_io("resolve", root))?;
         let state_path = root_path.join(STATE_DIRECTORY_NAME);
         let root =
             Directory::open(&root_path).map_err(WorkdirError::from_io("open", &root_path))?;
         // Staged files, snapshots and unread links lack the protection of their own directories. FAT has no modes.
-        let _ = gannet_platform::restrict_directory(&state_path);
-        let home = gannet_platform::canonicalize(repository.get_device().get_home()).ok();
+        let _ = fs::restrict_directory(&state_path);
+        let home = fs::canonicalize(repository.get_device().get_home()).ok();
         let home_path = home.and_then(|home| {
             gannet_platform::format_relative_path(home.strip_prefix(&root_path).ok()?)
         });
@@ -201,7 +201,7 @@ impl Workdir {
                 .open_child(STATE_DIRECTORY_NAME)
                 .map_err(WorkdirError::from_io("open", &state_path))?,
             state: State::open(&state_path.join(STATE_FILE_NAME))?,
-            _flush_sharing: gannet_platform::FlushSharing::start(&root),
+            _flush_sharing: gannet_platform::FlushSharing::start(root.as_handle()),
             root,
             root_path,
             home_path,
@@ -222,8 +222,7 @@ impl Workdir {
 
     /// Returns the root and the repository of the working directory that contains `start`.
     pub fn find_root(start: &Path) -> Result<Option<(PathBuf, RepositoryId)>> {
-        let start = gannet_platform::canonicalize(start)
-            .map_err(WorkdirError::from_io("resolve", start))?;
+        let start = fs::canonicalize(start).map_err(WorkdirError::from_io("resolve", start))?;
         for root in start.ancestors() {
             if let Some(repository) = Self::read_marker(root)? {
                 return Ok(Some((root.to_owned(), repository)));
@@ -329,7 +328,7 @@ impl Workdir {
 pub fn resolve_directory(path: &Path) -> PathBuf {
     let resolve_ancestor = |ancestor: &Path| {
         Some(
-            gannet_platform::canonicalize(ancestor)
+            fs::canonicalize(ancestor)
                 .ok()?
                 .join(path.strip_prefix(ancestor).ok()?),
         )
@@ -350,7 +349,7 @@ struct Locked<'a> {
 
 impl Locked<'_> {
     fn read_clock_ns(&self) -> Result<i64> {
-        read_clock_ns(&self.lock.0)
+        (self.lock.0.read_clock_ns())
             .map_err(self.workdir.describe_io("read the file system time of"))
     }
 }

@@ -3,9 +3,10 @@
 //! Such a removal frees space here and deletes nothing elsewhere. The record stays, marked as omitted,
 //! so that no checkout brings the file back until the rule is gone or another device changes it.
 
-use std::{collections::HashMap, fs::File, path::Path, time::UNIX_EPOCH};
+use std::{collections::HashMap, path::Path, time::UNIX_EPOCH};
 
 use gannet_model::{Edit, TreePath};
+use gannet_platform::vfs::{self as fs, File};
 
 use super::{
     Notice, Workdir,
@@ -74,7 +75,7 @@ pub(super) fn find_renamed_directories<'a>(
     }
     // A move changes a directory's own ctime, so one without a later ctime moved with its parent.
     let has_kept_parent = |old: &str, new: &str| {
-        let stat = File::open(root_path.join(new)).and_then(|file| FileStat::read(&file));
+        let stat = File::open(root_path.join(new)).and_then(|file| file.read_stat());
         (stat.ok().zip(recorded_ctimes_ns.get(old)))
             .is_some_and(|(stat, recorded_ns)| stat.ctime_ns <= *recorded_ns)
     };
@@ -143,8 +144,8 @@ pub(super) fn is_created_before(path: &Path, stat: &FileStat, recorded: &FileSta
         true => recorded.mtime_ns,
         false => recorded.ctime_ns,
     };
-    let metadata = path.symlink_metadata();
-    let created = metadata.and_then(|metadata| metadata.created()).ok();
+    let metadata = fs::symlink_metadata(path);
+    let created = metadata.ok().and_then(|metadata| metadata.created);
     (created.and_then(|time| time.duration_since(UNIX_EPOCH).ok()))
         .is_some_and(|time| time.as_nanos() as i64 <= recorded_ns)
 }

@@ -3,7 +3,6 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    fs::File,
     io,
 };
 
@@ -11,7 +10,7 @@ use gannet_content::Digest;
 use gannet_core::codec::Writer;
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{ContentRef, TreePath};
-use gannet_platform::{get_denied_permissions, remove_permissions};
+use gannet_platform::vfs::{self as fs, File};
 use parking_lot::Mutex;
 
 use super::{Workdir, filesystem::list_ancestors, plan::PlannedTask, state::Variable};
@@ -92,8 +91,8 @@ impl Workdir {
     /// Remembers what the file `removed_path` with `content` and its directories deny to other users.
     fn remember_permissions(&self, removed_path: &TreePath, content: &ContentRef) {
         let read_denied = |path: &str| {
-            let metadata = self.root_path.join(path).symlink_metadata().ok()?;
-            Some((path.to_owned(), get_denied_permissions(&metadata)))
+            let metadata = fs::symlink_metadata(self.root_path.join(path)).ok()?;
+            Some((path.to_owned(), metadata.denied_permissions))
         };
         let denied = Vec::from_iter(list_ancestors(removed_path).filter_map(read_denied));
         let mut known = self.running_checkout.denied_permissions.lock();
@@ -111,7 +110,7 @@ impl Workdir {
 
     /// Denies to the staged `file` what was denied to a removed file with the content or the name of `entry`.
     pub(super) fn restrict_permissions(&self, entry: &FileEntry, file: &File) -> io::Result<()> {
-        remove_permissions(file, self.compute_denied_permissions(entry))
+        file.remove_permissions(self.compute_denied_permissions(entry))
     }
 
     fn load_pending_permissions(&self) -> Result<()> {

@@ -1,6 +1,6 @@
 //! What the working directory remembers about each file.
 
-use std::{fs::File, io};
+use std::io;
 
 use gannet_content::Digest;
 use gannet_core::{
@@ -9,6 +9,7 @@ use gannet_core::{
 };
 use gannet_local::FileEntry;
 use gannet_model::{Base, BlockContent, ContentRef, SecretKey};
+use gannet_platform::vfs::File;
 use gannet_workdir_rules::EarlierBases;
 
 use super::{

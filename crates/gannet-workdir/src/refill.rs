@@ -1,9 +1,6 @@
 //! Rebuilds dropped or damaged blocks from working files, which may be their only other copy.
 
-use std::{
-    collections::{BTreeSet, HashSet},
-    fs::File,
-};
+use std::collections::{BTreeSet, HashSet};
 
 use gannet_content::{ContentError, list_retained_blocks};
 use gannet_core::{
@@ -12,6 +9,7 @@ use gannet_core::{
 };
 use gannet_local::FileEntry;
 use gannet_model::{BlockContent, ContentRef, TreePath, custody::Trust};
+use gannet_platform::vfs::File;
 use serde::{Deserialize, Serialize};
 
 use super::{

@@ -4,7 +4,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
-    fs::File,
     path::Path,
     sync::OnceLock,
 };
@@ -12,7 +11,7 @@ use std::{
 use gannet_content::{BlockSource, Digest, read_blocks};
 use gannet_local::CONFLICT_MARKER;
 use gannet_model::{ContentRef, FileSet, TreePath, VersionRef};
-use gannet_platform::FileExt;
+use gannet_platform::vfs::{self as fs, File};
 use gannet_workdir_rules::{EarlierBases, MissingRecords, PathMatch, pair_paths};
 use parking_lot::Mutex;
 
@@ -151,9 +150,7 @@ impl RenameSources {
             [&pair.path, &candidate.path].map(|path| root_path.join(split_path(path).0));
         // A directory that replaces a deleted one is younger than the records of that.
         let is_directory_renamed = || {
-            old_parent
-                .symlink_metadata()
-                .is_err_and(|error| is_absent(&error))
+            fs::symlink_metadata(&old_parent).is_err_and(|error| is_absent(&error))
                 && !split_path(&candidate.path).0.is_empty()
                 && is_created_before(&new_parent, &candidate.stat, &pair.record.stat)
         };

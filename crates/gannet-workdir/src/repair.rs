@@ -1,8 +1,8 @@
 //! Checks and resets the records of a repository's working directory.
 
 use gannet_model::STATE_DIRECTORY_NAME;
+use gannet_platform::vfs::LockedFile;
 use gannet_sqlite::Database;
-use gannet_store::filesystem::LockedFile;
 
 use super::{LOCK_FILE_NAME, STATE_FILE_NAME, Workdir};
 use crate::{FileManager, Result, WorkdirError};

@@ -3,7 +3,6 @@
 use std::{
     cell::{Cell, OnceCell},
     collections::HashSet,
-    fs::File,
     io::{self, Read, Seek, Write},
 };
 
@@ -11,6 +10,7 @@ use gannet_content::{Digest, read_blocks};
 use gannet_core::{BlockId, OperationId};
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
+use gannet_platform::vfs::File;
 use gannet_workdir_rules::{
     EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, RecordedSave, SaveEvidence,
     StaleSave, find_origin, reduce_texts,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use gannet_model::FileSet;
+use gannet_platform::vfs as fs;
 
 use super::{
     Result, Workdir,
@@ -100,8 +101,8 @@ impl Workdir {
         };
         let mut inodes = HashSet::new();
         for path in scope.0.iter().flatten() {
-            if let Ok(metadata) = self.root_path.join(path).symlink_metadata()
-                && let link_count @ 2.. = gannet_platform::get_link_count(&metadata)
+            if let Ok(metadata) = fs::symlink_metadata(self.root_path.join(path))
+                && let link_count @ 2.. = metadata.link_count
                 && let Some(inode) = read_inode(path)
                 && (link_count > 2
                     || !matches!(

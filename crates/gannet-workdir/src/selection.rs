@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use gannet_core::BlockId;
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{ContentRef, FileSet, TreePath};
+use gannet_platform::vfs as fs;
 use ignore::{
     Match,
     gitignore::{Gitignore, GitignoreBuilder},
@@ -244,10 +245,7 @@ impl FileManager<'_> {
         for (old_path, new_path) in renames {
             if let Some(directory) = selection.find_renamed_directory(&old_path, new_path)
                 && tree.get_file(&old_path)?.is_none()
-                && root_path
-                    .join(directory.as_str())
-                    .symlink_metadata()
-                    .is_err()
+                && fs::symlink_metadata(root_path.join(directory.as_str())).is_err()
             {
                 patterns.insert(Selection::format_pattern(&directory) + "/");
             }

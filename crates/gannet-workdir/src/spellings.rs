@@ -3,7 +3,6 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gannet_platform::MAY_NORMALIZE_NAMES;
 use gannet_store::StoreError;
 use unicode_normalization::UnicodeNormalization;
 
@@ -20,13 +19,14 @@ impl Spellings {
     /// Returns `None` if the file system of `workdir` preserves the spelling of names.
     pub fn load(workdir: &Workdir) -> Result<Option<Self>, StoreError> {
         let ignores_case = !workdir.is_case_preserving();
-        if !ignores_case && !MAY_NORMALIZE_NAMES {
+        let ignores_normalization = workdir.get_semantics().may_normalize_names;
+        if !ignores_case && !ignores_normalization {
             return Ok(None);
         }
         let mut spellings = Self {
             paths: HashMap::new(),
             ignores_case,
-            ignores_normalization: MAY_NORMALIZE_NAMES,
+            ignores_normalization,
         };
         let mut add_path =
             |path: &str| list_ancestors(path).for_each(|path| _ = spellings.claim(path));

@@ -1,11 +1,8 @@
 //! Writes the content of a staged file.
 
-use std::{
-    fs::File,
-    io::{self, Seek, SeekFrom, Write},
-};
+use std::io::{self, Seek, SeekFrom, Write};
 
-use gannet_platform::start_writeback;
+use gannet_platform::vfs::File;
 use gannet_store::filesystem::release_cache_behind;
 
 use super::ProgressCounter;
@@ -86,8 +83,8 @@ impl Write for StagedOutput<'_> {
         self.progress.add_bytes(length as u64);
         if self.length - self.writeback_length >= WRITEBACK_INTERVAL_BYTES {
             let range = self.writeback_length..self.length;
-            start_writeback(self.file, range.clone());
-            release_cache_behind(self.file, range);
+            self.file.start_writeback(range.clone());
+            release_cache_behind(&**self.file, range);
             self.writeback_length = self.length;
         }
         Ok(length)

@@ -1,9 +1,8 @@
 //! Tells text from other content.
 
-use std::{
-    fs::File,
-    io::{self, Read, Seek},
-};
+use std::io::{self, Read, Seek};
+
+use gannet_platform::vfs::File;
 
 const SAMPLE_BYTES: u64 = 8192;
 

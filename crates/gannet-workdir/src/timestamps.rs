@@ -7,7 +7,7 @@ use gannet_model::TreePath;
 use super::{
     Locked,
     access_times::{is_unread, mark_unread},
-    filesystem::{DirectoryCache, FileStat, set_mtime},
+    filesystem::{DirectoryCache, set_mtime},
     record::Record,
     state::StateUpdate,
 };
@@ -22,10 +22,10 @@ impl Locked<'_> {
         let mut directories = DirectoryCache::new(&self.workdir.root);
         let mut update_file = |path: &str, record: &mut Record, mtime_ns| -> io::Result<()> {
             let file = (self.workdir).open_guarded(directories.open_parent(path)?.0, path)?;
-            if FileStat::read(&file)?.matches_after_rename(&record.stat) {
+            if file.read_stat()?.matches_after_rename(&record.stat) {
                 let was_unread = is_unread(&file.metadata()?);
                 set_mtime(&file, mtime_ns)?;
-                record.stat.mtime_ns = FileStat::read(&file)?.mtime_ns;
+                record.stat.mtime_ns = file.read_stat()?.mtime_ns;
                 record.stat = record.stat.to_untrusted();
                 if was_unread {
                     mark_unread(&file)?;

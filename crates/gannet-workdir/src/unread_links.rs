@@ -8,13 +8,15 @@
 
 use std::{
     collections::HashSet,
-    fs::{self, Metadata},
     io,
     path::{Path, PathBuf},
 };
 
 use gannet_model::TreePath;
-use gannet_platform::{LinkStat, get_link_count, run_exclusively};
+use gannet_platform::{
+    LinkStat,
+    vfs::{self as fs, Metadata},
+};
 use gannet_workdir_rules::{EarlierBases, UnknownBase};
 
 use super::{
@@ -106,8 +108,7 @@ impl UnreadLinks {
             return self.has_deletion_marker(path);
         };
         // The mark keeps its distance to the modification time until a write.
-        let has_other_copy =
-            get_link_count(&metadata) > 1 && super::access_times::is_unread(&metadata);
+        let has_other_copy = metadata.link_count > 1 && super::access_times::is_unread(&metadata);
         Ok(has_unread_mark(&metadata, checked_out) && !has_other_copy)
     }
 
@@ -121,7 +122,7 @@ impl UnreadLinks {
 
     /// Returns whether there may be a link or a marker.
     pub fn has_directory(&self) -> bool {
-        self.directory.exists()
+        fs::exists(&self.directory)
     }
 
     /// Replaces the link of `path` with a marker, or keeps it if that fails. The link of a missing file
@@ -176,9 +177,9 @@ impl UnreadLinks {
 
     /// Creates the directory for the owner of `.gannet/`, also if root runs the command.
     fn create_directory(&self) -> io::Result<()> {
-        gannet_platform::create_private_directory(&self.directory)?;
+        fs::create_private_directory(&self.directory)?;
         // Some file systems have no owners.
-        let _ = gannet_platform::inherit_directory_owner(&self.directory);
+        let _ = fs::inherit_directory_owner(&self.directory);
         Ok(())
     }
 
@@ -233,7 +234,7 @@ impl Workdir {
 
     /// Like [`Self::install_unread_link`] after an interruption, if `slot` still has a staged link.
     pub(super) fn recover_unread_link(&self, path: &str, slot: &str, record: &Record) {
-        if !matches!(self.get_staged_link_path(slot).try_exists(), Ok(false)) {
+        if !matches!(fs::try_exists(self.get_staged_link_path(slot)), Ok(false)) {
             self.install_unread_link(path, slot, record);
         }
     }
@@ -254,7 +255,7 @@ impl Workdir {
 
     /// Like [`Self::link_unread_file`] for a file that was renamed to `path`, if it is still unread.
     pub(super) fn link_renamed_file(&self, path: &str, inode: u64, earlier_bases: &EarlierBases) {
-        let metadata = self.root_path.join(path).symlink_metadata();
+        let metadata = fs::symlink_metadata(self.root_path.join(path));
         if metadata.is_ok_and(|metadata| super::access_times::is_unread(&metadata)) {
             self.link_unread_file(path, inode, earlier_bases);
         }
@@ -269,7 +270,7 @@ impl Workdir {
                 .as_ref()
                 .is_some_and(|record| match record.earlier_bases.is_empty() {
                     true => {
-                        (self.root_path.join(&*task.path).symlink_metadata())
+                        (fs::symlink_metadata(self.root_path.join(&*task.path)))
                             .is_ok_and(|metadata| has_unread_mark(&metadata, &record.stat))
                             && self.has_access_times().unwrap_or(false)
                     }
@@ -286,7 +287,7 @@ impl Workdir {
     }
 
     fn should_link(&self, earlier_bases: &EarlierBases) -> bool {
-        gannet_platform::READS_KEEP_ACCESS_TIMES
+        self.get_semantics().reads_keep_access_times
             && !earlier_bases.is_empty()
             && self.has_access_times().unwrap_or(true)
     }
@@ -301,7 +302,9 @@ impl Workdir {
             return false;
         };
         let is_linked_database = has_database_header(&file)
-            && FileStat::read(&file).is_ok_and(|stat| !links.is_absent(path, stat.inode));
+            && file
+                .read_stat()
+                .is_ok_and(|stat| !links.is_absent(path, stat.inode));
         let mut remove_link = || {
             let is_absent =
                 |suffix| matches!(directories.get_node(&[path, suffix].concat()), Ok(None));
@@ -313,7 +316,8 @@ impl Workdir {
             }
         };
         if is_linked_database
-            && run_exclusively(&file, &mut remove_link)
+            && file
+                .run_exclusively(&mut remove_link)
                 .is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
         {
             remove_link();
@@ -398,7 +402,7 @@ impl Workdir {
         };
         let node = directories.get_node(path);
         let is_in_place = matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
-        let has_other_name = get_link_count(&metadata) > 1;
+        let has_other_name = metadata.link_count > 1;
         if has_unread_mark(&metadata, stat) {
             // A file that was moved keeps its link, since it may be read or return before its deletion is committed.
             if !has_other_name && node.is_ok() && !is_in_place {
@@ -419,7 +423,7 @@ impl Workdir {
 
 /// Returns the metadata of the link or marker at `path`, if there is one.
 fn read_entry_metadata(path: &Path) -> io::Result<Option<Metadata>> {
-    match path.symlink_metadata() {
+    match fs::symlink_metadata(path) {
         // Another user, such as root, created the directory, so no later attempt could succeed.
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
         result => convert_absence(result),

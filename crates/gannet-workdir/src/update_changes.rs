@@ -2,11 +2,11 @@
 //!
 //! They are only a cache. Without them a save is compared with whole versions, so no error here fails a checkout.
 
-use std::{fs::File, io::Read};
+use std::io::Read;
 
 use gannet_content::Digest;
 use gannet_model::TreePath;
-use gannet_platform::FileExt;
+use gannet_platform::vfs::File;
 use gannet_workdir_rules::{Difference, EarlierBases, RecordedSave, UpdateChanges};
 use parking_lot::Mutex;
 
@@ -42,10 +42,7 @@ impl Workdir {
                 (&*old_file).take(old.stat.size),
                 new_file.take(new_stat.size),
             );
-            (FileStat::read(&old_file)
-                .ok()?
-                .matches_after_rename(old_stat))
-            .then_some(difference.ok()??)
+            (old_file.read_stat().ok()?.matches_after_rename(old_stat)).then_some(difference.ok()??)
         });
     }
 

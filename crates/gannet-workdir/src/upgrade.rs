@@ -1,14 +1,15 @@
 //! Converts what release 0.2.0 stored about updates. [`Workdir::upgrade_unread_files`] runs once for each working directory.
 
-use std::{fs::File, time::Duration};
+use std::time::Duration;
 
 use gannet_core::codec::{DecodeError, Reader};
+use gannet_platform::vfs::File;
 use gannet_workdir_rules::{EarlierBases, UnknownBase};
 
 use super::{
     Workdir,
     access_times::convert_unread_mark,
-    filesystem::{Directory, DirectoryCache, FileStat},
+    filesystem::{Directory, DirectoryCache},
     record::Record,
     state::StateUpdate,
     unread_links::LINK_DIRECTORY_NAME,
@@ -36,7 +37,7 @@ impl Workdir {
                 let (inode, link_name) = (record.stat.inode, record.stat.inode.to_string());
                 let convert_mark = |file: &File| {
                     !record.is_database()
-                        && FileStat::read(file).is_ok_and(|stat| stat.inode == inode)
+                        && file.read_stat().is_ok_and(|stat| stat.inode == inode)
                         && convert_unread_mark(file, &record.stat, UNREAD_OFFSET).unwrap_or(false)
                 };
                 // Either step suffices unless the file was replaced, so the second also covers a failure of the first.

@@ -321,7 +321,7 @@ impl Visit<'_> {
         mut visit: impl FnMut(&[u8], bool),
     ) -> io::Result<()> {
         if self.is_in_scope || self.is_name_folding {
-            return directory.for_each_name(visit);
+            return directory.for_each_name(&mut visit);
         }
         let mut names = self.scope.list_child_names(prefix);
         names.extend([

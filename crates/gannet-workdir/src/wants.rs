@@ -12,12 +12,8 @@ use gannet_model::{Base, Content, FileSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Workdir, WorkdirError,
-    filesystem::{DirectoryCache, FileStat},
-    omitted::OmittedStatExt,
-    record::Fingerprint,
-    refill::WorkingFile,
-    space::SelectedFile,
+    Workdir, WorkdirError, filesystem::DirectoryCache, omitted::OmittedStatExt,
+    record::Fingerprint, refill::WorkingFile, space::SelectedFile,
 };
 use crate::{FileManager, Result};
 
@@ -308,7 +304,7 @@ impl FileManager<'_> {
                         record.has_content_of(entry)
                             && WorkingFile::new(&entry.path, &record)
                                 .and_then(|file| file.open(&mut directories))
-                                .and_then(|file| FileStat::read(&file).ok())
+                                .and_then(|file| file.read_stat().ok())
                                 .is_some_and(|stat| stat.size == entry.size)
                     });
             }
@@ -423,7 +419,7 @@ impl FileManager<'_> {
         }
         file.rewind().map_err(ContentError::Input)?;
         io::copy(&mut file, output).map_err(ContentError::Output)?;
-        match FileStat::read(&file).map_err(ContentError::Input)? == stat {
+        match file.read_stat().map_err(ContentError::Input)? == stat {
             true => Ok(true),
             false => Err(WorkdirError::from(ContentError::Input(io::Error::other(
                 "it changed while it was printed",

@@ -1,12 +1,13 @@
 //! Stores the blocks that working files reproduce.
 
-use std::{collections::HashSet, fs::File};
+use std::collections::HashSet;
 
 use gannet_content::{
     PreviousVersion, TrialSink, derive_content_secret, rebuild_blocks, rebuild_moved_blocks,
 };
 use gannet_core::BlockId;
 use gannet_model::{BlockContent, EpochKey, keyring::list_epochs, keys::Zeroizing};
+use gannet_platform::vfs::File;
 use gannet_store::ReachableBlocks;
 
 use crate::{Importer, LocalRepository, Result};

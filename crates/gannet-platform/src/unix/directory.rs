@@ -1,18 +1,19 @@
 //! File system access relative to directory descriptors. No call follows a symbolic link.
 
-use std::{
-    fs::{File, FileTimes},
-    io,
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{fs::File, io, path::Path};
 
 use rustix::{
     fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, Stat},
     io::Errno,
 };
 
-use crate::{FileStat, LinkStat, Node, format_displaced_name, has_writer};
+use crate::{
+    FileStat, LinkStat, Node,
+    vfs::{
+        self,
+        posix::{self, RenameMode},
+    },
+};
 
 /// Keeps a read out of the access time, which then shows whether a program has read the file.
 const KEEP_ACCESS_TIME: OFlags = cfg_select! {
@@ -169,18 +170,7 @@ impl Directory {
     /// `AlreadyExists` if that is taken. Without `RENAME_NOREPLACE`, a crash can leave both names.
     /// Without hard links either, a file that is created just before the rename is replaced.
     pub fn rename_new(&self, name: &str, target: &Self, target_name: &str) -> io::Result<()> {
-        if self.try_rename(name, target, target_name, RenameFlags::NOREPLACE)? {
-            return Ok(());
-        }
-        match rustix::fs::linkat(&self.0, name, &target.0, target_name, AtFlags::empty()) {
-            Ok(()) => {
-                // The target exists, so a failure here must not be reported as if nothing had moved.
-                let _ = self.remove_file(name);
-                Ok(())
-            }
-            Err(Errno::EXIST) => Err(Errno::EXIST.into()),
-            Err(_) => self.rename_if_absent(name, target, target_name),
-        }
+        posix::rename_new(self, name, target, target_name)
     }
 
     /// Like [`Self::rename_new`], where other programs may replace `name`, but none creates `target_name`.
@@ -190,10 +180,7 @@ impl Directory {
         target: &Self,
         target_name: &str,
     ) -> io::Result<()> {
-        match self.try_rename(name, target, target_name, RenameFlags::NOREPLACE)? {
-            true => Ok(()),
-            false => self.rename_if_absent(name, target, target_name),
-        }
+        posix::rename_to_private(self, name, target, target_name)
     }
 
     /// Swaps `name` with `target_name` in `target`, atomically if the file system can. Otherwise, as on
@@ -207,105 +194,9 @@ impl Directory {
         name: &str,
         target: &Self,
         target_name: &str,
-        is_modified: impl FnOnce(&File) -> bool,
+        is_modified: impl FnOnce(&vfs::File) -> bool,
     ) -> io::Result<()> {
-        if self.try_rename(name, target, target_name, RenameFlags::EXCHANGE)? {
-            return Ok(());
-        }
-        let probe_name = format!("{name}.probe");
-        if rustix::fs::linkat(&self.0, name, &self.0, &probe_name, AtFlags::empty()).is_err() {
-            return self.replace_and_copy(name, target, target_name, is_modified);
-        }
-        self.remove_file(&probe_name)?;
-        let displaced_name = format_displaced_name(name);
-        target.rename_to_private(target_name, self, &displaced_name)?;
-        let result = self.rename_new(name, target, target_name);
-        // The result tells whether the target was replaced, so a failure here must not change it.
-        let _ = match result {
-            Ok(()) => self.rename_to_private(&displaced_name, self, name),
-            Err(_) => self.rename_new(&displaced_name, target, target_name),
-        };
-        result
-    }
-
-    /// Implements [`Self::exchange`] where every rename replaces its target. Moving the target away first
-    /// would lose more saves (`journal/platforms.md`). Fails with `AlreadyExists` if it detects one.
-    fn replace_and_copy(
-        &self,
-        name: &str,
-        target: &Self,
-        target_name: &str,
-        is_modified: impl FnOnce(&File) -> bool,
-    ) -> io::Result<()> {
-        const MAX_UNMODIFIED_COPY_BYTES: u64 = 64 << 20;
-        const WRITER_TIMEOUT: Duration = Duration::from_secs(5);
-        let (replaced, stat) = target.open_file(target_name)?;
-        // A save that starts during the last check is lost. These lookups fill the kernel's caches, so
-        // that neither the check nor the rename's path resolution waits for a FUSE server.
-        self.get_node(name)?;
-        target.get_node(target_name)?;
-        target.wait_for_renames(target_name);
-        if !matches!(target.get_node(target_name)?, Some(Node::File(found)) if found.inode == stat.inode)
-        {
-            return Err(io::ErrorKind::AlreadyExists.into());
-        }
-        rustix::fs::renameat(&self.0, name, &target.0, target_name)?;
-        // A program may have opened the file during the rename. The copy would miss its later writes.
-        let deadline = Instant::now() + WRITER_TIMEOUT;
-        while has_writer(&replaced) && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        if stat.size <= MAX_UNMODIFIED_COPY_BYTES || is_modified(&replaced) {
-            let copy_name = format!("{name}.replaced");
-            // The target is replaced, so a failure here must not be reported as if nothing had moved.
-            let _ = match self.write_copy(&replaced, &copy_name) {
-                Ok(()) => self.rename_to_private(&copy_name, self, name),
-                Err(_) => self.remove_file(&copy_name),
-            };
-        }
-        Ok(())
-    }
-
-    /// Waits for the renames that hold or await this directory's lock in the kernel. Linux takes that
-    /// lock for an `unlink` of `name` with a trailing slash, and then always rejects the call.
-    fn wait_for_renames(&self, name: &str) {
-        if cfg!(any(target_os = "linux", target_os = "android")) {
-            let _ = self.remove_file(&format!("{name}/"));
-        }
-    }
-
-    /// Renames `name` with `flags`, or returns false if the file system does not support them.
-    fn try_rename(
-        &self,
-        name: &str,
-        target: &Self,
-        target_name: &str,
-        flags: RenameFlags,
-    ) -> io::Result<bool> {
-        match rustix::fs::renameat_with(&self.0, name, &target.0, target_name, flags) {
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(false),
-            result => Ok(result.map(|()| true)?),
-        }
-    }
-
-    /// Checks that `target_name` is absent, and renames `name` in a separate system call.
-    fn rename_if_absent(&self, name: &str, target: &Self, target_name: &str) -> io::Result<()> {
-        match target.get_node(target_name)? {
-            Some(_) => Err(io::ErrorKind::AlreadyExists.into()),
-            None => Ok(rustix::fs::renameat(&self.0, name, &target.0, target_name)?),
-        }
-    }
-
-    /// Creates `name` durably, with the content and the times of `source`.
-    fn write_copy(&self, mut source: &File, name: &str) -> io::Result<()> {
-        let metadata = source.metadata()?;
-        io::Seek::rewind(&mut source)?;
-        let mut copy = self.create_file(name, false)?;
-        io::copy(&mut source, &mut copy)?;
-        // libfuse 2 ignores a request that has only one of the two.
-        let times = FileTimes::new().set_accessed(metadata.accessed()?);
-        copy.set_times(times.set_modified(metadata.modified()?))?;
-        crate::sync_file(&copy)
+        posix::exchange(self, name, target, target_name, is_modified)
     }
 
     /// Returns whether both handles refer to one directory.
@@ -323,6 +214,46 @@ impl Directory {
 
     fn open_entry(&self, name: &str, flags: OFlags) -> io::Result<File> {
         Ok(rustix::fs::openat(&self.0, name, flags, Mode::empty())?.into())
+    }
+}
+
+impl posix::PosixDirectory for Directory {
+    fn rename(
+        &self,
+        name: &str,
+        target: &Self,
+        target_name: &str,
+        mode: RenameMode,
+    ) -> io::Result<bool> {
+        let flags = match mode {
+            RenameMode::Replace => {
+                rustix::fs::renameat(&self.0, name, &target.0, target_name)?;
+                return Ok(true);
+            }
+            RenameMode::NoReplace => RenameFlags::NOREPLACE,
+            RenameMode::Exchange => RenameFlags::EXCHANGE,
+        };
+        match rustix::fs::renameat_with(&self.0, name, &target.0, target_name, flags) {
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    fn link(&self, name: &str, target: &Self, target_name: &str) -> io::Result<()> {
+        Ok(rustix::fs::linkat(
+            &self.0,
+            name,
+            &target.0,
+            target_name,
+            AtFlags::empty(),
+        )?)
+    }
+
+    /// Linux takes the directory's lock for an `unlink` of `name` with a trailing slash, and then always rejects the call.
+    fn wait_for_renames(&self, name: &str) {
+        if cfg!(any(target_os = "linux", target_os = "android")) {
+            let _ = self.remove_file(&format!("{name}/"));
+        }
     }
 }
 
@@ -347,9 +278,8 @@ pub fn read_clock_ns(file: &File) -> io::Result<i64> {
 
 /// Returns whether `error` means that the path does not lead to a file of the expected type.
 pub fn is_absent(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::NotFound
-        || matches!(
-            Errno::from_io_error(error),
-            Some(Errno::NOTDIR | Errno::LOOP)
-        )
+    matches!(
+        error.kind(),
+        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory
+    ) || Errno::from_io_error(error) == Some(Errno::LOOP)
 }

@@ -38,6 +38,13 @@ pub fn create_new_file(path: &Path, mode: u32) -> io::Result<File> {
         .open(path)
 }
 
+/// Creates the file at `path`, which must not exist, accessible only to this user, for reading and writing.
+pub(crate) fn create_temporary_file(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options.read(true).write(true).create_new(true);
+    options.mode(0o600).open(path)
+}
+
 /// Creates the directory at `path`, accessible only to this user, unless it exists.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)

@@ -1,24 +1,14 @@
 //! What the operating system reveals about other descriptors of a file.
 
-use std::{fs::File, io, ops::Deref, os::unix::fs::MetadataExt, path::Path};
+use std::{fs::File, io, os::unix::fs::MetadataExt, path::Path};
 
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 
 use crate::{FileUse, WriterKind};
 
-/// The descriptors that [`GuardedFile`] could not close yet.
+/// The descriptors that [`close_guarded_file`] could not close yet.
 static UNCLOSED_FILES: Mutex<Vec<File>> = Mutex::new(Vec::new());
-
-/// A file that stays open for as long as this process has another descriptor of it.
-///
-/// Closing any descriptor of a file releases all POSIX locks of the process on that file, which
-/// would break the SQLite connections of an application that embeds this library.
-pub struct GuardedFile {
-    file: Option<File>,
-    /// Whether SQLite may hold locks on it. Otherwise it closes like any file.
-    is_lockable: bool,
-}
 
 /// Returns whether `file` has other descriptors.
 pub fn get_file_use(file: &File) -> FileUse {
@@ -174,64 +164,36 @@ fn has_sqlite_code(process_path: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Opens the file at `path` for reading and writing, and fails unless its inode number is `inode`.
-pub fn reopen_for_writing(path: &Path, inode: u64) -> io::Result<GuardedFile> {
+/// Opens the file at `path` for reading and writing. It follows no final symbolic link.
+pub fn open_without_following(path: &Path) -> io::Result<File> {
     let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let file = GuardedFile::new(rustix::fs::open(path, flags, Mode::empty())?.into(), true);
-    match file.metadata()?.ino() == inode {
-        true => Ok(file),
-        false => Err(io::ErrorKind::NotFound.into()),
-    }
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
-impl GuardedFile {
-    pub fn new(file: File, is_lockable: bool) -> Self {
-        let file = Some(file);
-        Self { file, is_lockable }
-    }
-
-    /// Closes the file at once. The caller knows that no connection of this process has it open.
-    pub fn close(mut self) {
-        self.is_lockable = false;
-    }
-
-    /// Returns an unclosed descriptor of the file at `path`, so that their number stays bounded.
-    pub fn find_unclosed(path: &Path) -> Option<Self> {
-        let mut files = UNCLOSED_FILES.lock();
-        files.first()?;
-        let identity = get_identity(path.symlink_metadata())?;
-        let index =
-            (files.iter()).position(|file| get_identity(file.metadata()) == Some(identity))?;
-        Some(Self::new(files.swap_remove(index), true))
-    }
+/// Returns a descriptor of the file at `path` that [`close_guarded_file`] has kept open.
+pub(crate) fn take_unclosed_file(path: &Path) -> Option<File> {
+    let mut files = UNCLOSED_FILES.lock();
+    files.first()?;
+    let identity = get_identity(path.symlink_metadata())?;
+    let index = (files.iter()).position(|file| get_identity(file.metadata()) == Some(identity))?;
+    Some(files.swap_remove(index))
 }
 
-impl Deref for GuardedFile {
-    type Target = File;
-
-    fn deref(&self) -> &File {
-        self.file.as_ref().expect("only `drop` takes the file")
+/// Closes `file`. If `is_lockable`, it defers that while this process has another descriptor of the file.
+pub(crate) fn close_guarded_file(file: File, is_lockable: bool) {
+    let mut files = UNCLOSED_FILES.lock();
+    files.extend(Some(file).filter(|file| is_lockable && get_file_use(file) != FileUse::Closed));
+    if files.is_empty() {
+        return;
     }
-}
-
-impl Drop for GuardedFile {
-    fn drop(&mut self) {
-        let mut files = UNCLOSED_FILES.lock();
-        let file = self.file.take().filter(|_| self.is_lockable);
-        files.extend(file.filter(|file| get_file_use(file) != FileUse::Closed));
-        if files.is_empty() {
-            return;
-        }
-        let descriptors = std::fs::read_dir("/dev/fd").into_iter().flatten().flatten();
-        let all: Vec<_> =
-            (descriptors.map(|entry| get_identity(entry.path().metadata()))).collect();
-        let own: Vec<_> = (files.iter().map(|file| get_identity(file.metadata()))).collect();
-        files.retain(|file| {
-            let identity = get_identity(file.metadata());
-            let count_in = |list: &[_]| list.iter().filter(|other| **other == identity).count();
-            identity.is_some() && count_in(&all) > count_in(&own)
-        });
-    }
+    let descriptors = std::fs::read_dir("/dev/fd").into_iter().flatten().flatten();
+    let all: Vec<_> = (descriptors.map(|entry| get_identity(entry.path().metadata()))).collect();
+    let own: Vec<_> = (files.iter().map(|file| get_identity(file.metadata()))).collect();
+    files.retain(|file| {
+        let identity = get_identity(file.metadata());
+        let count_in = |list: &[_]| list.iter().filter(|other| **other == identity).count();
+        identity.is_some() && count_in(&all) > count_in(&own)
+    });
 }
 
 fn get_identity(metadata: io::Result<std::fs::Metadata>) -> Option<(u64, u64)> {

@@ -214,7 +214,7 @@ impl Directory {
         name: &str,
         target: &Self,
         target_name: &str,
-        _is_modified: impl FnOnce(&File) -> bool,
+        _is_modified: impl FnOnce(&crate::vfs::File) -> bool,
     ) -> io::Result<()> {
         let (source_path, target_path) =
             (self.resolve_name(name)?, target.resolve_name(target_name)?);

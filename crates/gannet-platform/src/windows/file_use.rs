@@ -1,6 +1,6 @@
 //! Other handles of a file, which an open with a conflicting share mode reveals.
 
-use std::{fs::File, io, ops::Deref, os::windows::fs::OpenOptionsExt, path::Path};
+use std::{fs::File, io, os::windows::fs::OpenOptionsExt, path::Path};
 
 use windows_sys::Win32::{Foundation::ERROR_SHARING_VIOLATION, Storage::FileSystem::*};
 
@@ -11,14 +11,11 @@ use super::{
     oplock::OplockedFile,
     reopen_file,
 };
-use crate::{FileStat, FileUse, LockMode, WriterKind};
+use crate::{FileUse, LockMode, WriterKind};
 
 const DENY_WRITERS: u32 = FILE_SHARE_READ | FILE_SHARE_DELETE;
 /// SQLite locks this byte before a connection first reads the database.
 const SQLITE_PENDING_BYTE_OFFSET: u64 = 1 << 30;
-
-/// A plain file: closing a handle releases only that handle's locks.
-pub struct GuardedFile(File);
 
 /// On a file system without oplocks the answer is `false`, since asking could fail a program's open.
 pub fn has_writer(file: &File) -> bool {
@@ -69,16 +66,12 @@ fn convert_probe<T>(result: io::Result<Option<T>>) -> FileUse {
 }
 
 /// The handle permits every other use: SQLite opens a database read-only at its first sharing violation.
-pub fn reopen_for_writing(path: &Path, inode: u64) -> io::Result<GuardedFile> {
-    let file = File::options()
+pub fn open_without_following(path: &Path) -> io::Result<File> {
+    File::options()
         .read(true)
         .write(true)
         .custom_flags(FILE_FLAG_OPEN_REPARSE_POINT)
-        .open(path)?;
-    match FileStat::read(&file)?.inode == inode {
-        true => Ok(GuardedFile(file)),
-        false => Err(io::ErrorKind::NotFound.into()),
-    }
+        .open(path)
 }
 
 /// It only excludes SQLite connections. One that opens meanwhile finds the database locked.
@@ -91,22 +84,9 @@ pub fn run_exclusively<T>(file: &File, action: impl FnOnce() -> T) -> io::Result
     value.ok_or(io::ErrorKind::WouldBlock.into())
 }
 
-impl GuardedFile {
-    pub fn new(file: File, _is_lockable: bool) -> Self {
-        Self(file)
-    }
-
-    pub fn close(self) {}
-
-    pub fn find_unclosed(_: &Path) -> Option<Self> {
-        None
-    }
+pub(crate) fn take_unclosed_file(_: &Path) -> Option<File> {
+    None
 }
 
-impl Deref for GuardedFile {
-    type Target = File;
-
-    fn deref(&self) -> &File {
-        &self.0
-    }
-}
+/// Closing a handle releases only that handle's locks.
+pub(crate) fn close_guarded_file(_: File, _is_lockable: bool) {}

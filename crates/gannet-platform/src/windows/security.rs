@@ -35,6 +35,11 @@ pub fn create_new_file(path: &Path, mode: u32) -> io::Result<File> {
     Ok(file)
 }
 
+/// The file has the access list of its directory.
+pub(crate) fn create_temporary_file(path: &Path) -> io::Result<File> {
+    File::create_new(path)
+}
+
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
     match fs::create_dir(path) {
         Err(_) if path.is_dir() => Ok(()),

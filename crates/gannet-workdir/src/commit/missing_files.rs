@@ -2,13 +2,12 @@
 
 use std::{
     collections::HashMap,
-    fs::{self, File},
     io,
     path::{Path, PathBuf},
 };
 
 use gannet_model::{Edit, TreePath};
-use gannet_platform::{GuardedFile, read_path_metadata};
+use gannet_platform::vfs::{self as fs, File, FileType, GuardedFile};
 
 use super::Committer;
 use crate::{
@@ -74,7 +73,7 @@ impl RenameTargets {
         let has_file = |directory: &Path| {
             let starts = path.match_indices('/').map(|(index, _)| index + 1);
             starts.chain([0]).any(|start| {
-                read_path_metadata(&directory.join(&path[start..]))
+                fs::read_path_metadata(&directory.join(&path[start..]))
                     .is_ok_and(|metadata| (metadata.size, metadata.mtime_ns) == stat.to_portable())
             })
         };
@@ -165,11 +164,11 @@ impl Committer<'_> {
             // A directory may be listable although nothing in it is committed.
             if matches!(reason, Unmounted | Unreadable(_)) {
                 let directory = workdir.root_path.join(path);
-                if directory.is_dir() && fs::read_dir(&directory).is_err() {
+                if fs::is_dir(&directory) && fs::read_dir(&directory).is_err() {
                     unlistable_directories.push((directory.clone(), reason.clone()));
                 }
                 for path in list_entries(&directory).flat_map(list_files) {
-                    if let Ok(metadata) = read_path_metadata(&path) {
+                    if let Ok(metadata) = fs::read_path_metadata(&path) {
                         let key = RenameKey::Stat((metadata.size, metadata.mtime_ns));
                         targets.insert(key, reason.clone());
                     }
@@ -207,12 +206,12 @@ impl Committer<'_> {
             for entry in list_entries(&workdir.root_path.join(parent)) {
                 if let Some(&reason) = reasons.get(&*entry.file_name().to_string_lossy()) {
                     for path in list_files(entry) {
-                        if let Ok(metadata) = read_path_metadata(&path) {
+                        if let Ok(metadata) = fs::read_path_metadata(&path) {
                             let key = RenameKey::Stat((metadata.size, metadata.mtime_ns));
                             targets.insert(key, reason.clone());
                         }
                         let file = File::open(&path).map(|file| GuardedFile::new(file, true));
-                        if let Ok(stat) = file.and_then(|file| FileStat::read(&file)) {
+                        if let Ok(stat) = file.and_then(|file| file.read_stat()) {
                             invalid_files.insert(stat.inode, (path, stat, reason.clone()));
                         }
                     }
@@ -259,9 +258,9 @@ fn list_entries(directory: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> 
 fn list_files(entry: fs::DirEntry) -> Vec<PathBuf> {
     let (mut entries, mut paths) = (vec![entry], Vec::new());
     while let Some(entry) = entries.pop() {
-        match entry.file_type() {
-            Ok(kind) if kind.is_dir() => entries.extend(list_entries(&entry.path())),
-            Ok(kind) if kind.is_file() => paths.push(entry.path()),
+        match entry.file_type {
+            Some(FileType::Directory) => entries.extend(list_entries(&entry.path)),
+            Some(FileType::File) => paths.push(entry.path),
             _ => {}
         }
     }

@@ -4,17 +4,15 @@
 //! back, rebuilds the log's index, or checkpoints and deletes the log. A running application holds no lock
 //! if its VFS takes none, or after its process has closed any other descriptor of the file.
 
-use std::{fs::File, io};
+use std::io;
 
-use gannet_platform::{
-    CAN_REMOVE_OPEN_FILES, FileUse, WriterKind, find_writer_kind, get_file_use, is_byte_locked,
-};
+use gannet_platform::{FileUse, WriterKind, vfs::File};
 use rusqlite::{Connection, OpenFlags, config::DbConfig};
 
 use super::{
     Database, SideFile, SideFiles, convert_absence, convert_error, open_connection, wait_for_lock,
 };
-use crate::filesystem::{Node, has_writer};
+use crate::filesystem::Node;
 
 /// The byte of a database that a connection locks throughout a write transaction in rollback mode.
 const RESERVED_LOCK_OFFSET: u64 = (1 << 30) + 1;
@@ -30,8 +28,7 @@ impl SideFiles<'_> {
     /// It becomes visible after its fsync, through the mapped index, which raises no file event.
     pub fn is_commit_in_progress(&self) -> io::Result<bool> {
         let index = self.open_wal_index()?;
-        let index =
-            index.filter(|index| is_byte_locked(index, WAL_WRITE_LOCK_OFFSET) == Some(true));
+        let index = index.filter(|index| index.is_byte_locked(WAL_WRITE_LOCK_OFFSET) == Some(true));
         let Some(index) = index else {
             return Ok(false);
         };
@@ -69,9 +66,8 @@ impl Database<'_> {
     ) -> io::Result<T> {
         // Only a writable connection recovers from a crash and removes the side files when it closes.
         // Beside an application's connection, it would raise a file event that causes the next scan.
-        let is_shared = has_writer(&self.file)
-            || self.get_stat(SideFile::Wal)?.is_some()
-                && get_file_use(&self.file) != FileUse::Closed;
+        let is_shared = self.file.has_writer()
+            || self.get_stat(SideFile::Wal)?.is_some() && self.file.get_use() != FileUse::Closed;
         match is_shared.then(|| read(OpenFlags::SQLITE_OPEN_READ_ONLY)) {
             Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
             Some(Ok(value)) => Ok(value),
@@ -84,8 +80,7 @@ impl Database<'_> {
         let mut retry_count = 0;
         while self.has_side_writer(SideFile::Wal)? {
             let index = self.get_side_files().open_wal_index()?;
-            if index
-                .is_some_and(|index| is_byte_locked(&index, WAL_INDEX_LOCK_OFFSET) != Some(false))
+            if index.is_some_and(|index| index.is_byte_locked(WAL_INDEX_LOCK_OFFSET) != Some(false))
             {
                 break;
             }
@@ -106,7 +101,8 @@ impl Database<'_> {
     pub(super) fn has_live_journal(&self) -> io::Result<bool> {
         // On Windows a connection in TRUNCATE or PERSIST mode keeps it open between transactions.
         Ok(self.has_side_writer(SideFile::Journal)?
-            && (CAN_REMOVE_OPEN_FILES || self.get_side_files().open_journal()?.is_some()))
+            && (self.workdir.get_semantics().can_remove_open_files
+                || self.get_side_files().open_journal()?.is_some()))
     }
 
     /// Returns whether a connection has the rollback journal open, and has not yet made it valid, which it does
@@ -119,22 +115,25 @@ impl Database<'_> {
     /// Returns whether a connection holds the lock of the `unix-dotfile` VFS, which is a directory.
     pub(super) fn has_dotfile_lock(&self) -> io::Result<bool> {
         let node = convert_absence(self.directory.get_node(&format!("{}.lock", self.name)))?;
-        Ok(node.flatten() == Some(Node::Directory) && has_writer(&self.file))
+        Ok(node.flatten() == Some(Node::Directory) && self.file.has_writer())
     }
 
     /// Returns the kind of the descriptor that writes the main file without SQLite's locks, if there is one.
     pub(super) fn find_foreign_writer(&self) -> Option<WriterKind> {
-        (has_writer(&self.file).then(|| find_writer_kind(&self.file))?)
-            .filter(|kind| *kind != WriterKind::Sqlite)
+        (self
+            .file
+            .has_writer()
+            .then(|| self.file.find_writer_kind())?)
+        .filter(|kind| *kind != WriterKind::Sqlite)
     }
 
     fn has_side_writer(&self, kind: SideFile) -> io::Result<bool> {
         let file = self.get_side_files().open_file(kind)?;
-        Ok(file.is_some_and(|file| has_writer(&file)))
+        Ok(file.is_some_and(|file| file.has_writer()))
     }
 }
 
 /// Returns whether a connection has the database `file` locked for a write transaction in rollback mode.
 pub(super) fn is_write_locked(file: &File) -> bool {
-    is_byte_locked(file, RESERVED_LOCK_OFFSET) == Some(true)
+    file.is_byte_locked(RESERVED_LOCK_OFFSET) == Some(true)
 }

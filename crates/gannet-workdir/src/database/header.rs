@@ -1,13 +1,13 @@
 //! The header of an SQLite database file (<https://sqlite.org/fileformat2.html>).
 
 use std::{
-    fs::File,
     io::{self, Read, Seek},
     ops::Range,
 };
 
 use gannet_content::Digest;
 use gannet_core::codec::{DecodeError, Reader, Writer};
+use gannet_platform::vfs::File;
 
 use super::{
     overlay::hash_with_fields,

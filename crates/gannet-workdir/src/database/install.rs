@@ -3,14 +3,12 @@
 //! A rename would leave an idle connection, which holds no lock, with the old inode. So a new version
 //! is written into the file through SQLite, as one transaction that connections see like any other.
 
-use std::{
-    fs::File,
-    io::{self, Read, Seek, Write},
-};
+use std::io::{self, Read, Seek, Write};
 
 use gannet_model::{ContentRef, TreePath};
 use gannet_platform::{
-    FileExt, FileUse, get_file_use, is_database_open, reopen_for_writing, run_exclusively,
+    FileUse,
+    vfs::{File, GuardedFile},
 };
 use gannet_workdir_rules::{Difference, RangeReader, may_reuse_keys, read_slice_range};
 use rusqlite::{MAIN_DB, OpenFlags, backup::Backup};
@@ -27,7 +25,7 @@ use crate::{
     destination::CleanFile,
     durability::clean_mapped_pages,
     error::CheckoutError,
-    filesystem::{Directory, FileStat, set_executable, set_mtime},
+    filesystem::{Directory, FileStat, set_mtime},
     record::{Fingerprint, Record},
     state::StateUpdate,
 };
@@ -107,11 +105,11 @@ impl Database<'_> {
         new: &Record,
     ) -> Result<(), CheckoutError> {
         self.check_writers_lock()?;
-        if get_file_use(&self.file) != FileUse::Closed
+        if self.file.get_use() != FileUse::Closed
             && self
                 .compare_with_update(slot, replaced, may_reuse_keys)
                 .map_err(convert_busy)?
-            && is_database_open(&self.file)
+            && self.file.is_database_open()
         {
             let digests = [old.fingerprint.digest, *new.content.get_digest()];
             self.workdir.deferred_updates.insert(self.path, digests);
@@ -127,7 +125,9 @@ impl Database<'_> {
         }
         let mut target = (self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)).map_err(convert_busy)?;
         // A connection in TRUNCATE or PERSIST mode keeps its journal open.
-        if !gannet_platform::CAN_REMOVE_OPEN_FILES && self.get_stat(SideFile::Journal)?.is_some() {
+        if !self.workdir.get_semantics().can_remove_open_files
+            && self.get_stat(SideFile::Journal)?.is_some()
+        {
             keep_journal_file(&target)
                 .map_err(convert_error)
                 .map_err(convert_busy)?;
@@ -181,12 +181,12 @@ impl Database<'_> {
     }
 
     fn remove_trailing_pages(&self, record: &Record) -> io::Result<()> {
-        let file = reopen_for_writing(&self.absolute_path, self.stat.inode)?;
+        let file = GuardedFile::reopen_for_writing(&self.absolute_path, self.stat.inode)?;
         let connection = self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)?;
         (connection.execute_batch("BEGIN EXCLUSIVE")).map_err(convert_error)?;
         if self.has_trailing_pages(record)? {
             file.set_len(record.stat.size)?;
-            gannet_platform::sync_file(&file)?;
+            file.sync_all()?;
         }
         Ok(())
     }
@@ -207,7 +207,7 @@ impl Database<'_> {
     pub(super) fn check_sole_writer(&self, stat: &FileStat) -> Result<(), CheckoutError> {
         // In WAL mode, a checkpoint may write the main file meanwhile.
         if self.get_stat(SideFile::Wal)?.is_none()
-            && (self.has_live_journal()? || FileStat::read(&self.file)? != *stat)
+            && (self.has_live_journal()? || self.file.read_stat()? != *stat)
         {
             return Err(CheckoutError::DatabaseBusy);
         }
@@ -241,7 +241,7 @@ impl Database<'_> {
     /// Gives the updated file the metadata and header of `new`. Errors are ignored, since the rows are installed.
     pub fn finish_update(self, new: &Record) {
         if self.stat.executable != new.stat.executable {
-            let _ = set_executable(&self.file, new.executable);
+            let _ = self.file.set_executable(new.executable);
         }
         let _ = self.write_header(new, true);
     }
@@ -299,14 +299,14 @@ impl Database<'_> {
         let staged_path = self.workdir.get_staging_path().join(slot);
         // A source in rollback mode needs no side files, and leaves the destination in its own mode.
         edit_header(
-            &*reopen_for_writing(&staged_path, new.stat.inode)?,
+            &*GuardedFile::reopen_for_writing(&staged_path, new.stat.inode)?,
             |header| header.0[JOURNAL_MODE_RANGE].fill(1),
         )?;
         let source = open_connection(&staged_path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         let backup = Backup::new(&source, target).map_err(convert_error)?;
         copy_pages(&backup, 0).map_err(convert_busy)?;
         // The backup now holds the write lock, so no commit can come between this check and the copy.
-        let stat = FileStat::read(&self.file)?;
+        let stat = self.file.read_stat()?;
         let copy = (self.has_content_in(SideFile::Wal)?)
             .then(|| self.copy_with(OpenFlags::SQLITE_OPEN_READ_ONLY))
             .transpose()
@@ -325,7 +325,7 @@ impl Database<'_> {
         self,
         (old, replaced): (&CleanFile, &ReplacedDatabase),
     ) -> Result<CleanFile, CheckoutError> {
-        if is_database_open(&self.file) {
+        if self.file.is_database_open() {
             return Err(CheckoutError::DatabaseOpen);
         }
         if self.has_side_content()? || self.get_stat(SideFile::Wal)?.is_some() {
@@ -337,7 +337,7 @@ impl Database<'_> {
                 return Err(CheckoutError::DatabaseOpen);
             }
         }
-        let stat = FileStat::read(&self.file)?;
+        let stat = self.file.read_stat()?;
         let fingerprint = Fingerprint {
             digest: compute_digest(&self.file, None)?,
             ..old.fingerprint
@@ -359,9 +359,7 @@ impl Database<'_> {
         // FAT and exFAT have no ctime, so an edit that restores the mtime leaves the metadata as it was.
         let has_ctime = self.workdir.has_modes() || has_separate_ctime(stat);
         // In this order, a checkpoint between the two reads shows in the second.
-        Ok(has_ctime
-            && !self.has_content_in(SideFile::Wal)?
-            && FileStat::read(&self.file)? == *stat)
+        Ok(has_ctime && !self.has_content_in(SideFile::Wal)? && self.file.read_stat()? == *stat)
     }
 
     /// Returns whether SQLite can write to the database. Fails with `WouldBlock` during a transaction.
@@ -392,7 +390,7 @@ impl Database<'_> {
         if let Some((header, expected)) = header.zip(record.database)
             && header.get_volatile_fields() != expected
             && header.get_volatile_fields().has_journal_mode_of(&expected)
-            && FileStat::read(&self.file).is_ok_and(|stat| stat == self.stat)
+            && self.file.read_stat().is_ok_and(|stat| stat == self.stat)
         {
             // The rows are the same either way.
             if let Ok(()) | Err(io::ErrorKind::WouldBlock) = self
@@ -407,9 +405,9 @@ impl Database<'_> {
     /// Gives the file the header fields and the modification time of `record`. Fails with `WouldBlock`
     /// while a connection is open. `is_unread` says that no program has read this version.
     fn write_header(self, record: &Record, is_unread: bool) -> io::Result<()> {
-        match get_file_use(&self.file) {
+        match self.file.get_use() {
             FileUse::Open => return Err(io::ErrorKind::WouldBlock.into()),
-            FileUse::Unknown if !gannet_platform::ALWAYS_DETECTS_OPEN_DATABASES => {
+            FileUse::Unknown if !self.workdir.get_semantics().always_detects_open_databases => {
                 return Err(io::ErrorKind::Unsupported.into());
             }
             _ => {}
@@ -418,12 +416,12 @@ impl Database<'_> {
             return Ok(());
         };
         let database = Self {
-            file: reopen_for_writing(&self.absolute_path, self.stat.inode)?,
+            file: GuardedFile::reopen_for_writing(&self.absolute_path, self.stat.inode)?,
             ..self
         };
         // `GuardedFile` would take the new descriptor for an application's.
         self.file.close();
-        run_exclusively(&database.file, || {
+        database.file.run_exclusively(|| {
             // The fields include the page count, which a commit may have changed meanwhile.
             if database.has_side_content()? || database.file.metadata()?.len() != record.stat.size {
                 return Ok(());

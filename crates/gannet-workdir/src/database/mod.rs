@@ -19,19 +19,20 @@ mod state;
 mod wal;
 
 use std::{
-    fs::File,
     io::{self, Seek, Write},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
-use gannet_platform::{FileUse, GuardedFile, WriterKind, get_file_use};
+use gannet_platform::{
+    FileUse, WriterKind,
+    vfs::{self as fs, File, GuardedFile, TemporaryFile},
+};
 use rusqlite::{
     Connection, ErrorCode, OpenFlags,
     backup::{Backup, StepResult},
 };
-use tempfile::NamedTempFile;
 
 use self::{
     header::{HEADER_BYTES, MAGIC, MIN_PAGE_BYTES, SCHEMA_COOKIE_RANGE},
@@ -55,7 +56,7 @@ use gannet_model::{Content, ContentRef};
 use super::{
     Workdir,
     examine::SETTLING_TIME_NS,
-    filesystem::{Directory, DirectoryCache, FileStat, Node, has_writer, split_path},
+    filesystem::{Directory, DirectoryCache, FileStat, Node, split_path},
     record::Record,
     scan::Candidate,
 };
@@ -115,7 +116,7 @@ impl<'a> Database<'a> {
             }
         }
         let file = workdir.open_guarded(directory, path)?;
-        let (stat, head) = (FileStat::read(&file)?, header::read_head(&file)?);
+        let (stat, head) = (file.read_stat()?, header::read_head(&file)?);
         let database = Self {
             workdir,
             directory,
@@ -155,13 +156,13 @@ impl<'a> Database<'a> {
         let mut read_in_place = || -> io::Result<_> {
             let (file, stat) = (&*self.file, self.stat);
             let value = read(Snapshot { file, stat });
-            Ok((FileStat::read(file)? == stat).then_some(value))
+            Ok((file.read_stat()? == stat).then_some(value))
         };
         // No lock keeps such a writer out.
         match self.find_foreign_writer() {
             Some(WriterKind::ReadWrite)
                 if clock_ns.saturating_sub(self.stat.ctime_ns) >= SETTLING_TIME_NS
-                    && FileStat::read(&self.file)? == self.stat => {}
+                    && self.file.read_stat()? == self.stat => {}
             Some(_) => return Err(io::ErrorKind::WouldBlock.into()),
             None => {}
         }
@@ -187,7 +188,7 @@ impl<'a> Database<'a> {
             Err(error) if error.kind() == io::ErrorKind::InvalidData || self.is_at_rest()? => {
                 self.get_side_files()
                     .check_empty(SideFileProblem::Unreadable)?;
-                let value = (!has_writer(&self.file)).then(read_in_place).transpose()?;
+                let value = (!self.file.has_writer()).then(read_in_place).transpose()?;
                 return value.flatten().ok_or(io::ErrorKind::WouldBlock.into());
             }
             result => result?,
@@ -233,7 +234,7 @@ impl<'a> Database<'a> {
 
     /// Returns whether no process has the database open and the main file is all of it.
     fn is_at_rest(&self) -> io::Result<bool> {
-        Ok(get_file_use(&self.file) == FileUse::Closed && !self.has_side_content()?)
+        Ok(self.file.get_use() == FileUse::Closed && !self.has_side_content()?)
     }
 
     fn has_side_content(&self) -> io::Result<bool> {
@@ -265,14 +266,14 @@ impl<'a> Database<'a> {
 
     /// Returns an unlinked file with the last committed state.
     fn copy_with(&self, flags: OpenFlags) -> io::Result<File> {
-        let mut copy = NamedTempFile::new_in(self.workdir.get_staging_path())?;
+        let copy = TemporaryFile::new_in(self.workdir.get_staging_path())?;
         let source = self.connect(flags)?;
         let schema_cookie = begin_reading(&source)?;
         let own_header = Header::read(&self.file)?;
         if self.get_stat(SideFile::Wal)?.is_none() {
             // The shared lock keeps SQLite's writers waiting, so this takes the kernel's fastest copy.
-            let stat = FileStat::read(&self.file)?;
-            io::copy(&mut &*self.file, copy.as_file_mut())?;
+            let stat = self.file.read_stat()?;
+            self.file.copy_to(copy.as_file(), u64::MAX)?;
             self.check_unwritten(&stat)?;
             return Ok(copy.into_file());
         }
@@ -296,9 +297,9 @@ impl<'a> Database<'a> {
 
     /// Like [`Self::copy_with`], beside an application that uses the log without locks, or never releases its own.
     fn copy_without_connection(&self) -> io::Result<File> {
-        let mut copy = NamedTempFile::new_in(self.workdir.get_staging_path())?.into_file();
+        let mut copy = TemporaryFile::new_in(self.workdir.get_staging_path())?.into_file();
         // While the log has one salt, only a checkpoint of frames that are then in it writes the main file.
-        let stat = FileStat::read(&self.file)?;
+        let stat = self.file.read_stat()?;
         if self.get_side_files().open_journal()?.is_some() {
             return Err(io::ErrorKind::WouldBlock.into());
         }
@@ -307,7 +308,7 @@ impl<'a> Database<'a> {
             Some(pages) => io::copy(&mut pages.apply_to(&self.file), &mut copy)?,
             None => (&*self.file)
                 .rewind()
-                .and_then(|()| io::copy(&mut &*self.file, &mut copy))?,
+                .and_then(|()| self.file.copy_to(&copy, u64::MAX))?,
         };
         wal.as_ref().map(Wal::check_salt).transpose()?;
         self.check_unwritten(&stat)?;
@@ -318,7 +319,7 @@ impl<'a> Database<'a> {
     fn check_unwritten(&self, stat: &FileStat) -> io::Result<()> {
         // In this order, a transaction that ends between the two checks shows in the second.
         let is_spilled = self.has_unlocked_journal()? && !self.has_idle_journal()?;
-        match is_spilled || FileStat::read(&self.file)? != *stat {
+        match is_spilled || self.file.read_stat()? != *stat {
             true => Err(io::ErrorKind::WouldBlock.into()),
             false => Ok(()),
         }
@@ -416,8 +417,11 @@ fn open_connection(absolute_path: &Path, flags: OpenFlags) -> io::Result<Connect
         | OpenFlags::SQLITE_OPEN_NOFOLLOW
         | OpenFlags::SQLITE_OPEN_PRIVATE_CACHE
         | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let mut connection =
-        Connection::open_with_flags(absolute_path, flags).map_err(convert_error)?;
+    let connection = match fs::get_sqlite_vfs(absolute_path) {
+        Some(vfs_name) => Connection::open_with_flags_and_vfs(absolute_path, flags, vfs_name),
+        None => Connection::open_with_flags(absolute_path, flags),
+    };
+    let mut connection = connection.map_err(convert_error)?;
     connection
         .busy_handler(Some(wait_for_lock))
         .map_err(convert_error)?;

@@ -2,12 +2,11 @@
 
 use std::{
     collections::BTreeMap,
-    fs::File,
     io::{self, Read},
 };
 
 use gannet_content::Digest;
-use gannet_platform::FileExt;
+use gannet_platform::vfs::File;
 
 use super::{VolatileFields, header::HEADER_BYTES};
 

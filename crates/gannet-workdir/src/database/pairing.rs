@@ -4,15 +4,13 @@
 //! alone, that mixes the pages of two databases, so no connection is opened before this check.
 //! `journal/database-side-files.md` has the reasoning.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    io,
-    path::PathBuf,
-};
+use std::{collections::BTreeMap, io, path::PathBuf};
 
 use gannet_model::STATE_DIRECTORY_NAME;
-use gannet_platform::{FileExt, FileUse, GuardedFile, get_file_use};
+use gannet_platform::{
+    FileUse,
+    vfs::{self as fs, File, GuardedFile},
+};
 use rusqlite::OpenFlags;
 
 use super::{
@@ -24,7 +22,7 @@ use super::{
 };
 use crate::{
     Workdir,
-    filesystem::{Directory, FileStat, has_writer, split_path},
+    filesystem::{Directory, FileStat, split_path},
     record::Record,
 };
 
@@ -103,7 +101,7 @@ impl SideFiles<'_> {
             return Ok(());
         };
         let main = self.workdir.open_guarded(self.directory, self.path)?;
-        let stat = FileStat::read(&main)?;
+        let stat = main.read_stat()?;
         if let Some(pages) = wal.index_pages()?
             && self.has_version(&main, &pages, record)?
         {
@@ -139,7 +137,7 @@ impl SideFiles<'_> {
         'kinds: for kind in [SideFile::Wal, SideFile::Journal] {
             let name = self.format_name(kind);
             let get_node = || convert_absence(self.directory.get_node(&name));
-            let read_stats = || io::Result::Ok((FileStat::read(main)?, get_node()?));
+            let read_stats = || io::Result::Ok((main.read_stat()?, get_node()?));
             for _ in 0..MAX_ATTEMPT_COUNT {
                 let stats = read_stats()?;
                 let is_paired = match kind {
@@ -168,12 +166,12 @@ impl SideFiles<'_> {
         };
         // A connection opens the database before its log, and closes it after the log.
         let is_detached =
-            has_writer(&file) && get_file_use(main) == FileUse::Closed && has_writer(&file);
+            file.has_writer() && main.get_use() == FileUse::Closed && file.has_writer();
         let Some(wal) = Wal::open(file.try_clone()?)? else {
             return Ok(!is_detached);
         };
         // In this order, no checkpoint of an earlier salt can follow `stat`.
-        let (stat, wal_stat) = (FileStat::read(main)?, FileStat::read(&file)?);
+        let (stat, wal_stat) = (main.read_stat()?, file.read_stat()?);
         let pairing = encode_pairing(&wal, &stat);
         let known_pairing = convert_absence(fs::read(&pairing_path))?.unwrap_or_default();
         if known_pairing == pairing {
@@ -262,10 +260,10 @@ impl Database<'_> {
         let Some((journal, head)) = side_files.open_journal()? else {
             return Ok(());
         };
-        let (stat, journal_stat) = (FileStat::read(&self.file)?, FileStat::read(&journal)?);
+        let (stat, journal_stat) = (self.file.read_stat()?, journal.read_stat()?);
         let is_first_transaction = read_word(&head, 16) == 0 && Header::read(&self.file)?.is_none();
         // The journal's ctime is no evidence: SQLite sets its owner whenever root opens it.
-        if stat.ctime_ns <= journal_stat.mtime_ns || is_first_transaction || has_writer(&journal) {
+        if stat.ctime_ns <= journal_stat.mtime_ns || is_first_transaction || journal.has_writer() {
             return Ok(());
         }
         // Where leases do not show a running transaction, only a connection can tell it from a crashed one.
@@ -281,7 +279,7 @@ impl Database<'_> {
         {
             return Ok(());
         }
-        Err(match FileStat::read(&self.file)? == stat {
+        Err(match self.file.read_stat()? == stat {
             true => io::Error::other(SideFileProblem::Foreign(
                 side_files.format_name(SideFile::Journal),
             )),

@@ -5,7 +5,6 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
     io::{self, Read, Write},
     path::PathBuf,
 };
@@ -13,7 +12,7 @@ use std::{
 use gannet_content::{ChangedPages, ContentError, ReadAt, read_blocks};
 use gannet_local::{FileEntry, RepositoryBlocks};
 use gannet_model::{BlockContent, ContentRef};
-use gannet_platform::{FileExt, sync_directory};
+use gannet_platform::vfs::{self as fs, File};
 use rusqlite::{Connection, types::Null};
 
 use super::{
@@ -25,10 +24,7 @@ use super::{
     wal::read_word,
 };
 use crate::{
-    ManageFiles, Workdir,
-    destination::CleanFile,
-    error::CheckoutError,
-    filesystem::{FileStat, split_path},
+    ManageFiles, Workdir, destination::CleanFile, error::CheckoutError, filesystem::split_path,
     record::Record,
 };
 
@@ -163,7 +159,7 @@ impl Workdir {
 
     /// Returns whether the staged file `slot` has only the changed pages of a database.
     pub(crate) fn is_patch(&self, slot: &str) -> io::Result<bool> {
-        self.get_index_path(slot).try_exists()
+        fs::try_exists(self.get_index_path(slot))
     }
 
     fn get_index_path(&self, slot: &str) -> PathBuf {
@@ -179,8 +175,8 @@ impl Workdir {
     fn write_cookie(&self, slot: &str, cookie: u32) -> io::Result<()> {
         let mut file = File::create(self.get_cookie_path(slot))?;
         file.write_all(&cookie.to_be_bytes())?;
-        gannet_platform::sync_file(&file)?;
-        sync_directory(&self.get_staging_path())
+        file.sync_all()?;
+        fs::sync_directory(&self.get_staging_path())
     }
 
     pub(super) fn read_patch(&self, slot: &str, page_bytes: u64) -> io::Result<Pages> {
@@ -281,7 +277,7 @@ impl Database<'_> {
             .execute_batch("BEGIN IMMEDIATE")
             .map_err(convert_error))
         .map_err(convert_busy)?;
-        let stat = FileStat::read(&self.file)?;
+        let stat = self.file.read_stat()?;
         let mut state = (self.read_state(connection)?).ok_or(CheckoutError::DatabaseBusy)?;
         if state.compute_digest(replaced.fields.as_ref())? != old.fingerprint.digest {
             return Err(CheckoutError::UncommittedEdit);

@@ -1,13 +1,11 @@
 //! Reads a file that may be a database in use, anywhere on the machine, without a connection.
 
 use std::{
-    fs::{self, File},
     io::{self, Read, Seek},
     path::{Path, PathBuf},
 };
 
-use gannet_platform::{FileExt, GuardedFile, canonicalize};
-use tempfile::NamedTempFile;
+use gannet_platform::vfs::{self as fs, File, GuardedFile, TemporaryFile};
 
 use super::{
     Header, SideFile,
@@ -29,7 +27,7 @@ impl SourceFile {
     /// Opens the regular file at `path`.
     pub fn open(path: &Path) -> io::Result<Self> {
         // SQLite also derives the names of side files from the target of a symbolic link.
-        let path = canonicalize(path)?;
+        let path = fs::canonicalize(path)?;
         let file = match GuardedFile::find_unclosed(&path) {
             Some(file) => file,
             None => GuardedFile::new(File::open(&path)?, true),
@@ -77,8 +75,8 @@ impl SourceFile {
         if source.open_side_file(SideFile::Wal)?.is_some()
             || source.open_side_file(SideFile::Journal)?.is_some()
         {
-            let mut output = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-            source.read_content(|input| io::copy(input, &mut output))??;
+            let output = TemporaryFile::new_in(path.parent().unwrap_or(path))?;
+            source.read_content(|input| io::copy(input, &mut output.as_file()))??;
             drop(source);
             output.persist(path)?;
         }
@@ -104,7 +102,7 @@ impl SourceFile {
     fn open_side_file(&self, kind: SideFile) -> io::Result<Option<File>> {
         let path = format_side_path(&self.path, kind);
         // Opening a FIFO would block.
-        match convert_absence(path.metadata())? {
+        match convert_absence(fs::metadata(&path))? {
             Some(metadata) if metadata.is_file() => convert_absence(File::open(path)),
             _ => Ok(None),
         }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
     io,
 };
 
@@ -10,7 +9,7 @@ use blake3::hazmat::{
     ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
 };
 use gannet_content::{Digest, compute_digest, get_thread_pool};
-use gannet_platform::FileExt;
+use gannet_platform::vfs::File;
 use rayon::prelude::*;
 use rusqlite::{Connection, OptionalExtension};
 

@@ -1,12 +1,9 @@
 //! The write-ahead log of an SQLite database (<https://sqlite.org/fileformat2.html#walformat>).
 //! SQLCipher encrypts only its pages, so this reads its logs too.
 
-use std::{
-    fs::File,
-    io::{self, BufReader, Read, Seek, SeekFrom},
-};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
-use gannet_platform::FileExt;
+use gannet_platform::vfs::File;
 
 use super::overlay::SidePages;
 

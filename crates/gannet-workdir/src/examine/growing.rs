@@ -1,7 +1,6 @@
 //! Commits a prefix of a file that a process keeps appending to, such as an instrument's log.
 
 use std::{
-    fs::File,
     io::{self, Read, Seek, SeekFrom},
     time::{Duration, Instant},
 };
@@ -9,15 +8,12 @@ use std::{
 use gannet_content::Digest;
 use gannet_core::codec::{DecodeError, Reader, Writer};
 use gannet_model::FileSet;
+use gannet_platform::vfs::{self as fs, File};
 use parking_lot::Mutex;
 
 use super::{Alternatives, ExaminationResult, Examiner, Failure, Source, compute_prefix_digest};
 use crate::{
-    WorkdirError,
-    database::Header,
-    filesystem::{FileStat, has_writer},
-    scan::Candidate,
-    state::Variable,
+    WorkdirError, database::Header, filesystem::FileStat, scan::Candidate, state::Variable,
     text::is_text_file,
 };
 
@@ -66,7 +62,7 @@ impl Examiner<'_> {
             .iter()
             .flat_map(FileSet::list_main_paths)
         {
-            is_set_part |= self.workdir.root_path.join(&*path).try_exists()?;
+            is_set_part |= fs::try_exists(self.workdir.root_path.join(&*path))?;
         }
         // A database whose size is no multiple of its page size is being copied.
         if is_set_part
@@ -76,7 +72,7 @@ impl Examiner<'_> {
             return Err(Failure::Unstable);
         }
         let stat = match candidate.record.is_some() && find_line_breaks(file)?.is_some() {
-            true => FileStat::read(file)?,
+            true => file.read_stat()?,
             false => read_stat_when_closed(file)?,
         };
         // Decided after `stat`, because a binary file counts as text while it is empty.
@@ -178,8 +174,8 @@ pub fn decode_observations(reader: &mut Reader) -> Result<Vec<Observation>, Deco
 fn read_stat_when_closed(file: &File) -> io::Result<FileStat> {
     let start = Instant::now();
     loop {
-        let stat = FileStat::read(file)?;
-        if !has_writer(file) && FileStat::read(file)? == stat || start.elapsed() >= CLOSE_TIMEOUT {
+        let stat = file.read_stat()?;
+        if !file.has_writer() && file.read_stat()? == stat || start.elapsed() >= CLOSE_TIMEOUT {
             return Ok(stat);
         }
         std::thread::sleep(CLOSE_POLL_INTERVAL);
@@ -227,7 +223,7 @@ mod tests {
             let complete_lines = encode("\u{feff}first\r\nsecond\r\n");
             // It has the bytes of a line feed at an odd offset, and ends within a code unit.
             let last_line = [encode("\u{a05}\u{100}\u{a05}"), vec![b'\n']].concat();
-            let mut file = tempfile::tempfile().unwrap();
+            let mut file = File::new(tempfile::tempfile().unwrap());
             file.write_all(&[&complete_lines[..], &last_line].concat())
                 .unwrap();
             let line_breaks = find_line_breaks(&file).unwrap().unwrap();

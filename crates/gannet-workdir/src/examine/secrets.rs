@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
     io::{self, Cursor, Read, Seek, Write},
     path::PathBuf,
 };
@@ -14,6 +13,7 @@ use gannet_model::{
     STATE_DIRECTORY_NAME,
     secret_text::{EmbeddedSecret, SecretCollector, is_utf16},
 };
+use gannet_platform::vfs::{self as fs, File, TemporaryFile};
 use gannet_workdir_rules::{visit_archive_members, visit_windows};
 
 use super::compute_prefix_digest;
@@ -209,8 +209,8 @@ impl Workdir {
         // Unlike `create_dir_all`, it cannot recreate the state directory of an unmounted volume.
         let _ = fs::create_dir(self.get_refusals_directory());
         // The rename keeps a concurrent status from mixing two refusals.
-        let mut file = tempfile::NamedTempFile::new_in(self.get_refusals_directory())?;
-        file.write_all(&serde_json::to_vec(&Refusal {
+        let file = TemporaryFile::new_in(self.get_refusals_directory())?;
+        file.as_file().write_all(&serde_json::to_vec(&Refusal {
             digest: *digest,
             link,
         })?)?;

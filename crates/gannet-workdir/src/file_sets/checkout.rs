@@ -9,7 +9,7 @@ use crate::{
     Result, Workdir,
     destination::Inspector,
     error::CheckoutError,
-    filesystem::{DirectoryCache, has_writer},
+    filesystem::DirectoryCache,
     omitted::OmittedStatExt,
     plan::{PlannedTask, Task},
     state::StateUpdate,
@@ -75,7 +75,7 @@ impl Workdir {
                 let mut is_open = || {
                     (directories.open_parent(path))
                         .and_then(|(directory, name)| directory.open_file(name))
-                        .is_ok_and(|(file, _)| has_writer(&file))
+                        .is_ok_and(|(file, _)| file.has_writer())
                 };
                 // A missing part is a deletion that a commit must record first.
                 if let Some(record) = &record

@@ -8,7 +8,7 @@ use super::shapefile;
 use crate::{
     Locked, Result, SkipReason, SkippedPath,
     examine::{Alternatives, ExaminationResult, Examiner},
-    filesystem::{DirectoryCache, FileStat, Node, has_writer, split_path},
+    filesystem::{DirectoryCache, FileStat, Node, split_path},
     saves::StaleBase,
     scan::{Candidate, Scan},
 };
@@ -77,7 +77,7 @@ impl Locked<'_> {
         };
         let change_ns = parts.iter().map(|part| part.stat.ctime_ns).max();
         let age_ns = (self.read_clock_ns()?).abs_diff(change_ns.unwrap_or(0)) as i64;
-        let is_open = parts.iter().filter_map(open).any(|file| has_writer(&file));
+        let is_open = parts.iter().filter_map(open).any(|file| file.has_writer());
         Ok(
             is_incomplete && (is_open || age_ns < INCOMPLETE_SET_TIMEOUT_NS)
                 || (is_open || age_ns < INCONSISTENT_SET_TIMEOUT_NS)

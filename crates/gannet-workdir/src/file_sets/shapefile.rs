@@ -1,6 +1,8 @@
 //! Recognizes a shapefile whose parts come from different saves, or are partly written.
 
-use std::{fs::File, io::Read};
+use std::io::Read;
+
+use gannet_platform::vfs::File;
 
 const FILE_CODE: u32 = 9994;
 const HEADER_BYTES: u64 = 100;

@@ -6,13 +6,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
-    fs,
     io::{self, Write},
 };
 
 use gannet_content::{Digest, compute_digest};
 use gannet_local::{LogOptions, Tree};
 use gannet_model::{Change, LogEvent, STATE_DIRECTORY_NAME, TreePath};
+use gannet_platform::vfs as fs;
 use serde::Deserialize;
 
 use super::{
@@ -244,7 +244,7 @@ impl Workdir {
         };
         let is_foreign = |ancestor: &str| {
             self.home_path.as_deref() == Some(ancestor)
-                || (self.root_path.join(ancestor).join(STATE_DIRECTORY_NAME)).exists()
+                || fs::exists(self.root_path.join(ancestor).join(STATE_DIRECTORY_NAME))
         };
         if is_unsynced_path(path) || list_ancestors(path).any(is_foreign) {
             return Ok(());

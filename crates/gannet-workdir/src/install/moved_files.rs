@@ -3,14 +3,11 @@
 //! A received rename is a removal and a creation in separate batches, and so still writes no content.
 //! No journal names a kept file: after a crash, the creation reads the blocks.
 
-use std::{
-    collections::{HashMap, HashSet},
-    fs::File,
-};
+use std::collections::{HashMap, HashSet};
 
 use gannet_content::Digest;
 use gannet_local::{FileEntry, Tree};
-use gannet_platform::{CAN_REMOVE_OPEN_FILES, FileUse, get_file_use, get_link_count};
+use gannet_platform::{FileUse, vfs::File};
 
 use super::{Installer, Step};
 use crate::{Result, plan::PlannedTask};
@@ -46,7 +43,9 @@ impl Installer<'_> {
         let is_creation = |task: &&PlannedTask| task.size.is_some() && !task.has_record;
         let (mut sizes, mut expected_counts) = (HashSet::new(), HashMap::new());
         // Windows counts no links, and changes no attribute through a handle for reading.
-        if CAN_REMOVE_OPEN_FILES && tasks.iter().any(|task| is_creation(&task)) {
+        if self.workdir.get_semantics().can_remove_open_files
+            && tasks.iter().any(|task| is_creation(&task))
+        {
             let removals = Vec::from_iter(tasks.iter().filter(|task| task.size.is_none()));
             for page in removals.chunks(4096) {
                 let records =
@@ -116,10 +115,10 @@ impl Installer<'_> {
         let name = format!("{NAME_PREFIX}{number}");
         let moved = self.staging.open_file(&name).ok().filter(|(file, stat)| {
             stat.size == entry.size
-                && get_file_use(file) == FileUse::Closed
+                && file.get_use() == FileUse::Closed
                 && file
                     .metadata()
-                    .is_ok_and(|metadata| get_link_count(&metadata) == 1)
+                    .is_ok_and(|metadata| metadata.link_count == 1)
                 && (self.staging.rename_to_private(&name, &self.staging, slot)).is_ok()
         });
         if moved.is_none() {

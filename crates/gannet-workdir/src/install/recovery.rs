@@ -5,6 +5,7 @@ use std::io;
 use gannet_core::codec::{DecodeError, Reader, Writer};
 use gannet_model::{FileSet, TreePath};
 use gannet_model::{MAX_PATH_BYTES, keys::SecretBytes};
+use gannet_platform::vfs as fs;
 
 use super::{
     FileIdentity, Installer, Step, StepOutcome, format_committed_name, invalidate_stat,
@@ -76,7 +77,7 @@ impl Installer<'_> {
         for entry in entries {
             // Asked first, since SQLite's reads change the access time.
             let is_unread = entry.is_in_place
-                && (self.workdir.root_path.join(&*entry.path).symlink_metadata())
+                && (fs::symlink_metadata(self.workdir.root_path.join(&*entry.path)))
                     .is_ok_and(|metadata| is_unread_since_write(&metadata));
             let is_done = self.has_taken_effect(entry, destinations)?;
             outcomes.push(is_done.then(|| {

@@ -1,8 +1,7 @@
 //! The rows in which two versions of a file differ.
 
 use std::{
-    fs::{self, File},
-    io::{self, BufWriter, Read, Seek, Write},
+    io::{self, BufWriter, Seek, Write},
     path::Path,
     time::SystemTime,
 };
@@ -11,6 +10,7 @@ use gannet_core::OperationId;
 use gannet_local::{FileEntry, convert_to_unix_ns};
 use gannet_merge::{Difference, Format, MergeError, MergeOptions, SQLITE_MAGIC, VersionId};
 use gannet_model::TreePath;
+use gannet_platform::vfs::{self as fs, File};
 use tempfile::TempDir;
 
 use super::{
@@ -155,7 +155,7 @@ impl Workdir {
         let size = fs::symlink_metadata(self.root_path.join(path.as_str()))?.len();
         let copy_file = |mut file: &File, size| {
             file.rewind()?;
-            io::copy(&mut file.take(size), &mut File::create(output)?).map(drop)
+            file.copy_to(&File::create(output)?, size).map(drop)
         };
         match Database::open(self, directory, path, size)? {
             Some(database) => database

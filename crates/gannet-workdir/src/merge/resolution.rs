@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -13,6 +12,7 @@ use gannet_merge::{
     History, MergeError, MergeOptions, Provenance, Refusal, RowConflict, Version, VersionId,
 };
 use gannet_model::{ContentRef, FileData, TreePath};
+use gannet_platform::vfs::{self as fs, File};
 
 use super::{
     automatic::{MergeSetting, Outcomes},
@@ -250,7 +250,9 @@ impl FileManager<'_> {
                 || fs::write(&files.base, []),
                 |id| versions.write_file(&id, &files.base),
             )
-            .and_then(|()| fs::copy(&files.merged, &files.local))
+            .and_then(|()| {
+                File::open(&files.merged)?.copy_to(&File::create(&files.local)?, u64::MAX)
+            })
             .and_then(|_| run_tool(&files))
             // The tool may exit without closing a database.
             .and_then(|()| SourceFile::apply_side_files(&files.merged))

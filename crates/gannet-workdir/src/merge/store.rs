@@ -1,5 +1,8 @@
 //! The directory in the device's home that caches a repository's merges. All of it can be computed again.
 
+// The views are in the home, where `gannet-merge` also opens them.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
 use std::{
     fs,
     io::{self, Write},

@@ -2,10 +2,11 @@
 //!
 //! A merge checks only committed files. After the commit, [`super::held_keys`] has every device ask about that file.
 
-use std::{fs::File, io};
+use std::io;
 
 use gannet_merge::{Format, KeyChanges, MergeError, list_named_keys};
 use gannet_model::{Base, TreePath};
+use gannet_platform::vfs::File;
 
 use super::{
     store::ViewDirectory,

@@ -3,7 +3,6 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
-    fs::File,
     io::{self, BufWriter, Write},
     panic::{AssertUnwindSafe, catch_unwind},
     path::Path,
@@ -17,6 +16,7 @@ use gannet_merge::{
     VersionId, VersionStore,
 };
 use gannet_model::{Content, FileData, LogEvent, TreePath, VersionRef, history::Ancestry};
+use gannet_platform::vfs::File;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 

@@ -1,5 +1,8 @@
 //! Views: merges that a device shows without writing an operation, and the edits that are made on them.
 
+// The views are in the home, where `gannet-merge` also opens them.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
 use std::{
     collections::BTreeMap,
     fs, io,

@@ -383,7 +383,9 @@ fn edit_of_another_view_than_the_computed_one_is_not_merged() {
     .unwrap();
     let mut view: serde_json::Value =
         serde_json::from_slice(&std::fs::read(&cache_path).unwrap()).unwrap();
-    let digest = crate::database::hash_file(&std::fs::File::open(&content_path).unwrap()).unwrap();
+    let digest =
+        crate::database::hash_file(&gannet_platform::vfs::File::open(&content_path).unwrap())
+            .unwrap();
     view["digest"] = serde_json::json!(digest);
     std::fs::write(&cache_path, view.to_string()).unwrap();
     append_row(&left, "4,left");

@@ -333,10 +333,7 @@ fn source_file_has_the_rows_of_the_log_and_keeps_the_locks_of_its_process() {
     assert_eq!(summarize_files(&bob), ["a=3000,base=500"; 2]);
     let source = SourceFile::open(&alice.get_path(NAME)).unwrap();
     // SQLite's shared lock starts at this offset.
-    assert_ne!(
-        gannet_platform::is_byte_locked(source.get_file(), (1 << 30) + 2),
-        Some(false)
-    );
+    assert_ne!(source.get_file().is_byte_locked((1 << 30) + 2), Some(false));
 }
 
 #[test]

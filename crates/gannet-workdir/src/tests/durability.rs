@@ -1,9 +1,10 @@
 //! A record vouches only for a file that is on disk, and whose metadata reveals every write.
 
+use gannet_platform::vfs::File;
 use parking_lot::Mutex;
 
 use super::*;
-use crate::{filesystem::FileStat, state::Variable};
+use crate::state::Variable;
 
 /// The size and inode of a file. A commit flushes on another thread, so no thread-local value would do.
 type FileId = (u64, u64);
@@ -12,7 +13,7 @@ static SYNCED_FILES: Mutex<Vec<FileId>> = Mutex::new(Vec::new());
 static FAILING_FILES: Mutex<Vec<FileId>> = Mutex::new(Vec::new());
 
 fn read_file_id(file: &File) -> io::Result<FileId> {
-    FileStat::read(file).map(|stat| (stat.size, stat.inode))
+    file.read_stat().map(|stat| (stat.size, stat.inode))
 }
 
 pub(crate) fn record_sync(file: &File) -> io::Result<()> {
@@ -128,14 +129,20 @@ fn the_metadata_of_a_file_with_a_writer_is_never_trusted() {
     let [replica] = create_replicas();
     replica.write_file("grid", "sample");
     replica.commit();
-    let writer = File::options().write(true).open(replica.get_path("grid"));
+    let writer = fs::File::options()
+        .write(true)
+        .open(replica.get_path("grid"));
     let writer = writer.unwrap();
     // Another modification time makes the file a candidate, and its metadata not racy.
     writer.set_modified(std::time::UNIX_EPOCH).unwrap();
     let is_trusted = || {
         replica.workdir.list_changes(&Scope::all()).unwrap();
         let record = replica.workdir.state.get_record("grid").unwrap().unwrap();
-        record.stat == FileStat::read(&File::open(replica.get_path("grid")).unwrap()).unwrap()
+        record.stat
+            == File::open(replica.get_path("grid"))
+                .unwrap()
+                .read_stat()
+                .unwrap()
     };
     assert!(!is_trusted());
     drop(writer);
@@ -152,7 +159,10 @@ fn the_first_commit_after_an_upgrade_reads_every_file() {
     // Release 0.3.0 left such a record after a store through a mapping.
     let state = &replica.workdir.state;
     let mut record = state.get_record("grid").unwrap().unwrap();
-    record.stat = FileStat::read(&File::open(replica.get_path("grid")).unwrap()).unwrap();
+    record.stat = File::open(replica.get_path("grid"))
+        .unwrap()
+        .read_stat()
+        .unwrap();
     let mut update = crate::state::StateUpdate::default();
     update.records.push((parse_path("grid"), Some(record)));
     update.variables.push((Variable::IsInitialized, None));

@@ -80,7 +80,11 @@ fn names_that_sort_around_the_separator_are_compared_in_order() {
 fn rewrite_with_the_same_size_and_mtime_is_an_edit_and_a_new_mtime_alone_is_not() {
     let [local] = create_replicas();
     let set_mtime = |mtime_ns| {
-        filesystem::set_mtime(&File::open(local.get_path("file")).unwrap(), mtime_ns).unwrap()
+        filesystem::set_mtime(
+            &gannet_platform::vfs::File::open(local.get_path("file")).unwrap(),
+            mtime_ns,
+        )
+        .unwrap()
     };
     for index in 0..20 {
         local.write_file("file", format!("{index:02}"));

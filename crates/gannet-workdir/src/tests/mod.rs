@@ -1,5 +1,7 @@
 //! Tests of working directories on real disks, with replicas that exchange history in process.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod conflicts;
 mod crashes;
 mod database_writers;

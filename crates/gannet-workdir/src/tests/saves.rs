@@ -205,7 +205,8 @@ fn a_lock_file_delays_an_update_until_it_is_removed_or_left_over() {
         assert_eq!(bob.read_text("docs/report.odt").unwrap(), "first");
         let lock_path = bob.get_path("docs/.~lock.report.odt#");
         match is_left_over {
-            true => filesystem::set_mtime(&File::open(lock_path).unwrap(), 0).unwrap(),
+            true => filesystem::set_mtime(&gannet_platform::vfs::File::open(lock_path).unwrap(), 0)
+                .unwrap(),
             false => fs::remove_file(lock_path).unwrap(),
         }
         assert_eq!(bob.checkout().written_count, 1);

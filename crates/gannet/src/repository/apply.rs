@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashMap,
-    fs::File,
     io::Read,
     path::{Path, PathBuf},
 };
@@ -229,13 +228,9 @@ fn import_file(
     }
     let source = SourceFile::open(path).map_err(Error::from_io("read", path))?;
     let file = source.get_file();
-    let read_stat = |file: &File| {
+    let read_stat = |file: &gannet_platform::vfs::File| {
         let stat = file.metadata().and_then(|metadata| {
-            Ok((
-                metadata.len(),
-                metadata.modified()?,
-                gannet_platform::is_executable(&metadata),
-            ))
+            Ok((metadata.len(), metadata.modified()?, metadata.is_executable))
         });
         stat.map_err(Error::from_io("read", path))
     };

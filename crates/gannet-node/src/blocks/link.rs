@@ -151,11 +151,11 @@ impl LinkHandle {
                 let (node, repository, position) =
                     (node.clone(), roots.repository, roots.after_position);
                 let select_new =
-                    Box::new(move |ids| node.select_new_roots(&repository, position, ids));
+                    Box::new(move |roots| node.select_new_roots(&repository, position, roots));
                 (state.engine).stream_roots(
                     self.id,
                     repository,
-                    roots.ids,
+                    roots.roots,
                     roots.budget,
                     select_new,
                 );

@@ -2,8 +2,11 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use gannet_core::{BlockId, RepositoryId, StorageError};
-use gannet_sync::session::{ExchangeError, MAX_SENT_ROOTS};
+use gannet_core::{RepositoryId, StorageError};
+use gannet_sync::{
+    blocks::SentRoot,
+    session::{ExchangeError, MAX_SENT_ROOTS},
+};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::{
@@ -127,19 +130,19 @@ impl Node {
         self.site.as_deref()
     }
 
-    /// Drops those of `ids` that an operation up to `after_position` names, as after a rename. It may block.
+    /// Drops those of `roots` that an operation up to `after_position` names, as after a rename. It may block.
     pub(crate) fn select_new_roots(
         &self,
         repository: &RepositoryId,
         after_position: u64,
-        mut ids: Vec<BlockId>,
-    ) -> Vec<BlockId> {
+        mut roots: Vec<SentRoot>,
+    ) -> Vec<SentRoot> {
         let listed = (self.replica).list_new_roots(repository, after_position, 4 * MAX_SENT_ROOTS);
         if let Ok(Some(listed)) = listed {
             let listed = HashSet::<_>::from_iter(listed);
-            ids.retain(|id| listed.contains(id));
+            roots.retain(|root| listed.contains(&root.id));
         }
-        ids
+        roots
     }
 
     /// Passes each measurement to `monitor`, which must not block.

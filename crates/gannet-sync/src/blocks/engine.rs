@@ -12,7 +12,7 @@ use gannet_core::{
 
 use super::{
     Job, LinkError, LinkId, LinkKind, LinkReport, OfferResult, Outcome, PartyKind, Progress,
-    SelectNewRoots, StreamBudget, UplinkEvent,
+    SelectNewRoots, SentRoot, StreamBudget, UplinkEvent,
     job::{Completion, Inspections},
     limits::RETRY_INTERVAL,
     link::{Link, Shared},
@@ -210,13 +210,13 @@ impl Engine {
         self.update_link(id, |link, shared| link.revoke(repository, shared));
     }
 
-    /// Streams the small blocks of `ids`, which the operations that the session has just sent name.
+    /// Streams the small blocks of `roots`, which the operations that the session has just sent name.
     /// Those of an incomplete root follow when it is complete.
     pub fn stream_roots(
         &mut self,
         id: LinkId,
         repository: RepositoryId,
-        mut ids: Vec<BlockId>,
+        mut roots: Vec<SentRoot>,
         mut budget: StreamBudget,
         select_new: SelectNewRoots,
     ) {
@@ -225,11 +225,11 @@ impl Engine {
         // A device uploads a root to one relay at a time.
         let is_at_relay = (self.links.get(&id)).is_some_and(|link| link.kind == LinkKind::Relay);
         if self.shared.mode == PartyKind::Device && is_at_relay {
-            ids.retain(|root| !self.is_offered_to_relay(repository, *root));
+            roots.retain(|root| !self.is_offered_to_relay(repository, root.id));
         }
         self.streaming.insert((repository, id));
         self.update_link(id, |link, _| {
-            link.queue_stream(repository, ids, budget, select_new)
+            link.queue_stream(repository, roots, budget, select_new)
         });
     }
 

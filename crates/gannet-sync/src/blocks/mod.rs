@@ -24,7 +24,7 @@ pub use engine::Engine;
 pub use job::{Job, JobContext, Outcome};
 pub use link::SelectNewRoots;
 pub use message::OfferResult;
-pub use plan::StreamBudget;
+pub use plan::{SentRoot, StreamBudget};
 
 type BlockKey = (RepositoryId, BlockId);
 

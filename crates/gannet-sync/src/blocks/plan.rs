@@ -1,12 +1,12 @@
 //! Chooses the blocks of a stream.
 //!
 //! A sender without keys cannot see paths. It takes a root to be superseded if its delta chain meets
-//! that of a newer root, and takes the receiver to hold every root that older operations name.
+//! that of a newer root of the same log: another log's may be concurrent, and a merge needs both. It takes the receiver to hold every root that older operations name.
 
 use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
-    BlockId, RepositoryId, TransferClass,
+    BlockId, BranchIndex, RepositoryId, TransferClass,
     block::{MAX_TREE_BYTES, VerifiedBlock},
     codec::Writer,
     transfer::{BlockStorage, BlockStorageError, RootState, StoreRevision, read_verified},
@@ -30,6 +30,15 @@ const MAX_MEDIA_BYTES: usize = MAX_VERSION_BYTES;
 
 /// Block ids, each with a length in bytes.
 pub(super) type SizedIds = Vec<(BlockId, u64)>;
+
+/// A root that a sent operation names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SentRoot {
+    /// The root.
+    pub id: BlockId,
+    /// The branch of the log that has the operation.
+    pub branch: BranchIndex,
+}
 
 /// What the receiver of a stream accepts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,7 +65,7 @@ pub(super) struct Plan {
     /// Whether a version is stored here only as a base, so that no revision may vouch for its root.
     pub has_unrecorded_base: bool,
     /// The roots that are not complete here yet, oldest first.
-    pub incomplete: Vec<BlockId>,
+    pub incomplete: Vec<SentRoot>,
 }
 
 /// A root and those of its bases that are new and in no newer root's chain.
@@ -66,6 +75,8 @@ struct Chain {
     /// The length of `blocks` and of their subtrees.
     new_bytes: u64,
     class: TransferClass,
+    /// The index of the newer chain whose blocks it rests on.
+    parent_index: Option<usize>,
 }
 
 /// Reads each block once, within [`MAX_READ_COUNT`] and [`MAX_READ_BYTES`].
@@ -76,36 +87,33 @@ struct BoundedReader<'a> {
     read_bytes: usize,
 }
 
-/// Plans the stream of `ids`, which are oldest first: by class, the smallest first, and each base before its delta.
+/// Plans the stream of `sent`, which are oldest first: by class, the smallest first, and each base before its delta.
 /// With `is_reserved`, only the reserve of a daily budget is left.
 pub(super) fn plan_stream(
     storage: &dyn BlockStorage,
     repository: RepositoryId,
-    ids: &[BlockId],
+    sent: &[SentRoot],
     budget: StreamBudget,
     is_reserved: bool,
 ) -> Result<Plan, BlockStorageError> {
     let (mut plan, mut complete, mut seen) = (Plan::default(), Vec::new(), HashSet::new());
-    for (&id, state) in ids.iter().zip(storage.get_root_states(&repository, ids)?) {
+    let list_ids = |roots: &[SentRoot]| Vec::from_iter(roots.iter().map(|root| root.id));
+    for (&root, state) in (sent.iter()).zip(storage.get_root_states(&repository, &list_ids(sent))?)
+    {
         match state {
-            _ if !seen.insert(id) => {}
-            RootState::Complete => complete.push(id),
-            _ => plan.incomplete.push(id),
+            _ if !seen.insert(root.id) => {}
+            RootState::Complete => complete.push(root),
+            _ => plan.incomplete.push(root),
         }
     }
     if complete.is_empty() {
         return Ok(plan);
     }
-    let classes = storage.classify_roots(&repository, &complete)?;
+    let classes = storage.classify_roots(&repository, &list_ids(&complete))?;
     let roots = (complete.into_iter().zip(classes))
-        .filter_map(|(id, class)| Some((id, class?.without_preview())));
+        .filter_map(|(root, class)| Some((root, class?.without_preview())));
     let mut reader = BoundedReader::new(storage, repository);
-    let mut chains = reader.list_chains(roots.collect(), &seen)?;
-    // The sort is stable, so a superseded chain stays behind the newer one that it may rest on.
-    chains.sort_by_key(|chain| match chain.class {
-        class @ TransferClass::Superseded => (class, 0),
-        class => (class.refine(chain.new_bytes), chain.new_bytes),
-    });
+    let chains = sort_chains(reader.list_chains(roots.collect(), &seen)?);
     let (mut max_payload_bytes, mut listed_bytes) = (budget.byte_count, 0);
     for chain in chains {
         let is_superseded = chain.class == TransferClass::Superseded;
@@ -153,9 +161,25 @@ pub(super) fn plan_stream(
     }
     let bases = plan
         .incomplete
-        .extract_if(.., |id| reader.blocks.contains_key(id));
+        .extract_if(.., |root| reader.blocks.contains_key(&root.id));
     plan.has_unrecorded_base = bases.count() > 0;
     Ok(plan)
+}
+
+/// Orders `chains` by class and size, and each behind the one that it rests on.
+fn sort_chains(chains: Vec<Chain>) -> impl Iterator<Item = Chain> {
+    let mut entries = Vec::<(_, Chain)>::new();
+    for chain in chains {
+        let key = match chain.class {
+            class @ TransferClass::Superseded => (class, 0),
+            class => (class.refine(chain.new_bytes), chain.new_bytes),
+        };
+        let parent_key = chain.parent_index.map(|index| entries[index].0);
+        entries.push((parent_key.map_or(key, |other| key.max(other)), chain));
+    }
+    // The sort is stable, and a parent has the lower index.
+    entries.sort_by_key(|(key, _)| *key);
+    entries.into_iter().map(|(_, chain)| chain)
 }
 
 /// Lists the delta chain below `root` with its block lengths, nearest base first.
@@ -202,26 +226,32 @@ impl<'a> BoundedReader<'a> {
     /// Divides the `complete` roots, which are oldest first, into chains of `new` blocks, newest first.
     fn list_chains(
         &mut self,
-        mut complete: Vec<(BlockId, TransferClass)>,
+        mut complete: Vec<(SentRoot, TransferClass)>,
         new: &HashSet<BlockId>,
     ) -> Result<Vec<Chain>, BlockStorageError> {
-        let (mut chains, mut visited) = (Vec::new(), HashSet::new());
+        let (mut chains, mut chain_indexes) = (Vec::new(), HashMap::new());
+        // Chains that meet are versions of one file, which the index of the first of them identifies.
+        let (mut file_indexes, mut edited_files) = (Vec::new(), HashSet::new());
         // The reads are bounded, so they go to the sooner classes.
         complete.reverse();
         complete.sort_by_key(|(_, class)| *class);
-        for (id, class) in complete {
-            let is_first = visited.insert(id);
-            let root = is_first.then(|| self.read_block(id)).transpose()?;
-            let Some(root) = root.flatten() else {
+        for (SentRoot { id, branch }, class) in complete {
+            if let Some(&index) = chain_indexes.get(&id) {
+                edited_files.insert((file_indexes[index], branch));
+                continue;
+            }
+            let Some(root) = self.read_block(id)? else {
                 continue;
             };
+            chain_indexes.insert(id, chains.len());
             let (mut next_base, mut blocks) = (root.get_base(), vec![root]);
-            let (mut has_met_newer, mut is_new) = (false, true);
+            let (mut parent_index, mut is_new) = (None, true);
             while let Some(base) = next_base.take() {
-                has_met_newer = !visited.insert(base.id);
+                let index = *chain_indexes.entry(base.id).or_insert(chains.len());
+                parent_index = (index < chains.len()).then_some(index);
                 is_new &= new.contains(&base.id);
                 let is_tested = base.is_delta() && blocks.len() >= MIN_TESTED_CHAIN_LENGTH;
-                if !has_met_newer && (is_new || is_tested) {
+                if parent_index.is_none() && (is_new || is_tested) {
                     let block = self.read_block(base.id)?;
                     next_base = block.as_ref().and_then(VerifiedBlock::get_base);
                     blocks.extend(block.filter(|_| is_new));
@@ -239,14 +269,16 @@ impl<'a> BoundedReader<'a> {
                     class = TransferClass::Media;
                 }
             }
+            let file_index = parent_index.map_or(chains.len(), |index| file_indexes[index]);
+            file_indexes.push(file_index);
+            if !edited_files.insert((file_index, branch)) {
+                class = TransferClass::Superseded;
+            }
             chains.push(Chain {
                 new_bytes,
                 blocks,
-                class: if has_met_newer {
-                    TransferClass::Superseded
-                } else {
-                    class
-                },
+                class,
+                parent_index,
             });
         }
         Ok(chains)

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use gannet_core::{BlockId, RepositoryId};
+use gannet_core::RepositoryId;
 
 use super::{Message, outbox::Outbox, sender::Outgoing};
-use crate::blocks::{StreamBudget, message::Message as BlockMessage};
+use crate::blocks::{SentRoot, StreamBudget, message::Message as BlockMessage};
 
 /// The newest roots that one stream covers.
 pub const MAX_SENT_ROOTS: usize = 4096;
@@ -17,8 +17,8 @@ pub struct SentRoots {
     /// The repository.
     pub repository: RepositoryId,
     /// At most [`MAX_SENT_ROOTS`] roots, oldest first.
-    pub ids: Vec<BlockId>,
-    /// The local position after which the segments with `ids` lie.
+    pub roots: Vec<SentRoot>,
+    /// The local position after which the segments with `roots` lie.
     pub after_position: u64,
     /// What the remote accepts without a request.
     pub budget: StreamBudget,
@@ -40,7 +40,7 @@ pub(super) struct RootRecorder {
     /// The stream leaves out the roots that segments up to this position name.
     excluded_position: u64,
     /// Each with the position of its segment.
-    roots: VecDeque<(u64, BlockId)>,
+    roots: VecDeque<(u64, SentRoot)>,
 }
 
 impl RootRecorder {
@@ -71,18 +71,19 @@ impl RootRecorder {
             let announcement = BlockMessage::Announce(self.repository.get_prefix());
             outbox.push(0, &Message::Blocks(announcement.encode()));
         }
-        let roots = outgoing.roots.iter();
-        (self.roots).extend(roots.map(|id| (outgoing.first_position, *id)));
+        let branch = outgoing.last_point.branch;
+        let roots = outgoing.roots.iter().map(|&id| SentRoot { id, branch });
+        (self.roots).extend(roots.map(|root| (outgoing.first_position, root)));
         let excess_count = self.roots.len().saturating_sub(MAX_SENT_ROOTS);
         self.roots.drain(..excess_count);
     }
 
     /// Has the announced stream, if there is one, start after the frames that `outbox` holds.
     pub(super) fn start_stream(&mut self, outbox: &mut Outbox) {
-        if let Some(&(position, _)) = self.roots.iter().min() {
+        if let Some(position) = self.roots.iter().map(|(position, _)| *position).min() {
             outbox.push_roots(SentRoots {
                 repository: self.repository,
-                ids: self.roots.drain(..).map(|(_, id)| id).collect(),
+                roots: self.roots.drain(..).map(|(_, root)| root).collect(),
                 after_position: self.excluded_position.max(position - 1),
                 budget: self.budget,
             });

@@ -115,6 +115,23 @@ fn upload_sends_current_versions_before_superseded_ones() {
 }
 
 #[test]
+fn download_streams_the_newest_version_of_each_log() {
+    let (mut world, mut sent) = create_edits(RELAY, 2, 5000);
+    // Log 1 edits the first new version, log 2 edits the old one twice, and log 0 continues its own.
+    let (old, first) = (world.files[0].clone(), sent[0].clone());
+    for (branch, base, byte_count) in [(1, &first, 100), (2, &old, 50_000), (2, &old, 200)] {
+        let file = base.append_delta(&generate_payload(&mut world.rng, byte_count));
+        world.branches.insert(file.root, branch);
+        sent.insert(sent.len() - 1, world.insert_file(file, &[RELAY]));
+    }
+    let heads = [1, 3, 4].map(|index| sent[index].clone());
+    let (round_trip_count, sent_bytes) =
+        download_files(&mut world, &sent, &heads, MAX_STREAM_BYTES);
+    assert_eq!(round_trip_count, 1);
+    assert!(sent_bytes < 12_000, "{sent_bytes}");
+}
+
+#[test]
 fn streamed_delta_whose_base_the_relay_lacks_is_offered_again() {
     let (mut world, edits) = create_edits(DEVICE, 3, 100);
     upload_files(&mut world, &edits[2..]);

@@ -14,14 +14,14 @@ use crate::blocks::{
     job::{Job, LinkCompletion},
     limits::{MAX_LATE_ROOTS, MAX_STREAM_BYTES, STREAM_PIECE_BYTES},
     message::{Message, StreamHeader},
-    plan::{Plan, plan_stream},
+    plan::{Plan, SentRoot, plan_stream},
 };
 
 /// The next stream is planned once fewer messages than this are unsent.
 const PLAN_AHEAD_COUNT: usize = 16;
 
 /// Drops the roots that older operations name. It may block.
-pub type SelectNewRoots = Box<dyn FnOnce(Vec<BlockId>) -> Vec<BlockId> + Send>;
+pub type SelectNewRoots = Box<dyn FnOnce(Vec<SentRoot>) -> Vec<SentRoot> + Send>;
 
 /// The outgoing streams of one connection.
 #[derive(Default)]
@@ -45,18 +45,18 @@ pub(super) struct Streams {
 #[derive(Default)]
 struct UnsentRoots {
     /// Those that were incomplete at an earlier plan.
-    late: Vec<BlockId>,
+    late: Vec<SentRoot>,
     /// Those of each announcement that no stream has answered.
-    announced: Vec<(Vec<BlockId>, SelectNewRoots)>,
+    announced: Vec<(Vec<SentRoot>, SelectNewRoots)>,
     budget: StreamBudget,
 }
 
 impl Link {
-    /// Queues the stream that the session has announced for `ids`.
+    /// Queues the stream that the session has announced for `sent`.
     pub fn queue_stream(
         &mut self,
         repository: RepositoryId,
-        ids: Vec<BlockId>,
+        sent: Vec<SentRoot>,
         budget: StreamBudget,
         select_new: SelectNewRoots,
     ) {
@@ -67,7 +67,7 @@ impl Link {
             self.streams.repositories.insert(repository);
         }
         let roots = self.streams.unsent_roots.entry(repository).or_default();
-        roots.announced.push((ids, select_new));
+        roots.announced.push((sent, select_new));
         roots.budget = StreamBudget {
             byte_count: budget.byte_count.min(MAX_STREAM_BYTES),
             ..budget
@@ -142,8 +142,12 @@ impl Link {
                 continue;
             };
             let (mut late, mut announced) = (take(&mut roots.late), take(&mut roots.announced));
-            for ids in announced.iter_mut().map(|(ids, _)| ids).chain([&mut late]) {
-                ids.retain(|id| !self.offerer.is_outstanding(repository, *id));
+            for sent in announced
+                .iter_mut()
+                .map(|(sent, _)| sent)
+                .chain([&mut late])
+            {
+                sent.retain(|root| !self.offerer.is_outstanding(repository, root.id));
             }
             (streams.late_repositories).extend(late.first().map(|_| repository));
             let (budget, is_reserved) = (roots.budget, self.offerer.is_reserved);
@@ -151,8 +155,8 @@ impl Link {
             self.running_job_count += 1;
             let job = Job::for_link(self.id, move |context| {
                 let mut roots = late;
-                for (ids, select_new) in announced {
-                    roots.extend(select_new(ids));
+                for (sent, select_new) in announced {
+                    roots.extend(select_new(sent));
                 }
                 // The transfer by requests meets the same storage error, and reports it.
                 let plan = plan_stream(context.storage, repository, &roots, budget, is_reserved);

@@ -9,13 +9,13 @@ use std::{
 
 use bytes::Bytes;
 use gannet_core::{
-    BlockId, PeerKey, RepositoryId, TransferClass,
+    BlockId, BranchIndex, PeerKey, RepositoryId, TransferClass,
     transfer::{Ban, BlockStorage, WantedRoot},
 };
 use gannet_memory::MemoryStorage;
 use gannet_sync::blocks::{
-    Engine, Job, LinkId, LinkKind, LinkReport, Outcome, PartyKind, Progress, StreamBudget,
-    message::Message,
+    Engine, Job, LinkId, LinkKind, LinkReport, Outcome, PartyKind, Progress, SentRoot,
+    StreamBudget, message::Message,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -117,6 +117,8 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub connections: Vec<Connection>,
     pub files: Vec<File>,
+    /// The branch of the operation that names each root, unless that is 0.
+    pub branches: BTreeMap<BlockId, BranchIndex>,
     /// A job starts, and later reports, after a random delay of up to this.
     pub max_job_delay: Duration,
     /// Whether a device that dials a relay has an idle neighbor, and so sends `ShortOffer`.
@@ -135,6 +137,7 @@ impl World {
             nodes: Vec::new(),
             connections: Vec::new(),
             files: Vec::new(),
+            branches: BTreeMap::new(),
             max_job_delay: Duration::from_millis(1),
             has_sites: false,
             now: START_TIME,
@@ -337,9 +340,13 @@ impl World {
         if side == 0 {
             ends[0].granted.insert(repository);
         }
-        self.send_operations(connection, side, repository, ids.clone());
+        let roots = Vec::from_iter(ids.iter().map(|&id| SentRoot {
+            id,
+            branch: self.branches.get(&id).copied().unwrap_or_default(),
+        }));
+        self.send_operations(connection, side, repository, ids);
         self.update_end(connection, side, |engine, link| {
-            engine.stream_roots(link, repository, ids, budget, Box::new(|ids| ids))
+            engine.stream_roots(link, repository, roots, budget, Box::new(|roots| roots))
         });
     }
 

@@ -41,17 +41,20 @@ impl DatasetPart {
             .write_all(rows.as_bytes())?)
     }
 
-    /// Returns the hash of all lines but those that the other editors added.
+    /// Returns the hash of all lines but those that the other editors added. Its own count in order of id, since
+    /// a merge of versions with several common ancestors may move them.
     pub(super) fn hash_rows(self, path: &Path) -> Result<blake3::Hash> {
         let mut hasher = blake3::Hasher::new();
-        for line in fs::read_to_string(path)?.split_inclusive('\n') {
-            if self
-                .find_editor(line)
-                .is_none_or(|offset| offset == self.editor_offset)
-            {
-                hasher.update(line.as_bytes());
+        let (text, mut own_lines) = (fs::read_to_string(path)?, Vec::new());
+        for line in text.split_inclusive('\n') {
+            match self.find_editor(line) {
+                None => _ = hasher.update(line.as_bytes()),
+                Some(offset) => own_lines.extend((offset == self.editor_offset).then_some(line)),
             }
         }
+        // The ids of one editor have equally many digits.
+        own_lines.sort_unstable();
+        hasher.update(own_lines.concat().as_bytes());
         Ok(hasher.finalize())
     }
 

@@ -20,7 +20,10 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::watch,
+};
 
 use crate::{BucketUrl, error::convert_error};
 
@@ -58,6 +61,7 @@ struct Client {
     description: String,
     timeout: Duration,
     counts: RequestCounts,
+    is_closed: watch::Sender<bool>,
 }
 
 impl S3Storage {
@@ -120,6 +124,7 @@ impl S3Storage {
                 description,
                 timeout,
                 counts: RequestCounts::default(),
+                is_closed: watch::Sender::new(false),
             }),
             runtime: Some(runtime),
         })
@@ -128,6 +133,11 @@ impl S3Storage {
     /// Returns the counters of this storage's requests.
     pub fn get_counts(&self) -> &RequestCounts {
         &self.client.counts
+    }
+
+    /// Makes every running and later request fail at once.
+    pub fn close(&self) {
+        self.client.is_closed.send_replace(true);
     }
 
     /// As [`PackStorage::put_if`], and also returns the version id that a versioned bucket assigns.
@@ -254,7 +264,13 @@ impl Client {
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, PackError> {
         let storage = &self.description;
-        let error = match tokio::time::timeout(timeout, request).await {
+        let mut is_closed = self.is_closed.subscribe();
+        let result = tokio::select! {
+            biased;
+            _ = is_closed.wait_for(|is_closed| *is_closed) => return Err(describe_abort()),
+            result = tokio::time::timeout(timeout, request) => result,
+        };
+        let error = match result {
             Ok(Ok(value)) => return Ok(value),
             Ok(Err(error)) => convert_error(storage, key, error),
             Err(_) => PackError::Unavailable(format!(

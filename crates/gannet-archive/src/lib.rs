@@ -1,0 +1,64 @@
+//! Histories in sealed packs, from which a relay is rebuilt and serves cold catch-ups.
+//!
+//! A *chunk* is a run of one repository's segments, in admission order. New chunks of all repositories share
+//! a *recent* pack, so a round of sealing costs one upload. Once the recent packs are large, their chunks
+//! move into the packs of 256 *shards*. See `docs/object-storage.md`.
+
+mod chunk;
+mod index;
+mod reader;
+mod restore;
+mod seal;
+
+use std::sync::Arc;
+
+use gannet_core::StorageError;
+use gannet_pack::{Catalog, PackError};
+use parking_lot::{Mutex, RwLock};
+pub use reader::ArchiveReader;
+
+use crate::{index::Index, seal::PendingCommit};
+
+/// Why a history could not be sealed or restored.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ArchiveError {
+    /// The storage of the packs failed.
+    #[error(transparent)]
+    Pack(#[from] PackError),
+    /// The local history failed.
+    #[error(transparent)]
+    History(#[from] StorageError),
+    /// The caller asked to stop.
+    #[error("the relay is shutting down")]
+    Interrupted,
+}
+
+/// The history packs of one catalog.
+pub struct Archive {
+    catalog: Arc<Catalog>,
+    /// The length at which a pack ends, and that of all recent packs.
+    pack_bytes: u64,
+    index: RwLock<Index>,
+    /// Held while the trailers of a shard are read. The last is for the recent packs.
+    load_locks: [Mutex<()>; 257],
+    /// Held during a round of sealing.
+    pending: Mutex<PendingCommit>,
+}
+
+impl Archive {
+    /// Makes no request.
+    pub fn new(catalog: Arc<Catalog>) -> Self {
+        Self::with_pack_bytes(catalog, 64 << 20)
+    }
+
+    /// As [`Self::new`], with another length of packs than 64 MiB.
+    pub fn with_pack_bytes(catalog: Arc<Catalog>, pack_bytes: u64) -> Self {
+        Self {
+            catalog,
+            pack_bytes,
+            index: RwLock::default(),
+            load_locks: [const { Mutex::new(()) }; 257],
+            pending: Mutex::default(),
+        }
+    }
+}

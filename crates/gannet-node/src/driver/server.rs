@@ -400,6 +400,14 @@ impl<A: Authorizer> Server<A> {
                 runner.get_session().refuse_postponed_exchanges();
                 runner.request_output();
             }
+            if runner.get_session().can_resume_input() {
+                runner.push_command(|session, replica| {
+                    session
+                        .resume_input(replica)
+                        .map_err(gannet_core::StorageError::new)
+                });
+                continue;
+            }
             // It is boxed, so that it takes no memory in the many connections that never wait.
             let mut catch_up = refusal_time.map(|time| {
                 Box::pin(timeout_at(
@@ -452,8 +460,8 @@ impl<A: Authorizer> Server<A> {
                         // The step waits for the socket, unless the refusal is due.
                         runner.request_output();
                         match refusal_time.filter(|time| *time > Instant::now()) {
-                            Some(_) => catch_up = None,
-                            None => break,
+                            Some(_) if !runner.get_session().has_deferred_input() => catch_up = None,
+                            _ => break,
                         }
                     }
                     error = &mut link_error => return Err(error),

@@ -87,6 +87,12 @@ pub trait Policy: Send {
         false
     }
 
+    /// Returns whether a repository with `prefix` may be in an archive that this replica has not read yet,
+    /// and has it read soon. [`Self::is_catching_up`] then holds for every id with that prefix.
+    fn request_restore(&self, _prefix: &gannet_core::RepositoryPrefix) -> bool {
+        false
+    }
+
     /// Returns the Unix time, by which invitations expire.
     fn get_unix_time_s(&self) -> u64 {
         0

@@ -158,6 +158,16 @@ pub enum RepositoryName {
     Prefix(RepositoryPrefix, Cursor),
 }
 
+impl RepositoryName {
+    /// Returns the leading bytes of the id.
+    pub fn get_prefix(&self) -> RepositoryPrefix {
+        match self {
+            Self::Id(repository) => repository.get_prefix(),
+            Self::Prefix(prefix, _) => *prefix,
+        }
+    }
+}
+
 /// Why a responder declines an exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {

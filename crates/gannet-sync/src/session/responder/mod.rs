@@ -1,5 +1,6 @@
 //! The answering side of a session. It stores nothing about the initiator.
 
+mod deferral;
 mod exchange;
 mod follower;
 mod members;
@@ -60,6 +61,7 @@ pub struct Responder {
     exchanges: BTreeMap<Channel, Box<Exchange>>,
     followers: BTreeMap<Channel, follower::Follower>,
     last_channel: Channel,
+    deferral: Option<Box<deferral::Deferral>>,
     can_stream: bool,
     stream_messages: Vec<Bytes>,
     has_listed_grants: bool,
@@ -96,6 +98,7 @@ impl Responder {
             exchanges: BTreeMap::new(),
             followers: BTreeMap::new(),
             last_channel: 0,
+            deferral: None,
             can_stream: false,
             stream_messages: Vec::new(),
             has_listed_grants: false,
@@ -123,7 +126,8 @@ impl Responder {
     /// Lists the repositories whose exchanges wait for [`Policy::is_catching_up`] to end. Each `poll_frame` checks again.
     pub fn list_postponed_repositories(&self) -> Vec<RepositoryId> {
         let postponed = (self.exchanges.values()).filter(|exchange| exchange.is_postponed);
-        Vec::from_iter(postponed.map(|exchange| exchange.get_repository()))
+        let restored = self.deferral.iter().map(|deferral| deferral.awaited);
+        Vec::from_iter((postponed.map(|exchange| exchange.get_repository())).chain(restored))
     }
 
     /// Returns whether the initiator has stated operations that have not all arrived.
@@ -135,6 +139,7 @@ impl Responder {
 
     /// Ends the postponed exchanges with [`Refusal::CatchingUp`].
     pub fn refuse_postponed_exchanges(&mut self) {
+        (self.deferral.iter_mut()).for_each(|deferral| deferral.is_expired = true);
         let postponed = self
             .exchanges
             .iter()
@@ -280,7 +285,12 @@ impl Responder {
             open_count + 1,
             MAX_OPEN_EXCHANGE_COUNT,
         )?;
-        if let Err(stop) = open(self) {
+        // An exchange would find no history, and make the initiator discard its cursor and push everything.
+        let result = match self.policy.request_restore(&name.get_prefix()) {
+            true => Err(Refusal::CatchingUp.into()),
+            false => open(self),
+        };
+        if let Err(stop) = result {
             if let (Stop::Reset, RepositoryName::Prefix(prefix, _)) = (&stop, name) {
                 self.events.push_back(ResponderEvent::CursorLost(prefix));
             }
@@ -513,10 +523,13 @@ impl Session for Responder {
     type Event = ResponderEvent;
 
     fn handle_frame(&mut self, history: &dyn History, frame: Bytes) -> Result<(), SessionError> {
-        Message::decode_frame(frame).try_for_each(|decoded| {
+        let byte_count = frame.len();
+        for decoded in Message::decode_frame(frame) {
             let (channel, message) = decoded?;
-            self.handle_message(history, channel, message)
-        })
+            self.handle_or_defer(history, channel, message)?;
+        }
+        (self.deferral.iter_mut()).for_each(|deferral| deferral.byte_count += byte_count);
+        Ok(())
     }
 
     fn poll_frame(&mut self, history: &dyn History) -> Option<Bytes> {
@@ -575,6 +588,7 @@ impl Session for Responder {
 
     fn get_buffered_bytes(&self) -> usize {
         self.batches.get_byte_count()
+            + (self.deferral.as_ref()).map_or(0, |deferral| deferral.byte_count)
             + self
                 .exchanges
                 .values()
@@ -583,7 +597,10 @@ impl Session for Responder {
     }
 
     fn is_idle(&self) -> bool {
-        self.exchanges.is_empty() && self.followers.is_empty() && self.batches.is_empty()
+        self.exchanges.is_empty()
+            && self.followers.is_empty()
+            && self.batches.is_empty()
+            && self.deferral.is_none()
     }
 
     fn get_statistics(&self) -> Statistics {

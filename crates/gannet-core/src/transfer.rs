@@ -3,7 +3,7 @@
 //! Blocks belong to one repository. A *root* is the top block of a file's content, and it is
 //! *complete* when every block below it is durable.
 
-use std::{collections::HashSet, time::Duration};
+use std::{collections::HashSet, pin::Pin, time::Duration};
 
 use bytes::Bytes;
 
@@ -24,6 +24,17 @@ pub const RELEASED_TREE_BYTES: u64 = 0;
 #[error("{0}")]
 pub struct BlockStorageError(pub String);
 
+/// Ends when a read that was [`BlockRead::Pending`] is worth repeating.
+pub type BlockFetch = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// The result of [`BlockStorage::try_read_block`].
+pub enum BlockRead {
+    /// The result of [`BlockStorage::read_block`].
+    Ready(Option<Bytes>),
+    /// The block is held in remote storage, and is being fetched.
+    Pending(BlockFetch),
+}
+
 /// Durable blocks and transfer state. Every method may block.
 pub trait BlockStorage: Send + Sync {
     /// Returns, for each of `ids`, whether the block is held.
@@ -40,6 +51,17 @@ pub trait BlockStorage: Send + Sync {
         repository: &RepositoryId,
         id: &BlockId,
     ) -> Result<Option<Bytes>, BlockStorageError>;
+
+    /// Like [`Self::read_block`], but does not wait for remote storage. `later_keys` are the blocks that
+    /// the caller reads next, which may be fetched together with this one.
+    fn try_read_block(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+        _later_keys: &[Option<(RepositoryId, BlockId)>],
+    ) -> Result<BlockRead, BlockStorageError> {
+        self.read_block(repository, id).map(BlockRead::Ready)
+    }
 
     /// Returns the stored prefixes of those of `ids` that have one.
     fn read_partial_blocks(

@@ -7,7 +7,7 @@ use crate::PackError;
 const CODE_BYTES: usize = blake3::OUT_LEN;
 
 /// The secret that authenticates trailers and the catalog.
-pub(crate) struct AuthenticationKey(pub [u8; 32]);
+pub struct AuthenticationKey(pub [u8; 32]);
 
 impl AuthenticationKey {
     /// Returns a public value that distinguishes this secret from others.

@@ -10,6 +10,7 @@ mod memory;
 mod pack;
 mod storage;
 
+pub use authentication::AuthenticationKey;
 pub use catalog::Catalog;
 pub use error::PackError;
 pub use local::LocalStorage;

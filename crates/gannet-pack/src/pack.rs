@@ -121,7 +121,7 @@ impl PackBuilder {
     }
 
     /// Returns the row and the parts of the object.
-    pub(crate) fn seal(&self, number: u64, secret: &AuthenticationKey) -> (PackInfo, Vec<Bytes>) {
+    pub fn seal(&self, number: u64, secret: &AuthenticationKey) -> (PackInfo, Vec<Bytes>) {
         let mut index = self.repository.0.to_vec();
         index.write_u8(self.kind as u8);
         self.trailer.write(&mut index);
@@ -142,7 +142,7 @@ impl PackBuilder {
 
 impl Trailer {
     /// Authenticates and decodes the bytes of [`PackInfo::get_trailer_range`].
-    pub(crate) fn open(
+    pub fn open(
         pack: &PackInfo,
         mut bytes: Bytes,
         secret: &AuthenticationKey,

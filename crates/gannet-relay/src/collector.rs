@@ -14,7 +14,8 @@ use std::{
 
 use gannet_core::{History, RepositoryId};
 use gannet_node::blocks::BlockService;
-use gannet_store::{BlockStore, ReleasePlan, Store, StoreError};
+use gannet_sealer::{SealError, Sealer};
+use gannet_store::{BlockStore, ReleasePlan, Store};
 use parking_lot::Mutex;
 
 /// The interval at which changed repositories are examined.
@@ -32,6 +33,7 @@ pub struct Collector(Option<(Sender<()>, JoinHandle<()>)>);
 struct Worker {
     history: Store,
     blocks: BlockStore,
+    sealer: Sealer,
     service: BlockService,
     grace_period_ms: u64,
     stop_receiver: Receiver<()>,
@@ -43,6 +45,7 @@ impl Collector {
     pub fn start(
         history: Store,
         blocks: BlockStore,
+        sealer: Sealer,
         service: BlockService,
         grace_period: Duration,
     ) -> io::Result<Self> {
@@ -50,6 +53,7 @@ impl Collector {
         let worker = Worker {
             history,
             blocks,
+            sealer,
             service,
             grace_period_ms: grace_period.as_millis().min(i64::MAX as u128) as u64,
             stop_receiver,
@@ -136,7 +140,7 @@ impl Worker {
     }
 
     /// Returns the bytes of the erased blocks.
-    fn apply_releases(&self, repository: &RepositoryId) -> Result<u64, StoreError> {
+    fn apply_releases(&self, repository: &RepositoryId) -> Result<u64, SealError> {
         if (self.blocks).register_roots(&self.history, repository, None)? {
             self.service.refresh(*repository);
         }
@@ -161,6 +165,8 @@ impl Worker {
         {
             return Ok(0);
         }
+        self.sealer.reconcile_volumes()?;
+        let _erasure = self.sealer.begin_erasure(repository);
         let roots = self.blocks.find_released_roots(history, state, &releases)?;
         // After the index was rebuilt, a version that lacks one block is not known as damaged.
         let named_roots = history.list_roots(repository, 0, usize::MAX)?.into_iter();
@@ -196,7 +202,7 @@ impl Worker {
     }
 }
 
-fn log_failure<T>(result: Result<T, StoreError>) -> Option<T> {
+fn log_failure<T>(result: Result<T, impl std::fmt::Display>) -> Option<T> {
     result
         .inspect_err(|error| tracing::error!(%error, "cannot apply releases"))
         .ok()

@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 
 use gannet_node::driver::DEFAULT_IDLE_TIMEOUT;
+use gannet_sealer::{DEFAULT_CACHE_BYTES, DEFAULT_MAX_SPOOL_AGE};
 use gannet_transport::url::RemoteUrl;
 
 /// The default of [`RelayConfig::scrub_bytes_per_second`], which covers 80 TB in 47 days.
@@ -37,6 +38,10 @@ pub struct RelayConfig {
     pub memory_budget_bytes: Option<u64>,
     /// The rate at which stored blocks are reread and verified. 0 disables the scrub.
     pub scrub_bytes_per_second: u64,
+    /// The longest time for which a block stays in the spool before it is sealed.
+    pub max_spool_age: Duration,
+    /// The most bytes of the bucket's content that the data directory caches.
+    pub cache_bytes: u64,
     /// The running time after which a release without an approval is applied.
     pub release_grace_period: Duration,
     /// The longest time for which a connection may be silent.
@@ -63,6 +68,8 @@ impl RelayConfig {
             scrub_bytes_per_second: DEFAULT_SCRUB_BYTES_PER_SECOND,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             should_repair: false,
+            max_spool_age: DEFAULT_MAX_SPOOL_AGE,
+            cache_bytes: DEFAULT_CACHE_BYTES,
             release_grace_period: DEFAULT_RELEASE_GRACE_PERIOD,
         }
     }

@@ -25,6 +25,9 @@ pub enum RelayError {
         /// What is wrong.
         reason: String,
     },
+    /// The sealed packs cannot be used.
+    #[error(transparent)]
+    Seal(#[from] gannet_sealer::SealError),
     /// The data directory cannot be created or locked.
     #[error("cannot use the data directory {path:?}: {cause}")]
     DataDirectory {

@@ -28,5 +28,6 @@ pub use administration::{
 pub use config::{DEFAULT_RELEASE_GRACE_PERIOD, DEFAULT_SCRUB_BYTES_PER_SECOND, RelayConfig};
 pub use control::send_operator_request;
 pub use error::RelayError;
+pub use gannet_sealer::{DEFAULT_CACHE_BYTES, DEFAULT_MAX_SPOOL_AGE};
 pub use identity::RelayIdentity;
 pub use server::{Relay, Storage};

@@ -13,7 +13,7 @@ use gannet_node::driver::{
     ConnectionError, ConnectionState, Measurement, Node, Remote, RepositoryError, Server,
     TrafficCounters,
 };
-use gannet_store::{BlockStore, Store, blocks::ScrubReport};
+use gannet_store::{BlockStore, Store};
 use gannet_sync::session::{ExchangeError, Refusal};
 use prometheus_client::{
     encoding::text::encode,
@@ -111,8 +111,8 @@ impl Metrics {
         self.has_last_write_failed.load(Relaxed)
     }
 
-    pub fn record_scrub(&self, report: &ScrubReport) {
-        self.scrubbed_bytes.inc_by(report.checked.byte_count);
+    pub fn record_scrub(&self, byte_count: u64) {
+        self.scrubbed_bytes.inc_by(byte_count);
     }
 
     pub fn record_shutdown(&self) {

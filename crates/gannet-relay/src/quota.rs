@@ -8,10 +8,11 @@ use std::{
 use bytes::Bytes;
 use gannet_core::{
     BlockId, History, PeerKey, RepositoryId, RepositoryState, StorageError,
-    block::MAX_BLOCK_BYTES,
+    block::{MAX_BLOCK_BYTES, VerifiedBlock},
     forward_block_storage, scan_entries,
-    transfer::{self, BlockStorage, Quota},
+    transfer::{self, BlockRead, BlockStorage, Quota},
 };
+use gannet_sealer::{SealError, Sealer};
 use gannet_store::{BlockStore, ReachableBlocks, Store, StoreError};
 use gannet_sync::session::PushBudget;
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ const SEGMENT_OVERHEAD_BYTES: u64 = 200;
 pub struct Accounting {
     pub store: Store,
     pub blocks: BlockStore,
+    pub sealer: Sealer,
     histories: Mutex<HashMap<RepositoryId, Arc<Mutex<HistoryUsage>>>>,
 }
 
@@ -40,10 +42,11 @@ struct HistoryUsage {
 }
 
 impl Accounting {
-    pub fn new(store: Store, blocks: BlockStore) -> Self {
+    pub fn new(store: Store, blocks: BlockStore, sealer: Sealer) -> Self {
         Self {
             store,
             blocks,
+            sealer,
             histories: Mutex::default(),
         }
     }
@@ -94,12 +97,13 @@ impl Accounting {
         Ok(())
     }
 
-    fn delete_unfinished_uploads(&self, repository: &RepositoryId) -> Result<(), StoreError> {
+    fn delete_unfinished_uploads(&self, repository: &RepositoryId) -> Result<(), SealError> {
         let usage = self.blocks.get_repository_usage(repository)?;
         let state = self.store.get_state_or_empty(repository)?;
         if self.measure_free_bytes(&state)? > MAX_BLOCK_BYTES as u64 {
             return Ok(());
         }
+        self.sealer.reconcile_volumes()?;
         // The last run may have stored operations whose roots it had not measured yet.
         self.blocks.register_roots(&self.store, repository, None)?;
         self.blocks.require_complete_index(repository)?;
@@ -131,8 +135,7 @@ impl Accounting {
                 }
             }
         } else {
-            let blocks = self.blocks.list_blocks(repository, None, usize::MAX)?;
-            unused.ids.extend(blocks.into_iter().map(|(id, _)| id));
+            unused.ids.extend(self.blocks.list_all_blocks(repository)?);
         }
         if self.blocks.list_damaged_roots(repository)?.is_empty() {
             let unused = Vec::from_iter(unused.ids.difference(&kept.ids).copied());
@@ -188,7 +191,16 @@ impl BlockStorage for Accounting {
         repository: &RepositoryId,
         id: &BlockId,
     ) -> Result<Option<Bytes>, transfer::BlockStorageError> {
-        BlockStorage::read_block(&self.blocks, repository, id)
+        Ok((self.sealer.read_block(repository, id)?).map(VerifiedBlock::into_bytes))
+    }
+
+    fn try_read_block(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+        later_keys: &[Option<(RepositoryId, BlockId)>],
+    ) -> Result<BlockRead, transfer::BlockStorageError> {
+        Ok(self.sealer.try_read_block(repository, id, later_keys)?)
     }
 
     fn get_quota(&self) -> Quota {

@@ -7,6 +7,7 @@ use gannet_node::{
     blocks::BlockService,
     driver::{ConnectionLimits, ConnectionOptions, Node, PartyKind, Replica, Server},
 };
+use gannet_sealer::{Sealer, SealerOptions, SealerThread};
 use gannet_store::{BlockStore, BlockStoreOptions, Store, StoreError, filesystem::LockedFile};
 use gannet_transport::{Listener, url::RemoteUrl};
 use tokio::{
@@ -31,7 +32,7 @@ use crate::{
     mirror::{plan_mirrors, start_mirrors},
     quota::Accounting,
     resets::{CONNECTIONS_FILE_NAME, track_connections},
-    scrub::run_scrub,
+    scrub::{run_audits, run_scrub},
 };
 
 pub(crate) const LOCK_FILE_NAME: &str = "relay.lock";
@@ -53,6 +54,8 @@ pub struct Relay {
     metrics_address: Option<SocketAddr>,
     metrics: Arc<Metrics>,
     serving: Option<(watch::Sender<()>, JoinHandle<()>)>,
+    sealer: Sealer,
+    _sealer_thread: SealerThread,
     _collector: Collector,
     /// Each serves a share of the connections. The first also runs the background tasks.
     runtimes: Vec<Runtime>,
@@ -115,13 +118,26 @@ impl Relay {
         }
         let store = Store::open_exclusive_with_cache(directory, budget.cache_bytes)?;
         let block_store = BlockStore::open(directory, block_options)?;
+        let sealer_options = SealerOptions {
+            max_spool_age: config.max_spool_age,
+            cache_bytes: config.cache_bytes,
+            ..SealerOptions::default()
+        };
+        let sealer = Sealer::open(block_store.clone(), sealer_options)?;
+        if config.should_repair {
+            sealer.verify_packs()?;
+        }
         // A mirror's first comparison must find every root. The collector retries after a failure.
         for repository in block_store.list_due_registrations()? {
             if let Err(error) = block_store.register_roots(&store, &repository, None) {
                 tracing::error!(%error, %repository, "cannot register the complete roots");
             }
         }
-        let accounting = Arc::new(Accounting::new(store.clone(), block_store.clone()));
+        let accounting = Arc::new(Accounting::new(
+            store.clone(),
+            block_store.clone(),
+            sealer.clone(),
+        ));
         if accounting.get_quota_bytes().is_some()
             && let Err(error) = accounting.collect_garbage()
         {
@@ -218,13 +234,16 @@ impl Relay {
         let scrub_rate = config.scrub_bytes_per_second;
         runtime.spawn(run_scrub(
             block_store.clone(),
+            sealer.clone(),
             service.clone(),
             scrub_rate,
             metrics.clone(),
         ));
+        runtime.spawn(run_audits(sealer.clone()));
         let collector = Collector::start(
             store.clone(),
             block_store.clone(),
+            sealer.clone(),
             service.clone(),
             config.release_grace_period,
         )
@@ -266,6 +285,8 @@ impl Relay {
             metrics_address,
             metrics,
             serving: Some((stop_sender, task)),
+            _sealer_thread: sealer.start().map_err(RelayError::Runtime)?,
+            sealer,
             _collector: collector,
             runtimes,
             _lock: lock,
@@ -275,6 +296,11 @@ impl Relay {
     /// Returns the relay's URL, with its token.
     pub fn get_url(&self) -> &RemoteUrl {
         &self.url
+    }
+
+    /// Seals every block that is in the spool, and erases what releases have left in sealed packs.
+    pub fn seal_blocks(&self) -> Result<(), RelayError> {
+        Ok(self.sealer.flush()?)
     }
 
     /// Returns the bound address for HTTPS, if there is one.

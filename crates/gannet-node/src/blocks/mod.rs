@@ -255,10 +255,20 @@ impl Shared {
         };
         let mut next_job = Some(first_job);
         while let Some(job) = next_job {
-            let (outcome, time) = self.run_measured_job(job, context);
+            let (mut outcome, time) = self.run_measured_job(job, context);
             next_job = self.update(|state| {
                 state.record_job(&outcome, time);
-                state.engine.handle_outcome(outcome);
+                match outcome.take_fetch() {
+                    // No worker waits for remote storage.
+                    Some(fetch) => {
+                        let shared = self.clone();
+                        self.runtime.spawn(async move {
+                            fetch.await;
+                            shared.update(|state| state.engine.handle_outcome(outcome));
+                        });
+                    }
+                    None => state.engine.handle_outcome(outcome),
+                }
                 let job = state.engine.poll_job();
                 state.worker_count -= usize::from(job.is_none());
                 job

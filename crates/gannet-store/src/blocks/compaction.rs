@@ -254,14 +254,19 @@ impl BlockStore {
         })
     }
 
-    /// Makes the holes at `gaps` durable, and extends the leased pack by one byte. A copy of the
-    /// file from before the holes is then shorter than the index says, and is scanned if it is restored.
+    /// Makes the holes at `gaps` durable.
     fn commit_holes(&self, lease: &PackLease, gaps: &[Range<u64>]) -> Result<(), StoreError> {
-        let (file, path) = (&lease.file.0, &lease.path);
-        file.sync_all().with_path("sync", path)?;
-        if gaps.is_empty() {
-            return Ok(());
+        lease.file.0.sync_all().with_path("sync", &lease.path)?;
+        match gaps.is_empty() {
+            true => Ok(()),
+            false => self.extend_after_holes(lease),
         }
+    }
+
+    /// Extends the leased pack by one byte. A copy of the file from before its holes is then shorter
+    /// than the index says, and is scanned if it is restored.
+    pub(super) fn extend_after_holes(&self, lease: &PackLease) -> Result<(), StoreError> {
+        let (file, path) = (&lease.file.0, &lease.path);
         let length = lease.indexed_length + 1;
         (file.set_len(length).and_then(|()| file.sync_all())).with_path("extend", path)?;
         self.get_index().write(|connection| {

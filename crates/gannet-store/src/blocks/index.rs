@@ -82,8 +82,13 @@ pub(crate) fn has_block(
     repository: &RepositoryId,
     block: &BlockId,
 ) -> Result<bool, StoreError> {
-    let mut statement =
-        connection.prepare_cached(select_blocks!("1", "b.id = ?2 AND v.is_online"))?;
+    let mut statement = connection.prepare_cached(select_blocks!(
+        "1",
+        "b.id = ?2 AND v.is_online UNION ALL
+         SELECT 1 FROM block_repositories r CROSS JOIN sealed_blocks b ON b.repository = r.number
+         CROSS JOIN sealed_packs p ON p.number = b.pack CROSS JOIN volumes v ON v.number = p.volume
+         WHERE r.id = ?1 AND b.id = ?2 AND NOT b.is_lost AND v.is_online"
+    ))?;
     Ok(statement.exists((&repository.0, &block.0))?)
 }
 
@@ -243,8 +248,17 @@ pub(super) fn recount_usage(connection: &Connection) -> Result<(), StoreError> {
     Ok(connection.execute_batch(
         "DELETE FROM blocks WHERE pack NOT IN (SELECT number FROM packs);
          DELETE FROM block_usage;
-         INSERT INTO block_usage SELECT b.repository, p.volume, count(*), sum(b.length)
-             FROM blocks b JOIN packs p ON p.number = b.pack GROUP BY 1, 2;
+         DELETE FROM sealed_usage;
+         DELETE FROM sealed_blocks WHERE pack NOT IN (SELECT number FROM sealed_packs);
+         UPDATE sealed_packs SET row_count = 0, lost_count = 0, byte_count = 0;
+         UPDATE sealed_packs SET (row_count, lost_count, byte_count) = (counts.total, counts.lost, counts.bytes) FROM (
+             SELECT pack, count(*) AS total, sum(is_lost) AS lost, sum(iif(is_lost, 0, length)) AS bytes
+             FROM sealed_blocks GROUP BY pack) AS counts WHERE counts.pack = sealed_packs.number;
+         INSERT INTO sealed_usage SELECT repository, volume, sum(byte_count) FROM sealed_packs GROUP BY 1, 2;
+         INSERT INTO block_usage SELECT repository, volume, sum(block_count), sum(byte_count) FROM (
+             SELECT b.repository, p.volume, count(*) AS block_count, sum(b.length) AS byte_count
+             FROM blocks b JOIN packs p ON p.number = b.pack GROUP BY 1, 2
+             UNION ALL SELECT repository, volume, row_count - lost_count, byte_count FROM sealed_packs) GROUP BY 1, 2;
          UPDATE volumes SET (block_count, byte_count) = (
              SELECT ifnull(sum(block_count), 0), ifnull(sum(byte_count), 0) FROM block_usage WHERE volume = volumes.number);
          UPDATE packs SET block_count = 0;
@@ -305,17 +319,34 @@ fn add_usage(
     byte_count: i64,
 ) -> Result<(), StoreError> {
     connection
+        .prepare_cached("UPDATE packs SET block_count = block_count + ?2 WHERE number = ?1")?
+        .execute([pack.number, block_count])?;
+    let volume = pack.volume;
+    add_volume_usage(
+        connection,
+        repository_number,
+        volume,
+        block_count,
+        byte_count,
+    )
+}
+
+pub(super) fn add_volume_usage(
+    connection: &Connection,
+    repository_number: i64,
+    volume: i64,
+    block_count: i64,
+    byte_count: i64,
+) -> Result<(), StoreError> {
+    connection
         .prepare_cached(
             "INSERT INTO block_usage VALUES (?1, ?2, ?3, ?4)
              ON CONFLICT DO UPDATE SET block_count = block_count + ?3, byte_count = byte_count + ?4",
         )?
-        .execute([repository_number, pack.volume, block_count, byte_count])?;
+        .execute([repository_number, volume, block_count, byte_count])?;
     connection
         .prepare_cached("UPDATE volumes SET block_count = block_count + ?2, byte_count = byte_count + ?3 WHERE number = ?1")?
-        .execute([pack.volume, block_count, byte_count])?;
-    connection
-        .prepare_cached("UPDATE packs SET block_count = block_count + ?2 WHERE number = ?1")?
-        .execute([pack.number, block_count])?;
+        .execute([volume, block_count, byte_count])?;
     Ok(())
 }
 

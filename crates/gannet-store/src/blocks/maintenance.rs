@@ -17,6 +17,7 @@ use super::{
     dropped::erase_damaged_copies,
     index::{self, BlockRecord},
     pack::{Pack, has_header},
+    sealed::remove_sealed_block,
 };
 use crate::{StoreError, error::IoContext, transfer::registration::require_registration};
 
@@ -54,9 +55,12 @@ impl BlockStore {
     ) -> Result<BlockUsage, StoreError> {
         let mut removed = BlockUsage::default();
         let mut packs: BTreeMap<i64, (Pack, Vec<BlockRecord>)> = BTreeMap::new();
-        self.get_index().write(|connection| {
+        self.write_repository(repository, |connection, number| {
             for block in blocks {
                 erase_damaged_copies(connection, repository, block)?;
+                let sealed_bytes = remove_sealed_block(connection, number, block)?;
+                removed.block_count += u64::from(sealed_bytes > 0);
+                removed.byte_count += sealed_bytes;
                 if let Some(location) = index::remove_block(connection, repository, block)? {
                     removed.block_count += 1;
                     removed.byte_count += location.record.length;

@@ -8,6 +8,7 @@ mod maintenance;
 pub(crate) mod pack;
 mod replacement;
 mod rescan;
+pub mod sealed;
 mod truncation;
 mod volume;
 mod writer;
@@ -60,6 +61,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::watches::WATCH_UPGRADE),
         Migration::Sql(transfer::digests::DIGEST_UPGRADE),
         Migration::Sql(transfer::previews::PREVIEW_UPGRADE),
+        Migration::Sql(sealed::SEALED_UPGRADE),
     ],
     is_durable: true,
 };
@@ -110,6 +112,8 @@ struct Shared {
     pack_check_cursor: Mutex<Option<i64>>,
     /// Held while the index is searched for truncated blocks, so that concurrent reads share one search.
     truncation_lock: Mutex<()>,
+    /// Held while the space of sealed records is freed.
+    release_lock: Mutex<()>,
     /// Shared by the running commits of few bytes.
     small_commit_lock: RwLock<()>,
     damaged_block_count: AtomicU64,
@@ -145,6 +149,7 @@ impl BlockStore {
             incarnation: gannet_core::generate_random(),
             pack_check_cursor: Mutex::default(),
             truncation_lock: Mutex::default(),
+            release_lock: Mutex::default(),
             small_commit_lock: RwLock::default(),
             damaged_block_count: AtomicU64::new(0),
             expected_paths: OnceLock::new(),
@@ -208,7 +213,7 @@ impl BlockStore {
         })
     }
 
-    /// Reads and verifies a block. A damaged one is dropped and reported as [`StoreError::DamagedBlock`].
+    /// Reads and verifies a block, unless it is [sealed]. A damaged one is dropped and reported as [`StoreError::DamagedBlock`].
     pub fn read_block(
         &self,
         repository: &RepositoryId,
@@ -234,6 +239,7 @@ impl BlockStore {
     }
 
     /// Returns up to `limit` of the repository's block ids above `after`, in order, with their lengths.
+    /// It omits [sealed] blocks.
     pub fn list_blocks(
         &self,
         repository: &RepositoryId,
@@ -261,6 +267,11 @@ impl BlockStore {
     ) -> Result<BlockUsage, StoreError> {
         self.get_index()
             .read(|connection| index::get_repository_usage(connection, repository))
+    }
+
+    /// Returns the directory of the index.
+    pub fn get_directory(&self) -> &Path {
+        &self.0.directory
     }
 
     /// Returns the options that the store was opened with.
@@ -438,8 +449,11 @@ fn open_exclusive_index(path: &Path) -> Result<Database, DatabaseError> {
                 transfer::registration::VERSION_4_TABLES,
                 dropped::VERSION_5_UPGRADE,
                 dropped::VERSION_6_UPGRADE,
+                sealed::SEALED_UPGRADE,
             ];
-            let statements = (statements.concat()).replace("CREATE TABLE ", "CREATE TABLE memory.");
+            let statements = (statements.concat())
+                .replace("CREATE TABLE ", "CREATE TABLE memory.")
+                .replace("CREATE INDEX ", "CREATE INDEX memory.");
             tracing::warn!(%error, "opening the block index without migrating it");
             Database::open_unmigrated(path, SCHEMA, 3, &statements).map_err(|_| error)
         }

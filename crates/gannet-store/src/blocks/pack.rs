@@ -339,24 +339,8 @@ impl BlockStore {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => file.with_path("open", &path)?,
         };
-        let mut ranges: Vec<Range<u64>> = Vec::new();
-        let mut records = records.to_vec();
-        records.sort_unstable_by_key(|record| record.offset);
-        for record in &records {
-            // A damaged index row must not erase another block.
-            if !has_header(&file, repository, record) {
-                continue;
-            }
-            let end = record.offset + BLOCK_HEADER_BYTES + record.length;
-            match ranges.last_mut() {
-                Some(last) if last.end == record.offset => last.end = end,
-                _ => ranges.push(record.offset..end),
-            }
-        }
-        let result = ranges
-            .into_iter()
-            .try_for_each(|range| free_range(&file, range, indexed_length.unwrap_or(0)));
-        match result {
+        let records = Vec::from_iter(records.iter().map(|record| (*repository, *record)));
+        match punch_records(&file, &records, indexed_length.unwrap_or(0)).map(drop) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => {
                 self.delete_pack_if_empty(pack)
             }
@@ -466,6 +450,24 @@ pub(super) fn has_header(file: &File, repository: &RepositoryId, record: &BlockR
     write_header(&mut expected, repository, record);
     let mut actual = [0; BLOCK_HEADER_BYTES as usize];
     file.read_exact_at(&mut actual, record.offset).is_ok() && expected == actual
+}
+
+/// Deallocates `records`, which the index no longer names. Returns false if one lacks its header, and so stays.
+pub(super) fn punch_records(
+    file: &File,
+    records: &[(RepositoryId, BlockRecord)],
+    indexed_length: u64,
+) -> io::Result<bool> {
+    // A damaged index row must not erase another block.
+    let present =
+        (records.iter()).filter(|(repository, record)| has_header(file, repository, record));
+    let mut present = Vec::from_iter(present.map(|(_, record)| record));
+    present.sort_unstable_by_key(|record| record.offset);
+    for run in present.chunk_by(|left, right| left.get_end() == right.offset) {
+        let range = run[0].offset..run[run.len() - 1].get_end();
+        free_range(file, range, indexed_length)?;
+    }
+    Ok(present.len() == records.len())
 }
 
 /// Deallocates `range`, and each boundary page that is then all zeros and that no writer appends to.

@@ -40,6 +40,21 @@ pub struct VolumeStatus {
     pub usage: BlockUsage,
 }
 
+/// A volume whose blocks are served.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OnlineVolume {
+    /// Its key in the index.
+    pub number: i64,
+    /// Its directory.
+    pub path: PathBuf,
+    /// Whether it is configured to take new blocks.
+    pub is_configured: bool,
+    /// The free space of its disk.
+    pub free_bytes: u64,
+    /// The part of that which new blocks never use.
+    pub reserve_bytes: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Volume {
     pub number: i64,
@@ -84,6 +99,28 @@ impl BlockStore {
             }
         }
         Ok(volumes.into_iter().map(|volume| volume.status).collect())
+    }
+
+    /// Returns the volumes that were online at the last check.
+    pub fn list_online_volumes(&self) -> Result<Vec<OnlineVolume>, StoreError> {
+        let configured = self.list_configured_paths()?;
+        let online = (self.list_volumes()?.into_iter()).filter(|volume| volume.status.is_online);
+        Ok(Vec::from_iter(online.map(|volume| {
+            let space = filesystem::DiskSpace::measure(&volume.status.path).ok();
+            let reserve_bytes = space.as_ref().map(|space| space.get_reserve_bytes());
+            OnlineVolume {
+                number: volume.number,
+                is_configured: configured.contains(&volume.stored_path),
+                free_bytes: space.map_or(0, |space| space.free_bytes),
+                reserve_bytes: (self.0.options.reserve_bytes.or(reserve_bytes)).unwrap_or(0),
+                path: volume.status.path,
+            }
+        })))
+    }
+
+    /// Returns a number that rises whenever a volume comes online.
+    pub fn get_volume_generation(&self) -> u64 {
+        self.0.volume_generation.load(SeqCst)
     }
 
     /// Returns the directories of the volumes that are offline, but are configured or were online when the store was opened.
@@ -340,7 +377,8 @@ impl BlockStore {
     pub(super) fn list_volumes(&self) -> Result<Vec<Volume>, StoreError> {
         self.get_index().read(|connection| {
             let mut statement = connection.prepare_cached(
-                "SELECT number, marker, path, is_online, max(block_count, 0), max(byte_count, 0) FROM volumes ORDER BY number",
+                "SELECT number, marker, path, is_online, max(block_count, 0), max(byte_count, 0) FROM volumes
+                 WHERE number > 0 ORDER BY number",
             )?;
             let volumes = statement.query_map([], |row| {
                 let stored_path: String = row.get(2)?;

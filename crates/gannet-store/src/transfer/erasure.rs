@@ -23,6 +23,7 @@ use crate::{
         compaction::{mark_number_sparse, mark_sparse},
         dropped::{erase_damaged_copies, remove_dropped},
         index,
+        sealed::{read_sealed_header, remove_sealed_block},
     },
 };
 
@@ -151,11 +152,11 @@ impl BlockStore {
         root: BlockId,
     ) -> Result<(), StoreError> {
         let read_block = |id: &BlockId| {
-            let mut bytes = Vec::new();
-            let is_read = match index::find_block(connection, repository, id)? {
-                Some(location) => self.read_location(&location, &mut bytes)?,
-                None => false,
+            let Some(location) = index::find_block(connection, repository, id)? else {
+                return Ok(read_sealed_header(connection, repository, id)?.map(|(block, _)| block));
             };
+            let mut bytes = Vec::new();
+            let is_read = self.read_location(&location, &mut bytes)?;
             Ok::<_, StoreError>(VerifiedBlock::verify(id, bytes).ok().filter(|_| is_read))
         };
         let contains_all = |ids: &[BlockId]| {
@@ -197,7 +198,7 @@ impl BlockStore {
                 if link.is_leaf() {
                     levels.entry(link.id).or_insert(0);
                 } else if reachable.visit_link(&link)
-                    && let Some(block) = self.read_intact_block(&repository, &link.id)?
+                    && let Some(block) = self.read_links(&repository, &link.id)?
                 {
                     levels.insert(link.id, block.parse().map_or(0, |parts| parts.level));
                     stack.extend(reachable.expand_block(&link, &block));
@@ -240,9 +241,10 @@ pub(super) fn erase_block(
     if let Some(pack_number) = remove_dropped(connection, repository, block)? {
         mark_number_sparse(connection, pack_number)?;
     }
+    let sealed_bytes = remove_sealed_block(connection, number, block)?;
     let Some(location) = index::remove_block(connection, repository, block)? else {
-        return Ok(0);
+        return Ok(sealed_bytes);
     };
     mark_sparse(connection, &location.pack)?;
-    Ok(location.record.length)
+    Ok(sealed_bytes + location.record.length)
 }

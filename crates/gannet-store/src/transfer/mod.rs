@@ -71,7 +71,7 @@ pub(crate) const VERSION_2_UPGRADE: &str = "
     ALTER TABLE block_remotes ADD COLUMN digest INTEGER NOT NULL DEFAULT 0;
 ";
 
-pub(crate) use roots::mark_damaged;
+pub(crate) use roots::{list_roots_after, mark_damaged};
 
 impl From<StoreError> for BlockStorageError {
     fn from(error: StoreError) -> Self {
@@ -81,7 +81,7 @@ impl From<StoreError> for BlockStorageError {
 
 impl BlockStore {
     /// Runs `query` on one snapshot with the short key of `repository`, which is -1 if it has none.
-    fn read_repository<T>(
+    pub(crate) fn read_repository<T>(
         &self,
         repository: &RepositoryId,
         query: impl FnOnce(&Connection, i64) -> Result<T, StoreError>,
@@ -100,7 +100,7 @@ impl BlockStore {
     }
 
     /// Runs `update` in one transaction with the short key of `repository`.
-    fn write_repository<T>(
+    pub(crate) fn write_repository<T>(
         &self,
         repository: &RepositoryId,
         update: impl FnOnce(&Connection, i64) -> Result<T, StoreError>,

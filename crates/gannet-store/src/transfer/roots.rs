@@ -153,10 +153,19 @@ impl BlockStore {
         repository: &RepositoryId,
         root: BlockId,
     ) -> Result<Option<Root>, StoreError> {
-        measure_tree(
-            root,
-            |id| self.read_intact_block(repository, id),
-            |ids| Ok(!self.has_blocks(repository, ids)?.contains(&false)),
+        let mut omitted_bytes = 0;
+        let read_header = |id: &BlockId| {
+            let header = self.read_header(repository, id)?;
+            omitted_bytes += header.as_ref().map_or(0, |(_, bytes)| *bytes);
+            Ok::<_, StoreError>(header.map(|(block, _)| block))
+        };
+        let contains_all =
+            |ids: &[BlockId]| Ok(!self.has_blocks(repository, ids)?.contains(&false));
+        Ok(
+            measure_tree(root, read_header, contains_all)?.map(|root| Root {
+                tree_bytes: root.tree_bytes + omitted_bytes,
+                ..root
+            }),
         )
     }
 
@@ -172,7 +181,7 @@ impl BlockStore {
         let mut is_whole = true;
         while let Some(link) = stack.pop() {
             if reachable.visit_link(&link) {
-                match self.read_intact_block(repository, &link.id)? {
+                match self.read_links(repository, &link.id)? {
                     Some(block) => stack.extend(reachable.expand_block(&link, &block)),
                     None => is_whole = false,
                 }
@@ -406,7 +415,7 @@ pub(super) fn find_damaged(connection: &Connection) -> Result<Option<RepositoryI
 }
 
 /// Lists the next complete roots above `sequence`, with their sequence numbers.
-pub(super) fn list_roots_after(
+pub(crate) fn list_roots_after(
     connection: &Connection,
     repository: i64,
     sequence: u64,

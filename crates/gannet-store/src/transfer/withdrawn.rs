@@ -105,7 +105,7 @@ impl BlockStore {
         repository: &RepositoryId,
         root: &BlockId,
     ) -> Result<DeltaChain, StoreError> {
-        DeltaChain::read(root, |id| self.read_intact_block(repository, id))
+        DeltaChain::read(root, |id| self.read_links(repository, id))
     }
 
     /// Returns whether [`Self::apply_releases`] has completed for `releases`, and no withdrawn root

@@ -10,9 +10,9 @@ use gannet_core::{
     BlockId, MAX_DOCUMENT_BYTES, PeerKey, RepositoryId, TransferClass,
     block::{BlockLink, MAX_MANIFEST_CHILDREN, VerifiedBlock},
     transfer::{
-        BlockStorage, BlockStorageError, PartialBlock, Quota, RELEASED_TREE_BYTES, RemoteRecord,
-        Root, RootCursor, RootPrefix, RootState, StoreRevision, Usage, Want, compute_loss_tag,
-        measure_stored_tree, read_verified,
+        BlockFetch, BlockRead, BlockStorage, BlockStorageError, PartialBlock, Quota,
+        RELEASED_TREE_BYTES, RemoteRecord, Root, RootCursor, RootPrefix, RootState, StoreRevision,
+        Usage, Want, compute_loss_tag, measure_stored_tree, read_verified,
     },
 };
 
@@ -76,6 +76,14 @@ impl Outcome {
         ids
     }
 
+    /// Returns what the caller awaits before it passes on this outcome, which starts the job again.
+    pub fn take_fetch(&mut self) -> Option<BlockFetch> {
+        match &mut self.0 {
+            Completion::Link(_, Ok(LinkCompletion::Fetching(fetch))) => fetch.take(),
+            _ => None,
+        }
+    }
+
     /// Returns whether the job was a write.
     pub fn is_write(&self) -> bool {
         matches!(self.0, Completion::Written(_))
@@ -104,6 +112,8 @@ pub(super) enum LinkCompletion {
     Reclassified(RepositoryId, Vec<Offer>),
     /// The blocks of the oldest unread requests, and the first failure if a read failed.
     Read(Vec<Option<Bytes>>, Option<BlockStorageError>),
+    /// The block of the oldest unread request is on its way from remote storage.
+    Fetching(Option<BlockFetch>),
 }
 
 pub(super) struct WantPage {
@@ -389,15 +399,21 @@ pub(super) fn read_blocks(
     byte_budget: usize,
 ) -> LinkCompletion {
     let (mut blocks, mut read_bytes, mut failure) = (Vec::new(), 0, None);
-    for key in keys {
-        let block = key.and_then(|(repository, id)| {
-            storage
-                .read_block(&repository, &id)
-                .unwrap_or_else(|error| {
-                    failure.get_or_insert(error);
-                    None
-                })
-        });
+    for (index, key) in keys.iter().enumerate() {
+        let read = key
+            .map(|(repository, id)| storage.try_read_block(&repository, &id, &keys[index + 1..]));
+        let block = match read {
+            Some(Ok(BlockRead::Ready(block))) => block,
+            Some(Ok(BlockRead::Pending(fetch))) if index == 0 => {
+                return LinkCompletion::Fetching(Some(fetch));
+            }
+            Some(Ok(BlockRead::Pending(_))) => break,
+            Some(Err(error)) => {
+                failure.get_or_insert(error);
+                None
+            }
+            None => None,
+        };
         read_bytes += block.as_ref().map_or(0, Bytes::len);
         blocks.push(block);
         if read_bytes >= byte_budget {

@@ -88,6 +88,45 @@ fn backup_of_a_running_relay_without_its_indexes_serves_everything_after_a_repai
 }
 
 #[test]
+fn sealed_content_leaves_the_spool_and_is_served_after_a_restart_and_without_the_index() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let (alice, url) = (upload_video(&environment, &relay), relay.get_url().clone());
+    let block_bytes = read_metric(&relay, "gannet_block_bytes");
+    relay.seal_blocks().unwrap();
+    drop(relay);
+    let lengths = list_packs(&environment).into_iter();
+    assert_eq!(
+        lengths.map(|path| path.metadata().unwrap().len()).max(),
+        Some(0)
+    );
+    for path in list_files(&environment.get_path("relay")) {
+        if path.to_string_lossy().contains("blocks.sqlite") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    let relay = Relay::start(environment.configure_restart("relay", &url)).unwrap();
+    assert_eq!(read_metric(&relay, "gannet_block_bytes"), block_bytes);
+    assert!(alice.sync_ok().bytes_sent < 10_000);
+    assert_clone_is_complete(&environment, &alice, &relay);
+}
+
+#[test]
+fn damaged_sealed_block_is_sent_again_by_a_holder() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let alice = upload_video(&environment, &relay);
+    relay.seal_blocks().unwrap();
+    flip_middle_bit(&list_files(&environment.get_path("relay/packs/sealed"))[0]);
+    let (carol, report) = environment.clone_from(&alice, relay.get_url(), "carol");
+    assert_eq!(report.files_pending, 1);
+    assert!((10_000..1_200_000).contains(&alice.sync_ok().bytes_sent));
+    relay.seal_blocks().unwrap();
+    carol.sync_ok();
+    assert!(carol.read_file("video") == Some(generate_bytes(1, 3_000_000)));
+}
+
+#[test]
 fn damaged_history_is_dropped_by_a_repair_and_refilled_by_a_member() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

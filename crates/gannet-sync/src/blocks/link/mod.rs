@@ -358,6 +358,7 @@ impl Link {
             Ok(LinkCompletion::Rebuilt(repository, roots)) => {
                 self.offerer.handle_rebuilt(repository, roots)
             }
+            Ok(LinkCompletion::Fetching(_)) => _ = self.server.handle_read(Vec::new()),
             Ok(LinkCompletion::Read(blocks, error)) => {
                 self.storage_error = error.or(self.storage_error.take());
                 if self.server.handle_read(blocks) {

@@ -1,0 +1,77 @@
+//! Where sealed packs are: in a bucket, which has a catalog, or on a volume.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use gannet_pack::{Catalog, PackBuilder, PackError, PackInfo, PackKind, Trailer};
+use gannet_store::blocks::sealed::SealedPack;
+
+/// The methods of [`Catalog`] that a volume has too.
+pub trait PackLocation: Send + Sync {
+    /// Stores a pack durably. It is deleted after the next start, unless it is committed.
+    fn upload(&self, builder: &PackBuilder) -> Result<PackInfo, PackError>;
+
+    /// Makes uploaded packs count. After an error it can be repeated.
+    fn commit(&self, packs: &[PackInfo]) -> Result<(), PackError>;
+
+    /// Deletes packs, committed or not. After an error it can be repeated.
+    fn delete(&self, packs: &[PackInfo]) -> Result<(), PackError>;
+
+    fn read_trailer(&self, pack: &PackInfo) -> Result<Trailer, PackError>;
+
+    fn read_range(&self, pack: &PackInfo, range: Range<u64>) -> Result<Bytes, PackError>;
+
+    /// Fails unless the location is the right one, and its answers arrive intact.
+    fn verify_location(&self) -> Result<(), PackError>;
+}
+
+impl PackLocation for Catalog {
+    fn upload(&self, builder: &PackBuilder) -> Result<PackInfo, PackError> {
+        self.upload(builder)
+    }
+
+    fn commit(&self, packs: &[PackInfo]) -> Result<(), PackError> {
+        self.commit(packs, &[])
+    }
+
+    fn delete(&self, packs: &[PackInfo]) -> Result<(), PackError> {
+        self.commit(&[], packs)?;
+        self.delete_dropped()
+    }
+
+    fn read_trailer(&self, pack: &PackInfo) -> Result<Trailer, PackError> {
+        self.read_trailer(pack)
+    }
+
+    fn read_range(&self, pack: &PackInfo, range: Range<u64>) -> Result<Bytes, PackError> {
+        self.read_range(pack, range)
+    }
+
+    fn verify_location(&self) -> Result<(), PackError> {
+        self.verify_ownership()
+    }
+}
+
+/// Returns the catalog's row for `pack`.
+pub fn get_info(pack: &SealedPack) -> PackInfo {
+    PackInfo {
+        number: pack.object,
+        repository: pack.repository,
+        kind: PackKind::Content,
+        length: pack.length,
+        trailer_length: pack.trailer_length,
+    }
+}
+
+/// Returns the index's row for the pack `info` on `volume`, without its number and its entries.
+pub fn describe_pack(info: &PackInfo, volume: i64, tail_offset: u64) -> SealedPack {
+    SealedPack {
+        repository: info.repository,
+        volume,
+        object: info.number,
+        length: info.length,
+        trailer_length: info.trailer_length,
+        tail_offset,
+        ..SealedPack::default()
+    }
+}

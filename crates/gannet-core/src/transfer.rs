@@ -327,6 +327,20 @@ pub struct RootCursor {
 }
 
 impl RootCursor {
+    /// Appends the encoding with which a device stores this value.
+    pub fn encode(&self, output: &mut impl crate::codec::Writer) {
+        output.write_varint(self.sequence);
+        output.write_raw(&self.digest.to_le_bytes());
+    }
+
+    /// Reads a value that [`Self::encode`] wrote.
+    pub fn decode(reader: &mut crate::codec::Reader) -> Result<Self, crate::codec::DecodeError> {
+        Ok(Self {
+            sequence: reader.read_sequence()?,
+            digest: u64::from_le_bytes(reader.read_array()?),
+        })
+    }
+
     /// Appends the completion of `root`, or its loss if it was complete.
     pub fn advance(&mut self, root: &BlockId) {
         let hash = blake3::keyed_hash(&root.0, &self.digest.to_le_bytes());

@@ -16,7 +16,7 @@ use gannet_store::{BlockStore, BlockStoreOptions, Store, filesystem::DiskSpace};
 use parking_lot::Mutex;
 
 use crate::{
-    LocalError, LocalRepository, RemoteConfig, RepositoryConfig, Result, TreeCursor, WorkdirHooks,
+    LocalError, LocalRepository, RemoteConfig, RepositoryConfig, Result, WorkdirHooks,
     background_dropper::BackgroundDropper,
     home::Home,
     notifier::{ChangeOrigin, HomeListener, Notifier},
@@ -55,9 +55,6 @@ struct DeviceParts {
 /// of the number of files.
 #[derive(Default)]
 pub struct ContentCache {
-    /// A tree that wanted nothing, with the block store's loss cursor and the selection's digest at
-    /// that time. While those two are unchanged, only paths that changed since can need fetching.
-    pub complete_tree: Option<(TreeCursor, (u64, [u8; 32]))>,
     pub authorship: Authorship,
     pub(crate) settled_views: Option<crate::tree::CachedViews>,
     /// The outcomes of the automatic merges, in a type of the crate that runs those.

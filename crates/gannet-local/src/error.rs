@@ -32,6 +32,9 @@ pub enum LocalError {
     /// The tree index differs from the history.
     #[error("the tree index of repository {repository} does not match its history")]
     IndexMismatch { repository: RepositoryId },
+    /// A result that continued from a cursor of the change feed differs from its full computation.
+    #[error("the stored status of repository {repository} does not match its files")]
+    CursorMismatch { repository: RepositoryId },
     /// A JSON file in the home cannot be parsed.
     #[error("{} is damaged", path.display())]
     DamagedFile { path: PathBuf, source: io::Error },
@@ -106,7 +109,10 @@ impl LocalError {
     pub fn is_damage(&self) -> bool {
         match self {
             Self::Store(error) => error.is_damage(),
-            error => matches!(error, Self::IndexMismatch { .. } | Self::DamagedFile { .. }),
+            error => matches!(
+                error,
+                Self::IndexMismatch { .. } | Self::CursorMismatch { .. } | Self::DamagedFile { .. }
+            ),
         }
     }
 

@@ -25,7 +25,7 @@ pub use self::{
         get_unix_time_s,
     },
     tree::{
-        BaseSource, CONFLICT_MARKER, Conflict, FileDifference, FileEntry, HeldFile, Tree,
-        TreeCursor,
+        BaseSource, CONFLICT_MARKER, Completions, Conflict, FeedCursor, FileDifference, FileEntry,
+        HeldFile, MAX_UNSTORED_VISIT_COUNT, Tree, TreeChanges, TreeCursor,
     },
 };

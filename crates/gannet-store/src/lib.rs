@@ -14,5 +14,7 @@ pub use error::{StoreError, format_causes};
 pub use gannet_platform::filesystem;
 pub use history::{BatchResult, Follower, Store, Subscription};
 pub use spare::SpareFile;
+pub use transfer::consumers::{Consumer, ConsumerSnapshot};
 pub use transfer::reachable::ReachableBlocks;
+pub use transfer::want_updates::WantUpdate;
 pub use transfer::withdrawn::{ReleasePlan, StepCallback};

@@ -12,7 +12,7 @@ use gannet_core::{
     },
 };
 use gannet_memory::build_plain_tree;
-use gannet_store::{BlockStore, BlockStoreOptions};
+use gannet_store::{BlockStore, BlockStoreOptions, WantUpdate};
 
 const REPOSITORY: RepositoryId = RepositoryId([1; 32]);
 const REMOTE: PeerKey = PeerKey([2; 32]);
@@ -334,10 +334,10 @@ fn wants_are_listed_by_class_and_a_complete_version_ends_those_of_older_ones() {
         create_photograph(newest, None),
         WantedRoot::new(report, 99),
     ];
-    store.update_wants(&REPOSITORY, &wants, || true).unwrap();
+    replace_wants(&store, &wants);
     assert_eq!(list_want_ids(&store, None), [report, oldest, older, newest]);
     wants[2].class = TransferClass::First;
-    store.update_wants(&REPOSITORY, &wants, || true).unwrap();
+    replace_wants(&store, &wants);
     assert_eq!(list_want_ids(&store, None), [newest, report, oldest, older]);
 
     let root = gannet_core::transfer::Root {
@@ -349,17 +349,69 @@ fn wants_are_listed_by_class_and_a_complete_version_ends_those_of_older_ones() {
     assert_eq!(list_want_ids(&store, None), [newest, report]);
 }
 
+fn replace_wants(store: &BlockStore, wants: &[WantedRoot]) {
+    let update = WantUpdate {
+        roots: &Vec::from_iter(wants.iter().map(|want| (0, *want))),
+        ..WantUpdate::default()
+    };
+    assert!(store.update_wants(&REPOSITORY, &update).unwrap());
+}
+
 #[test]
 fn wants_from_an_outdated_state_drop_no_other_want() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path());
     let [first, second] = [1, 2].map(|byte| WantedRoot::new(BlockId([byte; 32]), byte.into()));
-    let count_wants = || store.list_wants(&REPOSITORY, None, 10).unwrap().len();
-    store.update_wants(&REPOSITORY, &[first], || true).unwrap();
-    store
-        .update_wants(&REPOSITORY, &[second], || false)
-        .unwrap();
-    assert_eq!(count_wants(), 2);
-    store.update_wants(&REPOSITORY, &[second], || true).unwrap();
-    assert_eq!(count_wants(), 1);
+    let update_wants = |want, previous_state, state| {
+        let update = WantUpdate {
+            roots: &[(0, want)],
+            previous_state,
+            state,
+            ..WantUpdate::default()
+        };
+        store.update_wants(&REPOSITORY, &update).unwrap()
+    };
+    assert!(update_wants(first, None, Some(b"first")));
+    assert!(!update_wants(second, None, Some(b"second")));
+    assert_eq!(list_want_ids(&store, None), [first.id]);
+    assert!(update_wants(second, Some(b"first"), Some(b"second")));
+    assert_eq!(list_want_ids(&store, None), [second.id]);
+}
+
+#[test]
+fn want_stays_until_its_last_source_drops_it_and_has_the_soonest_class() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let [shared, other] =
+        [1, 2].map(|byte| WantedRoot::new(BlockId([byte; 32]), 3 - u64::from(byte)));
+    let urgent = WantedRoot {
+        class: TransferClass::First,
+        ..shared
+    };
+    let update_wants = |sources: Option<&[i64]>, roots: &[(i64, WantedRoot)]| {
+        let state = Some(&b"state"[..]);
+        let update = WantUpdate {
+            sources,
+            roots,
+            previous_state: sources.and(state),
+            state,
+            is_state_due: false,
+        };
+        assert!(store.update_wants(&REPOSITORY, &update).unwrap());
+        list_want_ids(&store, None)
+    };
+    assert_eq!(
+        update_wants(None, &[(1, shared), (3, other)]),
+        [other.id, shared.id]
+    );
+    assert_eq!(
+        update_wants(Some(&[2]), &[(2, urgent)]),
+        [shared.id, other.id]
+    );
+    assert_eq!(
+        update_wants(Some(&[2]), &[(2, shared)]),
+        [other.id, shared.id]
+    );
+    assert_eq!(update_wants(Some(&[1]), &[]), [other.id, shared.id]);
+    assert_eq!(update_wants(Some(&[2]), &[]), [other.id]);
 }

@@ -82,6 +82,10 @@ impl BaseSource for DeviceBases<'_> {
         (self.repository.manage_files()).find_current_view(self.get_outcomes(), path, live)
     }
 
+    fn find_final_view(&self, path: &TreePath, live: &[VersionRef]) -> Option<HeldFile> {
+        (self.repository.manage_files()).find_final_view(self.get_outcomes(), path, live)
+    }
+
     fn get_view_revision(&self) -> Option<u64> {
         *self
             .view_revision

@@ -25,7 +25,7 @@ use super::{
     plan::{Plan, Task},
     record::Record,
     staged_output::StagedOutput,
-    state::{StateUpdate, Variable},
+    state::{AbsentFile, StateUpdate, Variable},
 };
 use crate::{ManageFiles, Result};
 
@@ -45,8 +45,10 @@ pub struct CheckoutReport {
     pub written_count: usize,
     /// The number of files removed.
     pub removed_count: usize,
-    /// The selected files whose content is not all here yet.
-    pub waiting: Vec<TreePath>,
+    /// The number of selected files whose content is not all here yet. [`Workdir::list_waiting_files`] returns them.
+    pub waiting_count: u64,
+    /// Their total size.
+    pub waiting_bytes: u64,
     /// The paths that something on this device keeps from being updated.
     pub blocked: Vec<BlockedFile>,
     /// The number of blocked paths that lack disk space.
@@ -56,6 +58,8 @@ pub struct CheckoutReport {
     root: std::path::PathBuf,
     /// The number of replaced or removed files whose blocks were stored first.
     preserved_count: usize,
+    /// The files whose content proved incomplete while they were written.
+    incomplete_files: Vec<(TreePath, Option<AbsentFile>)>,
     /// Those of `blocked` whose cause is an I/O error.
     pub(super) io_failures: Vec<BlockedFile>,
 }
@@ -94,7 +98,8 @@ impl CheckoutReport {
         }
     }
 
-    fn add_error(&mut self, path: TreePath, error: &CheckoutError) {
+    fn add_error(&mut self, task: &Task, error: &CheckoutError) {
+        let path = task.path.clone();
         if matches!(
             error,
             CheckoutError::Io(_) | CheckoutError::UncheckedKeys(_)
@@ -104,7 +109,10 @@ impl CheckoutReport {
         }
         self.out_of_space_count += usize::from(matches!(error, CheckoutError::DiskFull));
         match error {
-            CheckoutError::MissingContent => self.waiting.push(path),
+            CheckoutError::MissingContent => {
+                let file = AbsentFile::new_waiting(task.record.is_some(), task.get_size());
+                self.incomplete_files.push((path, Some(file)));
+            }
             _ => self.blocked.push(BlockedFile {
                 path,
                 reason: error.to_string(),
@@ -145,6 +153,30 @@ impl Workdir {
     }
 }
 
+impl Workdir {
+    /// Returns the waiting files that may continue a file which `plan` displaces, or that have pending permissions.
+    fn list_affected_waiting_files(&self, plan: &Plan) -> Result<Vec<TreePath>> {
+        let state = &self.state;
+        let files = if plan.tasks.iter().any(|task| task.size.is_none())
+            || state.get_variable(Variable::PendingPermissions)?.is_some()
+        {
+            plan.list_waiting_files(state, usize::MAX)?
+        } else if plan.tasks.is_empty() {
+            Vec::new()
+        } else if plan.tasks.iter().any(|task| !task.has_record)
+            && self.read_displacement()?.is_none()
+        {
+            // Beside a new file, any replaced one may have been renamed.
+            let mut files = plan.overlay_waiting_files(state.list_waiting_updates()?);
+            files.extend(plan.list_waiting_files(state, 1)?);
+            files
+        } else {
+            plan.list_waiting_files(state, 1)?
+        };
+        Ok(files.into_iter().map(|(path, _)| path).collect())
+    }
+}
+
 impl Locked<'_> {
     pub(super) fn checkout(&self, progress: Option<ProgressCallback>) -> Result<CheckoutReport> {
         self.checkout_with(progress, false, ViewScope::Present)
@@ -158,14 +190,17 @@ impl Locked<'_> {
     ) -> Result<CheckoutReport> {
         let workdir = self.workdir;
         let (tree, plan, key_check) = workdir.plan_with_views(scope)?;
+        let waiting = workdir.list_affected_waiting_files(&plan)?;
         let Plan {
             mut tasks,
-            waiting,
+            waiting: examined_paths,
+            mut unsearched,
             mut update,
             cursor,
             has_lost_bases,
             has_withheld_records,
             mtimes_ns,
+            ..
         } = plan;
         // Removals free names and space, and small files should not wait for large ones.
         sort_keeping_sets(
@@ -189,13 +224,12 @@ impl Locked<'_> {
         let cursor = (!has_lost_bases).then_some(&cursor);
         let mut report = self.run_batches(tasks, cursor, &key_check.failures, &progress)?;
         self.installer.discard_moved_files()?;
-        report.waiting.extend(waiting);
         report.has_committed = key_check.has_committed;
         let blocked = report.blocked.iter().map(|file| &file.path);
-        workdir.store_pending_permissions(&tree, report.waiting.iter().chain(blocked))?;
-        if report.waiting.is_empty() && report.blocked.is_empty() {
-            workdir.clear_displacement()?;
-        }
+        let incomplete =
+            Vec::from_iter(report.incomplete_files.iter().map(|(path, _)| path.clone()));
+        workdir
+            .store_pending_permissions(&tree, waiting.iter().chain(&incomplete).chain(blocked))?;
         drop(guard);
         workdir.finish_checkout_notices()?;
         self.check_out_directories()?;
@@ -206,16 +240,28 @@ impl Locked<'_> {
                 .push((Variable::HasLostBases, Some(Vec::new())));
         }
         self.update_timestamps(&mtimes_ns, &mut update);
+        update.absent_files.append(&mut report.incomplete_files);
         workdir.state.apply(&update)?;
         if has_withheld_records {
-            workdir.state.apply(&workdir.plan_checkout(&tree)?.update)?;
+            let mut plan = workdir.plan_checkout(&tree)?;
+            // Content may have arrived since the first plan.
+            let new_tasks = plan.tasks.into_iter().map(|task| (task.path, None));
+            let is_new =
+                |(path, _): &(TreePath, _)| !report.blocked.iter().any(|file| file.path == *path);
+            plan.update.pending.extend(new_tasks.filter(is_new));
+            workdir.state.apply(&plan.update)?;
+        }
+        let totals = workdir.state.get_absent_totals()?;
+        (report.waiting_count, report.waiting_bytes) = (totals.waiting_count, totals.waiting_bytes);
+        if report.waiting_count == 0 && report.blocked.is_empty() {
+            workdir.clear_displacement()?;
         }
         // After power loss, the next edit would supersede only the former base of a record.
         if has_withheld_records || !update.records.is_empty() {
             workdir.state.sync()?;
         }
         if self.adopt_ignored_files(&report.blocked)?
-            || report.preserved_count > 0 && !report.waiting.is_empty()
+            || report.preserved_count > 0 && report.waiting_count > 0
         {
             // A waiting file may have the content that was just stored, under its new name.
             let earlier = std::mem::replace(
@@ -225,10 +271,12 @@ impl Locked<'_> {
             report.written_count += earlier.written_count;
             report.removed_count += earlier.removed_count;
             report.has_committed |= earlier.has_committed;
-        } else if uses_intermediate_versions && !report.waiting.is_empty() && !has_lost_bases {
-            let mut paths = report.waiting.clone();
+        } else if uses_intermediate_versions && !has_lost_bases {
+            let mut paths = [examined_paths, incomplete].concat();
             paths.retain(|path| !key_check.failures.contains_key(path));
-            report.written_count += self.check_out_intermediate_versions(&tree, &paths)?;
+            unsearched.retain(|path| !key_check.failures.contains_key(path));
+            report.written_count +=
+                self.check_out_intermediate_versions(&tree, &paths, unsearched)?;
         }
         Ok(report)
     }
@@ -441,7 +489,7 @@ impl Locked<'_> {
                 // The edit keeps its record, but the deleted or purged version must not stay on disk.
                 workdir.state.unread_links.remove(&task.path);
             }
-            report.add_error(task.path.clone(), &error);
+            report.add_error(task, &error);
         }
         Ok(())
     }

@@ -211,25 +211,22 @@ impl Locked<'_> {
 }
 
 impl Workdir {
-    /// Returns `record` as that of `entry`, which has the same content, perhaps under another root.
-    /// The record keeps its root while the file is a custodian's last copy of that root.
-    pub(super) fn rebase_record(&self, record: Record, entry: &FileEntry) -> Result<Record> {
-        let (repository, mut content) = (&self.repository, entry.content.clone());
-        if let Some(root) = record.content.get_root()
-            && record.content != entry.content
-            && !repository.is_content_complete(&record.content)?
-        {
-            let custody = repository.manage_files().get_custodies(&[root])?[0];
-            let trust = repository.manage_files().get_compaction_trust()?;
-            if custody.is_custodian && custody.check_removal(Removal::Everything, trust).is_err() {
-                content = record.content;
-            }
+    /// Returns whether the file of `record` is a custodian's last copy of its root. `entry` has the same content, perhaps under another root.
+    pub(super) fn must_keep_root(&self, record: &Record, entry: &FileEntry) -> Result<bool> {
+        let repository = &self.repository;
+        let Some(root) = record
+            .content
+            .get_root()
+            .filter(|_| record.content != entry.content)
+        else {
+            return Ok(false);
+        };
+        if repository.is_content_complete(&record.content)? {
+            return Ok(false);
         }
-        Ok(Record {
-            base: entry.base.clone(),
-            content,
-            ..record
-        })
+        let custody = repository.manage_files().get_custodies(&[root])?[0];
+        let trust = repository.manage_files().get_compaction_trust()?;
+        Ok(custody.is_custodian && custody.check_removal(Removal::Everything, trust).is_err())
     }
 
     /// Requests the missing blocks of each outdated working file, without which no checkout replaces it.
@@ -252,11 +249,14 @@ impl Workdir {
     /// Returns the digests of the files in blocks that the directory may not show yet. Any other
     /// current file is either checked out under its own name or not selected.
     fn list_changed_digests(&self, tree: &Tree) -> Result<HashSet<Digest>> {
-        let cursor = self.state.get_checkout_cursor()?.map(|(cursor, _)| cursor);
-        let mut digests = HashSet::new();
-        super::wants::for_each_changed_block_file(tree, Some(self), cursor.as_ref(), |entry| {
-            Ok(_ = digests.insert(*entry.content.get_digest()))
-        })?;
-        Ok(digests)
+        let cursor = self.state.get_checkout_cursor()?;
+        let (mut changes, _) = tree.read_feed(cursor.as_ref().map(|cursor| &cursor.feed))?;
+        changes.add_paths(self.state.list_pending()?.into_iter().map(|(path, _)| path));
+        changes.add_paths(self.list_waiting_files()?);
+        changes.add_paths(tree.iter_conflict_copies()?.map(|copy| copy.path.clone()));
+        let files = tree.iter_block_files_in(&changes)?;
+        files
+            .map(|entry| Ok(*entry?.content.get_digest()))
+            .collect()
     }
 }

@@ -12,23 +12,28 @@ use crate::Result;
 
 impl Locked<'_> {
     /// Moves each of the `waiting` files to its newest complete version, and returns how many it wrote.
-    /// They stay pending. The state must have the checkout cursor and the pending paths of `tree`.
+    /// Those stay pending, and the others of `unsearched` no longer are. The state must have the checkout cursor and the pending paths of `tree`.
     pub(super) fn check_out_intermediate_versions(
         &self,
         tree: &Tree,
         waiting: &[TreePath],
+        unsearched: Vec<TreePath>,
     ) -> Result<usize> {
+        if waiting.is_empty() {
+            return Ok(0);
+        }
         let (tasks, state) = (
             self.workdir.plan_intermediate_versions(tree, waiting)?,
             &self.workdir.state,
         );
-        if tasks.is_empty() {
-            return Ok(0);
-        }
         let mut update = StateUpdate {
+            settled: unsearched,
             pending: Vec::from_iter(tasks.iter().map(|task| (task.path.clone(), None))),
             ..StateUpdate::default()
         };
+        if tasks.is_empty() {
+            return Ok(state.apply(&update).map(|()| 0)?);
+        }
         for variable in [Variable::CheckoutCursor, Variable::RecordCursor] {
             (update.variables).push((variable, state.get_variable(variable)?));
         }

@@ -8,9 +8,9 @@ use gannet_model::{STATE_DIRECTORY_NAME, custody::CustodyError};
 use gannet_platform::vfs as fs;
 
 use super::{
-    EvictOptions, EvictReport, MARKER_FILE_NAME, Workdir, WorkdirError, merge::VIEWS_EXTENSION,
-    priorities::PRIORITIES_EXTENSION, refill::REFILL_EXTENSION, release::Release,
-    selection::SELECTION_EXTENSION, wants::REQUESTS_EXTENSION,
+    EvictOptions, EvictReport, MARKER_FILE_NAME, Workdir, WorkdirError,
+    content_requests::REQUESTS_EXTENSION, merge::VIEWS_EXTENSION, priorities::PRIORITIES_EXTENSION,
+    refill::REFILL_EXTENSION, release::Release, selection::SELECTION_EXTENSION,
 };
 use crate::{FileManager, Result};
 

@@ -13,6 +13,7 @@ mod change_times;
 mod checkout;
 mod commit;
 mod commit_recovery;
+mod content_requests;
 mod custody;
 mod database;
 mod deletion_burst;
@@ -103,10 +104,12 @@ pub use self::{
         RowConflict, ToolFiles, has_rows,
     },
     notices::Notice,
+    plan::FeedMode,
     priorities::{ContentRequests, Priorities, PriorityRule},
     restore::RestoreReport,
     scope::Scope,
     selection::{Selection, SelectionRule},
+    state::RecordCursor,
     status::{ChangeKind, FileState, PendingFiles, UncommittedChange, UncommittedChanges},
     walk::{SkipReason, SkippedPath},
 };

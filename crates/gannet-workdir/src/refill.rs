@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CommitOptions, CommitReport, Locked, Scope, Workdir,
+    content_requests::{REQUESTS_EXTENSION, Requests},
     examine::compute_prefix_digest,
     filesystem::DirectoryCache,
     record::Record,
-    wants::{REQUESTS_EXTENSION, Requests},
 };
 use crate::{FileManager, ManageFiles, Result};
 

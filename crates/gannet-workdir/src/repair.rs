@@ -17,6 +17,16 @@ impl FileManager<'_> {
         }
     }
 
+    /// Has the next checkout, status and update of the wants examine every file.
+    pub fn reset_cursors(&self) -> Result<()> {
+        if let Ok(Some(workdir)) = Workdir::open_configured(self.repository) {
+            let _locked = workdir.lock()?;
+            workdir.state.reset_absent_files()?;
+        }
+        let store = self.repository.get_device().get_block_store()?;
+        Ok(store.reset_consumers(&self.repository.get_id())?)
+    }
+
     /// Empties the records. The next commit adopts the files that equal the tree, and deletes none.
     pub fn reset_workdir_state(&self) -> Result<()> {
         let Some(root) = self.repository.get_config()?.working_directory else {

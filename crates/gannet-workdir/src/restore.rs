@@ -196,7 +196,7 @@ impl FileManager<'_> {
                 }
             }
             report.checkout = locked.undo_deletions(missing_paths.clone())?;
-            for waiting in &report.checkout.waiting {
+            for waiting in &locked.workdir.list_waiting_files()? {
                 // A repeated restore finds nothing missing, because the first one has removed the records.
                 let may_be_repeated =
                     path == Some(waiting) || report.file_count == 0 && scope.contains(waiting);

@@ -28,9 +28,9 @@ pub(super) struct SelectedFile {
 
 /// The bytes of blocks in the home, and of working files.
 #[derive(Clone, Copy, Default)]
-struct Usage {
-    block_bytes: u64,
-    file_bytes: u64,
+pub(super) struct Usage {
+    pub block_bytes: u64,
+    pub file_bytes: u64,
 }
 
 /// The space above the reserve that no file has been given yet.
@@ -200,6 +200,31 @@ impl FileManager<'_> {
             }
         }
         Ok((fitting, others))
+    }
+
+    /// Returns `usage` plus the most that `files` will take.
+    pub(super) fn estimate_usage(&self, usage: Usage, files: &[SelectedFile]) -> Result<Usage> {
+        let has_workdir = self.repository.get_config()?.working_directory.is_some();
+        let sizes = files.iter().map(|file| estimate_stored_bytes(file.size));
+        let block_bytes = sizes.fold(0, u64::saturating_add);
+        Ok(usage.add_usage(Usage {
+            block_bytes,
+            file_bytes: block_bytes * u64::from(has_workdir),
+        }))
+    }
+
+    /// Returns whether `files` may not all fit beside `usage`.
+    pub(super) fn exceeds_space(&self, usage: Usage, files: &[SelectedFile]) -> Result<bool> {
+        Ok(!self
+            .measure_budget()?
+            .0
+            .has_room(self.estimate_usage(usage, files)?))
+    }
+
+    /// Returns whether `file_count` files with `byte_count` bytes in all certainly fit, as blocks and as working files.
+    pub fn has_space_for_files(&self, file_count: u64, byte_count: u64) -> Result<bool> {
+        let bytes = byte_count.saturating_add(file_count.saturating_mul(FILE_OVERHEAD_BYTES));
+        self.has_space_for(bytes, bytes)
     }
 
     /// Returns whether any space is left above the reserve after `block_bytes` in the home and

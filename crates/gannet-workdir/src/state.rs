@@ -1,6 +1,9 @@
 //! The database in `.gannet/`: each file's record, the paths that are behind the tree, and the
 //! journal of an unfinished commit or checkout.
 
+mod absent_files;
+mod record_log;
+
 use std::{
     collections::{HashMap, HashSet},
     path::Path,
@@ -20,8 +23,11 @@ use gannet_workdir_rules::UpdateChanges;
 use rusqlite::{Connection, OptionalExtension, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(crate) use self::absent_files::{AbsenceReason, AbsentFile, AbsentTotals};
+pub use self::record_log::RecordCursor;
 use super::{
     filesystem::FileStat,
+    plan::CheckoutCursor,
     record::{Record, decode_stat, is_removed_unread, set_removed_unread},
     unread_links::{LINK_DIRECTORY_NAME, UnreadLinks},
 };
@@ -48,6 +54,8 @@ const SCHEMA: Schema = Schema {
         // Variable 30 had samples of removed files. Release 0.4.0 would also ignore local ignore files and unknown bases.
         Migration::Sql("DELETE FROM variables WHERE name = 30;"),
         Migration::Sql("CREATE TABLE update_changes (path TEXT PRIMARY KEY, changes BLOB NOT NULL);"),
+        Migration::Sql(absent_files::MIGRATION),
+        Migration::Sql(record_log::MIGRATION),
     ],
     is_durable: false,
 };
@@ -58,7 +66,7 @@ const MAX_REMOVED_RECORDS: i64 = 100_000;
 /// A single stored value.
 #[derive(Clone, Copy)]
 pub(super) enum Variable {
-    /// The tree cursor up to which every changed path is checked out or listed as pending.
+    /// A [`CheckoutCursor`].
     CheckoutCursor = 1,
     /// A tree cursor that covers the base of every record.
     RecordCursor = 2,
@@ -124,6 +132,8 @@ pub(super) struct StateUpdate {
     pub pending: Vec<(TreePath, Option<String>)>,
     /// Paths that are no longer pending.
     pub settled: Vec<TreePath>,
+    /// Rows of absent files to write, or with `None` to remove.
+    pub absent_files: Vec<(TreePath, Option<AbsentFile>)>,
     /// Directory rows to write, or with `None` to remove.
     pub directories: Vec<(TreePath, Option<DirectoryState>)>,
     pub variables: Vec<(Variable, Option<Vec<u8>>)>,
@@ -152,17 +162,16 @@ impl State {
         // Only a query notices a damaged column name.
         self.find_content(0, &Digest::default())?;
         self.list_pending()?;
+        self.list_absent_files()?;
+        self.read_record_log(&RecordCursor::default())?;
         self.list_directories("", DirectoryState::Present)?;
         self.get_checkout_cursor()?;
         self.decode_variable(Variable::RecordCursor, TreeCursor::decode)?;
         self.for_each_record(|_, _| {})
     }
 
-    /// Returns [`Variable::CheckoutCursor`], with the digest of the selection that it is valid for.
-    pub fn get_checkout_cursor(&self) -> Result<Option<(TreeCursor, [u8; 32])>> {
-        self.decode_variable(Variable::CheckoutCursor, |reader| {
-            Ok((TreeCursor::decode(reader)?, reader.read_array()?))
-        })
+    pub fn get_checkout_cursor(&self) -> Result<Option<CheckoutCursor>> {
+        self.decode_variable(Variable::CheckoutCursor, CheckoutCursor::decode)
     }
 
     pub fn get_variable(&self, variable: Variable) -> Result<Option<Vec<u8>>> {
@@ -503,6 +512,7 @@ impl State {
         if update.records.is_empty()
             && update.pending.is_empty()
             && update.settled.is_empty()
+            && update.absent_files.is_empty()
             && update.rename_sources.is_empty()
             && update.directories.is_empty()
             && update.variables.is_empty()
@@ -664,6 +674,8 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
             .prepare_cached(sql)?
             .execute([MAX_REMOVED_RECORDS])?;
     }
+    absent_files::write_update(connection, update)?;
+    record_log::write_update(connection, update)?;
     let mut settle = connection.prepare_cached("DELETE FROM pending WHERE path = ?")?;
     for path in &update.settled {
         settle.execute([path.as_str()])?;

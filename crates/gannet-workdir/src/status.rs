@@ -8,7 +8,7 @@ use gannet_model::TreePath;
 use rayon::prelude::*;
 
 use super::{
-    BlockedFile, Workdir,
+    BlockedFile, FeedMode, Workdir,
     examine::find_unchanged_stat,
     filesystem::{DirectoryCache, FileStat},
     record::Record,
@@ -65,10 +65,14 @@ pub enum FileState {
 }
 
 /// The files of the tree that this device does not show in their current version.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PendingFiles {
-    /// The selected files whose content waits for a holder.
+    /// The first of the selected files whose content waits for a holder.
     pub waiting: Vec<TreePath>,
+    /// The number of all those files.
+    pub waiting_count: u64,
+    /// Their total size.
+    pub waiting_bytes: u64,
     /// The paths that the last checkout could not update.
     pub blocked: Vec<BlockedFile>,
     /// The number of other paths that the next checkout will update.
@@ -154,43 +158,79 @@ impl FileManager<'_> {
         tree: &Tree,
         workdir: Option<&Workdir>,
     ) -> Result<PendingFiles> {
-        let mut pending = PendingFiles::default();
-        let entries = match (self.get_selection()?.is_everything(), workdir) {
-            (true, Some(_)) => Vec::new(),
-            (true, None) => tree.iter_block_files()?.collect::<Result<_, _>>()?,
-            (false, _) => tree.list_files(None)?,
+        self.find_pending_files_with(tree, workdir, usize::MAX, FeedMode::Incremental)
+    }
+
+    /// Like [`Self::find_pending_files`], but it lists at most `max_waiting_count` waiting files. [`FeedMode::Full`] writes nothing.
+    pub fn find_pending_files_with(
+        &self,
+        tree: &Tree,
+        workdir: Option<&Workdir>,
+        max_waiting_count: usize,
+        mode: FeedMode,
+    ) -> Result<PendingFiles> {
+        let Some(workdir) = workdir else {
+            return self.find_bare_pending_files(tree, max_waiting_count);
         };
-        let states = self.get_file_states(&entries, workdir)?;
+        let plan = match (mode, workdir.try_lock()) {
+            (FeedMode::Full, _) => workdir.plan_full_checkout(tree)?,
+            // `tree` may be older than a commit that ended before the lock was taken.
+            (_, Ok(Some(locked)))
+                if tree.get_history_cursor().history
+                    == self.repository.get_state()?.get_totals().cursor =>
+            {
+                locked.refresh_plan(tree)?
+            }
+            _ => workdir.plan_checkout(tree)?,
+        };
+        let waiting = plan.list_waiting_files(&workdir.state, max_waiting_count)?;
+        let totals = plan.get_absent_totals(&workdir.state)?;
+        let mut pending = PendingFiles {
+            waiting_count: match waiting.len() < max_waiting_count {
+                true => waiting.len() as u64,
+                false => totals.waiting_count.max(waiting.len() as u64),
+            },
+            waiting: waiting.into_iter().map(|(path, _)| path).collect(),
+            waiting_bytes: totals.waiting_bytes,
+            not_selected_count: totals.unselected_count as usize,
+            ..PendingFiles::default()
+        };
+        let mut reasons: HashMap<_, _> = workdir.state.list_pending()?.into_iter().collect();
+        for task in plan.tasks {
+            match reasons.remove(&task.path).flatten() {
+                Some(reason) => pending.blocked.push(BlockedFile {
+                    path: task.path,
+                    reason,
+                }),
+                None => pending.outdated_count += 1,
+            }
+        }
+        Ok(pending)
+    }
+
+    fn find_bare_pending_files(
+        &self,
+        tree: &Tree,
+        max_waiting_count: usize,
+    ) -> Result<PendingFiles> {
+        let mut pending = PendingFiles::default();
+        let entries: Vec<_> = match self.get_selection()?.is_everything() {
+            true => tree.iter_block_files()?.collect::<Result<_, _>>()?,
+            false => tree.list_files(None)?,
+        };
+        let states = self.get_file_states(&entries, None)?;
         for (entry, state) in entries.into_iter().zip(states) {
             match state {
                 FileState::NotSelected => pending.not_selected_count += 1,
-                FileState::Waiting if workdir.is_none() => pending.waiting.push(entry.path),
-                _ => {}
+                FileState::Waiting => {
+                    pending.waiting_count += 1;
+                    pending.waiting_bytes = pending.waiting_bytes.saturating_add(entry.size);
+                    pending.waiting.push(entry.path);
+                }
+                FileState::Complete => {}
             }
         }
-        if let Some(workdir) = workdir {
-            let plan = match workdir.try_lock() {
-                // `tree` may be older than a commit that ended before the lock was taken.
-                Ok(Some(locked))
-                    if tree.get_cursor()?.history
-                        == self.repository.get_state()?.get_totals().cursor =>
-                {
-                    locked.refresh_plan(tree)?
-                }
-                _ => workdir.plan_checkout(tree)?,
-            };
-            let mut reasons: HashMap<_, _> = workdir.state.list_pending()?.into_iter().collect();
-            pending.waiting = plan.waiting;
-            for task in plan.tasks {
-                match reasons.remove(&task.path).flatten() {
-                    Some(reason) => pending.blocked.push(BlockedFile {
-                        path: task.path,
-                        reason,
-                    }),
-                    None => pending.outdated_count += 1,
-                }
-            }
-        }
+        pending.waiting.truncate(max_waiting_count);
         Ok(pending)
     }
 

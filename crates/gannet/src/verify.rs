@@ -269,6 +269,7 @@ impl Device {
                 // An application may keep the secret, without which no manifest can be read.
                 if self.local.get_secret().is_ok() {
                     repository.manage_files().check_compacted_roots()?;
+                    report.record_damage(repository.verify_status_cursors())?;
                 }
                 let (id, mut roots) = (repository.get_id(), repository.list_lost_roots()?);
                 let missing_roots = repository.list_missing_roots()?;
@@ -371,6 +372,12 @@ impl Device {
             if let Err(error) = verify_tree(&repository) {
                 self.local.close_idle_indexes(&repository.get_id());
                 reset_index(&repository.local.get_index_path())?;
+                repaired.push(error.to_string());
+            }
+            if let Err(error) = repository.verify_status_cursors()
+                && error.is_damage()
+            {
+                repository.manage_files().reset_cursors()?;
                 repaired.push(error.to_string());
             }
         }

@@ -123,16 +123,15 @@ pub fn apply_bundle(context: &mut Context, path: &Path) -> Result<()> {
         Some(_) => LostBasePolicy::CommitEdited,
     };
     commit_if_possible(context.ui, workdir.as_ref(), lost_base_policy);
-    let pending_paths = match &workdir {
-        Some(workdir) => check_out_with_progress(context.ui, workdir)?.waiting,
+    let files_pending = match &workdir {
+        Some(workdir) => check_out_with_progress(context.ui, workdir)?.waiting_count,
         None => {
             repository
                 .find_pending_files(&repository.get_tree()?, None)?
-                .waiting
+                .waiting_count
         }
     };
     super::releases::erase_released_content(&repository, workdir.as_ref())?;
-    let files_pending = pending_paths.len() as u64;
     let mut report = SyncReport {
         operations_received: bundle.operation_count,
         bytes_received: bundle.byte_count,

@@ -397,3 +397,65 @@ fn compacted_author_keeps_its_version_when_equal_content_arrives_under_another_r
         assert!(alice.run_ok(&["cat", "data.bin", "--at", &version]).stdout == content);
     }
 }
+
+/// Enough files for the status to store its cursor.
+const MANY_FILE_COUNT: u64 = 100;
+const SMALL_SIZE: u64 = 5000;
+
+fn write_many_files(device: &Device) {
+    for index in 0..MANY_FILE_COUNT {
+        device.write_file(
+            &format!("{index}.bin"),
+            generate_bytes(index, SMALL_SIZE as usize),
+        );
+    }
+}
+
+#[test]
+fn stored_status_does_not_outlive_the_content_of_a_wiped_relay() {
+    let environment = Environment::new();
+    let mut relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    write_many_files(&alice);
+    alice.run_ok(&["sync"]);
+    alice.run_ok(&["evict", "7.bin", "--trust-relay"]);
+    assert_summary(&alice, json!(["safe"]));
+    relay.wipe();
+    alice.run_ok(&["sync"]);
+    // The second status continues from the cursor of the first.
+    for _ in 0..2 {
+        assert_summary(
+            &alice,
+            json!(["needs_attention", ["cannot_supply", 1, SMALL_SIZE]]),
+        );
+    }
+    alice.run_ok(&["verify"]);
+}
+
+#[test]
+fn stored_status_reports_unheld_content_that_arrives_from_a_device() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    sync_directly(&bob, &alice);
+    write_many_files(&alice);
+    alice.run_ok(&["sync", "--no-content"]);
+    bob.run(&["sync"]).assert_status(3);
+    let total_bytes = MANY_FILE_COUNT * SMALL_SIZE;
+    assert_summary(
+        &bob,
+        json!([
+            "pending",
+            ["waiting_for_content", MANY_FILE_COUNT, total_bytes]
+        ]),
+    );
+    sync_directly(&bob, &alice);
+    assert_summary(
+        &bob,
+        json!([
+            "pending",
+            ["carried_not_held", MANY_FILE_COUNT, total_bytes]
+        ]),
+    );
+    bob.run_ok(&["verify"]);
+}

@@ -150,6 +150,7 @@ impl TreeIndex {
             overlay: mem::take(&mut self.overlay),
             index: self,
             layout: OnceCell::new(),
+            last_page: Default::default(),
             owner: Some(owner.clone()),
         })
     }

@@ -52,6 +52,10 @@ pub trait BaseSource {
     fn find_view(&self, _path: &TreePath, _live: &[VersionRef]) -> Option<HeldFile> {
         None
     }
+    /// Like [`Self::find_view`], unless the same versions may later have another view.
+    fn find_final_view(&self, path: &TreePath, live: &[VersionRef]) -> Option<HeldFile> {
+        self.find_view(path, live)
+    }
     /// Returns a value that changes whenever a result of [`Self::find_view`] may, if there is one.
     fn get_view_revision(&self) -> Option<u64> {
         None

@@ -6,6 +6,7 @@ mod delta;
 mod diff;
 mod directories;
 mod entry;
+mod feed;
 mod file_sets;
 mod index;
 mod intermediate;
@@ -21,7 +22,12 @@ mod state;
 mod unsupported;
 mod versions;
 
-use std::{cell::OnceCell, collections::BTreeMap, mem, ops::Bound};
+use std::{
+    cell::{Cell, OnceCell},
+    collections::BTreeMap,
+    mem,
+    ops::Bound,
+};
 
 use gannet_core::{Cursor, History, OperationId, RepositoryId};
 use gannet_store::StoreError;
@@ -31,6 +37,7 @@ pub use self::{
     conflict::CONFLICT_MARKER,
     diff::FileDifference,
     entry::{Conflict, FileEntry, TreeCursor},
+    feed::{Completions, FeedCursor, MAX_UNSTORED_VISIT_COUNT, TreeChanges},
     layout::{BaseSource, HeldFile},
     past::PastState,
 };
@@ -58,6 +65,8 @@ pub struct Tree {
     /// The index below `overlay`. Its connection holds a read transaction until the tree is dropped.
     index: TreeIndex,
     layout: OnceCell<Layout>,
+    /// The page of the last lookup. Most callers look paths up in order.
+    last_page: Cell<Option<pages::Page>>,
     /// The operation of the last [`Tree::rewind`].
     rewound_operation: Option<OperationId>,
     /// The repository whose device keeps `index` for reuse when the tree is dropped.
@@ -207,9 +216,11 @@ impl Tree {
     /// `None` means that any path may differ: the membership or the conflict copies changed, the
     /// history was restored, or the index was repaired or written by another build.
     pub fn list_changed_paths(&self, since: &TreeCursor) -> Result<Option<Vec<TreePath>>> {
-        (self.find_unchanged_position(since)?)
-            .map(|position| self.list_paths_changed_after(position))
-            .transpose()
+        let current = self.get_cursor()?;
+        let is_comparable = current == *since
+            || current.conflict_digest == since.conflict_digest
+                && self.is_extension(&since.history)?;
+        (is_comparable.then(|| self.list_paths_changed_after(since.history.position))).transpose()
     }
 
     /// Returns the paths that a segment above `position` changes, ascending.
@@ -221,15 +232,6 @@ impl Tree {
     /// Returns the position of the last operation that the tree reflects.
     pub fn get_position(&self) -> u64 {
         self.overlay.progress.cursor.position
-    }
-
-    /// Returns a position such that only paths changed above it differ from the tree at `since`, if there is one.
-    pub fn find_unchanged_position(&self, since: &TreeCursor) -> Result<Option<u64>> {
-        let current = self.get_cursor()?;
-        let is_comparable = current == *since
-            || (current.conflict_digest == since.conflict_digest
-                && self.is_extension(&since.history)?);
-        Ok(is_comparable.then_some(since.history.position))
     }
 
     /// Returns whether only changes operations were admitted after `cursor`.
@@ -250,7 +252,15 @@ impl Tree {
 
     fn read_state(&self, path: &str) -> Result<PathState> {
         match (self.overlay.states.get(path), self.get_connection()) {
-            (None, Some(connection)) => self.check(PageReader::new(connection).read_state(path)),
+            (None, Some(connection)) => {
+                let mut reader = PageReader {
+                    connection,
+                    page: self.last_page.take(),
+                };
+                let state = self.check(reader.read_state(path));
+                self.last_page.set(reader.page);
+                state
+            }
             (state, _) => Ok(state.cloned().unwrap_or_default()),
         }
     }

@@ -69,13 +69,13 @@ pub(super) enum Filter<'a> {
 
 /// Reads the states of nearby paths, keeping the last page.
 pub(super) struct PageReader<'a> {
-    connection: &'a Connection,
-    page: Option<Page>,
+    pub connection: &'a Connection,
+    pub page: Option<Page>,
 }
 
 /// The paths from `first_path` up to `next_path`. The first page has an empty `first_path`.
 #[derive(Default)]
-struct Page {
+pub(super) struct Page {
     first_path: String,
     next_path: Option<String>,
     entries: Entries,

@@ -111,9 +111,7 @@ impl Tree {
     /// Returns the paths whose live versions may differ from those at `since`, which is a result of
     /// [`Self::get_history_cursor`], and the directories above them. `None` stands for every path.
     pub fn list_affected_paths(&self, since: &TreeCursor) -> Result<Option<Vec<TreePath>>> {
-        if self.get_history_cursor().conflict_digest != since.conflict_digest
-            || !self.is_extension(&since.history)?
-        {
+        if !self.continues_versions(since)? {
             return Ok(None);
         }
         let mut paths = self.list_paths_changed_after(since.history.position)?;
@@ -142,7 +140,7 @@ fn find_settled_view(
         return None;
     }
     let live = &state.live;
-    let view = source.find_view(path, &Vec::from_iter(live.iter().map(Version::to_ref)))?;
+    let view = source.find_final_view(path, &Vec::from_iter(live.iter().map(Version::to_ref)))?;
     let view = view.into_view_entry(FileEntry::from_equal_versions(path, live, live.len() - 1));
     let members = list_entries(path, live);
     (view.is_view()

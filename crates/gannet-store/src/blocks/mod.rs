@@ -62,6 +62,8 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::digests::DIGEST_UPGRADE),
         Migration::Sql(transfer::previews::PREVIEW_UPGRADE),
         Migration::Sql(sealed::SEALED_UPGRADE),
+        Migration::Sql(transfer::consumers::CONSUMER_UPGRADE),
+        Migration::Sql(transfer::wants::REPAIR_UPGRADE),
     ],
     is_durable: true,
 };
@@ -450,6 +452,7 @@ fn open_exclusive_index(path: &Path) -> Result<Database, DatabaseError> {
                 dropped::VERSION_5_UPGRADE,
                 dropped::VERSION_6_UPGRADE,
                 sealed::SEALED_UPGRADE,
+                transfer::consumers::CONSUMER_UPGRADE,
             ];
             let statements = (statements.concat())
                 .replace("CREATE TABLE ", "CREATE TABLE memory.")

@@ -1,6 +1,7 @@
 //! The state of block transfer. It shares the block index's file, so that one transaction covers
 //! both and a restored backup holds both as of one moment. `docs/blocks.md` describes it.
 
+pub(crate) mod consumers;
 pub(crate) mod digests;
 mod erasure;
 mod partials;
@@ -11,6 +12,7 @@ pub(crate) mod registration;
 mod released;
 mod remotes;
 mod roots;
+pub(crate) mod want_updates;
 pub(crate) mod wants;
 pub(crate) mod watches;
 pub(crate) mod withdrawn;

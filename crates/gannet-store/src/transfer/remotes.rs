@@ -11,7 +11,10 @@ use gannet_core::{
 };
 use rusqlite::{Connection, OptionalExtension, Row};
 
-use super::roots::{get_counters, read_root};
+use super::{
+    consumers::advance_revision,
+    roots::{get_counters, read_root},
+};
 use crate::{BlockStore, StoreError};
 
 impl BlockStore {
@@ -227,7 +230,13 @@ pub(super) fn insert_acknowledgements(
         .execute((repository, remote, is_held))?;
     let mut insert =
         connection.prepare_cached("REPLACE INTO acknowledgements VALUES (?1, ?2, ?3, ?4)")?;
+    let mut select_held = connection.prepare_cached(
+        "SELECT 1 FROM acknowledgements WHERE repository = ?1 AND remote = ?2 AND root = ?3 AND is_held",
+    )?;
     for root in roots {
+        if !is_held && select_held.exists((repository, remote, &root.0))? {
+            advance_revision(connection, repository)?;
+        }
         insert.execute((repository, remote, &root.0, is_held))?;
         super::previews::delete_preview(connection, repository, root)?;
     }
@@ -278,6 +287,7 @@ pub(super) fn drop_acknowledgements(
             connection
                 .prepare_cached("DELETE FROM offer_cursors WHERE repository = ?1 AND remote = ?2")?
                 .execute([repository, remote])?;
+            advance_revision(connection, repository)?;
         }
     }
     connection

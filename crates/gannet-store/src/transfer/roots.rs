@@ -8,6 +8,7 @@ use gannet_core::{
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
 use super::{
+    consumers::advance_revision,
     registration::require_registration,
     wants::{contains_want, delete_want, finish_want, request_repair},
     withdrawn::{get_withdrawal, invalidate_applied},
@@ -92,6 +93,7 @@ impl BlockStore {
         roots: &[BlockId],
     ) -> Result<(), StoreError> {
         self.write_repository(repository, |connection, number| {
+            advance_revision(connection, number)?;
             roots.iter().try_for_each(|root| {
                 delete_want(connection, number, root)?;
                 lose_root(connection, number, root)
@@ -120,6 +122,7 @@ impl BlockStore {
             return Ok(());
         }
         self.write_repository(repository, |connection, number| {
+            advance_revision(connection, number)?;
             for root in &roots {
                 delete_want(connection, number, root)?;
                 lose_root(connection, number, root)?;
@@ -549,7 +552,7 @@ pub(super) fn record_lost_root(
     connection
         .prepare_cached("REPLACE INTO losses SELECT ?1, sequence FROM transfer_counters")?
         .execute([repository])?;
-    Ok(())
+    advance_revision(connection, repository)
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The roots to fetch, in the order of their classes.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use gannet_core::{
     BlockId, RepositoryId, TransferClass,
@@ -9,8 +9,8 @@ use gannet_core::{
 };
 use rusqlite::{Connection, Row};
 
-use super::{roots::contains_root, watches::forget_root, withdrawn::get_withdrawal};
-use crate::{BlockStore, StoreError, blocks::index::get_repository_number};
+use super::{want_updates::delete_sources, watches::forget_root};
+use crate::{BlockStore, StoreError};
 
 /// Adds `class`, an index of [`TransferClass::ALL`], and [`WantedRoot::successor`] to `wants`.
 pub(crate) const CLASS_UPGRADE: &str = "
@@ -24,80 +24,11 @@ pub(crate) const CLASS_UPGRADE: &str = "
     CREATE INDEX wants_by_successor ON wants (repository, successor) WHERE successor IS NOT NULL;
 ";
 
+/// Spares each commit a scan of the wants.
+pub(crate) const REPAIR_UPGRADE: &str =
+    "CREATE INDEX repair_wants ON wants (repository, is_repair) WHERE is_repair;";
+
 impl BlockStore {
-    /// Wants each of `roots`, given with its size, that is not complete, and drops every other want
-    /// except those for damaged content. It writes only if something changes.
-    pub fn set_wants(
-        &self,
-        repository: &RepositoryId,
-        roots: &[(BlockId, u64)],
-    ) -> Result<(), StoreError> {
-        let roots = roots.iter().map(|&(id, bytes)| WantedRoot::new(id, bytes));
-        self.update_wants(repository, &Vec::from_iter(roots), || true)
-    }
-
-    /// Like [`Self::set_wants`], but leaves the stored wants as they are unless `is_current`, which is called after
-    /// they are read. Another process may have added them from a later state than that of `roots`.
-    /// A root that is listed twice takes its lesser class, and is a fallback only if both are.
-    pub fn update_wants(
-        &self,
-        repository: &RepositoryId,
-        roots: &[WantedRoot],
-        is_current: impl FnOnce() -> bool,
-    ) -> Result<(), StoreError> {
-        self.reconcile_repository(repository)?;
-        let mut expected = HashMap::<_, &WantedRoot>::new();
-        for root in roots {
-            let entry = expected.entry(root.id).or_insert(root);
-            if (root.successor.is_some(), root.class) < (entry.successor.is_some(), entry.class) {
-                *entry = root;
-            }
-        }
-        let (mut added, mut changed, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
-        self.read_repository(repository, |connection, number| {
-            let mut select = connection.prepare_cached(
-                "SELECT id, bytes, class, successor, is_repair > 0 FROM wants WHERE repository = ?1",
-            )?;
-            for row in select.query_map([number], |row| Ok((read_want(row)?, row.get(4)?)))? {
-                let (stored, is_repair): (_, bool) = row?;
-                match expected.remove(&stored.id) {
-                    Some(root) if (root.class, root.successor) == (stored.class, stored.successor) => {}
-                    Some(root) if is_repair && root.successor.is_some() => {}
-                    Some(root) => changed.push(root),
-                    None => dropped.extend((!is_repair).then_some(stored.id)),
-                }
-            }
-            for (id, root) in &expected {
-                if !contains_root(connection, number, id)?
-                    && get_withdrawal(connection, number, id)?.is_none_or(|root| !root.is_approved)
-                {
-                    added.push(*root);
-                }
-            }
-            Ok(())
-        })?;
-        if dropped.len() + changed.len() > 0 && !is_current() {
-            (dropped, changed) = Default::default();
-        }
-        if added.is_empty() && changed.is_empty() && dropped.is_empty() {
-            return Ok(());
-        }
-        self.get_index().write_recomputable(|connection| {
-            let number = get_repository_number(connection, repository)?;
-            for id in &dropped {
-                delete_want(connection, number, id)?;
-            }
-            let mut update = connection.prepare_cached(
-                "UPDATE wants SET class = ?3, successor = ?4 WHERE repository = ?1 AND id = ?2",
-            )?;
-            for root in &changed {
-                let successor = root.successor.map(|id| id.0);
-                update.execute((number, &root.id.0, root.class as u8, successor))?;
-            }
-            (added.iter()).try_for_each(|root| insert_want(connection, number, root))
-        })
-    }
-
     /// Returns the bytes of the blocks of `root` that are not held, or `None` without its top block.
     /// A missing manifest or base counts with its whole tree.
     pub fn measure_missing_bytes(
@@ -204,6 +135,7 @@ pub(super) fn delete_want(
     let was_wanted = delete.execute((repository, &id.0))? > 0;
     if was_wanted {
         forget_root(connection, repository, id)?;
+        delete_sources(connection, repository, id)?;
     }
     Ok(was_wanted)
 }
@@ -222,13 +154,14 @@ pub(super) fn finish_want(
         for id in delete.query_map((repository, successor), |row| row.get(0))? {
             let id = id?;
             forget_root(connection, repository, &BlockId(id))?;
+            delete_sources(connection, repository, &BlockId(id))?;
             ids.push(id);
         }
     }
     Ok(())
 }
 
-fn insert_want(
+pub(super) fn insert_want(
     connection: &Connection,
     repository: i64,
     root: &WantedRoot,
@@ -247,7 +180,7 @@ fn insert_want(
 }
 
 /// Reads the columns `id, bytes, class, successor`.
-fn read_want(row: &Row) -> rusqlite::Result<WantedRoot> {
+pub(super) fn read_want(row: &Row) -> rusqlite::Result<WantedRoot> {
     let class = TransferClass::ALL.get(row.get::<_, usize>(2)?);
     Ok(WantedRoot {
         id: BlockId(row.get(0)?),

@@ -392,6 +392,7 @@ fn set_withdrawal(
     root: &BlockId,
     state: Option<ReleasedRoot>,
 ) -> Result<(), StoreError> {
+    super::consumers::advance_revision(connection, repository)?;
     let Some(state) = state else {
         connection
             .prepare_cached("DELETE FROM withdrawn_roots WHERE repository = ?1 AND id = ?2")?

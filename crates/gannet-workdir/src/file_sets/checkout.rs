@@ -1,50 +1,15 @@
 //! Holds back every part of a set while one of them cannot be updated.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use gannet_local::Tree;
 use gannet_model::{FileSet, TreePath};
 
 use crate::{
-    Result, Workdir,
-    destination::Inspector,
-    error::CheckoutError,
-    filesystem::DirectoryCache,
-    omitted::OmittedStatExt,
-    plan::{PlannedTask, Task},
-    state::StateUpdate,
+    Result, Workdir, destination::Inspector, error::CheckoutError, filesystem::DirectoryCache,
+    omitted::OmittedStatExt, plan::Task,
 };
 
 impl Workdir {
-    /// Moves the `tasks` of each set with a part in `waiting` there too. In each set that is behind
-    /// the tree, it also withholds the records of the parts whose content stays, since an edit of
-    /// the old set must not supersede a part of the new one. Returns whether it withheld any.
-    pub(crate) fn plan_whole_sets(
-        &self,
-        tree: &Tree,
-        tasks: &mut Vec<PlannedTask>,
-        waiting: &mut Vec<TreePath>,
-        update: &mut StateUpdate,
-    ) -> Result<bool> {
-        let waiting_parts = list_set_parts(tree, waiting.iter())?;
-        let outdated_parts = list_set_parts(tree, tasks.iter().map(|task| &task.path))?;
-        for task in tasks.extract_if(.., |task| waiting_parts.contains(&task.path)) {
-            match task.size {
-                Some(_) => waiting.push(task.path),
-                None => update.pending.push((task.path, None)),
-            }
-        }
-        waiting.sort();
-        let pending_count = update.pending.len();
-        let withheld = update.records.extract_if(.., |(path, _)| {
-            waiting_parts.contains(path) || outdated_parts.contains(path)
-        });
-        update
-            .pending
-            .extend(withheld.map(|(path, _)| (path, None)));
-        Ok(update.pending.len() > pending_count)
-    }
-
     /// Returns an error for one task of each set that has an edited, missing or open part without a task.
     pub(crate) fn inspect_other_parts<'t>(
         &self,
@@ -110,20 +75,4 @@ pub fn fail_whole_sets<'t, T>(
         }));
         failure.is_none()
     });
-}
-
-/// Returns the possible paths of all parts of the sets that `paths` belong to in `tree`.
-fn list_set_parts<'a>(
-    tree: &Tree,
-    paths: impl Iterator<Item = &'a TreePath>,
-) -> Result<HashSet<TreePath>> {
-    let mut parts = HashSet::new();
-    for set in BTreeSet::from_iter(paths.filter_map(|path| FileSet::find(path))) {
-        for main_path in set.list_main_paths() {
-            if tree.get_file(&main_path)?.is_some() {
-                parts.extend(set.list_paths());
-            }
-        }
-    }
-    Ok(parts)
 }

@@ -345,6 +345,18 @@ impl FileManager<'_> {
         self.find_view(&to_base(path, &outcomes.find_outcome(path, live)?.members))
     }
 
+    /// Like [`Self::find_current_view`], unless release 0.3.0 computed that view.
+    pub(crate) fn find_final_view(
+        &self,
+        outcomes: &Outcomes,
+        path: &TreePath,
+        live: &[VersionRef],
+    ) -> Option<HeldFile> {
+        let base = to_base(path, &outcomes.find_outcome(path, live)?.members);
+        let view = ViewDirectory::new(self.repository).read_view(&base)?;
+        view.has_current_rules.then(|| view.to_held_file(&base))
+    }
+
     /// Returns whether the last automatic merge of some file ended with an I/O error.
     pub fn has_failed_merges(&self) -> bool {
         (Outcomes::read(self.repository).by_path.values()).any(|outcome| outcome.has_failed)

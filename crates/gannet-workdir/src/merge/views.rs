@@ -44,7 +44,7 @@ pub(super) struct View {
 }
 
 impl View {
-    fn to_held_file(&self, base: &Base) -> HeldFile {
+    pub fn to_held_file(&self, base: &Base) -> HeldFile {
         HeldFile {
             base: base.clone(),
             content: ContentRef::Inline { hash: self.digest },

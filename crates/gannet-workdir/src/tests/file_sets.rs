@@ -81,7 +81,7 @@ fn an_update_waits_for_every_part() {
     alice.write_file("roads.dbf", "a".repeat(10_000));
     alice.commit();
     bob.pull_operations(&alice);
-    assert_eq!(bob.checkout().waiting.len(), 3);
+    assert_eq!(bob.checkout().waiting_count, 3);
     assert_eq!(list_sets(&bob), ["dbf=0 qix=0 shp=0 shx=0"]);
     converge(&bob, &alice);
     write_set(&bob, "shx=b");

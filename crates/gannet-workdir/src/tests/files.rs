@@ -152,7 +152,7 @@ fn file_waits_for_its_content_and_keeps_its_old_version_meanwhile() {
     left.write_file("file", generate_bytes(1, 600_000));
     left.commit();
     right.pull_operations(&left);
-    assert_eq!(right.checkout().waiting, [parse_path("file")]);
+    assert_eq!(right.check_out_and_list_waiting(), [parse_path("file")]);
     assert_eq!(right.read_text("file").unwrap(), "old");
     assert_eq!(right.commit().operation_ids, []);
     converge(&left, &right);
@@ -173,7 +173,7 @@ fn lost_block_makes_the_file_wait_and_is_fetched_again() {
     );
     let (id, _) = store.list_blocks(&repository, None, 1).unwrap()[0];
     store.delete_blocks(&repository, &[id]).unwrap();
-    assert_eq!(right.checkout().waiting, [parse_path("file")]);
+    assert_eq!(right.check_out_and_list_waiting(), [parse_path("file")]);
     assert_eq!(right.read_files(), Files::new());
     converge(&left, &right);
 }

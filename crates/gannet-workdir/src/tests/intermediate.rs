@@ -31,12 +31,16 @@ fn newest_complete_version_is_shown_and_the_path_stays_waiting() {
         for expected_count in [1, 0] {
             let report = local.checkout();
             assert_eq!(report.written_count, expected_count);
-            assert_eq!(report.waiting, [parse_path(PATH)]);
+            assert_eq!(report.waiting_count, 1);
+            assert_eq!(
+                local.workdir.list_waiting_files().unwrap(),
+                [parse_path(PATH)]
+            );
             assert!(local.read_files()[PATH] == generate_version(2));
             assert_eq!(local.commit().operation_ids, []);
         }
         local.pull_content(&remote);
-        assert_eq!(local.checkout().waiting, []);
+        assert_eq!(local.checkout().waiting_count, 0);
         assert!(local.read_files()[PATH] == generate_version(3));
     }
 }

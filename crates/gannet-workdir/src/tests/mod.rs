@@ -9,6 +9,7 @@ mod databases;
 mod directories;
 pub(super) mod durability;
 mod edit_log;
+mod feed;
 mod file_sets;
 mod files;
 mod intermediate;
@@ -199,6 +200,12 @@ impl Replica {
         self.workdir.checkout(None).unwrap()
     }
 
+    fn check_out_and_list_waiting(&self) -> Vec<TreePath> {
+        let (report, paths) = (self.checkout(), self.workdir.list_waiting_files().unwrap());
+        assert_eq!(report.waiting_count, paths.len() as u64);
+        paths
+    }
+
     fn pull_operations(&self, source: &Replica) {
         let (repository, source) = (self.get_repository(), source.get_repository());
         let end = source.get_state().unwrap().get_position();
@@ -212,6 +219,14 @@ impl Replica {
 
     /// Fetches the wanted content that `source` has, and has each side note that the other holds it.
     fn pull_content(&self, source: &Replica) {
+        self.pull_selected_content(source, |_| true);
+    }
+
+    fn pull_selected_content(
+        &self,
+        source: &Replica,
+        mut is_selected: impl FnMut(&gannet_core::BlockId) -> bool,
+    ) {
         self.get_repository().manage_files().update_wants().unwrap();
         let repository = self.get_repository().get_id();
         let [target_store, source_store] = [self, source].map(|replica| {
@@ -225,6 +240,7 @@ impl Replica {
             let Some(root) = source_store
                 .measure_root(&repository, want.root.id)
                 .unwrap()
+                .filter(|root| is_selected(&root.id))
             else {
                 continue;
             };
@@ -309,7 +325,7 @@ fn converge(left: &Replica, right: &Replica) {
     for (target, source) in [(left, right), (right, left)] {
         target.pull(source);
         let report = target.checkout();
-        assert_eq!((report.waiting, report.blocked), (vec![], vec![]));
+        assert_eq!((report.waiting_count, report.blocked), (0, vec![]));
     }
     assert!(left.list_versions() == right.list_versions());
     for replica in [left, right] {

@@ -418,7 +418,15 @@ impl SyncReport {
                 count,
             });
         }
-        count_awaited_files(repository, &checkout.waiting, self)
+        let (count, files) = (checkout.waiting_count, repository.manage_files());
+        if count == 0 || files.has_space_for_files(count, checkout.waiting_bytes)? {
+            return Ok(count);
+        }
+        let workdir = crate::workdir::Workdir::open_configured(repository)?;
+        let waiting = workdir
+            .map(|workdir| workdir.list_waiting_files())
+            .transpose()?;
+        count_awaited_files(repository, &waiting.unwrap_or_default(), self)
     }
 }
 

@@ -9,12 +9,13 @@ use gannet_sync::session::Refusal;
 use serde::Serialize;
 
 use super::{
-    AuthorIndex, Problem, ProblemFile, ProblemKind, Status, serialization::serialize_text,
+    AuthorIndex, Problem, ProblemFile, ProblemKind, Status, replication_cursor::ReplicationCursor,
+    serialization::serialize_text,
 };
 use crate::{
     FileEntry, Repository, Result, Tree,
     network::FailureKind,
-    workdir::{Priorities, Workdir},
+    workdir::{FeedMode, Priorities, Workdir},
 };
 
 /// The files whose acknowledgements are read at once.
@@ -70,10 +71,11 @@ impl Repository {
     }
 
     /// Adds the remotes, and the work that no relay holds, to `status`.
-    pub(super) fn examine_holding(
+    pub(super) fn compute_replication_status(
         &self,
         tree: &Tree,
         workdir: Option<&Workdir>,
+        mode: FeedMode,
         status: &mut Status,
     ) -> Result<()> {
         let (id, history, state) = (self.get_id(), self.get_history()?, self.get_state()?);
@@ -129,7 +131,10 @@ impl Repository {
         let (relay_keys, coverages): (Vec<_>, Vec<_>) =
             relays.map(|relay| (relay.key, relay.held.clone())).unzip();
         status.blocks_not_held = blocks.count_not_held(&id, &relay_keys)?;
+        let (mut changes, mut cursor) =
+            ReplicationCursor::read_changes(self, (tree, workdir), &status.remotes, mode)?;
         let mut examination = Examination {
+            reported_paths: Vec::new(),
             repository: self,
             workdir,
             status,
@@ -162,6 +167,8 @@ impl Repository {
                 .unheld_depths
                 .insert(entry.position, entry.first_depth + held_count);
         }
+        changes.add_paths_after(position);
+        let mut visit_count = 0;
         // A view is held if all its members are. Those in blocks are among the block files.
         let mut files = (tree.iter_files_after(position)?)
             .flat_map(
@@ -171,7 +178,7 @@ impl Repository {
                 },
             )
             .filter(|entry| !matches!(entry, Ok(entry) if entry.content.get_root().is_some()))
-            .chain(tree.iter_block_files()?);
+            .chain(tree.iter_block_files_in(&changes)?);
         loop {
             let page = files
                 .by_ref()
@@ -180,7 +187,15 @@ impl Repository {
             if page.is_empty() {
                 break;
             }
+            visit_count += page
+                .iter()
+                .filter(|entry| entry.position <= position)
+                .count();
             examination.examine_files(&page)?;
+        }
+        if mode == FeedMode::Incremental {
+            cursor.reported_paths = examination.reported_paths;
+            cursor.store(self, visit_count);
         }
         if status.blocks_not_held > 0 && status.files_not_held + status.operations_not_held == 0 {
             status.add_problem(
@@ -201,6 +216,8 @@ struct Examination<'a> {
     priorities: Priorities,
     /// By the position of a segment, the depth of its first operation that no relay holds.
     unheld_depths: HashMap<u64, u64>,
+    /// See [`ReplicationCursor::reported_paths`].
+    reported_paths: Vec<crate::TreePath>,
 }
 
 impl Examination<'_> {
@@ -214,10 +231,18 @@ impl Examination<'_> {
             .filter_map(|entry| entry.content.get_root())
             .collect();
         let mut holders = store.list_holders_of_each(&id, &roots)?.into_iter();
-        for entry in entries {
+        let mut is_complete = store.are_complete(&id, &roots)?.into_iter();
+        let has_files = match self
+            .workdir
+            .filter(|_| is_complete.as_slice().contains(&false))
+        {
+            Some(workdir) => workdir.has_files(entries)?,
+            None => vec![false; entries.len()],
+        };
+        for (entry, has_file) in entries.iter().zip(has_files) {
             let (mut is_content_held, mut has_blocks) = (true, true);
             let mut unconfirmed = Vec::new();
-            if let Some(root) = entry.content.get_root() {
+            if entry.content.get_root().is_some() {
                 let holders = holders.next().unwrap_or_default();
                 is_content_held = holders.iter().any(|key| self.relay_keys.contains(key));
                 unconfirmed.extend(
@@ -225,7 +250,7 @@ impl Examination<'_> {
                         .filter(|key| !holders.contains(key)),
                 );
                 has_blocks =
-                    (is_content_held && unconfirmed.is_empty()) || store.is_complete(&id, &root)?;
+                    is_complete.next() == Some(true) || (is_content_held && unconfirmed.is_empty());
             }
             let first_unheld = self.unheld_depths.get(&entry.position);
             let is_held = is_content_held
@@ -236,19 +261,19 @@ impl Examination<'_> {
                 continue;
             }
             let is_own = self.authors.get_author(entry)? == self.authors.get_own_key();
-            let has_copy = has_blocks
-                || self
-                    .workdir
-                    .map_or(Ok(false), |workdir| workdir.has_file(entry))?;
-            let kind = match classify_unheld(is_own, has_copy || (is_own && is_content_held)) {
+            let has_copy = has_blocks || has_file;
+            let work = classify_unheld(is_own, has_copy || (is_own && is_content_held));
+            // No member may be its custodian.
+            let is_orphan =
+                work.is_none() && !is_content_held && self.authors.has_removed_author(entry)?;
+            if (work.is_some() || is_orphan) && entry.content.get_root().is_some() {
+                self.reported_paths.push(entry.path.clone());
+            }
+            let kind = match work {
                 Some(UnheldWork::Own) => ProblemKind::NotHeld,
                 Some(UnheldWork::Carried) => ProblemKind::CarriedNotHeld,
                 Some(UnheldWork::Unavailable) => ProblemKind::CannotSupply,
-                // No member may be its custodian.
-                None if !is_content_held
-                    && self.authors.has_removed_author(entry)?
-                    && self.repository.is_absence_known(entry)? =>
-                {
+                None if is_orphan && self.repository.is_absence_known(entry)? => {
                     ProblemKind::CannotSupply
                 }
                 None => continue,

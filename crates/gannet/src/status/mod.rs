@@ -12,6 +12,7 @@ mod members;
 mod pending;
 mod problem;
 mod queue;
+mod replication_cursor;
 mod serialization;
 
 use std::{path::PathBuf, time::SystemTime};
@@ -33,7 +34,7 @@ use crate::{
     Conflict, LostVersion, NewMember, Repository, RepositoryConfig, Result, Tree, TreePath,
     verify::describe_lost_operations,
     workdir::{
-        BlockedFile, Notice, Scope, SkipReason, SkippedPath, UncommittedChange, Workdir,
+        BlockedFile, FeedMode, Notice, Scope, SkipReason, SkippedPath, UncommittedChange, Workdir,
         WorkdirError,
     },
 };
@@ -165,7 +166,12 @@ impl Repository {
             status.notices = workdir.list_current_notices(&tree)?;
         }
         self.local.register_history_roots()?;
-        self.examine_holding(&tree, workdir.as_ref(), &mut status)?;
+        self.compute_replication_status(
+            &tree,
+            workdir.as_ref(),
+            FeedMode::Incremental,
+            &mut status,
+        )?;
         self.examine_history(&tree, &mut status)?;
         self.examine_files(&tree, workdir.as_ref(), &mut status)?;
         drop(tree);
@@ -185,8 +191,44 @@ impl Repository {
         status.max_list_length = Some(0);
         // A missing working directory has no copy of anything.
         let workdir = Workdir::open_configured(self).ok().flatten();
-        self.examine_holding(&self.get_tree()?, workdir.as_ref(), &mut status)?;
+        self.compute_replication_status(
+            &self.get_tree()?,
+            workdir.as_ref(),
+            FeedMode::Incremental,
+            &mut status,
+        )?;
         Ok(status)
+    }
+
+    /// Fails if the parts of the status that continue from a stored cursor differ from their full computation.
+    pub(crate) fn verify_status_cursors(&self) -> Result<()> {
+        let workdir = Workdir::open_configured(self).ok().flatten();
+        let compute_summary = |mode| -> Result<_> {
+            let (tree, mut status) = (self.get_tree()?, Status::default());
+            let pending = (self.manage_files()).find_pending_files_with(
+                &tree,
+                workdir.as_ref(),
+                usize::MAX,
+                mode,
+            )?;
+            self.compute_replication_status(&tree, workdir.as_ref(), mode, &mut status)?;
+            Ok((
+                pending,
+                serde_json::to_value(&status.problems).ok(),
+                status.blocks_not_held,
+            ))
+        };
+        // If a sync or a commit runs meanwhile, the two full results differ too.
+        let expected = compute_summary(FeedMode::Full)?;
+        match compute_summary(FeedMode::Incremental)? != expected
+            && compute_summary(FeedMode::Full)? == expected
+        {
+            true => Err(gannet_local::LocalError::CursorMismatch {
+                repository: self.get_id(),
+            }
+            .into()),
+            false => Ok(()),
+        }
     }
 
     fn examine_workdir(&self, scope: &Scope, status: &mut Status) -> Result<Option<Workdir>> {
@@ -356,10 +398,7 @@ impl Repository {
             .conflicts
             .retain(|conflict| !conflict.copies.is_empty());
 
-        let pending = self.find_pending_files(tree, workdir)?;
-        for (kind, file) in self.classify_pending_files(tree, &pending)? {
-            status.add_files(kind, [file]);
-        }
+        let pending = self.add_pending_files(tree, workdir, status)?;
         status.has_only_unreserved_uploads =
             status.blocks_not_held > 0 && self.has_only_unreserved_uploads()?;
         if status.blocks_not_held > 0
@@ -367,7 +406,7 @@ impl Repository {
         {
             status.add_problem(Problem::new(ProblemKind::OverBudget));
         }
-        status.files_pending = pending.waiting.len() as u64;
+        status.files_pending = pending.waiting_count;
         status.files_outdated = pending.outdated_count as u64;
         status.files_not_selected = pending.not_selected_count as u64;
         if let file_count @ 1.. = status.files_outdated {

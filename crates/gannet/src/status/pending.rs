@@ -1,9 +1,57 @@
 //! Why each selected file is not in the working directory.
 
-use super::{ProblemFile, ProblemKind};
-use crate::{Repository, Result, Tree, TreePath, workdir::PendingFiles};
+use super::{Problem, ProblemFile, ProblemKind, Status};
+use crate::{
+    Repository, Result, Tree, TreePath,
+    workdir::{FeedMode, PendingFiles, Workdir},
+};
 
 impl Repository {
+    /// Adds the problems of the waiting and the blocked files to `status`, and returns those files.
+    pub(super) fn add_pending_files(
+        &self,
+        tree: &Tree,
+        workdir: Option<&Workdir>,
+        status: &mut Status,
+    ) -> Result<PendingFiles> {
+        let files = self.manage_files();
+        let find_files = |max_count| {
+            files.find_pending_files_with(tree, workdir, max_count, FeedMode::Incremental)
+        };
+        let mut pending = find_files(
+            status
+                .max_list_length
+                .map_or(usize::MAX, |length| length.max(1)),
+        )?;
+        // The files that are not listed can be counted if they all wait for the same reason.
+        if pending.waiting_count > pending.waiting.len() as u64
+            && (!files.has_space_for_files(pending.waiting_count, pending.waiting_bytes)?
+                || (self.find_remaining_budget()?).is_some_and(
+                    |(remaining_bytes, reserve_bytes)| {
+                        (1..=reserve_bytes).contains(&remaining_bytes)
+                    },
+                ))
+        {
+            pending = find_files(usize::MAX)?;
+        }
+        let classified = self.classify_pending_files(tree, &pending)?;
+        let listed = &classified[..pending.waiting.len()];
+        let unlisted = listed.first().map(|(kind, _)| Problem {
+            file_count: pending.waiting_count - listed.len() as u64,
+            byte_count: (listed.iter()).fold(pending.waiting_bytes, |rest, (_, file)| {
+                rest.saturating_sub(file.size)
+            }),
+            ..Problem::new(*kind)
+        });
+        for (kind, file) in classified {
+            status.add_files(kind, [file]);
+        }
+        if let Some(problem) = unlisted.filter(|problem| problem.file_count > 0) {
+            status.add_problem(problem);
+        }
+        Ok(pending)
+    }
+
     /// Returns the waiting and the blocked files of `pending`, each with its cause.
     pub(super) fn classify_pending_files(
         &self,

@@ -268,6 +268,11 @@ fn view_of_release_0_3_0_is_replaced_and_an_edit_of_it_still_merges() {
         assert_eq!(alice.read_text(PATH).unwrap(), former);
         view["has_current_rules"] = false.into();
         std::fs::write(&view_path, view.to_string()).unwrap();
+        // The migration of an earlier release's state does the same to the checkout's cursor.
+        let state = rusqlite::Connection::open(alice.directory.join(".gannet/state.sqlite"));
+        (state.unwrap())
+            .execute_batch("DELETE FROM variables WHERE name = 1")
+            .unwrap();
 
         if is_edited {
             alice.write_file(PATH, former + "\n4,shag");

@@ -235,7 +235,7 @@ impl Worker {
             (self.commit_problem, self.checkout_problem) = (None, None);
             self.has_waiting_files = false;
         } else if let Some(result) = &report.checkout {
-            self.has_waiting_files = matches!(result, Ok(checkout) if !checkout.waiting.is_empty());
+            self.has_waiting_files = matches!(result, Ok(checkout) if checkout.waiting_count > 0);
             self.checkout_problem = match result {
                 Ok(checkout) => (checkout.check().err().as_ref().map(classify_workdir_error))
                     .or((!checkout.blocked.is_empty()).then_some(ProblemKind::NotUpdated)),
@@ -669,9 +669,9 @@ impl Pass<'_> {
             engine.is_live() && self.open.repository.manage_files().has_failed_merges();
         self.worker.is_checkout_incomplete = self.report.checkout.is_some();
         if let Some(Ok(checkout)) = &self.report.checkout {
-            *pause = (*pause).min(MAX_PAUSE_PER_WAITING_FILE * checkout.waiting.len() as u32);
+            *pause = (*pause).min(MAX_PAUSE_PER_WAITING_FILE * checkout.waiting_count as u32);
             self.worker.is_checkout_incomplete =
-                !checkout.waiting.is_empty() || !checkout.blocked.is_empty();
+                checkout.waiting_count > 0 || !checkout.blocked.is_empty();
             if checkout.has_committed && engine.is_live() {
                 // A history that cannot be read fails the next update.
                 drop(engine.announce_commit(&self.open.repository));

@@ -425,21 +425,6 @@ impl Membership {
         membership
     }
 
-    /// Iterates over the overrides of the issuer of `grant` that end `grant` and leave it issued.
-    fn iter_inherited_overrides(
-        &self,
-        state: &RepositoryState,
-        grant: &GrantRecord,
-    ) -> impl Iterator<Item = Override> {
-        let records = state.get_membership_records();
-        let issuer = grant.issuer.and_then(|id| self.statuses.get(&id));
-        let overrides = issuer.into_iter().flat_map(|status| &status.overrides);
-        overrides.copied().filter(move |other| {
-            other.extent == OverrideExtent::Delegation
-                && !records[other.record_index].keeps(state, records[grant.record_index].point)
-        })
-    }
-
     /// Records the strictest scope that is stated for the revocation of `target` at `record_index`, if its author has stated one.
     fn decide_cutoff_scope(
         &mut self,

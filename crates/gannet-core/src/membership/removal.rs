@@ -33,7 +33,8 @@ pub struct Override {
 pub enum OverrideExtent {
     /// The grant's access, while the order of the grant and the removal is unknown. No revocation is written for it.
     Unresolved,
-    /// The grant's access. The remover may have known the grant, so all that was written under it stays.
+    /// The grant's access, and that of the grants beyond the cutoffs of its earlier revocations. The remover may have
+    /// known the grant, so all that was written under it stays.
     Access,
     /// Also the grants under it, beyond the removal's cutoff.
     Delegation,
@@ -258,6 +259,31 @@ impl Membership {
         overrides
     }
 
+    /// Iterates over the overrides of the issuer of `grant` that end `grant` and leave it issued.
+    pub(super) fn iter_inherited_overrides(
+        &self,
+        state: &RepositoryState,
+        grant: &GrantRecord,
+    ) -> impl Iterator<Item = Override> {
+        let records = state.get_membership_records();
+        let issuer = grant.issuer.and_then(|id| self.statuses.get(&id));
+        let overrides = issuer.into_iter().flat_map(|status| &status.overrides);
+        let is_inherited = move |other: &&Override| {
+            let removal = &records[other.record_index];
+            match other.extent {
+                OverrideExtent::Access => is_beyond_earlier_cutoffs(state, grant, removal),
+                OverrideExtent::Delegation => {
+                    !removal.keeps(state, records[grant.record_index].point)
+                }
+                OverrideExtent::Unresolved | OverrideExtent::Operations => false,
+            }
+        };
+        overrides.filter(is_inherited).map(|other| Override {
+            extent: OverrideExtent::Delegation,
+            ..*other
+        })
+    }
+
     /// Returns the removals that override `grant`, or would if no revocation applied to it. None of them names it.
     pub fn list_overriding_removals(
         &self,
@@ -368,19 +394,49 @@ fn is_undone(state: &RepositoryState, removal: &MembershipRecord) -> bool {
     })
 }
 
+/// Returns whether the author of `removal` took the issuer of `grant` for revoked, with a cutoff that excludes `grant`.
+/// That cutoff then belongs to the removal, even if its revocation does not apply.
+fn is_beyond_earlier_cutoffs(
+    state: &RepositoryState,
+    grant: &GrantRecord,
+    removal: &MembershipRecord,
+) -> bool {
+    let log = state.get_membership_log();
+    let Some(issuer) = grant.issuer.and_then(|id| log.grants.get(&id)) else {
+        return false;
+    };
+    let (own, others): (Vec<_>, Vec<_>) = iter_earlier_revocations(state, issuer, removal)
+        .partition(|revocation| state.is_log_ancestor(revocation.point, removal.point));
+    // Which of the others the remover knew is unknown, so the widest decides.
+    let revocations = if own.is_empty() { others } else { own };
+    let point = log.records[grant.record_index].point;
+    !revocations.is_empty()
+        && log.iter_later_epochs(state, removal).next().is_some()
+        && !(revocations.iter()).any(|revocation| revocation.keeps(state, point))
+}
+
 /// Returns whether a revocation of `grant` by one of its issuers or a senior admin may precede `removal`.
 pub(super) fn has_earlier_revocation(
     state: &RepositoryState,
     grant: &GrantRecord,
     removal: &MembershipRecord,
 ) -> bool {
+    (iter_earlier_revocations(state, grant, removal).next()).is_some()
+}
+
+fn iter_earlier_revocations<'a>(
+    state: &'a RepositoryState,
+    grant: &GrantRecord,
+    removal: &MembershipRecord,
+) -> impl Iterator<Item = &'a MembershipRecord> {
     let log = state.get_membership_log();
     let issuers = std::cell::LazyCell::new(|| {
         let issuers = state.iter_issuers(grant).take(MAX_REVOCABLE_DEPTH);
         HashSet::<GrantId>::from_iter(issuers.map(|issuer| issuer.id))
     });
-    log.list_revocations(&grant.id).iter().any(|&index| {
-        let (revocation, revoker) = (&log.records[index], &log.grants[&log.records[index].grant]);
+    let revocations = (log.list_revocations(&grant.id).iter()).map(|&index| &*log.records[index]);
+    revocations.filter(move |revocation| {
+        let revoker = &log.grants[&revocation.grant];
         revocation.depth < removal.depth
             && (issuers.contains(&revoker.id)
                 || (revoker.role == Role::Admin

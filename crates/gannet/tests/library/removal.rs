@@ -484,6 +484,28 @@ fn removal_is_final_in_every_interleaving_of_three_actions() {
 }
 
 #[test]
+fn removal_keeps_the_cutoff_of_an_earlier_lowering_that_does_not_apply() {
+    let scenario = Scenario::new();
+    for remover in [ADMIN, LAPTOP] {
+        let mut steps = Vec::new();
+        for (known_mask, actor, verb, target) in [
+            (0b000, ADMIN, Verb::SetRole(Role::Reader), TABLET),
+            (0b001, remover, Verb::Remove(Cutoff::Current), TABLET),
+            (0b000, TABLET, Verb::Add(Role::Writer), NEWCOMER),
+            (0b100, CREATOR, Verb::SetRole(Role::Writer), ADMIN),
+        ] {
+            let action = Action {
+                actor,
+                verb,
+                target,
+            };
+            steps.push(scenario.run_action(&steps, known_mask, action).unwrap());
+        }
+        scenario.check_history(&steps);
+    }
+}
+
+#[test]
 fn withheld_part_of_a_removal_ends_access_and_excludes_no_work() {
     let mut creator = Node::create_repository(CREATOR);
     let mut laptop = creator.add_node(LAPTOP, Role::Writer);

@@ -24,7 +24,7 @@ The deletion of a merged file is not committed at all. Superseding only this dev
   that, but would leave the result of a deletion to whatever else was in the commit, which was bug files4-1.
 - An export over a new, unread file gives a conflict if that file arrived with an update of a loaded one.
 - **A read ends the proof.** Take a file that a colleague renamed and edited, that some program then read, and that an editor overwrites from a buffer of the old name. The rows of 0.4.0 made that a conflict,
-  and the same bytes made the false conflicts saves9-3, undo-1, files8-4 and files10-5. It is now an edit with a notice, like every other undecidable save. The candidate for the notice is chosen when the
+  and the same bytes made the false conflicts saves9-3, undo-1, files8-4 and files10-5. It was first made an edit with a notice, and is a conflict again ([saves12-1](bugs/saves12-1.md)). The candidate is chosen when the
   file is saved, by name or size, so a checkout reads nothing. A save that starts with a whole removed file is still found exactly, by digest.
 
 ## Results

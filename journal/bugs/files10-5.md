@@ -6,6 +6,6 @@
 
 **Cause** `add_renames_over_files` takes the update for a rename of `may.csv` over `june.csv`. It extends saves9-3 to existing files.
 
-**Fix.** No checkout pairs files by their names or rows. Once the file has been read, such a save is an ordinary edit, with a notice. See [Unread updates](../unread-updates.md).
+**Open.** Treating such a save as an edit with a notice dropped a colleague's row in [saves12-1](saves12-1.md), which has the same bytes. It is a conflict, as on 0.4.0.
 
 **Test** `crates/gannet-cli/tests/regressions/files/correcting_filled_form_after_deletion_makes_conflict.py`

@@ -6,6 +6,6 @@
 
 **Cause** `add_edited_renames` takes any new file with half of a removed file's rows for its rename. The edit then looks like a stale save of `may.csv`.
 
-**Fix.** No checkout pairs files by their names or rows. Once the file has been read, such a save is an ordinary edit, with a notice. See [Unread updates](../unread-updates.md).
+**Open.** Treating such a save as an edit with a notice dropped a colleague's row in [saves12-1](saves12-1.md), which has the same bytes. It is a conflict, as on 0.4.0.
 
 **Test** `crates/gannet-cli/tests/regressions/files/correcting_new_form_makes_conflict.py`

@@ -27,6 +27,9 @@ use super::{
 };
 use crate::Result;
 
+/// A save is compared with at most this many smaller removed files, and as many larger ones. Each is read whole.
+const MAX_SIMILAR_COUNT: usize = 4;
+
 /// The value of [`Variable::Displacement`]: a checkout has displaced a file that an editor may have loaded.
 #[derive(Clone, Copy)]
 pub(super) struct Displacement {
@@ -40,16 +43,16 @@ pub(super) struct Displacement {
 struct RemovedFiles {
     /// Their paths, by size and digest.
     by_content: BTreeMap<u64, BTreeMap<Digest, String>>,
-    /// Their paths, by file name.
-    by_name: HashMap<String, String>,
+    /// Their paths, by [`reverse_path`].
+    by_suffix: BTreeMap<Vec<u8>, String>,
 }
 
-/// A removed file that a save may have been edited from.
+/// The removed files that a save may have been edited from.
 pub(super) enum DisplacedBase {
     /// The save starts with all of it.
     Prefix(Base),
-    /// Only its name or its size suggests that, which is enough for a notice.
-    Similar(Base),
+    /// Only their names or sizes suggest that, so their records decide.
+    Similar(Vec<Base>),
 }
 
 /// The removed files that each [`UnknownBase`] of one commit stands for.
@@ -220,9 +223,7 @@ impl Workdir {
                     |path, record| {
                         (files.by_content.entry(record.stat.size).or_default())
                             .insert(*record.content.get_digest(), path.to_owned());
-                        files
-                            .by_name
-                            .insert(split_path(path).1.to_owned(), path.to_owned());
+                        files.by_suffix.insert(reverse_path(path), path.to_owned());
                     },
                 )?;
                 entry.insert(Arc::new(files)).clone()
@@ -233,8 +234,11 @@ impl Workdir {
         let prefix_path = (files.find_longest_prefix(file, size))
             .map_err(self.describe_io("read a saved file in"))?;
         let Some(removed) = get_record(prefix_path)? else {
-            let similar = get_record(files.find_similar(path, size))?;
-            return Ok(similar.map(|record| DisplacedBase::Similar(record.base)));
+            let mut bases = Vec::new();
+            for other in files.list_similar(path, size) {
+                bases.extend(get_record(Some(other))?.map(|record| record.base));
+            }
+            return Ok(Some(DisplacedBase::Similar(bases)));
         };
         // A stale save can be merged if it supersedes a version of its own path.
         let (mut base, digest) = (removed.base, removed.content.get_digest());
@@ -283,14 +287,29 @@ impl RemovedFiles {
         Ok(found)
     }
 
-    /// Returns the path of one with the name of `path`, or else of the one that is nearest to `size`, within a factor of 2.
-    fn find_similar(&self, path: &TreePath, size: u64) -> Option<&str> {
-        let smaller = self.by_content.range(size / 2..=size).next_back();
-        let larger = self.by_content.range(size..=size.saturating_mul(2)).next();
-        let nearest =
-            (smaller.into_iter().chain(larger)).min_by_key(|(length, _)| length.abs_diff(size));
-        (self.by_name.get(path.get_name()))
-            .or_else(|| nearest?.1.values().next())
-            .map(String::as_str)
+    /// Lists the paths of those that share the longest suffix with `path`, and then of those that are nearest to `size`,
+    /// within a factor of 2.
+    fn list_similar(&self, path: &TreePath, size: u64) -> Vec<&str> {
+        let key = reverse_path(path);
+        let (before, after) = (
+            self.by_suffix.range(..key.clone()).rev(),
+            self.by_suffix.range(key..),
+        );
+        let named = (before.take(1).chain(after.take(1)))
+            .map(|(_, other)| other)
+            .filter(|other| split_path(other).1 == path.get_name());
+        let smaller = (self.by_content.range(size / 2..size).rev())
+            .flat_map(|(_, paths)| paths.values())
+            .take(MAX_SIMILAR_COUNT);
+        let larger = (self.by_content.range(size..=size.saturating_mul(2)))
+            .flat_map(|(_, paths)| paths.values())
+            .take(MAX_SIMILAR_COUNT);
+        let (mut paths, mut seen) = (Vec::new(), HashSet::new());
+        paths.extend((named.chain(smaller).chain(larger)).filter(|other| seen.insert(*other)));
+        paths.into_iter().map(String::as_str).collect()
     }
+}
+
+fn reverse_path(path: &str) -> Vec<u8> {
+    path.bytes().rev().collect()
 }

@@ -109,13 +109,10 @@ impl Workdir {
             }
             _ => return self.compare_with_bases(saved, &record.earlier_bases),
         };
-        let (mut bases, mut similar_bases) =
-            (record.earlier_bases.clone(), EarlierBases::default());
+        let (mut bases, mut similar_bases) = (record.earlier_bases.clone(), Vec::new());
         match displaced_base {
             Some(DisplacedBase::Prefix(base)) => bases = bases.with_oldest(base, path),
-            Some(DisplacedBase::Similar(base)) => {
-                similar_bases = similar_bases.with_oldest(base, path)
-            }
+            Some(DisplacedBase::Similar(others)) => similar_bases = others,
             None => {}
         }
         if saved.is_update_unread && !bases.has_known_base() {
@@ -127,13 +124,20 @@ impl Workdir {
         if let Some(stale_base) = self.compare_with_bases(saved, &bases)? {
             return Ok(Some(stale_base));
         }
-        // An edit of a new file from the same template gives the same bytes.
-        let recreated = SavedFile {
-            is_recreated: true,
+        // An edit of a new file from the same template gives the same bytes, but only a conflict is safe for both.
+        let read = SavedFile {
             is_update_unread: false,
             ..*saved
         };
-        self.compare_with_bases(&recreated, &similar_bases)
+        for base in similar_bases {
+            let bases = EarlierBases::default().with_oldest(base, path);
+            if let found @ Some(StaleBase::Earlier { .. }) =
+                self.compare_with_bases(&read, &bases)?
+            {
+                return Ok(found);
+            }
+        }
+        Ok(None)
     }
 
     fn compare_with_bases(

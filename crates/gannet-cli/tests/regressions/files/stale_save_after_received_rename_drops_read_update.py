@@ -1,8 +1,9 @@
 # Bug: saves12-1
+# Variants: --several
 """A colleague renames and edits a file, and some program reads it here. A buffer of the old name is then saved over it.
 The colleague's row must stay in a current file. Release 0.4.0 made that a conflict.
 
---control: nothing reads the file.
+--several: the colleague also deletes tables that are nearer in size. --control: nothing reads the file.
 """
 
 from harness import *
@@ -10,8 +11,13 @@ from harness import *
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])
 alice.write_file("draft.csv", "id,count\n" + "".join(f"{index},{index * 7}\n" for index in range(20)))
+other_names = ["first.csv", "second.csv"] if "--several" in sys.argv else []
+for name in other_names:
+    alice.write_file(name, name.ljust(len(alice.read_file("draft.csv")) + 1, "-"))
 sync_devices(alice, bob)
 buffer = bob.read_file("draft.csv")
+for name in other_names:
+    (alice.directory / name).unlink()
 (alice.directory / "draft.csv").unlink()
 alice.write_file("counts.csv", buffer + b"100,alice\n")
 sync_devices(alice, bob)

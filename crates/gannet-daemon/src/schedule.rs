@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     path::{Path, PathBuf},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use gannet::{
@@ -54,6 +54,9 @@ struct State {
     has_started: bool,
     is_stopping: bool,
     has_home_changed: bool,
+    /// When the latest attempt to connect started, and the latest one that a remote answered.
+    attempt_time: Option<SystemTime>,
+    connection_time: Option<SystemTime>,
 }
 
 #[derive(Default)]
@@ -94,6 +97,11 @@ impl Schedule {
             on_event,
             change_count: watch::Sender::new(0),
         }
+    }
+
+    /// Returns when the latest connection to a remote started.
+    pub fn get_connection_time(&self) -> Option<SystemTime> {
+        self.state.lock().connection_time
     }
 
     /// Makes the first scans due at once.
@@ -307,12 +315,17 @@ impl SyncObserver for Schedule {
     fn handle_event(&self, event: LiveEvent) {
         if event == LiveEvent::LinkDetected {
             self.update(|state| {
+                state.attempt_time = Some(SystemTime::now());
                 for entry in state.entries.values_mut() {
                     entry.debouncer.expedite();
                     // The connection may be short, so what has failed is tried again now.
                     entry.retry_time = entry.retry_time.map(|_| Instant::now());
                 }
             });
+        }
+        if event == LiveEvent::FirstAnswer {
+            let state = &mut *self.state.lock();
+            state.connection_time = state.attempt_time;
         }
         if !matches!(event, LiveEvent::TimeMeasured(_)) {
             self.announce_change();

@@ -2,6 +2,7 @@
 
 import { useDeviceStatus } from "./api.js";
 import { Conflicts } from "./conflicts.js";
+import { ChooseContent } from "./contents.js";
 import { Overlays, Placeholder, showMessage } from "./controls.js";
 import { Files } from "./files.js";
 import { escapeText, formatName, formatScreenRoute } from "./format.js";
@@ -26,8 +27,10 @@ const REPOSITORY_SCREENS = [
   ["members", "Members", Members],
   ["settings", "Settings", Settings],
 ];
-/** @type {Map<string | null, import("preact").FunctionComponent<{status: DeviceStatus}>>} */
-const DEVICE_SCREENS = new Map(Object.entries({ create: CreateRepository, join: JoinRepository, link: LinkDevice }));
+/** @type {Map<string | null, import("preact").FunctionComponent<{status: DeviceStatus, route: URLSearchParams}>>} */
+const DEVICE_SCREENS = new Map(
+  Object.entries({ contents: ChooseContent, create: CreateRepository, join: JoinRepository, link: LinkDevice }),
+);
 
 function Application() {
   const { status, failure } = useDeviceStatus();
@@ -79,7 +82,7 @@ function Application() {
 /** @param {{status: DeviceStatus, route: URLSearchParams}} properties */
 function CurrentScreen({ status, route }) {
   const id = route.get("repository");
-  if (!id) return h(DEVICE_SCREENS.get(route.get("screen")) ?? Overview, { status });
+  if (!id) return h(DEVICE_SCREENS.get(route.get("screen")) ?? Overview, { status, route });
   const repository = status.repositories.find((other) => other.repository_id === id);
   if (!repository)
     return h("p", null, "That repository is not on this device. ", h("a", { href: "#" }, "All repositories"));

@@ -146,6 +146,11 @@ export function Field({ label, hint, ...attributes }) {
   );
 }
 
+/** @param {{label: string} & import("preact").InputHTMLAttributes<HTMLInputElement>} properties */
+export function Checkbox({ label, ...attributes }) {
+  return h("label", { class: "checkbox" }, h("input", { type: "checkbox", ...attributes }), label);
+}
+
 /**
  * A field for a directory of this machine, which is typed or chosen.
  * @param {{label: string, start: string, name?: string, hint?: string}} properties

@@ -13,6 +13,7 @@ import {
   formatTime,
 } from "./format.js";
 import { restoreFiles } from "./history.js";
+import { PreviewGrid } from "./previews.js";
 import { FetchButton } from "./transfers.js";
 import { Fragment, h } from "./vendor/preact.js";
 
@@ -27,8 +28,9 @@ const STATE_LABELS = {
   outdated: "Not in the directory yet",
 };
 
-/** @param {ScreenProperties} properties */
-export function Files({ repository, route }) {
+/** @param {ScreenProperties & {status: DeviceStatus}} properties */
+export function Files({ repository, route, status }) {
+  const showsPreviews = Boolean(route.get("previews"));
   const parameters = { ...getListParameters({ repository, route }), search: route.get("search") ?? "" };
   const { value, error } = useQuery("files", parameters, repository.revision);
   const names = parameters.path ? parameters.path.split("/") : [];
@@ -55,6 +57,12 @@ export function Files({ repository, route }) {
         h(
           "div",
           { class: "actions" },
+          (showsPreviews || value?.files.some((file) => file.may_have_preview)) &&
+            h(
+              "a",
+              { href: formatRoute({ ...Object.fromEntries(route), previews: showsPreviews ? "" : "true" }) },
+              showsPreviews ? "List" : "Previews",
+            ),
           h("a", { href: formatRoute({ ...Object.fromEntries(route), deleted: "true", offset: "" }) }, "Deleted files"),
           h(PathControls, { repository, path: parameters.path }),
         ),
@@ -87,7 +95,7 @@ export function Files({ repository, route }) {
                   h(PathControls, { repository, path }),
                 ),
               ),
-              value.files.map((file) =>
+              (showsPreviews ? [] : value.files).map((file) =>
                 h(
                   Row,
                   { key: file.path, title: getName(file.path), detail: describeFile(file) },
@@ -95,6 +103,7 @@ export function Files({ repository, route }) {
                 ),
               ),
             ),
+            showsPreviews && h(PreviewGrid, { repository, path: parameters.path, files: value.files, status }),
             h(Pager, { route, list: value }),
           ]
         : h(Placeholder, { error }),

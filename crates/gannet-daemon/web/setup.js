@@ -2,7 +2,8 @@
 
 import { runConfirmedAction } from "./actions.js";
 import { useQuery } from "./api.js";
-import { DirectoryField, Field, Form, Placeholder, showMessage } from "./controls.js";
+import { showContentChoice } from "./contents.js";
+import { Checkbox, DirectoryField, Field, Form, Placeholder, showMessage } from "./controls.js";
 import { RelayField } from "./settings.js";
 import { useState } from "./vendor/hooks.js";
 import { h } from "./vendor/preact.js";
@@ -50,17 +51,13 @@ export function CreateRepository() {
           ),
         ),
       (usesOtherRelay || value.relays.length === 0) && h(RelayField, { isRequired: false }),
-      h(
-        "label",
-        { class: "checkbox" },
-        h("input", {
-          type: "checkbox",
-          name: "has_recovery_key",
-          checked: hasRecoveryKey,
-          onChange: () => setHasRecoveryKey(!hasRecoveryKey),
-        }),
-        "Create a recovery key. Only that key can remove this device if it is lost, and it cannot be added later.",
-      ),
+      h(Checkbox, {
+        label:
+          "Create a recovery key. Only that key can remove this device if it is lost, and it cannot be added later.",
+        name: "has_recovery_key",
+        checked: hasRecoveryKey,
+        onChange: () => setHasRecoveryKey(!hasRecoveryKey),
+      }),
       hasRecoveryKey &&
         h(DirectoryField, {
           label: "Directory for the recovery key",
@@ -98,6 +95,8 @@ export function JoinRepository() {
       }),
       h(DeviceNameField, { name: value.device_name }),
       h(DirectoryField, { label: "Put each repository's directory in", start: value.directory ?? "" }),
+      h(Checkbox, { label: "Show the sizes first, and let me choose what to download", name: "chooses_content" }),
+      h(Checkbox, { label: "Use the copy of a repository's files that is already there", name: "adopts_files" }),
     ),
     h(
       "div",
@@ -120,7 +119,7 @@ function DeviceNameField({ name }) {
 async function joinRepositories(action, fields) {
   const outcome = await runConfirmedAction(action, fields);
   if (!outcome) return;
-  const { member_name } = outcome.result;
+  const { member_name, repository_ids } = outcome.result;
   // A change of screen clears the message.
   if (member_name && member_name !== fields.member_name)
     addEventListener(
@@ -128,7 +127,7 @@ async function joinRepositories(action, fields) {
       () => showMessage(`Members see you as ${member_name}, the name in the invitation.`),
       { once: true },
     );
-  showOverview();
+  showContentChoice(fields.chooses_content ? repository_ids : []);
 }
 
 function showOverview() {

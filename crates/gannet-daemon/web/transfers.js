@@ -2,7 +2,7 @@
 
 import { runAction, useQuery } from "./api.js";
 import { ActionButton, getListParameters, Pager, Placeholder, Row } from "./controls.js";
-import { formatCount, formatDuration, formatSize } from "./format.js";
+import { formatCount, formatDuration, formatSize, formatTime } from "./format.js";
 import { Fragment, h } from "./vendor/preact.js";
 
 const MARK_LABELS = { first: "Goes first", normal: "Normal order", last: "Goes last", hold: "On hold: not sent" };
@@ -30,6 +30,7 @@ export function Transfers({ repository, route, status }) {
       bytesPerSecond: status.download.bytes_per_second,
     }),
     h(Pager, { route, list: value }),
+    h(TransferredFiles, { repository }),
     rules.length > 0 &&
       h(
         "section",
@@ -91,6 +92,35 @@ function Queue({ repository, title, queue, bytesPerSecond }) {
             ? h(UploadControls, { repository, file })
             : file.class > REQUESTED_CLASS && h(FetchButton, { repository, path: file.path }),
         ),
+      ),
+    ),
+  );
+}
+
+/** @param {{repository: Repository}} properties */
+function TransferredFiles({ repository }) {
+  const { value } = useQuery("transferred", { repository: repository.repository_id }, repository.revision);
+  if (!value?.start_time) return null;
+  const formatTotal = (/** @type {TransferTotal} */ { file_count, byte_count }) =>
+    `${formatCount(file_count, "file")}${file_count > 0 ? ` (${formatSize(byte_count)})` : ""}`;
+  return h(
+    "section",
+    null,
+    h("h2", null, "Sent and received"),
+    h(
+      "small",
+      null,
+      `The last connection, from ${formatTime(value.start_time)}, sent ${formatTotal(value.upload)} and received ${formatTotal(value.download)}. The smallest files travel with the list of changes, and are not counted.`,
+    ),
+    h(
+      "ul",
+      null,
+      value.files.map(({ path, direction, size, time }) =>
+        h(Row, {
+          key: path,
+          title: path,
+          detail: `${direction === "upload" ? "Sent" : "Received"} ${formatTime(time)} · ${formatSize(size)}`,
+        }),
       ),
     ),
   );

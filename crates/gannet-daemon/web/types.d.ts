@@ -62,7 +62,14 @@ interface DeviceStatus {
   is_exchanging: boolean;
   jobs: { label: string; done_bytes: number; total_bytes: number }[];
   bytes_today: number;
-  traffic: { key: string; bytes_today: number; is_over_budget: boolean; is_in_reserve: boolean }[];
+  traffic: {
+    key: string;
+    bytes_today: number;
+    is_over_budget: boolean;
+    is_in_reserve: boolean;
+    remaining_bytes: number | null;
+    reserve_bytes: number;
+  }[];
   repositories: Repository[];
 }
 interface ScreenProperties {
@@ -85,6 +92,7 @@ interface ListedFile {
   state: "complete" | "not_selected" | "waiting";
   checkout_problem: string | null;
   is_uncommitted: boolean;
+  may_have_preview: boolean;
   holders: { name: string; is_relay: boolean }[];
 }
 interface Listing extends Paged {
@@ -101,10 +109,12 @@ interface QueuedFile {
   is_requested: boolean;
   exceeds_budget: boolean;
 }
-interface TransferQueue {
-  files: QueuedFile[];
+interface TransferTotal {
   file_count: number;
   byte_count: number;
+}
+interface TransferQueue extends TransferTotal {
+  files: QueuedFile[];
 }
 interface Eviction {
   file_count: number;
@@ -202,6 +212,7 @@ interface Queries {
   "changed-rows": RowDifference | null;
   conflict: { versions: Version[]; digest: string; row_conflicts: RowConflict[] };
   conflicts: Paged & { conflicts: { path: string; part_count: number; authors: string[]; was_deleted: boolean }[] };
+  contents: { size: number; directories: { path: string; size: number; file_count: number }[] };
   deleted: Paged & { entries: { path: string; is_directory: boolean; is_absent: boolean; file_count: number }[] };
   departure: { has_other_member: boolean; has_other_admin: boolean; absent_count: number };
   directories: { parent: string | null; children: { name: string; path: string }[] };
@@ -212,6 +223,12 @@ interface Queries {
     invitations: { key: string; name: string; role: string; expires_at: number; is_revoked: boolean }[];
   };
   remotes: Remote[];
+  transferred: {
+    start_time: number | null;
+    upload: TransferTotal;
+    download: TransferTotal;
+    files: { path: string; direction: QueuedFile["direction"]; size: number; time: number }[];
+  };
   setup: { member_name: string; device_name: string; directory: string | null; relays: string[] };
   transfers: Paged & {
     rules: { pattern: string; priority: "first" | "normal" | "last" | "hold" }[];
@@ -225,14 +242,16 @@ interface Actions {
   "acknowledge-members": null;
   "add-remote": null;
   "approve-purges": null;
+  "choose-content": null;
   "confirm-deletion": null;
   create: { repository_id: string };
   "dismiss-excluded-work": null;
   "dismiss-notices": null;
   evict: Eviction;
   fetch: { is_requested: boolean };
+  "fetch-previews": { present_count: number };
   invite: Invitation;
-  join: { repository_count: number; member_name: string | null };
+  join: { repository_count: number; repository_ids: string[]; member_name: string | null };
   "keep-excluded-work": string[] | null;
   leave: null;
   pause: null;

@@ -1,6 +1,6 @@
 // Answers "can I disconnect now, and if not, for how long must I stay?" for the whole device.
 
-import { formatAmounts, formatCount, formatDuration } from "./format.js";
+import { formatAmounts, formatCount, formatDuration, formatSize } from "./format.js";
 
 /** The problems that mean that work exists only on this device. */
 const UNSENT_KINDS = ["uncommitted", "not_held", "carried_not_held"];
@@ -98,13 +98,30 @@ function isUsable(connection) {
 }
 
 /**
- * Returns the time until a relay holds all work, or "" without a rate. A file that is not committed
+ * Returns the bytes that today's budgets leave for the uploads of `unsent`, or null if they cover them or are used up.
+ * @param {DeviceStatus} status @param {Repository[]} unsent
+ */
+function findLimitingBudget(status, unsent) {
+  const sending = unsent.filter((repository) => !findBlocker(status, repository));
+  const keys = sending.flatMap(({ connections }) => connections.filter(isUsable).map(({ key }) => key));
+  const keepsReserve = sending.every((repository) => repository.has_only_unreserved_uploads);
+  const byteCount = status.traffic
+    .filter(({ key }) => keys.includes(key))
+    .map(({ remaining_bytes, reserve_bytes }) => (remaining_bytes ?? Infinity) - (keepsReserve ? reserve_bytes : 0))
+    .reduce((total, bytes) => total + Math.max(0, bytes), 0);
+  return byteCount > 0 && byteCount < status.upload.remaining_bytes ? byteCount : null;
+}
+
+/**
+ * Returns the time until a relay holds all work or today's budget ends, or "" without a rate. A file that is not committed
  * yet counts with its whole size, although only its changes may be sent.
  * @param {DeviceStatus} status @param {Repository[]} unsent
  */
 function describeUploadDuration(status, unsent) {
   const { remaining_seconds, bytes_per_second } = status.upload;
   if (!remaining_seconds) return "";
+  const budgetBytes = findLimitingBudget(status, unsent);
+  if (budgetBytes !== null) return formatDuration(budgetBytes / bytes_per_second);
   const uncommittedBytes = unsent
     .flatMap((repository) => (findBlocker(status, repository) ? [] : repository.problems))
     .reduce((total, problem) => total + (problem.kind === "uncommitted" ? problem.byte_count : 0), 0);
@@ -125,7 +142,10 @@ function describeUnsentWork(status, unsent, isOffline) {
     operation_count: sumField("operation_count"),
   });
   const lines = amounts ? [`Not held by a relay yet: ${amounts}.`] : [];
-  if (duration) {
+  const budgetBytes = findLimitingBudget(status, unsent);
+  if (budgetBytes !== null) {
+    lines.push(`Today's data budget covers another ${formatSize(budgetBytes)}. The rest continues at midnight UTC.`);
+  } else if (duration) {
     lines.push(`Sending your work takes another ${duration}.`);
   } else if (isOffline && byteCount > 0 && last_upload_rate > 0) {
     lines.push(`At the last speed, sending it takes up to ${formatDuration(byteCount / last_upload_rate)}.`);

@@ -201,6 +201,12 @@ impl FileManager<'_> {
         self.add_selection_rules(&patterns, false)
     }
 
+    /// Stops fetching the files below `directories` in one step, and ends a deferral of all other content.
+    pub fn unpin_directories(&self, directories: &[TreePath]) -> Result<Selection> {
+        let patterns = (directories.iter()).map(|path| Selection::format_pattern(path) + "/");
+        self.add_selection_rules(&Vec::from_iter(patterns), false)
+    }
+
     /// Unpins each new directory that is an unpinned one under another name, as the `selected` files show that are
     /// not among the `wanted` roots yet. Returns whether there was one.
     pub(super) fn follow_unpinned_directories(

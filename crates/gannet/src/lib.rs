@@ -44,7 +44,7 @@ pub use device::Device;
 pub use error::{Error, Result};
 pub use gannet_core::{
     AdmissionError, DeviceKey, MemberState, OperationId, ParseKeyError, PeerKey, RepositoryId,
-    Role, TransferClass, TransferMark, transfer::Ban,
+    Role, TransferClass, TransferMark, compute_budget_reserve, transfer::Ban,
 };
 pub use gannet_local::{
     BaseSource, CONFLICT_MARKER, ChangeOrigin, Commit, Conflict, ExcludedChange, FileDifference,

@@ -88,6 +88,16 @@ impl Api {
                 (content_type, bytes) = conflicts::read_image(call)?;
                 bytes
             }
+            (&Method::GET, "preview") => {
+                content_type = "image/jpeg";
+                files::read_preview(call)?
+            }
+            (&Method::GET, "transferred") => {
+                let start_time = self.services.schedule.get_connection_time();
+                transfers::list_transferred_files(call, start_time)?
+                    .to_string()
+                    .into()
+            }
             (&Method::GET, _) => run_query(resource, call)?.to_string().into(),
             (&Method::POST, "sync") => {
                 self.services.request_sync();
@@ -118,6 +128,7 @@ fn run_query(resource: &str, call: &Call) -> ApiResult {
         "changed-rows" => history::list_changed_rows(call),
         "conflict" => conflicts::compare_versions(call),
         "conflicts" => conflicts::list_conflicts(call),
+        "contents" => files::list_contents(call),
         "deleted" => files::list_deleted_files(call),
         "departure" => settings::describe_departure(call),
         "directories" => setup::list_local_directories(call),
@@ -136,12 +147,14 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "acknowledge-members" => members::acknowledge_members(call),
         "add-remote" => settings::add_remote(call),
         "approve-purges" => purges::approve_purges(call),
+        "choose-content" => files::choose_content(call),
         "confirm-deletion" => files::confirm_deletion(call),
         "create" => setup::create_repository(call),
         "dismiss-excluded-work" => members::dismiss_excluded_work(call),
         "dismiss-notices" => files::dismiss_notices(call),
         "evict" => files::evict_files(call),
         "fetch" => transfers::fetch_file(call),
+        "fetch-previews" => transfers::fetch_previews(call),
         "invite" => members::create_invitation(call),
         "join" => setup::join_repositories(call),
         "keep-excluded-work" => members::keep_excluded_work(call),

@@ -1,12 +1,15 @@
 //! Browsing and selection.
 
+use std::{cmp::Reverse, collections::BTreeMap};
+
 use gannet::{
+    Preview, TreePath,
     status::ListingOptions,
     workdir::{CommitOptions, EvictOptions, Selection, Workdir, WorkdirError},
 };
 use serde_json::{Value, json};
 
-use super::api::{ApiResult, Call};
+use super::api::{ApiError, ApiResult, Call};
 
 const FILES_PER_PAGE: usize = 100;
 pub(super) const MAX_NAMED_FILES: usize = 5;
@@ -19,6 +22,46 @@ pub(super) fn list_files(call: &Call) -> ApiResult {
     let mut listing = json!(repository.list_directory(workdir.as_ref(), &options)?);
     listing["page_length"] = FILES_PER_PAGE.into();
     Ok(listing)
+}
+
+/// Returns the JPEG preview of the file `path`.
+pub(super) fn read_preview(call: &Call) -> ApiResult<Vec<u8>> {
+    let repository = call.get_repository()?;
+    let entry = repository.get_tree()?.get_file(&call.parse("path")?)?;
+    match repository.read_preview(&entry.ok_or(ApiError::UnknownResource)?)? {
+        Preview::Image(bytes) => Ok(bytes),
+        Preview::Pending | Preview::Absent => Err(ApiError::UnknownResource),
+    }
+}
+
+/// Returns the size of the repository, and its largest top-level directories.
+pub(super) fn list_contents(call: &Call) -> ApiResult {
+    let (mut directories, mut size) = (BTreeMap::<String, (u64, u64)>::new(), 0_u64);
+    for entry in call.get_repository()?.get_tree()?.iter_files(None)? {
+        let entry = entry?;
+        size = size.saturating_add(entry.size);
+        if let Some((name, _)) = entry.path.split_once('/') {
+            let (size, file_count) = directories.entry(name.to_owned()).or_default();
+            (*size, *file_count) = (size.saturating_add(entry.size), *file_count + 1);
+        }
+    }
+    let mut directories = Vec::from_iter(directories);
+    directories.sort_by_key(|(_, total)| Reverse(*total));
+    let largest = (directories.into_iter().take(FILES_PER_PAGE)).map(
+        |(path, (size, file_count))| json!({"path": path, "size": size, "file_count": file_count}),
+    );
+    Ok(json!({"size": size, "directories": Vec::from_iter(largest)}))
+}
+
+/// Starts fetching all content but that of the top-level directories in `excluded`, which slashes separate.
+pub(super) fn choose_content(call: &Call) -> ApiResult {
+    let names = call.get_text("excluded").split('/');
+    let paths = (names.filter(|name| !name.is_empty()).map(TreePath::new))
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(|error| ApiError::Refused(format!("Invalid excluded directory: {error}")))?;
+    (call.get_repository()?.manage_files()).unpin_directories(&paths)?;
+    crate::request_sync(call.device)?;
+    Ok(Value::Null)
 }
 
 pub(super) fn list_deleted_files(call: &Call) -> ApiResult {

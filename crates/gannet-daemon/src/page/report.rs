@@ -359,7 +359,14 @@ impl Reporter {
         }
         let traffic = remotes.into_iter().map(|(key, budget)| {
             let traffic = self.services.device.read_traffic(&key, budget);
-            json!({"key": key.to_string(), "bytes_today": traffic.bytes_today, "is_over_budget": traffic.is_over_budget, "is_in_reserve": traffic.is_in_reserve})
+            json!({
+                "key": key.to_string(),
+                "bytes_today": traffic.bytes_today,
+                "is_over_budget": traffic.is_over_budget,
+                "is_in_reserve": traffic.is_in_reserve,
+                "remaining_bytes": budget.map(|budget| budget.saturating_sub(traffic.bytes_today)),
+                "reserve_bytes": budget.map_or(0, gannet::compute_budget_reserve),
+            })
         });
         traffic.collect()
     }

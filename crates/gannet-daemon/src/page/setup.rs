@@ -139,8 +139,8 @@ fn run_join(
     let options = JoinOptions {
         new_device_name: parse_device_name(call)?,
         accepts_other_invitee: call.has_flag("accepts_other_invitee"),
-        fetches_content_later: true,
-        adopts_files: false,
+        fetches_content_later: !call.has_parameter("chooses_content"),
+        adopts_files: call.has_parameter("adopts_files"),
         parent_directory: Some(directory),
         device_name: call.get_text("member_name").to_owned(),
         sync: SyncOptions {
@@ -196,9 +196,13 @@ fn run_join(
                 .iter()
                 .flatten()
                 .find(|member| member.key.signing == own_key);
-            Ok(
-                json!({"repository_count": report.repositories.len(), "member_name": member.map(|member| &member.name)}),
-            )
+            let ids =
+                (report.repositories.iter()).map(|repository| repository.get_id().to_string());
+            Ok(json!({
+                "repository_count": report.repositories.len(),
+                "repository_ids": Vec::from_iter(ids),
+                "member_name": member.map(|member| &member.name),
+            }))
         }
     }
 }

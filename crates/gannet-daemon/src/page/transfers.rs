@@ -1,14 +1,19 @@
 //! The queue of transfers, and the controls that change its order.
 
-use gannet::{TransferMark, status::TransferDirection};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use gannet::{TransferMark, network::FetchOptions, status::TransferDirection};
 use serde_json::{Value, json};
 
 use super::{
     api::{ApiError, ApiResult, Call},
+    errors::describe_sync_problem,
     files::build_pattern,
 };
 
 const FILES_PER_PAGE: usize = 100;
+/// A repeated request continues with the previews that are still missing.
+const PREVIEW_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the rules, and one page of each direction's queue. `end_bytes` includes the files before.
 pub(super) fn list_transfers(call: &Call) -> ApiResult {
@@ -41,6 +46,31 @@ pub(super) fn list_transfers(call: &Call) -> ApiResult {
         "download": download.1,
         "entry_count": upload.0.max(download.0),
         "page_length": FILES_PER_PAGE,
+    }))
+}
+
+/// Returns the totals of the connection that started at `start_time`, and the newest files of any connection.
+pub(super) fn list_transferred_files(call: &Call, start_time: Option<SystemTime>) -> ApiResult {
+    let files = call.get_repository()?.list_transferred_files()?;
+    let to_seconds = |time: SystemTime| {
+        time.duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs()
+    };
+    let sum_direction = |direction| {
+        let sizes = (files.iter())
+            .filter(|file| file.direction == direction && Some(file.time) >= start_time)
+            .map(|file| file.size);
+        json!({"file_count": sizes.clone().count(), "byte_count": sizes.fold(0, u64::saturating_add)})
+    };
+    let newest = files.iter().take(FILES_PER_PAGE).map(|file| {
+        json!({"path": file.path.as_str(), "direction": file.direction, "size": file.size, "time": to_seconds(file.time)})
+    });
+    Ok(json!({
+        "start_time": start_time.map(to_seconds),
+        "upload": sum_direction(TransferDirection::Upload),
+        "download": sum_direction(TransferDirection::Download),
+        "files": Vec::from_iter(newest),
     }))
 }
 
@@ -93,4 +123,18 @@ pub(super) fn fetch_file(call: &Call) -> ApiResult {
     }
     crate::request_sync(call.device)?;
     Ok(json!({"is_requested": !has_holder}))
+}
+
+/// Fetches the previews below the directory `path`, also of photographs that this device does not keep.
+pub(super) fn fetch_previews(call: &Call) -> ApiResult {
+    let options = FetchOptions {
+        patterns: vec![build_pattern(call)?],
+        timeout: Some(PREVIEW_TIMEOUT),
+        ..FetchOptions::default()
+    };
+    let report = call.get_repository()?.fetch_previews(&options, &|_| {})?;
+    match report.problems.first() {
+        Some(problem) => Err(ApiError::Refused(describe_sync_problem(problem))),
+        None => Ok(json!({"present_count": report.present.len()})),
+    }
 }

@@ -131,9 +131,14 @@ struct Shared {
     volume_generation: AtomicU64,
     /// The `volume_generation` at which [`BlockStore::index_packs`] last succeeded.
     indexed_generation: Mutex<Option<u64>>,
+    receipts: crate::transfer::receipts::ReceiptLog,
 }
 
 impl BlockStore {
+    pub(crate) fn get_receipt_log(&self) -> &crate::transfer::receipts::ReceiptLog {
+        &self.0.receipts
+    }
+
     /// Opens the store in `directory`, and creates it if it is absent. It reads only the blocks that the index lacks.
     pub fn open(directory: &Path, options: BlockStoreOptions) -> Result<Self, StoreError> {
         let index_path = directory.join(INDEX_FILE_NAME);
@@ -160,6 +165,7 @@ impl BlockStore {
             refused_repositories: RwLock::default(),
             volume_generation: AtomicU64::new(0),
             indexed_generation: Mutex::default(),
+            receipts: Default::default(),
         }));
         store.register_volumes()?;
         // One unreadable pack, or a full disk, must not keep the others from being served.

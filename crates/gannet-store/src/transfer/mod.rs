@@ -7,6 +7,7 @@ mod erasure;
 mod partials;
 pub(crate) mod previews;
 pub(crate) mod reachable;
+pub(crate) mod receipts;
 mod refusal;
 pub(crate) mod registration;
 mod released;
@@ -163,6 +164,9 @@ impl BlockStore {
                         roots,
                         *is_held,
                     )?;
+                    if *is_held {
+                        self.get_receipt_log().add_roots(repository, roots);
+                    }
                 }
                 TransferUpdate::Preview { repository, roots } => {
                     previews::insert_previews(connection, get_number(repository)?, roots)?;

@@ -62,6 +62,8 @@ pub struct ListedFile {
     pub is_uncommitted: bool,
     /// Its modification time, in Unix seconds.
     pub modified: i64,
+    /// Whether its name and size are those of a photograph with a [preview](Repository::read_preview).
+    pub may_have_preview: bool,
 }
 
 /// A deleted file, or a directory with deleted files, that can be restored.
@@ -185,6 +187,7 @@ impl Repository {
                 is_uncommitted: uncommitted_paths.contains(&entry.path),
                 checkout_problem: checkout_problems.get(entry.path.as_str()).copied(),
                 modified: entry.get_modification_time(),
+                may_have_preview: gannet_core::may_have_preview(&entry.path, entry.size),
                 location: locate_file(entry)?,
                 state,
             })

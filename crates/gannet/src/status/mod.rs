@@ -12,6 +12,7 @@ mod members;
 mod pending;
 mod problem;
 mod queue;
+mod receipts;
 mod replication_cursor;
 mod serialization;
 
@@ -27,6 +28,7 @@ pub use self::{
     locations::{FileLocation, Holder},
     problem::{Problem, ProblemFile, ProblemKind, Verdict},
     queue::{QueuedFile, TransferDirection},
+    receipts::TransferredFile,
 };
 use gannet_model::history::Effectiveness;
 

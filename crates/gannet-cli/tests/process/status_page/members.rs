@@ -14,7 +14,7 @@ fn read_link(browser: &mut Browser) -> String {
 }
 
 #[track_caller]
-fn submit_invitation(browser: &mut Browser, device: &Device, link: &str) {
+pub(super) fn submit_invitation(browser: &mut Browser, device: &Device, link: &str) {
     browser.fill_field("invitation", link);
     browser.fill_field("member_name", &device.name);
     browser.fill_field("directory", device.directory.to_str().unwrap());

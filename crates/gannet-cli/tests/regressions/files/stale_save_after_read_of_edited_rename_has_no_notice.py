@@ -2,7 +2,7 @@
 # Variants: --unread
 """OF-8: one commit appends a row to a table and renames it. An indexer reads it, and a stale save under the new name corrects a cell.
 
-A notice must name the row. With --unread the row must stay in a file. --control saves an edit of the update, which gets no notice.
+The row must stay in a file, and a notice must name it. With --unread it need only stay. --control saves an edit of the update, which gets no notice.
 """
 
 from harness import *
@@ -22,5 +22,5 @@ save_by_rename(bob.directory / "final.csv", (update if IS_CONTROL else buffer).r
 sync_devices(bob, alice)
 has_row = any(b"colony,9001" in content for content in alice.read_files().values())
 actual = (has_row, "colony,9001" in str(bob.get_json("status", expected=None)["notices"]))
-expected = (True, False) if len(sys.argv) > 1 else (False, True)
+expected = (True, False) if len(sys.argv) > 1 else (True, True)
 report_result(actual == expected, f"whether a file and a notice have the row: {expected}", actual)

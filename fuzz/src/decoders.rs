@@ -126,6 +126,9 @@ pub fn fuzz_site(input: &[u8]) {
 
 pub fn fuzz_payload(input: &[u8]) {
     let roots = [BlockId([1; 32]), BlockId([2; 32])];
+    if let Ok(body) = gannet_model::tag::TagBody::decode(Bytes::copy_from_slice(input)) {
+        std::hint::black_box(body.encode());
+    }
     if let Ok(batch) = gannet_model::payload::Batch::decode(Bytes::copy_from_slice(input)) {
         for index in 0..4 {
             let _ = batch.read_payload(index, &roots, gannet::VersionRef::for_unwritten);

@@ -137,10 +137,7 @@ impl Target {
     /// Returns the current tree, or at least `prefix` of the tree as of `operation`.
     pub fn get_tree(&self, operation: Option<&str>, prefix: Option<&TreePath>) -> Result<Tree> {
         Ok(match operation {
-            Some(operation) => self
-                .repository
-                .manage_files()
-                .find_tree_at(operation, prefix)?,
+            Some(operation) => self.repository.find_state(operation, prefix)?,
             None => self.repository.get_tree()?,
         })
     }

@@ -142,7 +142,7 @@ fn print_failures(
 
 fn get_error_code(error: &DeviceError) -> &'static str {
     use DeviceError::{Path, *};
-    use gannet::ModelError::*;
+    use gannet::{ModelError::*, state::StateError};
     match error {
         _ if error.is_damage() => "damaged",
         Local(LocalError::Io { .. }) | Store(_) => "storage",
@@ -161,7 +161,13 @@ fn get_error_code(error: &DeviceError) -> &'static str {
             | CannotRemove { .. }
             | CannotWiden { .. },
         ) => "not_permitted",
+        State(StateError::NotOwnTag { .. }) => "not_permitted",
         Path(_)
+        | State(
+            StateError::Unknown { .. }
+            | StateError::InvalidName { .. }
+            | StateError::InvalidTarget { .. },
+        )
         | Model(InvalidOperationPrefix { .. })
         | Workdir(WorkdirError::InvalidPattern { .. }) => "invalid_input",
         _ => "failed",

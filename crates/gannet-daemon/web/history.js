@@ -5,6 +5,7 @@ import { useQuery } from "./api.js";
 import { ActionButton, getListParameters, Pager, Placeholder, Row } from "./controls.js";
 import { escapeText, formatCause, formatCount, formatSize, formatTime } from "./format.js";
 import { ChangedRows } from "./rows.js";
+import { States } from "./states.js";
 import { Fragment, h } from "./vendor/preact.js";
 
 const KEPT_VERSION_REMARK = "The current version stays in the history.";
@@ -18,6 +19,7 @@ export function HistoryScreen({ repository, route }) {
     Fragment,
     null,
     h("h2", null, parameters.path ? `History of ${escapeText(parameters.path)}` : "All changes, newest first"),
+    h(States, { repository, path: parameters.path }),
     value.operations.length === 0 && h("p", null, "No file changes on this page."),
     value.operations.map((operation) => h(OperationCard, { key: operation.id, repository, operation })),
     h(Pager, { route, list: value }),

@@ -223,6 +223,7 @@ interface Queries {
     invitations: { key: string; name: string; role: string; expires_at: number; is_revoked: boolean }[];
   };
   remotes: Remote[];
+  tags: { id: string; name: string; author: string; time: number }[];
   transferred: {
     start_time: number | null;
     upload: TransferTotal;
@@ -248,6 +249,7 @@ interface Actions {
   "dismiss-excluded-work": null;
   "dismiss-notices": null;
   evict: Eviction;
+  export: TransferTotal;
   fetch: { is_requested: boolean };
   "fetch-previews": { present_count: number };
   invite: Invitation;
@@ -273,6 +275,7 @@ interface Actions {
   "revoke-invitation": null;
   "set-limits": null;
   "set-priority": null;
+  tag: null;
   "set-role": { lowered_devices: string[]; unraised_devices: string[]; invitations: string[] };
   sync: null;
 }

@@ -77,6 +77,13 @@ pub const CONTENT_REQUEST: ExtensionKind = ExtensionKind {
     is_critical: false,
 };
 
+/// An encrypted [`TagBody`](crate::tag::TagBody).
+pub const TAG: ExtensionKind = ExtensionKind {
+    number: 30,
+    role: Role::Reader,
+    is_critical: false,
+};
+
 /// The kinds of [`Body::Extension`].
 const BODY_KINDS: &[ExtensionKind] = &[
     KEY_BINDING,
@@ -98,6 +105,7 @@ const BODY_KINDS: &[ExtensionKind] = &[
     EVICTION_REPORT,
     CUTOFF_SCOPE,
     CONTENT_REQUEST,
+    TAG,
 ];
 
 /// What a token delta patches. Its value is the number of an empty record, which says that a root of the operation needs it.

@@ -15,6 +15,7 @@ pub mod path;
 pub mod payload;
 pub mod release;
 pub mod secret_text;
+pub mod tag;
 
 pub use author::{
     Author, CommitSequence, Cutoff, EpochCheckpoint, GenesisOptions, MAX_SHARED_SEALS_PER_COMMIT,

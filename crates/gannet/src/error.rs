@@ -39,6 +39,9 @@ pub enum Error {
     /// A call about an organization was refused.
     #[error(transparent)]
     Organization(#[from] crate::organization::OrganizationError),
+    /// A past state could not be named, found or exported.
+    #[error(transparent)]
+    State(#[from] crate::state::StateError),
     /// A network call could not start.
     #[error(transparent)]
     Network(#[from] crate::network::NetworkError),
@@ -100,6 +103,7 @@ impl Error {
             Self::Local(error) => error.is_retryable(),
             Self::Model(error) => error.is_retryable(),
             Self::Workdir(error) => error.is_retryable(),
+            Self::State(error) => error.is_retryable(),
             error => matches!(error, Self::Invitation(InvitationError::NotSynced)),
         }
     }

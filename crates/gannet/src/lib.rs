@@ -33,6 +33,7 @@ pub mod network;
 pub mod organization;
 pub mod release;
 mod repository;
+pub mod state;
 pub mod status;
 mod verify;
 pub mod workdir;

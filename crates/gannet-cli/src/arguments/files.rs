@@ -31,8 +31,8 @@ pub struct LogArguments {
 pub struct LsArguments {
     /// Only this file or directory [default: the whole repository]
     pub path: Option<String>,
-    /// List the files as of this operation id or id prefix; `ID^` is just before it
-    #[arg(long, value_name = "OPERATION")]
+    /// List the files as of this tag, date or operation id; `ID^` is just before that operation
+    #[arg(long, value_name = "STATE")]
     pub at: Option<String>,
 }
 
@@ -40,8 +40,8 @@ pub struct LsArguments {
 pub struct CatArguments {
     /// The file to print
     pub path: String,
-    /// Print the file as of this operation id or id prefix; `ID^` is just before it
-    #[arg(long, value_name = "OPERATION")]
+    /// Print the file as of this tag, date or operation id; `ID^` is just before that operation
+    #[arg(long, value_name = "STATE")]
     pub at: Option<String>,
 }
 
@@ -49,8 +49,8 @@ pub struct CatArguments {
 pub struct DiffArguments {
     /// Only this file or directory
     pub path: Option<String>,
-    /// Compare with the files as of this operation id or id prefix; `ID^` is just before it
-    #[arg(long, value_name = "OPERATION")]
+    /// Compare with the files as of this tag, date or operation id; `ID^` is just before that operation
+    #[arg(long, value_name = "STATE")]
     pub at: Option<String>,
 }
 
@@ -58,12 +58,40 @@ pub struct DiffArguments {
 pub struct RestoreArguments {
     /// The file or directory to restore; `.` is everything below the current directory
     pub path: String,
-    /// The operation id or id prefix, from `gannet log`; `ID^` is just before it [default: only bring back deleted files]
-    #[arg(long, value_name = "OPERATION")]
+    /// A tag, a date, or an operation id from `gannet log`; `ID^` is just before that operation [default: only bring back deleted files]
+    #[arg(long, value_name = "STATE")]
     pub at: Option<String>,
     /// Only bring back the files that this operation or a later one deleted
     #[arg(long, value_name = "OPERATION", conflicts_with = "at")]
     pub deleted_since: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct TagArguments {
+    /// The name, such as paper-v2 [default: list the tags]
+    pub name: Option<String>,
+    /// List the tags
+    #[arg(long, conflicts_with = "name")]
+    pub list: bool,
+    /// Delete the tag NAME, so that retention may release its versions
+    #[arg(long, requires = "name")]
+    pub delete: bool,
+    /// Only print what --delete would delete
+    #[arg(long, requires = "delete")]
+    pub dry_run: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct ExportArguments {
+    /// A new or empty directory, outside all working directories
+    #[arg(value_name = "DIR")]
+    pub output_directory: std::path::PathBuf,
+    /// A tag, a date such as 2027-03-14 or 2027-03-14T08:30, or an operation id
+    #[arg(long, value_name = "STATE")]
+    pub at: String,
+    /// Stop fetching after this many seconds
+    #[arg(long, value_name = "SECONDS", value_parser = super::network::parse_timeout)]
+    pub timeout: Option<std::time::Duration>,
 }
 
 #[derive(Debug, Args)]

@@ -176,8 +176,16 @@ pub enum DeviceCommand {
     Cat(CatArguments),
     /// Compare the working directory with the latest commit or with an earlier operation
     Diff(DiffArguments),
-    /// Bring back a file or a directory as it was at an operation
+    /// Bring back a file or a directory as it was at a tag, a date or an operation
     Restore(RestoreArguments),
+    /// Name the current state of all files, or list the names
+    ///
+    /// It commits first. Retention keeps what a tag needs, and `--at NAME` reads it.
+    Tag(TagArguments),
+    /// Write the files of a tag, a date or an operation into a new directory, with SHA256SUMS
+    ///
+    /// It fetches what this device lacks. The directory appears only once it is complete.
+    Export(ExportArguments),
     /// List files that were edited concurrently, with their conflict copies
     Conflicts,
     /// End a conflict by keeping one version; the others stay in the history

@@ -364,7 +364,7 @@ fn parse_date(text: &str) -> Result<i64, String> {
     })
 }
 
-fn parse_timeout(text: &str) -> Result<Duration, String> {
+pub(super) fn parse_timeout(text: &str) -> Result<Duration, String> {
     match text.parse::<f64>() {
         Ok(seconds) if seconds > 0.0 && seconds <= MAX_TIMEOUT_SECONDS => {
             Ok(Duration::from_secs_f64(seconds))

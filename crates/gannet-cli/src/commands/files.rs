@@ -71,7 +71,7 @@ pub fn print_file(context: &mut Context, arguments: &CatArguments) -> Result<()>
     let target = context.get_target()?;
     let path = target.resolve_path(&arguments.path)?;
     let entry = target.get_tree(arguments.at.as_deref(), Some(&path))?.get_file(&path)?.ok_or_else(|| {
-        let version = arguments.at.as_ref().map(|operation| format!(" as of operation {operation}")).unwrap_or_default();
+        let version = arguments.at.as_ref().map(|operation| format!(" as of {operation}")).unwrap_or_default();
         CommandError::new(
             format!("the repository has no file {:?}{version}", path.as_str()),
             "`gannet ls` lists the committed files, and `gannet log PATH` their earlier versions",

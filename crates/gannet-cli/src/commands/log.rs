@@ -56,6 +56,7 @@ fn describe_event(event: &LogEvent) -> (&'static str, String) {
         LogEvent::GrantsAnnotated => ("relay", "Annotated a grant or a revocation".to_owned()),
         LogEvent::RelayAnnounced => ("relay", "Announced a relay".to_owned()),
         LogEvent::AdminsNamed => ("relay", "Named the admins of the organization".to_owned()),
+        LogEvent::Tagged => ("tag", "Created or deleted a tag".to_owned()),
         LogEvent::Released => ("release", "Released versions for erasure".to_owned()),
         LogEvent::ReleasesApproved => ("release", "Approved releases".to_owned()),
         LogEvent::EvictionReported => ("relay", "Reported files that it evicted".to_owned()),

@@ -23,6 +23,7 @@ mod report;
 mod repositories;
 mod selection;
 mod servers;
+mod states;
 mod status;
 mod sync;
 mod time_shares;
@@ -87,6 +88,8 @@ fn run_device_command(context: &mut Context, command: DeviceCommand) -> Result<(
         Diff(arguments) => diff::print_diff(context, &arguments),
         Restore(arguments) => changes::restore_files(context, &arguments)
             .inspect_err(|error| request_absent_content(context, error)),
+        Tag(arguments) => states::run_tag_command(context, &arguments),
+        Export(arguments) => states::export_state(context, &arguments),
         Conflicts => conflicts::list_conflicts(context),
         Resolve(arguments) => conflicts::resolve_conflict(context, &arguments),
         ExportHistory => log::export_history(context),

@@ -92,7 +92,13 @@ pub fn purge_path(context: &mut Context, arguments: &PurgeArguments) -> Result<(
         "dependent_paths": list_paths(&report.dependent_paths),
         "former_paths": list_paths(&report.former_paths),
         "unexamined_paths": list_paths(&report.unexamined_paths),
+        "affected_tags": report.tag_names,
     });
+    context
+        .ui
+        .print_warnings((report.tag_names.iter()).map(|name| {
+            format!("the tag {name:?} needs purged content, and cannot be exported without it")
+        }));
     let (files, versions) = (
         format_count(report.deleted_count, "file"),
         format_totals(report.totals),

@@ -41,6 +41,7 @@ mod refusals;
 mod relay_limits;
 mod released_formats;
 mod removal;
+mod states;
 mod status;
 mod status_page;
 mod transfer_cost;

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::{
     conflicts, errors::describe_error, files, history, members, purges, report::Reporter, settings,
-    setup, transfers,
+    setup, states, transfers,
 };
 use crate::Services;
 
@@ -137,6 +137,7 @@ fn run_query(resource: &str, call: &Call) -> ApiResult {
         "members" => members::list_members(call),
         "remotes" => settings::list_remotes(call),
         "setup" => setup::get_defaults(call),
+        "tags" => states::list_tags(call),
         "transfers" => transfers::list_transfers(call),
         _ => Err(ApiError::UnknownResource),
     }
@@ -153,6 +154,7 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "dismiss-excluded-work" => members::dismiss_excluded_work(call),
         "dismiss-notices" => files::dismiss_notices(call),
         "evict" => files::evict_files(call),
+        "export" => states::export_state(call),
         "fetch" => transfers::fetch_file(call),
         "fetch-previews" => transfers::fetch_previews(call),
         "invite" => members::create_invitation(call),
@@ -172,6 +174,7 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "set-limits" => settings::set_limits(call),
         "set-priority" => transfers::set_priority(call),
         "set-role" => members::set_role(call),
+        "tag" => states::create_tag(call),
         _ => Err(ApiError::UnknownResource),
     }
 }

@@ -29,6 +29,7 @@ const ASSETS: &[(&str, &str)] = include_assets![
     "rows.js",
     "settings.js",
     "setup.js",
+    "states.js",
     "transfers.js",
     "verdict.js"
 ];

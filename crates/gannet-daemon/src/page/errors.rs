@@ -6,6 +6,7 @@ use gannet::{
     Error, ModelError, StoreError, format_causes,
     invitation::InvitationError,
     network::{NetworkError, SyncProblem},
+    state::StateError,
     workdir::WorkdirError,
 };
 
@@ -32,6 +33,9 @@ pub(crate) fn describe_error(error: &Error) -> String {
         Error::Workdir(error) => describe_workdir_error(error),
         Error::Invitation(error) => describe_invitation_error(error),
         Error::Model(error) => describe_model_error(error),
+        Error::State(StateError::Unreadable) => Some("Some changes of that state cannot be read yet. Try again after the next sync.".to_owned()),
+        Error::State(StateError::Absent { paths, .. }) => Some(format!("The content of {} files has not arrived. Try again when a relay is connected.", paths.len())),
+        Error::State(error) => Some(format!("That did not work: {error}.")),
         _ => None,
     };
     message.unwrap_or_else(|| describe_unexpected_cause(&format_causes(error)))

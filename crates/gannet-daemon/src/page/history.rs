@@ -183,7 +183,7 @@ pub(super) fn restore_files(call: &Call) -> ApiResult {
             &repository.find_operation(operation)?,
         )?,
         (operation, _) => {
-            let source = repository.manage_files().find_tree_at(operation, path)?;
+            let source = repository.find_state(operation, path)?;
             repository
                 .manage_files()
                 .restore(workdir, path, Some(&source))?

@@ -17,6 +17,7 @@ mod report;
 mod server;
 mod settings;
 mod setup;
+mod states;
 mod status_cache;
 mod transfers;
 

@@ -15,20 +15,41 @@ use super::{
 };
 use crate::Result;
 
-/// An earlier tree, named by an operation.
+/// An earlier tree.
 #[derive(Clone, Copy, Debug)]
 pub enum PastState<'a> {
     /// That of the operation and its ancestors.
     After(&'a Locator),
     /// That of its ancestors alone. No single operation stands for it if they have several heads.
     Before(&'a Locator),
+    /// That of all these operations and their ancestors.
+    Heads(&'a [Locator]),
 }
 
 impl<'a> PastState<'a> {
-    /// Returns the operation that names it.
-    pub fn get_operation(self) -> &'a Locator {
-        let (Self::After(operation) | Self::Before(operation)) = self;
-        operation
+    /// Returns the id of the operation that names it, or else a digest of its heads.
+    pub fn get_id(self) -> OperationId {
+        match self {
+            Self::After(operation) | Self::Before(operation) => operation.id,
+            Self::Heads(heads) => {
+                let ids = Vec::from_iter(heads.iter().flat_map(|head| head.id.0));
+                OperationId(blake3::derive_key("gannet 2 state id", &ids))
+            }
+        }
+    }
+
+    fn get_operation(self) -> Option<&'a Locator> {
+        match self {
+            Self::After(operation) | Self::Before(operation) => Some(operation),
+            Self::Heads(_) => None,
+        }
+    }
+
+    fn get_heads(self) -> &'a [Locator] {
+        match self {
+            Self::After(operation) | Self::Before(operation) => std::slice::from_ref(operation),
+            Self::Heads(heads) => heads,
+        }
     }
 }
 
@@ -45,11 +66,11 @@ impl Tree {
         self.rewind_to(history, state, keyring, PastState::After(operation), prefix)
     }
 
-    /// Returns the tree of `past`. `self` must reflect its operation.
+    /// Returns the tree of `past`. `self` must reflect its operations.
     ///
     /// With `prefix`, only the paths at or below it are rewound. It reads only the segments that change
     /// a path which a later or concurrent operation also changes. The operations of the log of
-    /// that operation count even if they are revoked, so that their content can be read.
+    /// an operation that names it count even if they are revoked, so that their content can be read.
     pub fn rewind_to(
         mut self,
         history: &dyn History,
@@ -58,15 +79,16 @@ impl Tree {
         past: PastState,
         prefix: Option<&TreePath>,
     ) -> Result<Self> {
-        let (operation, is_before) = (past.get_operation(), matches!(past, PastState::Before(_)));
+        let named_log = past.get_operation().map(|operation| operation.log);
         let effectiveness = Effectiveness::new(state);
-        let ancestry = Ancestry::find(history, state, operation)?;
-        let mut unchanged_position = match effectiveness.contains(ancestry.point) {
-            true => ancestry.complete_position,
-            false => 0,
+        let ancestry = Ancestry::find_union(history, state, past.get_heads())?;
+        let named_point = named_log.map(|_| ancestry.points[0]);
+        let omitted_point = named_point.filter(|_| matches!(past, PastState::Before(_)));
+        let mut unchanged_position = match named_point {
+            Some(point) if !effectiveness.contains(point) => 0,
+            _ => ancestry.complete_position,
         };
-        if is_before {
-            let Point { branch, sequence } = ancestry.point;
+        if let Some(Point { branch, sequence }) = omitted_point {
             let entry = history.find_entry(&state.get_repository(), branch, sequence)?;
             unchanged_position =
                 unchanged_position.min(entry.map_or(0, |entry| entry.position - 1));
@@ -87,11 +109,11 @@ impl Tree {
             let (entry, segment) = segment?;
             let count = ancestry.coverage.count_covered(&entry) as usize;
             for ancestor in OperationView::iter_segment(&entry, &segment).take(count) {
-                if is_before && ancestor.get_point() == ancestry.point {
+                if Some(ancestor.get_point()) == omitted_point {
                     break;
                 }
                 if let Some(Ok(mut payload)) = ancestor.decrypt(history, state, keyring)? {
-                    let is_effective = ancestor.get_locator().log == operation.log
+                    let is_effective = Some(ancestor.get_locator().log) == named_log
                         || effectiveness.contains(ancestor.get_point());
                     payload
                         .changes
@@ -102,7 +124,7 @@ impl Tree {
         }
         // The result no longer follows the history, so the device must not reuse it.
         self.owner = None;
-        self.rewound_operation = Some(operation.id);
+        self.rewound_operation = Some(past.get_id());
         self.layout.take();
         let mut states = std::mem::take(&mut self.overlay.states);
         merge_into(
@@ -115,7 +137,7 @@ impl Tree {
         Ok(self)
     }
 
-    /// Returns the operation that this tree was rewound to, unless it is a current tree.
+    /// Returns the [id](PastState::get_id) of the state that this tree was rewound to, unless it is a current tree.
     pub fn get_rewound_operation(&self) -> Option<OperationId> {
         self.rewound_operation
     }

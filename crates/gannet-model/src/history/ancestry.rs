@@ -1,4 +1,4 @@
-//! The causal past of one operation.
+//! The causal past of operations.
 
 use std::collections::HashMap;
 
@@ -10,27 +10,40 @@ use gannet_core::{
 use super::{REVERSE_PAGE_COUNT, scan_entries_backward};
 use crate::{Error, Result};
 
-/// An operation and its ancestors.
+/// Some operations and their ancestors.
 pub struct Ancestry {
-    pub point: Point,
+    /// The point of each of those operations.
+    pub points: Vec<Point>,
     pub coverage: Coverage,
     /// Every operation up to this position is an ancestor.
     pub complete_position: u64,
 }
 
 impl Ancestry {
-    /// Follows dependencies backward from `operation`, until everything earlier is known to be an ancestor.
+    /// Returns [`Self::find_union`] of one `operation`.
     pub fn find(
         history: &dyn History,
         state: &RepositoryState,
         operation: &Locator,
     ) -> Result<Self> {
+        Self::find_union(history, state, std::slice::from_ref(operation))
+    }
+
+    /// Follows dependencies backward from `heads`, until everything earlier is known to be an ancestor.
+    pub fn find_union(
+        history: &dyn History,
+        state: &RepositoryState,
+        heads: &[Locator],
+    ) -> Result<Self> {
+        let points = (heads.iter()).map(|head| locate_operation(history, state, head));
         let mut ancestry = Self {
-            point: locate_operation(history, state, operation)?,
+            points: points.collect::<Result<_>>()?,
             coverage: Coverage::default(),
             complete_position: state.get_position(),
         };
-        ancestry.coverage.insert(state, ancestry.point);
+        for point in &ancestry.points {
+            ancestry.coverage.insert(state, *point);
+        }
         // By branch, one more than the highest sequence number that the scan has not passed, or 0.
         let mut unscanned_limits: Vec<u64> = (state.get_branches().iter())
             .map(|branch| branch.tip.sequence + 1)

@@ -67,6 +67,8 @@ pub enum LogEvent {
     EvictionReported,
     /// A device asked for the content of versions that no remote held.
     ContentRequested,
+    /// It created or deleted a tag.
+    Tagged,
     /// It released versions, so that their content can be erased.
     Released,
     /// It approved releases.
@@ -125,6 +127,7 @@ pub fn create_log_entry(
             ORGANIZATION_ADMINS => LogEvent::AdminsNamed,
             EVICTION_REPORT => LogEvent::EvictionReported,
             kinds::CONTENT_REQUEST => LogEvent::ContentRequested,
+            kinds::TAG => LogEvent::Tagged,
             DEVICE_REPORT => LogEvent::DeviceReported,
             RELEASE | PURGE | REPLACEMENT => LogEvent::Released,
             COUNTERSIGNATURE => LogEvent::ReleasesApproved,

@@ -147,13 +147,14 @@ impl FileManager<'_> {
         self.get_past_tree(PastState::After(operation), prefix)
     }
 
-    fn get_past_tree(&self, past: PastState, prefix: Option<&TreePath>) -> Result<Tree> {
-        let operation = past.get_operation();
+    /// Like [`Self::get_tree_at`], for any `past` state.
+    pub fn get_past_tree(&self, past: PastState, prefix: Option<&TreePath>) -> Result<Tree> {
+        let id = past.get_id();
         let mut tree = self.repository.get_past_tree(past, prefix)?;
         let mut concurrent = tree.list_concurrent_versions()?;
         concurrent.retain(|entries| {
             prefix.is_none_or(|prefix| entries[0].path.is_within(prefix))
-                && entries.iter().all(|entry| entry.version != operation.id)
+                && entries.iter().all(|entry| entry.version != id)
         });
         if concurrent.is_empty() {
             return Ok(tree);

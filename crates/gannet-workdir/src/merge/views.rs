@@ -213,6 +213,23 @@ impl ViewStore {
     }
 }
 
+fn list_entries(versions: &PathVersions, ids: &[VersionId]) -> Vec<FileEntry> {
+    let path = versions.path;
+    Vec::from_iter(ids.iter().map(|id| {
+        let (operation, file) = &versions.files[id];
+        FileEntry {
+            path: path.clone(),
+            base: to_base(path, &[*id]),
+            version: *operation,
+            size: file.size,
+            mtime_ns: file.mtime_ns,
+            executable: file.executable,
+            content: file.content.to_ref(),
+            position: 0,
+        }
+    }))
+}
+
 impl FileManager<'_> {
     /// Returns what a file with `base` holds, if that is a view that this device has computed.
     pub fn find_view(&self, base: &Base) -> Option<HeldFile> {
@@ -312,6 +329,17 @@ impl FileManager<'_> {
         }
     }
 
+    /// Returns the versions that this device lacks to compute the view of `base`. It requests none.
+    pub fn list_missing_inputs(&self, base: &Base) -> Result<Vec<FileEntry>> {
+        let versions = PathVersions::load(self.repository, &base.source_path)?;
+        let store = ViewDirectory::new(self.repository).lock()?;
+        match store.load_view(&versions, &to_version_ids(&base.versions)) {
+            Ok(_) => Ok(Vec::new()),
+            Err(MergeError::MissingContent(missing)) => Ok(list_entries(&versions, &missing)),
+            Err(error) => Err(convert_error(&base.source_path, error)),
+        }
+    }
+
     /// Returns the view of `base`, and the locked store that has its content.
     fn lock_view(&self, base: &Base) -> Result<(ViewStore, HeldFile)> {
         let path = &base.source_path;
@@ -323,20 +351,7 @@ impl FileManager<'_> {
         };
         drop(store);
         if let MergeError::MissingContent(missing) = &error {
-            let entries = Vec::from_iter(missing.iter().map(|id| {
-                let (operation, file) = &versions.files[id];
-                FileEntry {
-                    path: path.clone(),
-                    base: to_base(path, &[*id]),
-                    version: *operation,
-                    size: file.size,
-                    mtime_ns: file.mtime_ns,
-                    executable: file.executable,
-                    content: file.content.to_ref(),
-                    position: 0,
-                }
-            }));
-            self.require_contents(&entries)?;
+            self.require_contents(&list_entries(&versions, missing))?;
         }
         Err(convert_error(path, error))
     }

@@ -8,7 +8,9 @@ use std::{
 use bytes::Bytes;
 use gannet_core::{
     BlockId, PeerKey, RepositoryId, TransferClass, forward_block_storage,
-    transfer::{BlockStorage, BlockStorageError, Quota, Root, Want, WantKey, WantedRoot},
+    transfer::{
+        BlockStorage, BlockStorageError, Quota, Root, RootState, Want, WantKey, WantedRoot,
+    },
 };
 use gannet_node::{
     blocks::BlockService,
@@ -30,6 +32,8 @@ pub enum ContentScope {
     Query(Arc<HashSet<BlockId>>),
     /// It fetches only the previews of these roots, each given with its size, whether or not they are wanted.
     Previews(Arc<BTreeSet<(u64, BlockId)>>),
+    /// It fetches only these roots, likewise, and neither commits nor updates a working directory.
+    Roots(Arc<BTreeSet<(u64, BlockId)>>),
 }
 
 /// Opens the device's block store in the first storage job, so that its fsync does not delay the first packet.
@@ -53,21 +57,32 @@ impl BlockStorage for LazyBlockStorage {
         after: Option<WantKey>,
         limit: usize,
     ) -> Result<Vec<Want>, BlockStorageError> {
-        if let ContentScope::Previews(roots) = &self.1 {
-            let roots = roots.iter().map(|&(bytes, id)| WantedRoot {
-                class: TransferClass::Preview,
-                ..WantedRoot::new(id, bytes)
-            });
-            let wants = roots
-                .filter(|root| Some(root.get_key()) > after)
-                .map(|root| Want {
-                    root,
-                    holders: Vec::new(),
-                    lacking_remotes: Vec::new(),
-                    has_fallback: false,
-                    is_preview_only: true,
-                });
-            return Ok(wants.take(limit).collect());
+        if let ContentScope::Previews(roots) | ContentScope::Roots(roots) = &self.1 {
+            let is_preview_only = matches!(self.1, ContentScope::Previews(_));
+            let class = match is_preview_only {
+                true => TransferClass::Preview,
+                false => TransferClass::default(),
+            };
+            let mut wants = Vec::new();
+            for &(bytes, id) in roots.iter() {
+                let root = WantedRoot {
+                    class,
+                    ..WantedRoot::new(id, bytes)
+                };
+                if wants.len() < limit
+                    && Some(root.get_key()) > after
+                    && self.get_root_states(repository, &[id])? != [RootState::Complete]
+                {
+                    wants.push(Want {
+                        root,
+                        holders: Vec::new(),
+                        lacking_remotes: Vec::new(),
+                        has_fallback: false,
+                        is_preview_only,
+                    });
+                }
+            }
+            return Ok(wants);
         }
         let (ContentScope::Fetch(roots) | ContentScope::Query(roots)) = &self.1 else {
             return self.get_store()?.list_wants(repository, after, limit);

@@ -143,7 +143,7 @@ impl Repository {
     }
 
     /// Syncs the operations and the content of `scope`. It is an inquiry, so deferred content stays deferred.
-    fn sync_scope(
+    pub(crate) fn sync_scope(
         &self,
         scope: Option<ContentScope>,
         timeout: Option<Duration>,

@@ -60,6 +60,7 @@ struct Collector {
     passes: Mutex<BTreeMap<RepositoryId, PassReport>>,
     changed_repositories: Mutex<BTreeSet<RepositoryId>>,
     events: mpsc::UnboundedSender<SyncEvent>,
+    uses_working_directories: bool,
 }
 
 impl Default for SyncOptions {
@@ -212,6 +213,7 @@ async fn run_engine(
         passes: Mutex::default(),
         changed_repositories: Mutex::default(),
         events,
+        uses_working_directories: !matches!(options.content_scope, ContentScope::Roots(_)),
     });
     let has_blocks = (plans.iter()).any(|plan| !plan.repositories.is_subset(&plan.operations_only));
     let settings = SyncSettings {
@@ -303,6 +305,10 @@ async fn run_engine(
 }
 
 impl SyncObserver for Collector {
+    fn uses_working_directories(&self) -> bool {
+        self.uses_working_directories
+    }
+
     fn handle_event(&self, event: LiveEvent) {
         // The receiver outlives the connections.
         match event {

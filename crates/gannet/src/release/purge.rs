@@ -41,6 +41,8 @@ pub struct PurgeReport {
     /// The other paths that may have deltas of purged content, which this device lacks. The next
     /// sync fetches them, so that another purge can tell. It has the purged path while a content key is missing.
     pub unexamined_paths: BTreeSet<TreePath>,
+    /// The tags that need purged content, and can no longer be exported.
+    pub tag_names: BTreeSet<String>,
 }
 
 impl ReleaseManager<'_> {
@@ -124,6 +126,10 @@ impl ReleaseManager<'_> {
             }
         }
         (report.sharing_paths).extend(sharing.iter().map(|version| version.path.clone()));
+        let tags = self.repository.list_tagged_roots(&versions)?.into_iter();
+        report.tag_names = (tags.filter(|(_, tagged)| !tagged.is_disjoint(&roots)))
+            .map(|(tag, _)| tag.name)
+            .collect();
         report.totals = VersionTotals::new(&released);
         let released_paths = released.iter().map(|version| &version.path);
         report.dependent_paths.extend(

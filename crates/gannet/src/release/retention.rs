@@ -43,7 +43,7 @@ impl ReleaseManager<'_> {
         )?)
     }
 
-    /// Releases the versions beyond `policy` that are not released yet, unless `dry_run` is set, and returns their totals.
+    /// Releases the versions beyond `policy` that no tag needs and that are not released yet, unless `dry_run` is set, and returns their totals.
     pub fn apply_retention(&self, policy: RetentionPolicy, dry_run: bool) -> Result<VersionTotals> {
         let (versions, released) = (self.list_all_versions()?, self.list_released_references()?);
         let recent_ids = match i64::from(policy.day_count) * SECONDS_PER_DAY {
@@ -56,6 +56,11 @@ impl ReleaseManager<'_> {
         expired.retain(|version| {
             (version.get_reference()).is_some_and(|reference| !released.contains(&reference))
         });
+        if !expired.is_empty() {
+            for (_, roots) in self.repository.list_tagged_roots(&versions)? {
+                expired.retain(|version| !version.has_root_in(&roots));
+            }
+        }
         if !dry_run {
             self.record_receipt()?;
             self.release_versions(RELEASE, &expired)?;

@@ -162,3 +162,41 @@ fn a_removal_in_the_history_needs_attention_without_a_relay() {
     browser.activate_control("See the admins");
     browser.wait_for_script("/alice.*\\s+admin/.test(document.body.innerText)");
 }
+
+#[test]
+fn state_is_named_exported_and_restored() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    for device in [&alice, &bob] {
+        device.write_file(&format!("{}.txt", device.name), "first");
+        device.commit();
+    }
+    sync_all(&[&alice, &bob, &alice]);
+    let expected = alice.read_files();
+    let Some((browser, _daemon)) = &mut open_page(&alice) else {
+        return;
+    };
+    for control in ["survey", "History", "Named and earlier states"] {
+        browser.activate_control(control);
+    }
+    browser.fill_field("name", "<b>paper</b>");
+    browser.activate_control("Name the current state");
+    browser.wait_for_text("The current state has the name <b>paper</b>.");
+    bob.write_file("bob.txt", "second");
+    bob.run_ok(&["sync"]);
+    alice.wait_for_file("bob.txt", "second");
+
+    let export_path = environment.get_path("export");
+    browser.activate_control("Export: <b>paper</b>");
+    browser.fill_field("directory", export_path.to_str().unwrap());
+    check_screen(browser, "states");
+    browser.activate_control("Export all its files");
+    browser.wait_for_text("Exported 2 files");
+    let mut exported = read_files(&export_path);
+    exported.remove("SHA256SUMS").unwrap();
+    assert_eq!(exported, expected);
+    browser.activate_control("Restore: <b>paper</b>");
+    browser.answer_dialog("Make all files as in", "Restore");
+    alice.wait_for_file("bob.txt", "first");
+}

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use gannet_s3::S3Storage;
 pub use proxy::{Fault, FaultyProxy, ProxyCounts, RequestInfo, RequestKind};
-pub use server::S3Server;
+pub use server::{S3Server, list_variables};
 
 /// The bucket that every [`S3Server`] has.
 pub const BUCKET_NAME: &str = "gannet";
@@ -32,7 +32,7 @@ impl TestBucket {
 
     /// Returns the environment variables with which a relay reaches the server through the proxy.
     pub fn list_variables(&self) -> Vec<(&'static str, String)> {
-        server::list_variables(self.proxy.get_address())
+        list_variables(self.proxy.get_address())
     }
 
     /// Returns a client for `prefix` that goes through the proxy, with `AWS_TIMEOUT` set to `timeout`.

@@ -158,7 +158,8 @@ fn claim_ports() -> (u16, File) {
     claim.expect("all ports for S3 servers are in use")
 }
 
-pub(crate) fn list_variables(address: SocketAddr) -> Vec<(&'static str, String)> {
+/// Returns the environment variables with which a relay reaches the server or the proxy at `address`.
+pub fn list_variables(address: SocketAddr) -> Vec<(&'static str, String)> {
     vec![
         ("AWS_ENDPOINT", format!("http://{address}")),
         ("AWS_ACCESS_KEY_ID", ACCESS_KEY.into()),

@@ -7,7 +7,10 @@ use std::{
 
 use anyhow::Result;
 
-use crate::record::{Content, Version};
+use crate::{
+    photograph::{PHOTOGRAPH_EXTENSION, write_image},
+    record::{Content, Version},
+};
 
 /// Occurs in every file name and file content, and must never occur on the relay's disk.
 pub const MARKER: &str = "confidential";
@@ -17,7 +20,7 @@ const MARKER_INTERVAL: usize = 16 * 1024;
 pub const DELTA_EXTENSION: &str = "table";
 const PATCH_BYTES: usize = 40;
 /// Pseudorandom bytes before the path, so that rewritten files do not start with a common format signature.
-const PREFIX_BYTES: usize = 4;
+pub const PREFIX_BYTES: usize = 6;
 
 /// Returns the bytes of `version`: pseudorandom bytes, with its path as a line at each marker.
 pub fn generate_content(version: &Version) -> Vec<u8> {
@@ -43,6 +46,9 @@ pub fn generate_content(version: &Version) -> Vec<u8> {
     for chunk in bytes[PREFIX_BYTES.min(*size)..].chunks_mut(MARKER_INTERVAL) {
         let length = header.len().min(chunk.len());
         chunk[..length].copy_from_slice(&header.as_bytes()[..length]);
+    }
+    if path.ends_with(PHOTOGRAPH_EXTENSION) {
+        write_image(version, &mut bytes);
     }
     bytes
 }
@@ -96,14 +102,16 @@ pub fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Lists the files below `directory` whose name or bytes contain [`MARKER`].
-pub fn find_cleartext(directory: &Path) -> Result<Vec<String>> {
+/// Lists the files below `directory` whose name or bytes contain one of `needles`.
+pub fn find_files_with(directory: &Path, needles: &[impl AsRef<[u8]>]) -> Result<Vec<String>> {
     let mut matches = Vec::new();
     for path in list_files(directory)? {
         let name = path.strip_prefix(directory)?.display().to_string();
-        if name.contains(MARKER)
-            || memchr::memmem::find(&fs::read(&path)?, MARKER.as_bytes()).is_some()
-        {
+        let bytes = ignore_missing(fs::read(&path))?.unwrap_or_default();
+        let has_needle = |haystack| {
+            (needles.iter()).any(|needle| memchr::memmem::find(haystack, needle.as_ref()).is_some())
+        };
+        if has_needle(name.as_bytes()) || has_needle(&bytes) {
             matches.push(name);
         }
     }
@@ -116,7 +124,7 @@ mod tests {
 
     #[test]
     fn truncated_or_altered_content_is_invalid() {
-        for extension in ["bin", DELTA_EXTENSION] {
+        for extension in ["bin", DELTA_EXTENSION, PHOTOGRAPH_EXTENSION] {
             let version = Version(format!("{MARKER}.{extension}"), 40_000);
             let mut bytes = generate_content(&version);
             assert_eq!(identify_content(&bytes), Content::Valid(version));
@@ -147,6 +155,9 @@ mod tests {
         let bytes = generate_content(&Version(format!("{MARKER}.bin"), 40_000));
         fs::write(directory.path().join("pack"), &bytes[10_000..30_000]).unwrap();
         fs::write(directory.path().join("index"), &bytes[100..10_000]).unwrap();
-        assert_eq!(find_cleartext(directory.path()).unwrap(), ["pack"]);
+        assert_eq!(
+            find_files_with(directory.path(), &[MARKER]).unwrap(),
+            ["pack"]
+        );
     }
 }

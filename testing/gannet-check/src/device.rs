@@ -13,9 +13,11 @@ use serde_json::Value;
 
 use crate::{
     content::{identify_content, ignore_missing, list_files, strip_conflict_suffix},
+    fleet::Fleet,
+    photograph::read_colour,
     process::{COMMAND_TIMEOUT, Process},
-    programs::Programs,
     record::{Answer, Event, Exit, Recorder, Version},
+    storage::Storage,
 };
 
 /// The number of a device's newest saved versions whose content each audit reads.
@@ -53,24 +55,32 @@ pub struct Device<'a> {
     pub recorder: &'a Recorder,
     /// The program that it runs.
     pub binary: &'a Path,
+    /// Whether that is the earlier release, which has no priorities, requests or previews.
+    pub is_old: bool,
+    /// The disk of its home and its working directory.
+    pub storage: Storage,
 }
 
 impl<'a> Device<'a> {
-    /// Names a device below `root`, without creating anything.
-    pub fn new(programs: &'a Programs, recorder: &'a Recorder, root: &Path, name: &str) -> Self {
+    /// Names a device of `fleet` on `storage`, without creating anything.
+    pub fn new(fleet: &Fleet<'a>, storage: Storage, name: &str) -> Self {
         Self {
             name: name.to_owned(),
-            home: root.join(format!("{name}-home")),
-            directory: root.join(format!("{name}-files")),
-            recorder,
-            binary: programs.get_binary(name),
+            home: storage.path.join("home"),
+            directory: storage.path.join("files"),
+            recorder: fleet.recorder,
+            binary: fleet.get_binary(name),
+            is_old: fleet.old_nodes.contains(name),
+            storage,
         }
     }
 
-    fn build_command(&self) -> Command {
+    /// Returns the program with this device's home and disk.
+    pub fn build_command(&self) -> Result<Command> {
         let mut command = Command::new(self.binary);
-        command.arg("--home").arg(&self.home);
-        command
+        self.storage
+            .attach_command(command.arg("--home").arg(&self.home))?;
+        Ok(command)
     }
 
     /// Runs and records a command with no injected signal.
@@ -106,11 +116,12 @@ impl<'a> Device<'a> {
         input: &str,
         interruption: Option<Interruption>,
     ) -> Result<Output> {
-        let mut command = self.build_command();
+        let mut command = self.build_command()?;
         if !matches!(arguments[0], "id" | "init" | "clone") {
             command.arg("-C").arg(&self.directory);
         }
-        let mut process = Process::spawn(command.arg("--json").args(arguments), input.as_bytes())?;
+        command.args((arguments[0] != "preview").then_some("--json"));
+        let mut process = Process::spawn(command.args(arguments), input.as_bytes())?;
         let mut exit = None;
         match interruption {
             Some(Interruption::Kill { delay }) => {
@@ -236,6 +247,7 @@ fn parse_answer(name: &str, exit: Exit, stdout: &[u8], json: &Value) -> Option<A
             Answer::Content(identify_content(stdout))
         }
         _ if exit != Exit::Status(0) => Answer::None,
+        "preview" => Answer::Preview(read_colour(stdout)),
         "commit" => Answer::Commit {
             operation_ids: json["operation_ids"]
                 .as_array()?

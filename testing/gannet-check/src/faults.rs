@@ -50,8 +50,11 @@ impl Fault {
 
 /// Copies the relay and the device at `index`, for a later [`inject_fault`].
 pub fn create_backups(fleet: &Fleet, index: usize) -> Result<()> {
-    copy_directory(&fleet.root.join(RELAY), &fleet.root.join(RELAY_BACKUP))?;
-    copy_device(&fleet.devices[index], &fleet.get_device("backup"), false)
+    let relay_directory = fleet.get_relay_directory(RELAY)?;
+    // A lost machine has no directory.
+    fs::create_dir_all(&relay_directory)?;
+    copy_directory(&relay_directory, &fleet.root.join(RELAY_BACKUP))?;
+    copy_device(&fleet.devices[index], &fleet.get_device("backup")?, false)
 }
 
 /// Injects `fault` into the relay or the device at `index`.
@@ -64,7 +67,7 @@ pub fn inject_fault(
     rng: &mut ChaCha8Rng,
 ) -> Result<()> {
     let device = &fleet.devices[index];
-    let relay_directory = fleet.root.join(RELAY);
+    let relay_directory = fleet.get_relay_directory(RELAY)?;
     match fault {
         Fault::RelayRollback | Fault::RelayRegrowth => {
             let log_length = fleet.get_relay_log_length()?;
@@ -81,13 +84,14 @@ pub fn inject_fault(
         Fault::RelayWipe => fleet.wipe_relay(RELAY)?,
         Fault::DeviceRestore => {
             fleet.converge_through_relay()?;
-            copy_device(&fleet.get_device("backup"), device, rng.random())?;
+            copy_device(&fleet.get_device("backup")?, device, rng.random())?;
         }
         Fault::DeviceClone => {
             // The copied home still names the original's directory, which a later release would upgrade.
             let clone = Device {
                 binary: device.binary,
-                ..fleet.get_device(&format!("device{}", fleet.devices.len()))
+                is_old: device.is_old,
+                ..fleet.get_device(&format!("device{}", fleet.devices.len()))?
             };
             copy_device(device, &clone, false)?;
             fleet.devices.push(clone);

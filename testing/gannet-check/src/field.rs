@@ -14,12 +14,14 @@ use crate::{
     fleet::{Fleet, SYNC_TIMEOUT_SECONDS},
     load::write_private_files,
     record::{Event, MIRROR, RELAY, Route},
+    transfers::end_holds,
 };
 
 /// The time within which daemons or relays must converge by themselves.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
-const SYNC_ARGUMENTS: [&str; 3] = ["sync", "--timeout", SYNC_TIMEOUT_SECONDS];
+/// A sync that no fault interrupts.
+pub const SYNC_ARGUMENTS: [&str; 3] = ["sync", "--timeout", SYNC_TIMEOUT_SECONDS];
 
 /// The end of a period of load. Each leaves the devices converged.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +61,7 @@ pub fn run_phase(fleet: &mut Fleet, phase: Phase, rng: &mut ChaCha8Rng) -> Resul
         fleet.audit_nodes()?;
         fleet.recorder.ensure_no_violation()?;
     }
+    end_holds(fleet)?;
     match phase {
         Phase::Refill => refill_relays(fleet),
         Phase::Daemons => converge_daemons(fleet),
@@ -84,7 +87,7 @@ fn select_all_files(fleet: &Fleet) -> Result<()> {
 }
 
 /// Polls `is_done` until the timeout. The checker reports a state that is still wrong then.
-fn wait_until(is_done: impl Fn() -> Result<bool>) -> Result<()> {
+pub fn wait_until(is_done: impl Fn() -> Result<bool>) -> Result<()> {
     let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
     while !is_done()? && Instant::now() < deadline {
         thread::sleep(POLL_INTERVAL);
@@ -223,7 +226,8 @@ fn remove_and_readmit(fleet: &mut Fleet, rng: &mut ChaCha8Rng) -> Result<()> {
     fleet.converge_through_relay()
 }
 
-fn run_with_relay(fleet: &Fleet, device: &Device, arguments: &[&str]) -> Result<()> {
+/// Runs one command on `device` while only the relay serves.
+pub fn run_with_relay(fleet: &Fleet, device: &Device, arguments: &[&str]) -> Result<()> {
     fleet.start_server(RELAY, &[])?;
     device.run_command(arguments)?;
     fleet.kill_server(RELAY)

@@ -1,7 +1,7 @@
 //! A relay and its devices: set-up, servers, audits and convergence.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
@@ -11,14 +11,18 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
 
 use crate::{
-    content::{MARKER, find_cleartext},
+    bucket::Bucket,
+    content::{MARKER, find_files_with},
+    deployment::Deployment,
     device::Device,
+    load::rewrite_truncated_edits,
     process::{COMMAND_TIMEOUT, Process},
-    programs::Programs,
     record::{Event, Exit, MIRROR, OBSERVER, RELAY, Recorder, Route},
+    storage::Storage,
 };
 
 const DEVICE_COUNT: usize = 3;
@@ -41,48 +45,128 @@ pub struct Fleet<'a> {
     pub servers: Mutex<BTreeMap<String, Process>>,
     /// Whether a device's server is `daemon` instead of `serve`.
     pub uses_daemons: bool,
+    /// The further options of the relay and the mirror.
+    pub relay_options: Vec<String>,
+    /// Held from the kill of a server under load until it runs again.
+    pub restart_lock: Mutex<()>,
+    /// The programs and the kind of storage.
+    pub deployment: &'a Deployment,
+    /// The nodes that still run the earlier release.
+    pub old_nodes: BTreeSet<String>,
+    /// The object storage of the relay and the mirror.
+    pub bucket: Option<Bucket<'a>>,
     relay_url: OnceLock<String>,
-    programs: &'a Programs,
 }
 
 impl<'a> Fleet<'a> {
     /// Opens the fleet below `data_directory`, and sets it up from nothing unless the record says that it is ready.
     pub fn open(
-        programs: &'a Programs,
+        deployment: &'a Deployment,
         recorder: &'a Recorder,
         data_directory: &Path,
     ) -> Result<Self> {
         let root = std::path::absolute(data_directory)?.join("gannet-check");
+        let is_new = recorder.lock_checker().repository_url.is_none();
+        if is_new {
+            remove_directory(&root)?;
+        }
+        let fleet_name = data_directory
+            .file_name()
+            .unwrap_or_default()
+            .to_string_lossy();
         let mut fleet = Self {
+            old_nodes: deployment.old_nodes.iter().cloned().collect(),
+            bucket: (deployment.s3_server.as_ref())
+                .map(|server| Bucket::start(server, fleet_name.into())),
             devices: Vec::new(),
             recorder,
             root,
             servers: Mutex::default(),
             uses_daemons: false,
+            relay_options: Vec::new(),
+            restart_lock: Mutex::default(),
             relay_url: OnceLock::new(),
-            programs,
+            deployment,
         };
         fleet.devices = (0..DEVICE_COUNT)
             .map(|index| fleet.get_device(&format!("device{index}")))
-            .collect();
-        if recorder.lock_checker().repository_url.is_none() {
+            .collect::<Result<_>>()?;
+        if is_new {
             fleet.create_repository()?;
         }
         Ok(fleet)
     }
 
     /// Returns the device `name`, which need not exist yet.
-    pub fn get_device(&self, name: &str) -> Device<'a> {
-        Device::new(self.programs, self.recorder, &self.root, name)
+    pub fn get_device(&self, name: &str) -> Result<Device<'a>> {
+        Ok(Device::new(self, self.get_storage(name)?, name))
+    }
+
+    /// Returns the program that `node` runs.
+    pub fn get_binary(&self, node: &str) -> &'a Path {
+        match &self.deployment.old {
+            Some(old) if self.old_nodes.contains(node) => old,
+            _ => &self.deployment.current,
+        }
+    }
+
+    /// Returns the bucket, if the relay or mirror `node` uses one.
+    pub fn get_bucket(&self, node: &str) -> Option<&Bucket<'a>> {
+        self.bucket
+            .as_ref()
+            .filter(|_| !self.old_nodes.contains(node))
+    }
+
+    /// Lists the files and objects of the relay or mirror `node` that contain one of `needles`.
+    pub fn search_relay(&self, node: &str, needles: &[impl AsRef<[u8]>]) -> Result<Vec<String>> {
+        let mut matches = find_files_with(&self.get_relay_directory(node)?, needles)?;
+        if let Some(bucket) = self.get_bucket(node) {
+            matches.extend(find_files_with(
+                bucket.download_objects(node)?.path(),
+                needles,
+            )?);
+        }
+        Ok(matches)
+    }
+
+    /// Returns the storage of `node`.
+    pub fn get_storage(&self, node: &str) -> Result<Storage> {
+        Storage::open(&self.root, node, self.deployment.has_simulated_disks)
+    }
+
+    /// Returns the `--data` of the relay or mirror `node`. Its identity is beside that directory.
+    pub fn get_relay_directory(&self, node: &str) -> Result<PathBuf> {
+        Ok(self.get_storage(node)?.path.join("store"))
+    }
+
+    /// Makes durable what this process has copied, wiped or damaged.
+    pub fn sync_storage(&self) -> Result<()> {
+        for node in [RELAY, MIRROR] {
+            self.get_storage(node)?.sync_all()?;
+        }
+        self.map_devices(|device| device.storage.sync_all())
+            .map(drop)
+    }
+
+    /// Kills the server of `node` and cuts the power of its simulated disk. No command may run on it.
+    pub fn cut_power(&self, node: &str, rng: &mut ChaCha8Rng) -> Result<()> {
+        self.kill_server(node)?;
+        self.get_storage(node)?.lose_power(rng)?;
+        if let Some(device) = self.devices.iter().find(|device| device.name == node) {
+            rewrite_truncated_edits(device)?;
+        }
+        self.recorder.append_event(Event::NodePowerLoss {
+            node: node.to_owned(),
+        })
     }
 
     fn create_repository(&self) -> Result<()> {
-        remove_directory(&self.root)?;
         fs::create_dir_all(self.root.join(BUNDLE_DIRECTORY))?;
+        let relay_url = self.start_server(RELAY, &[])?;
+        let observer = self.get_device(OBSERVER)?;
         for directory in self.root.ancestors().take(3) {
             File::open(directory)?.sync_all()?;
         }
-        let relay_url = self.start_server(RELAY, &[])?;
         let (creator, others) = (&self.devices[0], &self.devices[1..]);
         let directory = creator.directory.display().to_string();
         let output =
@@ -91,7 +175,7 @@ impl<'a> Fleet<'a> {
             .as_str()
             .context("init printed no url")?
             .to_owned();
-        for member in others.iter().chain([&self.get_device(OBSERVER)]) {
+        for member in others.iter().chain([&observer]) {
             creator.run_setup(&[
                 "member",
                 "add",
@@ -116,20 +200,29 @@ impl<'a> Fleet<'a> {
     /// Starts the relay, the mirror, or the server of the device `node`, at that node's fixed address, and returns its URL.
     pub fn start_server(&self, node: &str, options: &[&str]) -> Result<String> {
         let index = self.devices.iter().position(|device| device.name == node);
-        let mut command = Command::new(match index {
-            Some(index) => self.devices[index].binary,
-            None => self.programs.get_binary(node),
-        });
-        match index {
-            Some(index) => {
-                command.arg("--home").arg(&self.devices[index].home);
-                match self.uses_daemons {
-                    true => command.args(["daemon", "--no-discovery", "--no-status-page"]),
-                    false => command.arg("serve"),
-                }
-            }
-            None => command.args(["relay", "--data"]).arg(self.root.join(node)),
+        let mut command = match index {
+            Some(index) => self.devices[index].build_command()?,
+            None => Command::new(self.get_binary(node)),
         };
+        match index {
+            Some(_) if self.uses_daemons => {
+                command.args(["daemon", "--no-discovery", "--no-status-page"])
+            }
+            Some(_) => command.arg("serve"),
+            None => {
+                self.get_storage(node)?.attach_command(&mut command)?;
+                command
+                    .args(["relay", "--data"])
+                    .arg(self.get_relay_directory(node)?)
+                    .args(&self.relay_options)
+            }
+        };
+        if index.is_none() && !self.old_nodes.contains(node) {
+            command.args(&self.deployment.relay_options);
+            if let Some(bucket) = &self.bucket {
+                bucket.configure_relay(&mut command, node);
+            }
+        }
         if node == MIRROR {
             command.arg("--mirror").arg(
                 self.relay_url
@@ -184,8 +277,12 @@ impl<'a> Fleet<'a> {
 
     /// Deletes the data of the stopped relay or mirror `node`, which keeps its identity.
     pub fn wipe_relay(&self, node: &str) -> Result<()> {
-        remove_directory(&self.root.join(node))?;
-        fs::create_dir(self.root.join(node))?;
+        let directory = self.get_relay_directory(node)?;
+        remove_directory(&directory)?;
+        fs::create_dir(directory)?;
+        if let Some(bucket) = self.get_bucket(node) {
+            bucket.wipe_prefix(node)?;
+        }
         self.recorder
             .append_event(Event::RelayReset { is_wiped: true })
     }
@@ -201,7 +298,7 @@ impl<'a> Fleet<'a> {
 
     /// Returns the length of the relay's history log without its preallocated zeros.
     pub fn get_relay_log_length(&self) -> Result<u64> {
-        let bytes = fs::read(self.root.join(RELAY).join("history.log"))?;
+        let bytes = fs::read(self.get_relay_directory(RELAY)?.join("history.log"))?;
         Ok(get_data_length(&bytes) as u64)
     }
 
@@ -230,11 +327,19 @@ impl<'a> Fleet<'a> {
     /// Records what each device and the stopped relay have kept, without letting any device push.
     pub fn audit_nodes(&self) -> Result<()> {
         self.map_devices(|device| device.audit_device())?;
-        for name in [RELAY, MIRROR, BUNDLE_DIRECTORY] {
-            let matches = find_cleartext(&self.root.join(name))?;
+        for matches in [
+            self.search_relay(RELAY, &[MARKER])?,
+            self.search_relay(MIRROR, &[MARKER])?,
+            find_files_with(&self.root.join(BUNDLE_DIRECTORY), &[MARKER])?,
+        ] {
             self.recorder
                 .append_event(Event::RelayScanned { matches })?;
         }
+        self.audit_relay()
+    }
+
+    /// Records what the stopped relay serves. The record must not meanwhile have a `status`.
+    pub fn audit_relay(&self) -> Result<()> {
         self.record_observer(&self.start_server(RELAY, &[])?)?;
         self.kill_server(RELAY)?;
         self.recorder.append_event(Event::RelayAudited)
@@ -244,8 +349,9 @@ impl<'a> Fleet<'a> {
     /// Returns its `history_digest` if the clone is complete.
     pub fn record_observer(&self, server_url: &str) -> Result<Option<Value>> {
         let directory = tempfile::tempdir()?;
-        let observer = Device::new(self.programs, self.recorder, directory.path(), OBSERVER);
-        copy_directory(&self.get_device(OBSERVER).home, &observer.home)?;
+        let storage = Storage::open(directory.path(), OBSERVER, false)?;
+        let observer = Device::new(self, storage, OBSERVER);
+        copy_directory(&self.get_device(OBSERVER)?.home, &observer.home)?;
         let repository_url = self.recorder.lock_checker().repository_url.clone();
         let repository_id = (repository_url.as_deref())
             .and_then(|url| url.split(['/', '?']).nth(3))

@@ -15,10 +15,11 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 
 use crate::{
-    content::{DELTA_EXTENSION, MARKER, generate_content, identify_content},
+    content::{DELTA_EXTENSION, MARKER, generate_content, identify_content, ignore_missing},
     device::{Device, Interruption, Output},
     edits::{move_file_out, swap_version},
     fleet::Fleet,
+    photograph::{PHOTOGRAPH_BASE_SIZE, PHOTOGRAPH_EXTENSION},
     process::FORK_LOCK,
     record::{Answer, Content, Event, Exit, MIRROR, RELAY, Version},
 };
@@ -35,11 +36,14 @@ const DELTA_BASE_SIZES: [usize; 3] = [20_000, 300_000, 1_200_000];
 const MAX_GROWTH_STEP_COUNT: usize = 200;
 const KILL_PROBABILITY: f64 = 0.3;
 const PAUSE_PROBABILITY: f64 = 0.05;
+/// On a simulated disk, that of power loss after a command that was not killed.
+const POWER_LOSS_PROBABILITY: f64 = 0.2;
+const DISK_ERROR_PROBABILITY: f64 = 0.15;
 const SECONDS_PER_YEAR: u64 = 365 * 24 * 3600;
 
 /// The parameters of one period of load.
-#[derive(Clone, Copy)]
-pub struct Load {
+#[derive(Clone, Copy, Default)]
+pub struct Load<'a> {
     /// The seed of all choices.
     pub seed: u64,
     /// The number of steps on each device.
@@ -48,6 +52,10 @@ pub struct Load {
     pub has_signals: bool,
     /// Whether there are a mirror, deltas, eviction, compaction and bundles.
     pub is_field_use: bool,
+    /// Whether there are photographs, priorities, holds, requests and previews.
+    pub orders_transfers: bool,
+    /// A path that the first device purges at a random step. All devices then approve at random steps.
+    pub purged_path: Option<&'a str>,
 }
 
 struct Worker<'a> {
@@ -55,14 +63,14 @@ struct Worker<'a> {
     device: &'a Device<'a>,
     peer_urls: Vec<&'a String>,
     rng: ChaCha8Rng,
-    has_signals: bool,
-    is_field_use: bool,
+    load: Load<'a>,
     /// The last duration of each command, over which the delays of signals are spread.
     durations: BTreeMap<String, Duration>,
 }
 
 /// Starts all servers, runs `load`, and leaves the servers running.
 pub fn run_load(fleet: &Fleet, load: Load) -> Result<()> {
+    fleet.sync_storage()?;
     fleet.start_server(RELAY, &[])?;
     if load.is_field_use {
         fleet.start_server(MIRROR, &[])?;
@@ -72,6 +80,9 @@ pub fn run_load(fleet: &Fleet, load: Load) -> Result<()> {
         .into_iter()
         .collect();
     let is_finished = AtomicBool::new(!load.has_signals);
+    if let Some(bucket) = &fleet.bucket {
+        bucket.start_faults(load.seed);
+    }
     thread::scope(|scope| {
         let injector = scope.spawn(|| interrupt_servers(fleet, load, &is_finished));
         let result = fleet.map_devices(|device| {
@@ -82,19 +93,30 @@ pub fn run_load(fleet: &Fleet, load: Load) -> Result<()> {
                     .filter(|(name, _)| **name != device.name)
                     .map(|(_, url)| url)
                     .collect(),
-                has_signals: load.has_signals,
-                is_field_use: load.is_field_use,
+                load,
                 ..Worker::new(fleet, device, ChaCha8Rng::from_seed(seed.into()))
             };
-            (0..load.step_count).try_for_each(|_| worker.run_step())
+            let purge_index = worker.rng.random_range(0..load.step_count);
+            (0..load.step_count).try_for_each(|index| {
+                if let Some(path) = load.purged_path.filter(|_| index >= purge_index) {
+                    worker.run_purge_step(path, index == purge_index)?;
+                }
+                worker.run_step()
+            })
         });
         is_finished.store(true, Ordering::SeqCst);
         injector
             .join()
             .map_err(|_| anyhow!("the signal thread panicked"))?
             .and(result)
-    })
-    .map(drop)
+    })?;
+    if let Some(bucket) = &fleet.bucket {
+        let fault_count = bucket.end_faults() as usize;
+        fleet
+            .recorder
+            .append_event(Event::BucketRecovered { fault_count })?;
+    }
+    Ok(())
 }
 
 /// Writes two files in the working directory of `device`, on paths that only it writes.
@@ -105,6 +127,19 @@ pub fn write_private_files(fleet: &Fleet, device: &Device, seed: u64) -> Result<
         .try_for_each(|extension| {
             worker.write_path(format!("{}/{MARKER}.{extension}", device.name))
         })
+}
+
+/// Writes a new version of `path` in the working directory of `device`, of at least `base_size` bytes.
+pub fn write_large_file(
+    fleet: &Fleet,
+    device: &Device,
+    path: &str,
+    base_size: usize,
+) -> Result<Version> {
+    let mut worker = Worker::new(fleet, device, ChaCha8Rng::seed_from_u64(0));
+    let version = worker.stage_size(Version(path.to_owned(), base_size))?;
+    worker.install_version(version.clone())?;
+    Ok(version)
 }
 
 /// Applies versions on `device` alone and syncs each, until the relay's history log is longer than `log_length`.
@@ -134,7 +169,7 @@ pub fn rewrite_truncated_edits(device: &Device) -> Result<()> {
             File::open(&path)?.sync_all()?;
         }
     }
-    Ok(())
+    device.storage.sync_all()
 }
 
 fn interrupt_servers(fleet: &Fleet, load: Load, is_finished: &AtomicBool) -> Result<()> {
@@ -149,7 +184,24 @@ fn interrupt_servers(fleet: &Fleet, load: Load, is_finished: &AtomicBool) -> Res
         } else {
             RELAY
         };
+        if let Some(bucket) = fleet.bucket.as_ref().filter(|_| rng.random_bool(0.15)) {
+            bucket.run_outage(&mut rng);
+            continue;
+        }
+        let _guard = fleet.restart_lock.lock();
         if rng.random_bool(0.7) {
+            let storage = fleet.get_storage(node)?;
+            // A device's worker cuts its power, since no command may run then.
+            if node != device.name && storage.is_simulated() && rng.random_bool(0.7) {
+                if rng.random_bool(DISK_ERROR_PROBABILITY) {
+                    fleet.recorder.append_event(Event::DiskError {
+                        node: node.to_owned(),
+                    })?;
+                    storage.schedule_error(&mut rng)?;
+                    thread::sleep(Duration::from_millis(rng.random_range(20..1000)));
+                }
+                fleet.cut_power(node, &mut rng)?;
+            }
             fleet.kill_server(node)?;
             fleet.start_server(node, &[])?;
         } else if let Some(process) = fleet.servers.lock().get_mut(node) {
@@ -169,8 +221,7 @@ impl<'a> Worker<'a> {
             device,
             peer_urls: Vec::new(),
             rng,
-            has_signals: false,
-            is_field_use: false,
+            load: Load::default(),
             durations: BTreeMap::new(),
         }
     }
@@ -195,8 +246,51 @@ impl<'a> Worker<'a> {
         self.run_command(arguments, "").map(drop)
     }
 
+    fn run_transfer_step(&mut self) -> Result<()> {
+        let Answer::Listing(listing) = self.run_command(&["ls"], "")?.answer else {
+            return Ok(());
+        };
+        let mut paths = Vec::from_iter(listing.iter().map(|(Version(path, _), _)| path.as_str()));
+        let path = paths.choose(&mut self.rng).copied().unwrap_or("*");
+        paths.retain(|path| path.ends_with(PHOTOGRAPH_EXTENSION));
+        let photograph = paths.choose(&mut self.rng).copied().unwrap_or("*");
+        let patterns = [
+            path,
+            path,
+            "*",
+            "*.jpg",
+            SHARED_DIRECTORY,
+            &self.device.name,
+        ];
+        let pattern = patterns[self.rng.random_range(0..patterns.len())];
+        let arguments: &[&str] = match self.rng.random_range(0..16) {
+            0..3 => &["priority", pattern, "hold"],
+            3 => &["priority", pattern, "first"],
+            4 => &["priority", pattern, "last"],
+            5..7 => &["priority", pattern, "normal"],
+            7 => &["priority"],
+            8..11 => &["get", pattern, "--timeout", "2"],
+            11 => &["get", "--previews", pattern, "--timeout", "2"],
+            12 => &["unpin", pattern],
+            _ => &["preview", photograph],
+        };
+        self.run_command(arguments, "").map(drop)
+    }
+
+    fn run_purge_step(&mut self, path: &str, is_first: bool) -> Result<()> {
+        if is_first && self.device.name == self.fleet.devices[0].name {
+            self.run_command(&["purge", path], "")?;
+        } else if self.rng.random_bool(0.3) {
+            self.run_command(&["release", "approve", "--all"], "")?;
+        }
+        Ok(())
+    }
+
     fn run_step(&mut self) -> Result<()> {
-        if self.is_field_use && self.rng.random_bool(0.3) {
+        if self.load.orders_transfers && !self.device.is_old && self.rng.random_bool(0.6) {
+            self.run_transfer_step()?;
+        }
+        if self.load.is_field_use && self.rng.random_bool(0.3) {
             self.run_field_step()?;
         }
         match self.rng.random_range(0..100) {
@@ -208,7 +302,7 @@ impl<'a> Worker<'a> {
             35..43 => self.delete_file()?,
             43..53 => self.apply_version()?,
             // Its edit is recorded in two steps, which a power loss could separate.
-            53..61 if self.has_signals => self.write_file_during_sync()?,
+            53..61 if self.load.has_signals => self.write_file_during_sync()?,
             53..78 => self.run_sync(&["sync", "--timeout", "3"])?,
             78..88 => {
                 let url = self.peer_urls[self.rng.random_range(0..self.peer_urls.len())];
@@ -235,7 +329,37 @@ impl<'a> Worker<'a> {
         self.run_command(&["status"], "").map(drop)
     }
 
+    /// Runs a command, during which a simulated disk may fail, and after which it may lose power.
     fn run_command(&mut self, arguments: &[&str], input: &str) -> Result<Output> {
+        let (node, storage) = (&self.device.name, &self.device.storage);
+        if !storage.is_simulated() || !self.load.has_signals {
+            return self.run_with_signal(arguments, input);
+        }
+        let has_error = self.rng.random_bool(DISK_ERROR_PROBABILITY);
+        // No server may start on a disk that fails.
+        let guard = has_error.then(|| self.fleet.restart_lock.lock());
+        if has_error {
+            self.device
+                .recorder
+                .append_event(Event::DiskError { node: node.clone() })?;
+            storage.schedule_error(&mut self.rng)?;
+        }
+        let output = self.run_with_signal(arguments, input)?;
+        let probability = if output.exit == Exit::Killed {
+            0.7
+        } else {
+            POWER_LOSS_PROBABILITY
+        };
+        if has_error || self.rng.random_bool(probability) {
+            let _guard = guard.unwrap_or_else(|| self.fleet.restart_lock.lock());
+            self.fleet.cut_power(node, &mut self.rng)?;
+            self.device.record_directory()?;
+            self.fleet.start_server(node, &[])?;
+        }
+        Ok(output)
+    }
+
+    fn run_with_signal(&mut self, arguments: &[&str], input: &str) -> Result<Output> {
         let duration = self
             .durations
             .entry(arguments[0].to_owned())
@@ -244,7 +368,15 @@ impl<'a> Worker<'a> {
         let pause_duration = Duration::from_millis(self.rng.random_range(10..400));
         let weight = if matches!(
             arguments[0],
-            "sync" | "commit" | "apply" | "compact" | "evict" | "bundle"
+            "sync"
+                | "commit"
+                | "apply"
+                | "compact"
+                | "evict"
+                | "bundle"
+                | "get"
+                | "purge"
+                | "release"
         ) {
             1.0
         } else {
@@ -252,7 +384,7 @@ impl<'a> Worker<'a> {
         };
         let draw = self.rng.random::<f64>() / weight;
         let interruption = match draw {
-            _ if !self.has_signals => None,
+            _ if !self.load.has_signals => None,
             ..KILL_PROBABILITY => Some(Interruption::Kill { delay }),
             _ if draw < KILL_PROBABILITY + PAUSE_PROBABILITY => Some(Interruption::Pause {
                 delay,
@@ -276,13 +408,24 @@ impl<'a> Worker<'a> {
         if version.0.ends_with(DELTA_EXTENSION) {
             let hash = blake3::hash(version.0.as_bytes());
             version.1 = DELTA_BASE_SIZES[usize::from(hash.as_bytes()[0]) % DELTA_BASE_SIZES.len()];
+        } else if version.0.ends_with(PHOTOGRAPH_EXTENSION) {
+            version.1 = version.1.max(PHOTOGRAPH_BASE_SIZE);
         }
+        self.stage_size(version)
+    }
+
+    /// Like [`Self::stage_version`], with the first unused size from that of `version`.
+    fn stage_size(&mut self, mut version: Version) -> Result<Version> {
         let mut checker = self.device.recorder.lock_checker();
         while !checker.reserved.insert(version.clone()) || checker.written.contains(&version) {
             version.1 += 1;
         }
         drop(checker);
         let bytes = generate_content(&version);
+        // A reused inode could show its earlier content after power loss.
+        ignore_missing(fs::remove_file(
+            self.device.directory.with_extension("staged"),
+        ))?;
         let _guard = FORK_LOCK.write();
         let mut file = File::create(self.device.directory.with_extension("staged"))?;
         file.write_all(&bytes)?;
@@ -307,7 +450,12 @@ impl<'a> Worker<'a> {
     }
 
     fn write_path(&mut self, path: String) -> Result<()> {
-        let version = self.stage_version(path.clone())?;
+        let version = self.stage_version(path)?;
+        self.install_version(version)
+    }
+
+    fn install_version(&self, version: Version) -> Result<()> {
+        let path = version.0.clone();
         if self.fleet.uses_daemons {
             return swap_version(self.device, &version);
         }
@@ -337,10 +485,17 @@ impl<'a> Worker<'a> {
         };
         thread::scope(|scope| {
             let writer = scope.spawn(swap_file);
-            self.run_command(&["sync", "--timeout", "3"], "")?;
+            self.run_with_signal(&["sync", "--timeout", "3"], "")?;
             writer
                 .join()
                 .map_err(|_| anyhow!("the writer thread panicked"))?
+        })?;
+        // The sync may have committed before the edit, which is then not flushed.
+        device.recorder.append_event(Event::Edit {
+            node: device.name.clone(),
+            path: version.0.clone(),
+            version: Some(version),
+            replaced: None,
         })?;
         self.run_command(&["status"], "").map(drop)
     }
@@ -354,7 +509,9 @@ impl<'a> Worker<'a> {
 
     fn choose_file_name(&mut self, name_count: usize) -> String {
         let index = self.rng.random_range(0..name_count);
-        let extension = if self.is_field_use && index > 0 {
+        let extension = if self.load.orders_transfers && matches!(index, 2 | 3) {
+            PHOTOGRAPH_EXTENSION
+        } else if self.load.is_field_use && index > 0 {
             DELTA_EXTENSION
         } else {
             "bin"

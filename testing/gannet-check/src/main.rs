@@ -9,11 +9,12 @@ use std::{
     thread,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
+use gannet_bucket::S3Server;
 use gannet_check::{
     checker::Checker,
-    programs::Programs,
+    deployment::Deployment,
     record::{MIRROR, OBSERVER, RELAY, Recorder, read_events},
     scenario,
 };
@@ -34,6 +35,9 @@ struct Arguments {
     /// The nodes that run --old-gannet, separated by commas
     #[arg(long, global = true, requires = "old_gannet", value_delimiter = ',', value_parser = [RELAY, MIRROR, OBSERVER, "device0", "device1", "device2"])]
     old_nodes: Vec<String>,
+    /// A further option of each relay that does not run --old-gannet; may be repeated
+    #[arg(long = "relay-option", global = true, allow_hyphen_values = true)]
+    relay_options: Vec<String>,
     /// The seed of the load and the faults; `run` gives its fleets consecutive seeds
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
@@ -59,6 +63,8 @@ enum Scenario {
     Disks,
     /// Daemons, a mirror, deltas, eviction, compaction, bundles, removal and wipes
     Field,
+    /// The same load with priorities, holds, requests and previews, and a purge in each period
+    Transfers,
 }
 
 #[derive(Args)]
@@ -66,6 +72,15 @@ struct RunArguments {
     /// The load and the faults between its periods
     #[arg(long, value_enum, default_value_t = Scenario::Disks)]
     scenario: Scenario,
+    /// Give each node a simulated disk, which fails writes and loses power
+    #[arg(long)]
+    power_loss: bool,
+    /// Keep the relays' sealed packs on an S3 server on loopback, whose requests fail during the load
+    #[arg(long)]
+    bucket: bool,
+    /// Upgrade one of --old-nodes before each period of `field` and `transfers`
+    #[arg(long)]
+    upgrade: bool,
     /// Receives the records, and keeps the disks of fleets that failed
     #[arg(long)]
     directory: PathBuf,
@@ -125,24 +140,34 @@ impl Summary {
 
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
-    let programs = Programs {
+    let run = match &arguments.command {
+        Command::Run(run) => Some(run),
+        _ => None,
+    };
+    let deployment = Deployment {
         current: match arguments.gannet {
             Some(binary) => binary,
             None => env::current_exe()?.with_file_name("gannet"),
         },
         old: arguments.old_gannet,
         old_nodes: arguments.old_nodes,
+        upgrades_nodes: run.is_some_and(|run| run.upgrade),
+        relay_options: arguments.relay_options,
+        s3_server: (run.filter(|run| run.bucket))
+            .map(|_| S3Server::start(&env::temp_dir()).context("--bucket needs SeaweedFS"))
+            .transpose()?,
+        has_simulated_disks: run.is_some_and(|run| run.power_loss),
     };
     let mut summary = Summary::default();
     match &arguments.command {
-        Command::Run(run) => summary = run_fleets(&programs, run, arguments.seed)?,
+        Command::Run(run) => summary = run_fleets(&deployment, run, arguments.seed)?,
         Command::Load(load) | Command::Finish(load) => {
             let recorder = Recorder::open(&load.record)?;
             let result = match arguments.command {
                 Command::Load(_) => {
-                    scenario::run_until_killed(&programs, &recorder, &load.data, arguments.seed)
+                    scenario::run_until_killed(&deployment, &recorder, &load.data, arguments.seed)
                 }
-                _ => scenario::finish_load(&programs, &recorder, &load.data),
+                _ => scenario::finish_load(&deployment, &recorder, &load.data),
             };
             summary.add_record(&load.record, &recorder.lock_checker(), result);
         }
@@ -159,7 +184,7 @@ fn main() -> Result<ExitCode> {
     )))
 }
 
-fn run_fleets(programs: &Programs, run: &RunArguments, first_seed: u64) -> Result<Summary> {
+fn run_fleets(deployment: &Deployment, run: &RunArguments, first_seed: u64) -> Result<Summary> {
     ensure!(run.jobs > 0, "--jobs must be at least 1");
     fs::create_dir_all(&run.directory)?;
     let next_seed = AtomicU64::new(first_seed);
@@ -167,6 +192,7 @@ fn run_fleets(programs: &Programs, run: &RunArguments, first_seed: u64) -> Resul
     let run_scenario = match run.scenario {
         Scenario::Disks => scenario::run_faults,
         Scenario::Field => scenario::run_field_use,
+        Scenario::Transfers => scenario::run_transfers,
     };
     let run_job = || -> Result<()> {
         loop {
@@ -175,7 +201,7 @@ fn run_fleets(programs: &Programs, run: &RunArguments, first_seed: u64) -> Resul
             let record = data_directory.with_extension("jsonl");
             fs::write(&record, "")?;
             let recorder = Recorder::open(&record)?;
-            let result = run_scenario(programs, &recorder, &data_directory, seed, run.steps);
+            let result = run_scenario(deployment, &recorder, &data_directory, seed, run.steps);
             let mut summary = summary.lock();
             if summary.add_record(&record, &recorder.lock_checker(), result) {
                 fs::remove_dir_all(data_directory)?;

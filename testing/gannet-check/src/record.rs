@@ -88,6 +88,8 @@ pub enum Answer {
     Listing(Vec<(Version, bool)>),
     /// The output of `cat`, unless it was empty and the command failed.
     Content(Content),
+    /// The output of `preview`: the colour of its centre, if it is a JPEG.
+    Preview(Option<[u8; 3]>),
     /// The BLAKE3 hash of the output of `export-history`.
     History(String),
 }
@@ -100,6 +102,10 @@ pub enum Event {
     Ready { repository_url: String },
     /// The load starts again after all processes were killed; unsynced writes may be lost.
     PowerLoss,
+    /// `node` has lost power, and no process runs on it.
+    NodePowerLoss { node: String },
+    /// Writes and flushes of `node` may fail until its next power loss.
+    DiskError { node: String },
     /// `path` in the working directory is about to get `version`, or to be deleted.
     Edit {
         node: String,
@@ -147,10 +153,26 @@ pub enum Event {
     Removed { node: String, admin: String },
     /// `node` is about to be added again.
     Readmitted { node: String },
+    /// `node` wrote `versions` while a rule held them, and has since synced only with the relay. Its `status`
+    /// and the observer's clone have been recorded.
+    HoldAudited {
+        node: String,
+        versions: Vec<Version>,
+    },
+    /// The admin is about to purge `path`, which nobody writes again.
+    Purge { path: String },
+    /// The files of `node` that contain samples of the blocks of purged versions, although it has had the time to erase them.
+    PurgeScanned { node: String, matches: Vec<String> },
     /// The files of a relay, or the bundles, that contain cleartext.
     RelayScanned { matches: Vec<String> },
     /// The relay's data was rolled back or wiped.
     RelayReset { is_wiped: bool },
+    /// The stopped relay has kept only its bucket and its identity. If `is_flushed`, `relay flush` had succeeded.
+    MachineLost { is_flushed: bool },
+    /// The stopped `node` runs the current program from now on.
+    Upgraded { node: String },
+    /// So far, `fault_count` requests to the bucket have met an injected fault. None does until the next period of load.
+    BucketRecovered { fault_count: usize },
     /// A stopped device was copied: a backup, a restore or a clone.
     Copy {
         source: String,

@@ -7,26 +7,29 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    deployment::Deployment,
     faults::{Fault, create_backups, inject_fault},
     field::{Phase, run_phase},
     fleet::Fleet,
     load::{Load, rewrite_truncated_edits, run_load},
-    programs::Programs,
-    record::{Event, Recorder},
+    maintenance::{lose_machine, upgrade_node},
+    purge::Purges,
+    record::{Event, RELAY, Recorder},
+    transfers::audit_hold,
 };
 
 /// Runs a new fleet through every fault in a seeded order, with `step_count` steps per device between faults.
 ///
 /// It stops at the first violation, which leaves the disks as they were then.
 pub fn run_faults(
-    programs: &Programs,
+    deployment: &Deployment,
     recorder: &Recorder,
     data_directory: &Path,
     seed: u64,
     step_count: usize,
 ) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut fleet = Fleet::open(programs, recorder, data_directory)?;
+    let mut fleet = Fleet::open(deployment, recorder, data_directory)?;
     let mut faults = Fault::ALL;
     faults.shuffle(&mut rng);
     let run_period = |fleet: &Fleet, seed| {
@@ -37,7 +40,7 @@ pub fn run_faults(
                 seed,
                 step_count,
                 has_signals: true,
-                is_field_use: false,
+                ..Load::default()
             },
         )?;
         fleet.kill_servers()?;
@@ -46,6 +49,7 @@ pub fn run_faults(
     };
     for fault in faults {
         let index = rng.random_range(0..fleet.devices.len());
+        lose_machine(&fleet, &mut rng)?;
         create_backups(&fleet, index)?;
         run_period(&fleet, rng.random())?;
         inject_fault(&mut fleet, fault, index, &mut rng)?;
@@ -65,17 +69,19 @@ pub fn run_faults(
 ///
 /// It stops at the first violation, like [`run_faults`].
 pub fn run_field_use(
-    programs: &Programs,
+    deployment: &Deployment,
     recorder: &Recorder,
     data_directory: &Path,
     seed: u64,
     step_count: usize,
 ) -> Result<()> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut fleet = Fleet::open(programs, recorder, data_directory)?;
+    let mut fleet = Fleet::open(deployment, recorder, data_directory)?;
     let mut phases = Phase::ALL;
     phases.shuffle(&mut rng);
     for phase in phases {
+        lose_machine(&fleet, &mut rng)?;
+        upgrade_node(&mut fleet, &mut rng)?;
         fleet.uses_daemons = phase.uses_daemons();
         run_load(
             &fleet,
@@ -84,6 +90,7 @@ pub fn run_field_use(
                 step_count,
                 has_signals: true,
                 is_field_use: true,
+                ..Load::default()
             },
         )?;
         run_phase(&mut fleet, phase, &mut rng)?;
@@ -94,14 +101,59 @@ pub fn run_field_use(
     Ok(())
 }
 
+/// Runs the load of [`run_field_use`] with photographs, priorities, holds, requests and previews. Each period purges a file.
+pub fn run_transfers(
+    deployment: &Deployment,
+    recorder: &Recorder,
+    data_directory: &Path,
+    seed: u64,
+    step_count: usize,
+) -> Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut fleet = Fleet::open(deployment, recorder, data_directory)?;
+    fleet.relay_options = ["--release-grace", "1s"].map(String::from).into();
+    let mut phases = [Phase::Refill, Phase::Daemons, Phase::Bundles];
+    phases.shuffle(&mut rng);
+    let mut purges = Purges::default();
+    for phase in phases {
+        let purged_path = purges.write_file(&fleet, &mut rng)?;
+        lose_machine(&fleet, &mut rng)?;
+        upgrade_node(&mut fleet, &mut rng)?;
+        fleet.uses_daemons = phase.uses_daemons();
+        let load = Load {
+            seed: rng.random(),
+            step_count,
+            has_signals: true,
+            is_field_use: true,
+            orders_transfers: true,
+            purged_path: Some(&purged_path),
+        };
+        run_load(&fleet, load)?;
+        if phase.uses_daemons() {
+            fleet.map_devices(|device| device.run_command(&["status"]))?;
+            fleet.kill_server(RELAY)?;
+            fleet.audit_relay()?;
+            fleet.start_server(RELAY, &[])?;
+        }
+        run_phase(&mut fleet, phase, &mut rng)?;
+        fleet.uses_daemons = false;
+        recorder.ensure_no_violation()?;
+        purges.complete_purge(&fleet, &purged_path)?;
+        audit_hold(&fleet, &mut rng)?;
+        fleet.audit_nodes()?;
+        recorder.ensure_no_violation()?;
+    }
+    Ok(())
+}
+
 /// Audits what survived the last power loss, then runs the load until the process is killed.
 pub fn run_until_killed(
-    programs: &Programs,
+    deployment: &Deployment,
     recorder: &Recorder,
     data_directory: &Path,
     seed: u64,
 ) -> Result<()> {
-    let fleet = recover_fleet(programs, recorder, data_directory)?;
+    let fleet = recover_fleet(deployment, recorder, data_directory)?;
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(recorder.lock_checker().line_number as u64);
     println!("load started");
@@ -111,29 +163,33 @@ pub fn run_until_killed(
             seed: rng.random(),
             step_count: usize::MAX,
             has_signals: false,
-            is_field_use: false,
+            ..Load::default()
         },
     )
 }
 
 /// Audits what survived the last power loss, then converges.
-pub fn finish_load(programs: &Programs, recorder: &Recorder, data_directory: &Path) -> Result<()> {
+pub fn finish_load(
+    deployment: &Deployment,
+    recorder: &Recorder,
+    data_directory: &Path,
+) -> Result<()> {
     ensure!(
         recorder.lock_checker().repository_url.is_some(),
         "the record has no load; run `gannet-check load` first"
     );
-    let fleet = recover_fleet(programs, recorder, data_directory)?;
+    let fleet = recover_fleet(deployment, recorder, data_directory)?;
     fleet.converge_through_relay()?;
     fleet.audit_nodes()
 }
 
 fn recover_fleet<'a>(
-    programs: &'a Programs,
+    deployment: &'a Deployment,
     recorder: &'a Recorder,
     data_directory: &Path,
 ) -> Result<Fleet<'a>> {
     let is_resumed = recorder.lock_checker().repository_url.is_some();
-    let fleet = Fleet::open(programs, recorder, data_directory)?;
+    let fleet = Fleet::open(deployment, recorder, data_directory)?;
     if is_resumed {
         fleet.devices.iter().try_for_each(rewrite_truncated_edits)?;
         recorder.append_event(Event::PowerLoss)?;

@@ -328,3 +328,62 @@ fn held_operation_may_be_absent_only_after_a_relay_reset() {
     );
     assert_eq!(list_failed_checks(record), []);
 }
+
+#[test]
+fn file_on_hold_must_be_neither_sent_nor_reported_as_held() {
+    for (size, blocks_not_held, expected) in [
+        (9, 1, &[][..]),
+        (2, 1, &[Check::Hold]),
+        (9, 0, &[Check::Hold]),
+    ] {
+        let mut record = build_record();
+        *find_value(
+            &mut record,
+            "alice",
+            "/command/answer/status/blocks_not_held",
+        ) = json!(blocks_not_held);
+        *record.last_mut().unwrap() =
+            json!({"hold_audited": {"node": "alice", "versions": [["f.bin", size]]}});
+        assert_eq!(list_failed_checks(record), expected);
+    }
+}
+
+#[test]
+fn preview_must_show_a_version_of_its_path() {
+    let colour = json!(blake3::hash(b"f.bin 2").as_bytes()[..3]);
+    for (path, colour, expected) in [
+        ("f.bin", &colour, &[][..]),
+        ("g.bin", &colour, &[Check::ValidContent]),
+        ("f.bin", &json!([0, 0, 0]), &[Check::ValidContent]),
+        ("f.bin", &Value::Null, &[Check::ValidContent]),
+    ] {
+        let mut record = build_record();
+        record.push(build_command(
+            "bob",
+            &["preview", path],
+            json!({"preview": colour}),
+        ));
+        assert_eq!(list_failed_checks(record), expected);
+    }
+}
+
+#[test]
+fn purged_blocks_on_a_disk_fail_the_purge() {
+    let build_scan =
+        |matches| vec![json!({"purge_scanned": {"node": "relay", "matches": matches}})];
+    assert_eq!(list_failed_checks(build_scan(json!([]))), []);
+    assert_eq!(
+        list_failed_checks(build_scan(json!(["1.pack"]))),
+        [Check::Purge]
+    );
+}
+
+#[test]
+fn command_may_fail_only_between_a_disk_error_and_the_next_power_loss() {
+    let mut failure = build_command("bob", &["commit"], json!("none"));
+    failure["command"]["exit"] = json!({"status": 1});
+    let mut record = vec![json!({"disk_error": {"node": "bob"}}), failure.clone()];
+    assert_eq!(list_failed_checks(record.clone()), []);
+    record.extend([json!({"node_power_loss": {"node": "bob"}}), failure]);
+    assert_eq!(list_failed_checks(record), [Check::NoManualStep]);
+}

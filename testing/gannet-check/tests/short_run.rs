@@ -70,6 +70,26 @@ fn one_fleet_keeps_every_promise_in_field_use() {
     );
 }
 
+#[test]
+#[ignore = "hold13-1 fails about one fleet in ten"]
+fn one_fleet_keeps_every_promise_with_holds_previews_and_purges() {
+    check_scenario(
+        "transfers",
+        &[],
+        &["checked file on hold", "checked preview", "checked erasure"],
+    );
+}
+
+#[test]
+#[ignore = "flush13-1 fails some fleets"]
+fn one_fleet_keeps_every_promise_through_power_loss_and_disk_errors() {
+    check_scenario(
+        "disks",
+        &["--power-loss"],
+        &["device power loss", "disk error"],
+    );
+}
+
 /// Runs the field scenario with release 0.4.0 on `old_nodes`. Skipped without `GANNET_0_4_0`.
 fn check_mixed_fleet(old_nodes: &str) {
     let Ok(old_binary) = env::var("GANNET_0_4_0") else {

@@ -73,6 +73,14 @@ impl Disk {
         Ok(disk)
     }
 
+    /// Returns the disk inside `directory`, which is created if there is none.
+    pub fn open_or_create(directory: &Path) -> io::Result<Self> {
+        match directory.join("image").exists() {
+            true => Ok(Self::open(directory.canonicalize()?)),
+            false => Self::create(directory),
+        }
+    }
+
     /// Returns the root of the simulated tree.
     pub fn get_path(&self) -> PathBuf {
         self.directory.join("data")
@@ -80,10 +88,11 @@ impl Disk {
 
     /// Returns the environment variables that attach a process, and its children, to this disk.
     pub fn list_variables(&self) -> io::Result<[(&'static str, PathBuf); 2]> {
-        // Cargo puts the libraries of a test's dependencies beside the test.
-        let library = std::env::current_exe()?
-            .with_file_name("libgannet_disk.so")
-            .canonicalize()?;
+        // Cargo puts the libraries of dependencies into `deps`, which is below a program and has the tests.
+        let program = std::env::current_exe()?;
+        let find_library = |name| program.with_file_name(name).canonicalize();
+        let library = find_library("deps/libgannet_disk.so")
+            .or_else(|_| find_library("libgannet_disk.so"))?;
         Ok([
             ("LD_PRELOAD", library),
             (DIRECTORY_VARIABLE, self.directory.clone()),

@@ -92,6 +92,9 @@ impl Checker {
                     format!("the histories of {node} and {} differ", nodes[0]),
                 );
             }
+            if matches!(route, Route::Relay | Route::Daemon) && device.reports_not_held {
+                self.report_violation(check, format!("{node} still has work that is not held"));
+            }
             // Which concurrent version has the plain name differs between devices.
             let [actual, expected] = [device, first].map(|device| {
                 let files = device.files.iter();

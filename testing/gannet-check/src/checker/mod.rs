@@ -2,6 +2,7 @@
 
 mod audits;
 mod removal;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,6 +35,10 @@ pub enum Check {
     Mirror,
     /// A removed device keeps its own work, reads nothing later, and is never reported as safe.
     Removal,
+    /// A file on hold is not offered, and its device is not reported as safe.
+    Hold,
+    /// An approved purge erases the blocks everywhere, and they never return.
+    Purge,
     /// P6: shown content is complete and belongs to its path.
     ValidContent,
     /// P7: a version leaves the directory only through an edit that saw it.
@@ -72,6 +77,9 @@ pub(crate) struct DeviceState {
     /// The relay generation of the last completed sync. An older status is allowed to be stale.
     relay_generation: usize,
     is_damaged: bool,
+    has_disk_error: bool,
+    /// Whether the last `status` reported work that is not held.
+    reports_not_held: bool,
     has_compacted: bool,
     /// The versions that this device's own edits removed from its directory.
     overwritten: BTreeSet<Version>,
@@ -109,6 +117,7 @@ pub struct Checker {
     /// By key owner, the versions that were written with its key.
     authored: BTreeMap<String, BTreeSet<Version>>,
     removals: BTreeMap<String, Removal>,
+    purged_paths: BTreeSet<String>,
     predecessors: BTreeMap<String, Vec<String>>,
     held: HeldState,
     relay_generation: usize,
@@ -138,10 +147,33 @@ impl Checker {
             Event::Ready { repository_url } => self.repository_url = Some(repository_url.clone()),
             Event::PowerLoss => {
                 self.add_count("power loss", 1);
-                for device in self.devices.values_mut() {
-                    device.uncommitted.clear();
-                    device.unflushed.clear();
-                }
+                self.devices.values_mut().for_each(DeviceState::lose_power);
+            }
+            Event::NodePowerLoss { node } => {
+                let is_relay = matches!(node.as_str(), RELAY | MIRROR);
+                self.add_count(
+                    if is_relay {
+                        "relay power loss"
+                    } else {
+                        "device power loss"
+                    },
+                    1,
+                );
+                self.get_device(node).lose_power();
+            }
+            Event::DiskError { node } => {
+                self.add_count("disk error", 1);
+                self.get_device(node).has_disk_error = true;
+            }
+            Event::HoldAudited { node, versions } => self.check_hold(node, versions),
+            Event::Purge { path } => self.add_purge(path),
+            Event::PurgeScanned { node, matches } => {
+                self.add_count("checked erasure", 1);
+                self.report_items(
+                    Check::Purge,
+                    &format!("files of {node} have purged blocks"),
+                    matches,
+                );
             }
             Event::Edit {
                 node,
@@ -194,6 +226,11 @@ impl Checker {
                 };
                 self.add_count(kind, 1);
             }
+            Event::ServerExit {
+                node,
+                exit: Exit::Status(1),
+                ..
+            } if self.get_device(node).has_disk_error => {}
             Event::ServerExit { node, exit, stderr } => {
                 self.report_violation(
                     Check::NoManualStep,
@@ -214,10 +251,10 @@ impl Checker {
                 content,
             } => {
                 self.add_count("checked saved version", 1);
+                let is_purged = self.purged_paths.contains(&version.0);
                 let device = self.get_device(node);
                 let is_released = content.is_none()
-                    && device.has_compacted
-                    && device.overwritten.contains(version);
+                    && (is_purged || device.has_compacted && device.overwritten.contains(version));
                 if !is_released && *content != Some(Content::Valid(version.clone())) {
                     self.report_violation(
                         Check::Saved,
@@ -247,6 +284,17 @@ impl Checker {
                     1,
                 );
                 self.withdraw_held();
+            }
+            Event::MachineLost { is_flushed: true } => {
+                self.add_count("lost machine after a flush", 1)
+            }
+            Event::MachineLost { is_flushed: false } => {
+                self.add_count("lost machine", 1);
+                self.withdraw_held();
+            }
+            Event::Upgraded { .. } => self.add_count("upgrade", 1),
+            Event::BucketRecovered { fault_count } => {
+                self.counts.insert("bucket fault".into(), *fault_count);
             }
             Event::Copy {
                 source,
@@ -285,20 +333,26 @@ impl Checker {
     fn check_exit(&mut self, node: &str, arguments: &[String], exit: Exit, stderr: &str) {
         let name = arguments.first().map_or("", String::as_str);
         self.add_count("command", 1);
+        if name == "priority" && arguments.last().is_some_and(|mark| mark == "hold") {
+            self.add_count("hold", 1);
+        }
         let is_expected = match exit {
             Exit::Status(0) => true,
             Exit::Killed => {
                 self.add_count(&format!("kill {name}"), 1);
                 true
             }
+            Exit::Status(1 | 3) if self.get_device(node).has_disk_error => true,
             Exit::Status(3) => {
-                matches!(name, "sync" | "clone" | "cat" | "bundle")
-                    || self.get_device(node).is_damaged
+                matches!(
+                    name,
+                    "sync" | "clone" | "cat" | "bundle" | "get" | "preview"
+                ) || self.get_device(node).is_damaged
             }
-            // A peer can delete a path before `cat` reads it, custody can forbid `evict`, and a reset relay may lack the observer's grant.
+            // A peer can delete a path before a command reads it, a purge may have preceded its repetition, custody can forbid `evict`, and a reset relay may lack the observer's grant.
             Exit::Status(1) => {
                 let is_repair = arguments.iter().any(|argument| argument == "--repair");
-                matches!(name, "cat" | "evict")
+                matches!(name, "cat" | "evict" | "get" | "preview" | "purge")
                     || (self.removals.contains_key(node) && matches!(name, "sync" | "bundle"))
                     || (node == OBSERVER && self.relay_generation > 0)
                     || (self.get_device(node).is_damaged && !is_repair)
@@ -372,6 +426,7 @@ impl Checker {
                 is_clean,
                 ..
             } => {
+                device.reports_not_held = operations_not_held + blocks_not_held > 0;
                 if *is_clean {
                     device.confirm_edits();
                 }
@@ -398,6 +453,9 @@ impl Checker {
                 if exit != Exit::Killed {
                     self.check_content(node, arguments.get(1).map_or("", String::as_str), content);
                 }
+            }
+            Answer::Preview(colour) => {
+                self.check_preview(node, arguments.get(1).map_or("", String::as_str), *colour)
             }
             Answer::History(hash) => device.history_hash = Some(hash.clone()),
         }
@@ -532,6 +590,12 @@ impl Checker {
 }
 
 impl DeviceState {
+    fn lose_power(&mut self) {
+        self.uncommitted.clear();
+        self.unflushed.clear();
+        self.has_disk_error = false;
+    }
+
     fn confirm_edits(&mut self) {
         self.saved
             .extend(std::mem::take(&mut self.uncommitted).into_values());

@@ -1,0 +1,64 @@
+//! The audit of files on hold.
+
+use anyhow::Result;
+use rand::{RngExt, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+
+use crate::{
+    content::{DELTA_EXTENSION, MARKER},
+    field::{SYNC_ARGUMENTS, run_with_relay},
+    fleet::Fleet,
+    load::write_large_file,
+    photograph::{PHOTOGRAPH_BASE_SIZE, PHOTOGRAPH_EXTENSION},
+    record::{Event, RELAY},
+};
+
+/// Overrides the marks of each device that has a rule.
+pub fn end_holds(fleet: &Fleet) -> Result<()> {
+    for device in fleet.devices.iter().filter(|device| !device.is_old) {
+        if device.run_setup(&["priority"])?["rules"] != json!([]) {
+            device.run_setup(&["priority", "*", "normal"])?;
+        }
+    }
+    Ok(())
+}
+
+/// One device writes files that a rule holds, and another requests them. They must reach the relay only after the hold ends.
+pub fn audit_hold(fleet: &Fleet, rng: &mut ChaCha8Rng) -> Result<()> {
+    let devices = Vec::from_iter(fleet.devices.iter().filter(|device| !device.is_old));
+    let Some(author) = devices.choose(rng) else {
+        return Ok(());
+    };
+    let directory = format!("{}/hold", author.name);
+    author.run_setup(&["priority", &directory, "hold"])?;
+    let mut versions = Vec::new();
+    for extension in ["bin", DELTA_EXTENSION, PHOTOGRAPH_EXTENSION] {
+        let path = format!("{directory}/{MARKER}.{extension}");
+        versions.push(write_large_file(
+            fleet,
+            author,
+            &path,
+            PHOTOGRAPH_BASE_SIZE,
+        )?);
+    }
+    run_with_relay(fleet, author, &SYNC_ARGUMENTS)?;
+    if let Some(reader) = devices.iter().find(|device| device.name != author.name) {
+        run_with_relay(fleet, reader, &["get", &directory, "--timeout", "2"])?;
+    }
+    if rng.random() {
+        author.run_command(&["compact"])?;
+        author.run_command(&["evict", &directory])?;
+    }
+    run_with_relay(fleet, author, &SYNC_ARGUMENTS)?;
+    author.run_setup(&["status"])?;
+    fleet.record_observer(&fleet.start_server(RELAY, &[])?)?;
+    fleet.kill_server(RELAY)?;
+    let node = author.name.clone();
+    (fleet.recorder).append_event(Event::HoldAudited { node, versions })?;
+    end_holds(fleet)?;
+    author.run_setup(&["pin", "*"])?;
+    fleet.converge_through_relay()?;
+    let photograph = format!("{directory}/{MARKER}.{PHOTOGRAPH_EXTENSION}");
+    (devices.iter()).try_for_each(|device| device.run_setup(&["preview", &photograph]).map(drop))
+}

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use gannet_core::{History, PeerKey, RepositoryId, RepositoryState, StorageError, Ticket, Totals};
+use gannet_core::{
+    History, PeerKey, RepositoryId, RepositoryPrefix, RepositoryState, StorageError, Ticket, Totals,
+};
 use gannet_node::driver::{Authorizer, Hello, PartyKind};
 use gannet_sync::session::{Access, Policy, PushBudget, ResponderEvent};
 use tokio::task::block_in_place;
@@ -146,7 +148,21 @@ impl Policy for RelayPolicy {
     }
 
     fn is_catching_up(&self, repository: &RepositoryId) -> bool {
-        self.access != Access::Replicate && self.relay.catch_up.is_catching_up(repository)
+        match self.access {
+            Access::Replicate => {
+                (self.relay.catch_up.rebuild).is_withheld(&repository.get_prefix())
+            }
+            _ => self.relay.catch_up.is_catching_up(repository),
+        }
+    }
+
+    fn request_restore(&self, prefix: &RepositoryPrefix) -> bool {
+        let rebuild = &self.relay.catch_up.rebuild;
+        match self.access {
+            // A mirror asks for every repository.
+            Access::Replicate => rebuild.is_withheld(prefix),
+            _ => rebuild.request_restore(prefix),
+        }
     }
 
     fn get_unix_time_s(&self) -> u64 {

@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{RelayError, quota::Accounting};
+use crate::{RelayError, SpoolReport, quota::Accounting};
 
 const RULES_FILE_NAME: &str = "access.json";
 /// Changing a rule and erasing blocks both write before anything is freed.
@@ -36,6 +36,8 @@ pub enum OperatorRequest {
     Usage { repository: Option<String> },
     /// Refuses, or serves again, the device with this signing key.
     BlockKey { key: String, is_blocked: bool },
+    /// Seals the spool, uploads it if there is a bucket, and waits.
+    Flush,
     /// Refuses `repository` and deletes its blocks, or serves it again.
     DropRepository {
         repository: String,
@@ -51,10 +53,13 @@ pub struct OperatorReport {
     /// The rules now in force.
     #[serde(flatten)]
     pub rules: AccessRules,
+    /// What is not sealed or uploaded after the request.
+    #[serde(default)]
+    pub spool: SpoolReport,
 }
 
 /// What a relay refuses to serve.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct AccessRules {
     /// The signing keys of devices.
@@ -136,6 +141,22 @@ impl Administration {
         result
     }
 
+    pub fn get_rules(&self) -> AccessRules {
+        self.rules.read().clone()
+    }
+
+    /// Refuses what `added` refuses, in addition to the current rules.
+    pub fn add_rules(&self, mut added: AccessRules) -> Result<(), RelayError> {
+        self.update_rules(|rules| {
+            rules.blocked_keys.append(&mut added.blocked_keys);
+            (rules.dropped_repositories).append(&mut added.dropped_repositories);
+        })
+    }
+
+    pub fn is_dropped(&self, repository: &RepositoryId) -> bool {
+        (self.rules.read().dropped_repositories).contains(&repository.to_string())
+    }
+
     pub fn is_refused(&self, key: &PeerKey, repository: &RepositoryId) -> bool {
         let AccessRules {
             blocked_keys,
@@ -163,7 +184,7 @@ impl Administration {
 
     pub fn handle_request(&self, request: OperatorRequest) -> Result<OperatorReport, RelayError> {
         match request {
-            OperatorRequest::Usage { .. } => self.execute_request(request),
+            OperatorRequest::Usage { .. } | OperatorRequest::Flush => self.execute_request(request),
             _ => self.run_with_spare_space(|| self.execute_request(request)),
         }
     }
@@ -179,6 +200,7 @@ impl Administration {
                     repositories.push(self.measure_repository(id)?);
                 }
             }
+            OperatorRequest::Flush => {}
             OperatorRequest::BlockKey { key, is_blocked } => {
                 let key: PeerKey = key.parse()?;
                 self.set_rule(|rules| &mut rules.blocked_keys, key.to_string(), is_blocked)?;
@@ -218,7 +240,8 @@ impl Administration {
         });
         Ok(OperatorReport {
             repositories,
-            rules: self.rules.read().clone(),
+            rules: self.get_rules(),
+            spool: SpoolReport::default(),
         })
     }
 
@@ -228,12 +251,19 @@ impl Administration {
         value: String,
         is_set: bool,
     ) -> Result<(), RelayError> {
+        self.update_rules(|rules| match is_set {
+            true => _ = select(rules).insert(value),
+            false => _ = select(rules).remove(&value),
+        })
+    }
+
+    fn update_rules(&self, update: impl FnOnce(&mut AccessRules)) -> Result<(), RelayError> {
         let path = self.rules_path.lock();
-        let mut rules = self.rules.read().clone();
-        match is_set {
-            true => select(&mut rules).insert(value),
-            false => select(&mut rules).remove(&value),
-        };
+        let mut rules = self.get_rules();
+        update(&mut rules);
+        if rules == *self.rules.read() {
+            return Ok(());
+        }
         (serde_json::to_vec_pretty(&rules).map_err(io::Error::from))
             .and_then(|bytes| replace_file(&path, &bytes, 0o600))
             .map_err(|cause| RelayError::AccessRules {

@@ -16,11 +16,15 @@ use gannet_sync::session::ResponderEvent;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout_at};
 
+use crate::bucket::RebuildQueue;
+
 /// The time after a start in which a followed relay that has not failed counts as reachable, and the
 /// longest pause of a refill by a following relay.
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct CatchUp {
+    /// The repositories that the bucket has yet to supply.
+    pub rebuild: Arc<RebuildQueue>,
     /// The relays that this one follows.
     followed: Weak<Vec<Remote>>,
     start_time: Instant,
@@ -56,6 +60,7 @@ impl CatchUp {
     ) -> Self {
         let has_follower = marker_paths.iter().any(|path| path.exists());
         Self {
+            rebuild: Arc::default(),
             followed: Arc::downgrade(followed),
             start_time: Instant::now(),
             refill: Mutex::new(Refill {
@@ -96,6 +101,7 @@ impl CatchUp {
         let is_starting = self.start_time.elapsed() < MIRROR_TIMEOUT;
         let is_awaited = |mirror: &Remote| awaits_first_exchange(mirror, repository, is_starting);
         is_refilling
+            || self.rebuild.is_withheld(&repository.get_prefix())
             || self
                 .followed
                 .upgrade()

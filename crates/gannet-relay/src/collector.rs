@@ -14,9 +14,11 @@ use std::{
 
 use gannet_core::{History, RepositoryId};
 use gannet_node::blocks::BlockService;
-use gannet_sealer::{SealError, Sealer};
+use gannet_sealer::Sealer;
 use gannet_store::{BlockStore, ReleasePlan, Store};
 use parking_lot::Mutex;
+
+use crate::{RelayError, archiver::Archiver};
 
 /// The interval at which changed repositories are examined.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,32 +32,29 @@ const SLEEP_FACTOR: u32 = 3;
 /// The thread that applies releases. Dropping it stops the thread after its current step.
 pub struct Collector(Option<(Sender<()>, JoinHandle<()>)>);
 
+/// Applies the releases of one repository at a time, on any thread.
+pub struct Eraser {
+    pub history: Store,
+    pub blocks: BlockStore,
+    pub sealer: Sealer,
+    pub archiver: Arc<Archiver>,
+    pub service: BlockService,
+    /// The running time after which a release without an approval takes effect.
+    pub grace_period_ms: u64,
+}
+
 struct Worker {
-    history: Store,
-    blocks: BlockStore,
-    sealer: Sealer,
-    service: BlockService,
-    grace_period_ms: u64,
+    eraser: Arc<Eraser>,
     stop_receiver: Receiver<()>,
     step_start: Cell<Instant>,
 }
 
 impl Collector {
-    /// Starts the thread. A release without an approval takes effect after `grace_period` of running time.
-    pub fn start(
-        history: Store,
-        blocks: BlockStore,
-        sealer: Sealer,
-        service: BlockService,
-        grace_period: Duration,
-    ) -> io::Result<Self> {
+    /// Starts the thread.
+    pub fn start(eraser: Arc<Eraser>) -> io::Result<Self> {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let worker = Worker {
-            history,
-            blocks,
-            sealer,
-            service,
-            grace_period_ms: grace_period.as_millis().min(i64::MAX as u128) as u64,
+            eraser,
             stop_receiver,
             step_start: Cell::new(Instant::now()),
         };
@@ -79,29 +78,30 @@ impl Drop for Collector {
 impl Worker {
     fn run(&self) {
         let changed = Arc::new(Mutex::new(BTreeSet::new()));
-        let _subscription = self.history.subscribe({
+        let _subscription = self.eraser.history.subscribe({
             let changed = changed.clone();
             move |state| _ = changed.lock().insert(state.get_repository())
         });
         let clock_interval =
-            Duration::from_millis(self.grace_period_ms / 8).min(MAX_CLOCK_INTERVAL);
+            Duration::from_millis(self.eraser.grace_period_ms / 8).min(MAX_CLOCK_INTERVAL);
         let (mut unscanned, mut failed) = (None, BTreeSet::new());
         let (mut clock_time, mut needs_compaction) = (Instant::now(), true);
         let mut missing_volumes = Vec::new();
         while self.sleep_for(POLL_INTERVAL) {
             let mut due = std::mem::take(&mut *changed.lock());
-            let unregistered = log_failure(self.blocks.list_due_registrations());
+            let unregistered = log_failure(self.eraser.blocks.list_due_registrations());
             for repository in unregistered.into_iter().flatten() {
                 // A volume that has returned may have copies of erased blocks.
                 needs_compaction |= !failed.contains(&repository) && due.insert(repository);
             }
-            unscanned = unscanned.or_else(|| log_failure(self.history.list_repositories()));
+            unscanned = unscanned.or_else(|| log_failure(self.eraser.history.list_repositories()));
             if let Some(ids) = &mut unscanned {
                 due.extend(ids.drain(ids.len().saturating_sub(SCANNED_REPOSITORIES_PER_POLL)..));
             }
             if !failed.is_empty() {
                 // An erasure that waits for a volume continues as soon as that returns.
-                let paths = log_failure(self.blocks.list_missing_volumes()).unwrap_or_default();
+                let paths =
+                    log_failure(self.eraser.blocks.list_missing_volumes()).unwrap_or_default();
                 if std::mem::replace(&mut missing_volumes, paths) != missing_volumes {
                     due.append(&mut failed);
                 }
@@ -114,11 +114,12 @@ impl Worker {
                     .as_millis() as u64;
                 clock_time = Instant::now();
                 let expired = self
+                    .eraser
                     .blocks
-                    .advance_release_ages(elapsed_ms, self.grace_period_ms);
+                    .advance_release_ages(elapsed_ms, self.eraser.grace_period_ms);
                 due.extend(log_failure(expired).into_iter().flatten());
                 due.extend(
-                    log_failure(self.blocks.list_outdated_withdrawals())
+                    log_failure(self.eraser.blocks.list_outdated_withdrawals())
                         .into_iter()
                         .flatten(),
                 );
@@ -126,21 +127,53 @@ impl Worker {
                 needs_compaction = true;
             }
             for repository in due {
+                // With a part of the history or of the blocks, an erasure could take what a later version needs.
+                if self
+                    .eraser
+                    .archiver
+                    .rebuild
+                    .is_withheld(&repository.get_prefix())
+                {
+                    changed.lock().insert(repository);
+                    continue;
+                }
                 failed.remove(&repository);
-                match log_failure(self.apply_releases(&repository)) {
+                match log_failure(
+                    self.eraser
+                        .apply_releases(&repository, &|| self.finish_step()),
+                ) {
                     Some(freed_bytes) => needs_compaction |= freed_bytes > 0,
                     None => _ = failed.insert(repository),
                 }
             }
             if needs_compaction {
                 needs_compaction =
-                    log_failure(self.blocks.compact_packs(&|| self.finish_step())) == Some(false);
+                    log_failure(self.eraser.blocks.compact_packs(&|| self.finish_step()))
+                        == Some(false);
             }
         }
     }
 
+    /// Leaves the disk and the index to the connections for a while. Returns false once stopped.
+    fn finish_step(&self) -> bool {
+        self.sleep_for(self.step_start.get().elapsed() * SLEEP_FACTOR)
+    }
+
+    /// Returns false once stopped.
+    fn sleep_for(&self, duration: Duration) -> bool {
+        let result = self.stop_receiver.recv_timeout(duration);
+        self.step_start.set(Instant::now());
+        result == Err(RecvTimeoutError::Timeout)
+    }
+}
+
+impl Eraser {
     /// Returns the bytes of the erased blocks.
-    fn apply_releases(&self, repository: &RepositoryId) -> Result<u64, SealError> {
+    pub fn apply_releases(
+        &self,
+        repository: &RepositoryId,
+        should_continue: &dyn Fn() -> bool,
+    ) -> Result<u64, RelayError> {
         if (self.blocks).register_roots(&self.history, repository, None)? {
             self.service.refresh(*repository);
         }
@@ -159,6 +192,9 @@ impl Worker {
         {
             release.is_approved |= age_ms >= self.grace_period_ms;
         }
+        let effective = releases.iter().filter(|release| release.is_approved);
+        let effective = Vec::from_iter(effective.map(|release| release.id));
+        self.archiver.upload_releases(repository, &effective)?;
         if self
             .blocks
             .has_applied_releases(history, state, &releases)?
@@ -182,23 +218,11 @@ impl Worker {
             roots,
             protected_roots,
         };
-        let freed_bytes = self.blocks.apply_releases(&plan, &|| self.finish_step())?;
+        let freed_bytes = self.blocks.apply_releases(&plan, should_continue)?;
         self.service.check_damage();
         self.service.refresh(*repository);
         tracing::info!(%repository, root_count = plan.roots.len(), freed_bytes, "applied releases");
         Ok(freed_bytes)
-    }
-
-    /// Leaves the disk and the index to the connections for a while. Returns false once stopped.
-    fn finish_step(&self) -> bool {
-        self.sleep_for(self.step_start.get().elapsed() * SLEEP_FACTOR)
-    }
-
-    /// Returns false once stopped.
-    fn sleep_for(&self, duration: Duration) -> bool {
-        let result = self.stop_receiver.recv_timeout(duration);
-        self.step_start.set(Instant::now());
-        result == Err(RecvTimeoutError::Timeout)
     }
 }
 

@@ -1,8 +1,9 @@
 //! A relay's settings.
 
-use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{fmt, io, net::SocketAddr, path::PathBuf, time::Duration};
 
 use gannet_node::driver::DEFAULT_IDLE_TIMEOUT;
+use gannet_s3::BucketUrl;
 use gannet_sealer::{DEFAULT_CACHE_BYTES, DEFAULT_MAX_SPOOL_AGE};
 use gannet_transport::url::RemoteUrl;
 
@@ -24,6 +25,10 @@ pub struct RelayConfig {
     pub identity_path: Option<PathBuf>,
     /// The directories that hold blocks. The default is one inside `data_directory`.
     pub volumes: Vec<PathBuf>,
+    /// The bucket for sealed packs.
+    pub object_store: Option<BucketUrl>,
+    /// The `AWS_` variables with its endpoint and credentials.
+    pub object_store_variables: Variables,
     /// The most bytes of blocks in total.
     pub block_quota_bytes: Option<u64>,
     /// The most bytes of blocks in one repository.
@@ -50,6 +55,17 @@ pub struct RelayConfig {
     pub should_repair: bool,
 }
 
+/// Names and values of environment variables. `Debug` omits the values, which may be secret.
+#[derive(Clone, Default)]
+pub struct Variables(pub Vec<(String, String)>);
+
+impl fmt::Debug for Variables {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = self.0.iter().map(|(name, _)| name);
+        formatter.debug_list().entries(names).finish()
+    }
+}
+
 impl RelayConfig {
     /// Returns the default settings for the two required ones.
     pub fn new(data_directory: impl Into<PathBuf>, listen_address: SocketAddr) -> Self {
@@ -59,6 +75,8 @@ impl RelayConfig {
             https_address: None,
             identity_path: None,
             volumes: Vec::new(),
+            object_store: None,
+            object_store_variables: Variables::default(),
             block_quota_bytes: None,
             repository_quota_bytes: None,
             mirrors: Vec::new(),

@@ -22,8 +22,8 @@ use tokio::{
 };
 
 use crate::{
-    OperatorReport, OperatorRequest, RelayError, access::are_secrets_equal,
-    administration::Administration, server::LOCK_FILE_NAME,
+    OperatorReport, OperatorRequest, RelayError, access::are_secrets_equal, archiver::Archiver,
+    server::LOCK_FILE_NAME,
 };
 
 const CONTROL_FILE_NAME: &str = "control.json";
@@ -65,10 +65,7 @@ pub fn send_operator_request(
 }
 
 /// Writes the control file to `directory`, and serves requests on the current runtime.
-pub(crate) async fn start_control(
-    directory: &Path,
-    administration: Arc<Administration>,
-) -> io::Result<()> {
+pub(crate) async fn start_control(directory: &Path, archiver: Arc<Archiver>) -> io::Result<()> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let mut control = ControlFile {
         port: listener.local_addr()?.port(),
@@ -95,11 +92,13 @@ pub(crate) async fn start_control(
                 sleep(IO_TIMEOUT).await;
                 continue;
             };
-            if let Err(error) =
-                answer_request(stream, &control.secret, administration.clone()).await
-            {
-                tracing::debug!(%error, "cannot answer an operator's request");
-            }
+            let (secret, archiver) = (control.secret.clone(), archiver.clone());
+            // A flush can take hours.
+            tokio::spawn(async move {
+                if let Err(error) = answer_request(stream, &secret, archiver).await {
+                    tracing::debug!(%error, "cannot answer an operator's request");
+                }
+            });
         }
     });
     Ok(())
@@ -108,7 +107,7 @@ pub(crate) async fn start_control(
 async fn answer_request(
     mut stream: TcpStream,
     secret: &[u8; 32],
-    administration: Arc<Administration>,
+    archiver: Arc<Archiver>,
 ) -> io::Result<()> {
     let mut bytes = Vec::new();
     timeout(
@@ -123,7 +122,7 @@ async fn answer_request(
         .ok_or(io::ErrorKind::PermissionDenied)?;
     let request = serde_json::from_slice(request)?;
     tracing::info!(?request, "operator's request");
-    let result = run_blocking(move || administration.handle_request(request)).await;
+    let result = run_blocking(move || archiver.handle_request(request)).await;
     let answer = serde_json::to_vec(&result.map_err(|error| match error {
         RelayError::Store(cause) => cause.to_string(),
         error => error.to_string(),

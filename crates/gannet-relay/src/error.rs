@@ -28,6 +28,12 @@ pub enum RelayError {
     /// The sealed packs cannot be used.
     #[error(transparent)]
     Seal(#[from] gannet_sealer::SealError),
+    /// The bucket, or the sealed operations, cannot be used.
+    #[error(transparent)]
+    Archive(#[from] gannet_archive::ArchiveError),
+    /// The data directory belongs to a relay with a bucket, and the settings have none.
+    #[error("this relay keeps its data in {location}; start it with that --object-store")]
+    BucketOmitted { location: String },
     /// The data directory cannot be created or locked.
     #[error("cannot use the data directory {path:?}: {cause}")]
     DataDirectory {
@@ -92,4 +98,16 @@ pub enum RelayError {
     /// Threads cannot be created.
     #[error("cannot start the relay's runtime: {0}")]
     Runtime(io::Error),
+}
+
+impl From<gannet_core::StorageError> for RelayError {
+    fn from(error: gannet_core::StorageError) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+impl From<gannet_pack::PackError> for RelayError {
+    fn from(error: gannet_pack::PackError) -> Self {
+        Self::Archive(error.into())
+    }
 }

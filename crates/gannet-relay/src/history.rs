@@ -17,15 +17,19 @@ use gannet_store::{Store, Subscription};
 use parking_lot::RwLock;
 use tokio::task::block_in_place;
 
+use crate::{bucket::RebuildQueue, clustered::ClusteredStore};
+
 /// A store that only this handle and its clones write to.
 pub struct ExclusiveStore {
     cache: CachedHistory,
+    rebuild: Arc<RebuildQueue>,
     _subscription: Subscription,
 }
 
 /// The part of a store that is in memory. Every other read fails.
 struct CachedHistory {
     store: Store,
+    clustered: Arc<ClusteredStore>,
     latest: Arc<LatestStates>,
 }
 
@@ -35,12 +39,18 @@ struct CachedHistory {
 struct LatestStates(RwLock<BTreeMap<RepositoryId, (u64, Weak<RepositoryState>)>>);
 
 impl ExclusiveStore {
-    pub fn new(store: Store) -> Self {
+    pub fn new(clustered: Arc<ClusteredStore>, rebuild: Arc<RebuildQueue>) -> Self {
+        let store = clustered.store.clone();
         let latest = Arc::<LatestStates>::default();
         let recorder = latest.clone();
         Self {
             _subscription: store.subscribe(move |state| recorder.record(state)),
-            cache: CachedHistory { store, latest },
+            cache: CachedHistory {
+                store,
+                clustered,
+                latest,
+            },
+            rebuild,
         }
     }
 
@@ -92,7 +102,7 @@ impl History for CachedHistory {
         after: u64,
         limit: usize,
     ) -> Result<Vec<SegmentEntry>, StorageError> {
-        require_cached(self.store.try_list_entries(repository, after, limit))
+        require_cached(self.clustered.try_list_entries(repository, after, limit))
     }
 }
 
@@ -111,7 +121,7 @@ impl SegmentSource for CachedHistory {
         repository: &RepositoryId,
         entries: &[SegmentEntry],
     ) -> Result<Vec<Segment>, StorageError> {
-        require_cached(self.store.try_read_segments(repository, entries))
+        require_cached(self.clustered.try_read_segments(repository, entries))
     }
 }
 
@@ -145,8 +155,9 @@ impl History for ExclusiveStore {
         after: u64,
         limit: usize,
     ) -> Result<Vec<SegmentEntry>, StorageError> {
-        (self.cache.list_entries(repository, after, limit))
-            .or_else(|_| self.read_disk(|store| store.list_entries(repository, after, limit)))
+        (self.cache.list_entries(repository, after, limit)).or_else(|_| {
+            self.read_disk(|_| self.cache.clustered.list_entries(repository, after, limit))
+        })
     }
 }
 
@@ -166,8 +177,9 @@ impl SegmentSource for ExclusiveStore {
         repository: &RepositoryId,
         entries: &[SegmentEntry],
     ) -> Result<Vec<Segment>, StorageError> {
-        (self.cache.read_segments(repository, entries))
-            .or_else(|_| self.read_disk(|store| store.read_segments(repository, entries)))
+        (self.cache.read_segments(repository, entries)).or_else(|_| {
+            self.read_disk(|_| self.cache.clustered.read_segments(repository, entries))
+        })
     }
 }
 
@@ -181,6 +193,12 @@ impl Replica for ExclusiveStore {
         remote: &PeerKey,
         repository: &RepositoryId,
     ) -> Result<Checkpoint, StorageError> {
+        // An exchange with a followed relay would fetch the repository again, in another order.
+        if self.rebuild.is_withheld(&repository.get_prefix()) {
+            return Err(StorageError::new(
+                "the relay is being rebuilt from its bucket",
+            ));
+        }
         self.read_disk(|store| Replica::get_checkpoint(store, remote, repository))
     }
 
@@ -218,7 +236,9 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn other_tasks_of_the_reactor_run_during_a_disk_read() {
         let directory = tempfile::tempdir().unwrap();
-        let store = ExclusiveStore::new(Store::open_exclusive(directory.path()).unwrap());
+        let store = Store::open_exclusive(directory.path()).unwrap();
+        let store = ClusteredStore::new(store, directory.path(), [0; 32], 0);
+        let store = ExclusiveStore::new(store.into(), Arc::default());
         let connection = tokio::spawn(async move {
             let (sender, receiver) = mpsc::channel();
             tokio::spawn(async move { sender.send(()) });

@@ -25,8 +25,8 @@ pub trait Monitored: Send + Sync + 'static {
     /// Returns all metrics in the OpenMetrics text format.
     fn encode_metrics(&self) -> Result<String, std::fmt::Error>;
 
-    /// Returns why the relay cannot take operations, if it cannot.
-    fn check_health(&self) -> Result<(), &'static str>;
+    /// Returns the lines that follow "ok", or else why the relay cannot take or upload data.
+    fn check_health(&self) -> Result<String, String>;
 }
 
 /// Serves `/metrics` and `/health` until the future is dropped.
@@ -72,7 +72,7 @@ fn build_response(
             ),
         },
         (&Method::GET | &Method::HEAD, "/health") => match relay.check_health() {
-            Ok(()) => (StatusCode::OK, TEXT, "ok\n".to_owned()),
+            Ok(details) => (StatusCode::OK, TEXT, format!("ok\n{details}")),
             Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{reason}\n")),
         },
         _ => (

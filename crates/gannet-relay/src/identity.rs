@@ -80,6 +80,11 @@ impl RelayIdentity {
         ticket
     }
 
+    /// Returns the secret that authenticates sealed packs and their catalog. A new token does not change it.
+    pub fn derive_pack_key(&self) -> [u8; 32] {
+        blake3::derive_key("gannet 2027 sealed packs", &*self.ticket_key)
+    }
+
     /// Reasons never quote the input, which is secret.
     fn parse(bytes: &[u8]) -> Result<Self, String> {
         let text = String::from_utf8_lossy(bytes);

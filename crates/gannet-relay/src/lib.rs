@@ -5,7 +5,10 @@
 
 mod access;
 mod administration;
+mod archiver;
+mod bucket;
 mod catch_up;
+mod clustered;
 mod collector;
 mod config;
 mod control;
@@ -21,13 +24,18 @@ mod quota;
 mod resets;
 mod scrub;
 mod server;
+mod spool;
 
 pub use administration::{
     AccessRules, ByteUsage, OperatorReport, OperatorRequest, RepositoryUsage,
 };
-pub use config::{DEFAULT_RELEASE_GRACE_PERIOD, DEFAULT_SCRUB_BYTES_PER_SECOND, RelayConfig};
+pub use config::{
+    DEFAULT_RELEASE_GRACE_PERIOD, DEFAULT_SCRUB_BYTES_PER_SECOND, RelayConfig, Variables,
+};
 pub use control::send_operator_request;
 pub use error::RelayError;
+pub use gannet_s3::BucketUrl;
 pub use gannet_sealer::{DEFAULT_CACHE_BYTES, DEFAULT_MAX_SPOOL_AGE};
 pub use identity::RelayIdentity;
 pub use server::{Relay, Storage};
+pub use spool::SpoolReport;

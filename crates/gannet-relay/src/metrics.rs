@@ -26,7 +26,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{access::TokenAuthorizer, http::Monitored};
+use crate::{access::TokenAuthorizer, archiver::Archiver, http::Monitored};
 
 type Labels = [(&'static str, &'static str); 1];
 
@@ -53,6 +53,7 @@ pub struct MetricSources {
     pub store: Store,
     pub block_store: BlockStore,
     pub mirrors: Arc<Vec<Remote>>,
+    pub archiver: Arc<Archiver>,
 }
 
 impl Metrics {
@@ -195,18 +196,19 @@ impl Monitored for MetricSources {
         let (mut registry, mut text) = (Registry::with_prefix("gannet"), String::new());
         self.metrics.register(&mut registry);
         self.register_samples(&mut registry);
+        self.archiver.register_metrics(&mut registry);
         encode(&mut text, &registry).map(|()| text)
     }
 
-    fn check_health(&self) -> Result<(), &'static str> {
+    fn check_health(&self) -> Result<String, String> {
         if self.metrics.is_stopping.load(Relaxed) {
-            Err("the relay is shutting down")
+            Err("the relay is shutting down".into())
         } else if self.metrics.has_last_write_failed.load(Relaxed) {
-            Err("the last write of operations failed; the log has the cause")
+            Err("the last write of operations failed; the log has the cause".into())
         } else if self.store.get_change_counter().is_err() {
-            Err("the history index cannot be read")
+            Err("the history index cannot be read".into())
         } else {
-            Ok(())
+            self.archiver.check_bucket_health()
         }
     }
 }

@@ -1,6 +1,12 @@
 //! Starting and stopping a relay.
 
-use std::{fs, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::Path,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use gannet_core::{History, transfer::BlockStorage};
 use gannet_node::{
@@ -10,6 +16,7 @@ use gannet_node::{
 use gannet_sealer::{Sealer, SealerOptions, SealerThread};
 use gannet_store::{BlockStore, BlockStoreOptions, Store, StoreError, filesystem::LockedFile};
 use gannet_transport::{Listener, url::RemoteUrl};
+use parking_lot::Mutex;
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Runtime},
@@ -21,8 +28,11 @@ use crate::{
     RelayConfig, RelayError, RelayIdentity,
     access::TokenAuthorizer,
     administration::Administration,
+    archiver::{Archiver, ArchiverThreads},
+    bucket::{Bucket, Rebuild, RebuildQueue, RebuildThread},
     catch_up::CatchUp,
-    collector::Collector,
+    clustered::ClusteredStore,
+    collector::{Collector, Eraser},
     control::start_control,
     history::ExclusiveStore,
     http::serve_http,
@@ -44,6 +54,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
 /// The UDP connections that may be open beyond those that are served.
 const MAX_CLOSING_CONNECTIONS: usize = 16_384;
+/// The share of the caches that holds sealed segments for the catch-ups in progress.
+const CHUNK_CACHE_DIVISOR: usize = 16;
 /// Each runtime takes six file descriptors. Further cores run only bulk steps and block jobs.
 const MAX_RUNTIME_COUNT: usize = 16;
 
@@ -55,6 +67,10 @@ pub struct Relay {
     metrics: Arc<Metrics>,
     serving: Option<(watch::Sender<()>, JoinHandle<()>)>,
     sealer: Sealer,
+    bucket: Option<Arc<Bucket>>,
+    failure: Mutex<Option<mpsc::Receiver<RelayError>>>,
+    _archiver_threads: ArchiverThreads,
+    _rebuild_thread: Option<RebuildThread>,
     _sealer_thread: SealerThread,
     _collector: Collector,
     /// Each serves a share of the connections. The first also runs the background tasks.
@@ -89,6 +105,8 @@ impl Relay {
         let identity = Arc::new(RelayIdentity::load_or_create(&identity_path)?);
         let mirror_plans = plan_mirrors(&config, &identity)?;
         let lock = lock_directory(directory)?;
+        let bucket = Bucket::open(&config, &identity)?;
+        let is_rebuilding = (bucket.as_ref()).is_some_and(|bucket| bucket.catalog.is_rebuilding());
         let budget = MemoryBudget::new(config.memory_budget_bytes);
         let max_connection_count = (config.max_connection_count).unwrap_or(budget.connection_count);
         let limits = ConnectionLimits {
@@ -116,9 +134,20 @@ impl Relay {
                 "repaired the history and the blocks"
             );
         }
-        let store = Store::open_exclusive_with_cache(directory, budget.cache_bytes)?;
+        let chunk_cache_bytes = budget.cache_bytes / CHUNK_CACHE_DIVISOR;
+        let store =
+            Store::open_exclusive_with_cache(directory, budget.cache_bytes - chunk_cache_bytes)?;
+        let secret = identity.derive_pack_key();
+        let history = Arc::new(ClusteredStore::new(
+            store.clone(),
+            directory,
+            secret,
+            chunk_cache_bytes,
+        ));
+        let rebuild = Arc::new(RebuildQueue::new(is_rebuilding));
         let block_store = BlockStore::open(directory, block_options)?;
         let sealer_options = SealerOptions {
+            catalog: bucket.as_ref().map(|bucket| bucket.catalog.clone()),
             max_spool_age: config.max_spool_age,
             cache_bytes: config.cache_bytes,
             ..SealerOptions::default()
@@ -139,12 +168,13 @@ impl Relay {
             sealer.clone(),
         ));
         if accounting.get_quota_bytes().is_some()
+            && !is_rebuilding
             && let Err(error) = accounting.collect_garbage()
         {
             tracing::error!(%error, "cannot delete unfinished uploads");
         }
         let storage = decorate(Storage {
-            history: Arc::new(ExclusiveStore::new(store.clone())),
+            history: Arc::new(ExclusiveStore::new(history.clone(), rebuild.clone())),
             blocks: accounting.clone(),
         });
 
@@ -175,8 +205,18 @@ impl Relay {
             .with_token(identity.get_token().clone());
 
         let administration = Arc::new(Administration::load(directory, accounting)?);
+        if let Some(bucket) = &bucket {
+            administration.add_rules(bucket.read_rules_for_rebuild()?)?;
+        }
+        let archiver = Arc::new(Archiver::new(
+            history,
+            administration.clone(),
+            bucket.clone(),
+            rebuild.clone(),
+            config.max_spool_age,
+        ));
         // A relay on a full disk still serves what it has.
-        let start = || runtime.block_on(start_control(directory, administration.clone()));
+        let start = || runtime.block_on(start_control(directory, archiver.clone()));
         if let Err(error) = administration.run_with_spare_space(start) {
             tracing::warn!(%error, "cannot accept the operator's commands");
         }
@@ -217,7 +257,29 @@ impl Relay {
             identity_path.with_added_extension(FOLLOWER_FILE_NAME),
             directory.join(FOLLOWER_FILE_NAME),
         ];
-        let catch_up = Arc::new(CatchUp::new(&mirrors, mirror_progress, follower_paths));
+        let eraser = Arc::new(Eraser {
+            history: store.clone(),
+            blocks: block_store.clone(),
+            sealer: sealer.clone(),
+            archiver: archiver.clone(),
+            service: service.clone(),
+            grace_period_ms: (config.release_grace_period.as_millis()).min(i64::MAX as u128) as u64,
+        });
+        let start_rebuild = |bucket| {
+            let rebuild = Rebuild {
+                queue: rebuild.clone(),
+                bucket,
+                administration: administration.clone(),
+                eraser: eraser.clone(),
+                node: node.clone(),
+                progress: mirror_progress.clone(),
+            };
+            rebuild.start().map_err(RelayError::Runtime)
+        };
+        let rebuild_thread = bucket.clone().map(start_rebuild).transpose()?;
+        let mut catch_up = CatchUp::new(&mirrors, mirror_progress, follower_paths);
+        catch_up.rebuild = rebuild;
+        let catch_up = Arc::new(catch_up);
         runtime.spawn(catch_up.clone().wake_waiters());
         let server = Server::new(
             node.clone(),
@@ -240,15 +302,12 @@ impl Relay {
             metrics.clone(),
         ));
         runtime.spawn(run_audits(sealer.clone()));
-        let collector = Collector::start(
-            store.clone(),
-            block_store.clone(),
-            sealer.clone(),
-            service.clone(),
-            config.release_grace_period,
-        )
-        .map_err(RelayError::Runtime)?;
+        let collector = Collector::start(eraser).map_err(RelayError::Runtime)?;
+        let (failure_sender, failure) = mpsc::channel();
+        let archiver_threads = (archiver.start(move |error| drop(failure_sender.send(error))))
+            .map_err(RelayError::Runtime)?;
         let sources = Arc::new(MetricSources {
+            archiver,
             metrics: metrics.clone(),
             mirrors,
             node,
@@ -285,6 +344,10 @@ impl Relay {
             metrics_address,
             metrics,
             serving: Some((stop_sender, task)),
+            bucket,
+            failure: Some(failure).into(),
+            _archiver_threads: archiver_threads,
+            _rebuild_thread: rebuild_thread,
             _sealer_thread: sealer.start().map_err(RelayError::Runtime)?,
             sealer,
             _collector: collector,
@@ -301,6 +364,11 @@ impl Relay {
     /// Seals every block that is in the spool, and erases what releases have left in sealed packs.
     pub fn seal_blocks(&self) -> Result<(), RelayError> {
         Ok(self.sealer.flush()?)
+    }
+
+    /// Returns, once, a channel for the error after which the relay must not serve: another has taken over its bucket.
+    pub fn take_failure_receiver(&self) -> Option<mpsc::Receiver<RelayError>> {
+        self.failure.lock().take()
     }
 
     /// Returns the bound address for HTTPS, if there is one.
@@ -324,6 +392,8 @@ impl Drop for Relay {
                 tracing::error!(%error, "the server task failed");
             }
         }
+        // The background threads must not wait for a timeout.
+        (self.bucket.iter()).for_each(|bucket| bucket.storage.close());
     }
 }
 

@@ -21,10 +21,14 @@ fn list_linked_crates(package: &str) -> BTreeSet<String> {
 #[test]
 fn relay_does_not_link_the_model_crate() {
     let expected = [
+        "archive",
         "core",
         "node",
         "platform",
+        "pack",
         "relay",
+        "s3",
+        "sealer",
         "sqlite",
         "store",
         "sync",

@@ -20,14 +20,11 @@ impl S3Storage {
     pub fn probe(&self) -> Result<BucketProperties, PackError> {
         let key = format!("{PROBE_DIRECTORY}/{:032x}", generate_random::<u128>());
         let contents = ["first", "second", "third"].map(Bytes::from);
-        match self.probe_requests(&key, contents) {
-            // A deletion in an unreachable bucket would only delay the error.
-            Err(error) if error.is_transient() => Err(error),
-            result => {
-                let deletion = self.delete(&[key]);
-                result.and_then(|properties| deletion.map(|()| properties))
-            }
+        let result = self.probe_requests(&key, contents);
+        if let Err(PackError::Unsupported { .. }) = result {
+            let _ = self.delete(&[key]);
         }
+        result
     }
 
     fn probe_requests(
@@ -59,7 +56,12 @@ impl S3Storage {
             let (key, reason) = (key.into(), "a range returned other bytes".into());
             return Err(PackError::Corrupt { key, reason });
         }
-        self.list(PROBE_DIRECTORY)?;
+        // An interrupted probe has left its object.
+        let keys = self
+            .list(PROBE_DIRECTORY)?
+            .into_iter()
+            .map(|object| object.key);
+        self.delete(&Vec::from_iter(keys))?;
         Ok(BucketProperties {
             // A bucket whose versioning is suspended answers "null".
             keeps_versions: version_id.is_some_and(|id| !id.is_empty() && id != "null"),

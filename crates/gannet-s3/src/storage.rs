@@ -59,6 +59,8 @@ pub struct S3Storage {
 struct Client {
     store: Box<dyn ObjectStore>,
     description: String,
+    /// Without one, the client asks the machine's role for credentials.
+    has_key: bool,
     timeout: Duration,
     counts: RequestCounts,
     is_closed: watch::Sender<bool>,
@@ -103,6 +105,9 @@ impl S3Storage {
                 )));
             }
         };
+        let has_key = builder
+            .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
+            .is_some();
         let store = (builder.with_bucket_name(&url.bucket))
             .with_retry(RetryConfig {
                 max_retries: MAX_RETRY_COUNT,
@@ -122,6 +127,7 @@ impl S3Storage {
             client: Arc::new(Client {
                 store: Box::new(PrefixStore::new(store, url.prefix.clone())),
                 description,
+                has_key,
                 timeout,
                 counts: RequestCounts::default(),
                 is_closed: watch::Sender::new(false),
@@ -283,7 +289,12 @@ impl Client {
         ) {
             increment(&self.counts.errors, 1);
         }
-        Err(error)
+        Err(match error {
+            PackError::Unavailable(message) if !self.has_key => PackError::Unavailable(format!(
+                "{message}. Unless this machine has a role, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            )),
+            error => error,
+        })
     }
 }
 

@@ -254,6 +254,15 @@ fn start_server(run: &Run, cores: &[usize], port: u16) -> Result<(Server, Socket
     let metrics_address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
     if !needs_double(run) {
         command.args(["--metrics", &metrics_address.to_string()]);
+        // `gannet-bucket` sets it.
+        if let Ok(url) = std::env::var("GANNET_TEST_BUCKET") {
+            command.args([
+                "--object-store",
+                &format!("{url}/relay"),
+                "--spool-age",
+                "5s",
+            ]);
+        }
     }
     let server = Server::start(&mut command, cores, &layout.get_log_path("relay"))?;
     run.relay.attach_store(&layout.get_relay_directory())?;

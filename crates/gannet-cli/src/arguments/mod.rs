@@ -71,7 +71,7 @@ pub enum Command {
     ///
     /// Prints the relay's URL once it accepts connections. The URL's token permits creating
     /// repositories, so give it only to those who may.
-    Relay(RelayArguments),
+    Relay(Box<RelayArguments>),
     /// Show devices that are never online together converging, with real processes on loopback
     Demo(DemoArguments),
     /// Print a shell's completion script

@@ -7,7 +7,12 @@ use std::{
 };
 
 use bytesize::ByteSize;
-use clap::{Args, Subcommand, value_parser};
+use clap::{
+    Args, Subcommand,
+    builder::{PathBufValueParser, TypedValueParser},
+    value_parser,
+};
+use gannet_relay::BucketUrl;
 use gannet_relay::DEFAULT_SCRUB_BYTES_PER_SECOND;
 
 /// The largest `--timeout`, one week, which keeps deadline arithmetic from overflowing.
@@ -249,7 +254,7 @@ pub struct RelayArguments {
     #[command(subcommand)]
     pub command: Option<RelayCommand>,
     /// The directory of the relay's store, created if absent
-    #[arg(long, value_name = "DIR", required = true)]
+    #[arg(long, value_name = "DIR", required = true, value_parser = PathBufValueParser::new().try_map(refuse_url))]
     pub data: Option<PathBuf>,
     /// HOST:PORT to listen on, for TCP and UDP; port 0 picks a free port
     #[arg(long, value_name = "ADDRESS", value_parser = parse_address, required = true)]
@@ -258,8 +263,17 @@ pub struct RelayArguments {
     #[arg(long, value_name = "FILE")]
     pub identity: Option<PathBuf>,
     /// A directory for content blocks; may be repeated [default: inside --data]
-    #[arg(long = "volume", value_name = "DIR")]
+    #[arg(long = "volume", value_name = "DIR", value_parser = PathBufValueParser::new().try_map(refuse_url))]
     pub volumes: Vec<PathBuf>,
+    /// Keep sealed packs at s3://BUCKET/PREFIX. It reads AWS_ENDPOINT, AWS_REGION, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and the like
+    #[arg(long, value_name = "URL")]
+    pub object_store: Option<BucketUrl>,
+    /// The most content of the object store that --data caches [default: 256GiB]
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
+    pub cache_size: Option<u64>,
+    /// The longest time for which data stays in the spool before it is sealed [default: 1d; for operations at most 5m]
+    #[arg(long, value_name = "DURATION", value_parser = super::parse_lifetime)]
+    pub spool_age: Option<Duration>,
     /// The total size of blocks to accept, such as `80TB` [default: unlimited]
     #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
     pub block_quota: Option<u64>,
@@ -307,6 +321,11 @@ pub enum RelayCommand {
         #[command(flatten)]
         relay: RunningRelay,
     },
+    /// Make a running relay seal its spool and upload it to its object store, and wait
+    Flush {
+        #[command(flatten)]
+        relay: RunningRelay,
+    },
     /// Make a running relay refuse a device, from its next exchange on
     Block {
         /// The device's key, from `gannet relay usage` or `gannet id`
@@ -349,6 +368,16 @@ pub struct DemoArguments {
     /// The number of relays; with several, the first is stopped halfway
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=8))]
     pub relays: u16,
+}
+
+/// A URL would otherwise become a local directory named after its scheme.
+fn refuse_url(path: PathBuf) -> Result<PathBuf, &'static str> {
+    match path.to_string_lossy().contains("://") {
+        true => {
+            Err("expected a local directory; give a bucket with --object-store s3://BUCKET/PREFIX")
+        }
+        false => Ok(path),
+    }
 }
 
 /// Returns the Unix time of a date or time, which is local unless it has an offset.

@@ -43,7 +43,7 @@ use crate::{
 /// Runs the command that `arguments` selects.
 pub fn run_command(ui: &mut Ui, arguments: Arguments) -> Result<()> {
     match arguments.command {
-        Command::Relay(arguments) => servers::run_relay(ui, arguments),
+        Command::Relay(arguments) => servers::run_relay(ui, *arguments),
         Command::Demo(arguments) => demo::run_demo(ui, &arguments),
         Command::Completions { shell } => reference::print_completions(ui, shell),
         Command::GenerateManual { output_directory } => reference::write_manual(&output_directory),

@@ -5,6 +5,8 @@ mod operator;
 use std::{
     io::{self, IsTerminal, Write},
     net::IpAddr,
+    sync::mpsc,
+    thread,
     time::SystemTime,
 };
 
@@ -14,7 +16,7 @@ use gannet::network::{LiveEvent, LiveNetwork, LiveOptions};
 use gannet_daemon as daemon;
 use gannet_daemon::{Daemon, DaemonOptions};
 use gannet_platform::StopSignals;
-use gannet_relay::{Relay, RelayConfig};
+use gannet_relay::{Relay, RelayConfig, Variables};
 use serde_json::json;
 
 use crate::{
@@ -35,9 +37,15 @@ pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
         .data
         .zip(arguments.listen)
         .expect("both are required without a subcommand");
+    let variables = std::env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     let config = RelayConfig {
         identity_path: arguments.identity,
         volumes: arguments.volumes,
+        object_store: arguments.object_store,
+        object_store_variables: Variables(variables.collect()),
+        cache_bytes: (arguments.cache_size).unwrap_or(gannet_relay::DEFAULT_CACHE_BYTES),
+        max_spool_age: (arguments.spool_age).unwrap_or(gannet_relay::DEFAULT_MAX_SPOOL_AGE),
         block_quota_bytes: arguments.block_quota,
         repository_quota_bytes: arguments.repository_quota,
         mirrors: arguments
@@ -70,8 +78,16 @@ pub fn run_relay(ui: &mut Ui, arguments: RelayArguments) -> Result<()> {
         ui.print_warning(format_args!("cannot write the URL to stdout: {error}"));
     }
     explain_unspecified_host(ui, relay.get_url());
-    stop_signals.wait();
-    Ok(())
+    let (sender, outcome) = mpsc::channel();
+    let (failure_sender, failures) = (sender.clone(), relay.take_failure_receiver());
+    thread::spawn(move || {
+        (failures.into_iter().flatten()).try_for_each(|error| failure_sender.send(Err(error)))
+    });
+    thread::spawn(move || {
+        stop_signals.wait();
+        sender.send(Ok(()))
+    });
+    Ok(outcome.recv()??)
 }
 
 pub fn serve_peers(context: &mut Context, arguments: &ServeArguments) -> Result<()> {

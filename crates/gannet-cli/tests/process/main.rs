@@ -10,6 +10,7 @@ mod applications;
 mod autostart;
 mod bad_input;
 mod bans;
+mod bucket;
 mod convergence;
 mod copied_files;
 mod couriers;

@@ -156,6 +156,12 @@ impl Catalog {
         self.write_revision(revision)
     }
 
+    /// Returns once every earlier commit, also one that has failed, is durable. Usually that needs no request.
+    pub fn confirm_changes(&self) -> Result<(), PackError> {
+        let revision = self.lock_state()?.revision;
+        self.write_revision(revision)
+    }
+
     /// Deletes the objects of the packs that a successful commit has dropped, and of abandoned uploads.
     pub fn delete_dropped(&self) -> Result<(), PackError> {
         let numbers = self.lock_state()?.deletable_numbers.clone();

@@ -4,6 +4,7 @@
 pub(crate) mod consumers;
 pub(crate) mod digests;
 mod erasure;
+mod expiry;
 mod partials;
 pub(crate) mod previews;
 pub(crate) mod reachable;

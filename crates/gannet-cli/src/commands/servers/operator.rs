@@ -1,11 +1,14 @@
-//! `relay usage`, `relay block` and `relay drop`.
+//! `relay usage`, `relay flush`, `relay block` and `relay drop`.
+
+use std::io;
 
 use anyhow::Result;
 use gannet::DeviceKey;
-use gannet_relay::{ByteUsage, OperatorRequest, send_operator_request};
+use gannet_relay::{ByteUsage, OperatorRequest, RelayError, SpoolReport, send_operator_request};
 
 use crate::{
     arguments::RelayCommand,
+    error::CommandError,
     ui::{Ui, format_size},
 };
 
@@ -32,6 +35,7 @@ pub fn run_operator_command(ui: &mut Ui, command: RelayCommand) -> Result<()> {
                 is_dropped: !undo,
             },
         ),
+        RelayCommand::Flush { relay } => (relay, OperatorRequest::Flush),
         RelayCommand::Block { key, undo, relay } => {
             let key = key
                 .parse::<DeviceKey>()
@@ -45,7 +49,17 @@ pub fn run_operator_command(ui: &mut Ui, command: RelayCommand) -> Result<()> {
             )
         }
     };
-    let report = send_operator_request(&relay.data, &request)?;
+    let is_flush = matches!(request, OperatorRequest::Flush);
+    let shows_spool = is_flush || matches!(request, OperatorRequest::Usage { repository: None });
+    let report = match send_operator_request(&relay.data, &request) {
+        Err(RelayError::RequestFailed(message)) if is_flush => {
+            let hint =
+                "the data stays in the spool, and the relay keeps trying; run this command again";
+            return Err(CommandError::new(message, hint).with_retryable(true).into());
+        }
+        result => result?,
+    };
+    (report.spool.error.iter()).for_each(|error| ui.print_warning(format_args!("{error}")));
     Ok(ui.print_result(&report, |ui| {
         for repository in &report.repositories {
             ui.print_line(format_args!(
@@ -57,11 +71,33 @@ pub fn run_operator_command(ui: &mut Ui, command: RelayCommand) -> Result<()> {
                 ui.print_line(format_args!("       key {key}  {}", format_usage(usage)))?;
             }
         }
+        if shows_spool {
+            print_spool(ui, &report.spool)?;
+        }
         (report.rules.blocked_keys.iter())
             .try_for_each(|key| ui.print_line(format_args!("Blocked key: {key}")))?;
         (report.rules.dropped_repositories.iter())
             .try_for_each(|id| ui.print_line(format_args!("Dropped repository: {id}")))
     })?)
+}
+
+fn print_spool(ui: &mut Ui, spool: &SpoolReport) -> io::Result<()> {
+    ui.print_line(format_args!(
+        "Spool: {} of blocks",
+        format_size(spool.spool_bytes)
+    ))?;
+    let Some(location) = &spool.object_store else {
+        return Ok(());
+    };
+    let unuploaded = format_usage(&ByteUsage {
+        operation_bytes: spool.unuploaded_operation_bytes,
+        block_bytes: spool.unuploaded_block_bytes,
+    });
+    ui.print_line(format_args!("Not uploaded to {location}: {unuploaded}"))?;
+    if spool.is_rebuilding {
+        ui.print_line("Repositories are still being restored from the object store.")?;
+    }
+    Ok(())
 }
 
 fn format_usage(usage: &ByteUsage) -> String {

@@ -20,13 +20,15 @@ pub struct Relay {
     pub data_directory: PathBuf,
     /// Additional arguments for the next start.
     pub arguments: Vec<String>,
-    variables: Vec<(&'static str, PathBuf)>,
+    /// Additional environment variables for the next start.
+    pub variables: Vec<(&'static str, PathBuf)>,
     metrics_address: Option<SocketAddr>,
     process: Option<Process>,
 }
 
 impl Relay {
-    pub(super) fn start(
+    /// Starts a relay on a free loopback port, with additional `arguments` and `variables`.
+    pub fn start(
         data_directory: PathBuf,
         arguments: &[&str],
         variables: Vec<(&'static str, PathBuf)>,
@@ -108,12 +110,18 @@ impl Relay {
         self.restart();
     }
 
-    /// Returns the first sample of the metric `gannet_NAME`, or 0 if there is none.
-    pub fn read_metric(&self, name: &str) -> u64 {
+    /// Returns the metrics server's whole response for `path`.
+    pub fn fetch_page(&self, path: &str) -> String {
         let mut stream = TcpStream::connect(self.metrics_address.unwrap()).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+        (stream.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())).unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).unwrap();
+        response
+    }
+
+    /// Returns the first sample of the metric `gannet_NAME`, or 0 if there is none.
+    pub fn read_metric(&self, name: &str) -> u64 {
+        let response = self.fetch_page("/metrics");
         let is_match =
             |line: &&str| line.split([' ', '{']).next() == Some(&format!("gannet_{name}"));
         let sample = response.lines().find(is_match);

@@ -1,0 +1,131 @@
+//! A relay's bucket: the checks at the start, and what the relay keeps there besides content.
+
+mod rebuild;
+mod settings;
+
+use std::{collections::HashMap, fs, io, path::Path, sync::Arc};
+
+use gannet_archive::{Archive, ArchiveError};
+use gannet_core::{RepositoryId, StorageError};
+use gannet_pack::{Catalog, PackError};
+use gannet_s3::S3Storage;
+use gannet_store::{Store, filesystem::replace_file};
+use parking_lot::Mutex;
+pub use rebuild::{Rebuild, RebuildQueue, RebuildThread};
+
+use crate::{RelayConfig, RelayError, RelayIdentity};
+
+/// The catalog's local state.
+const STATE_FILE_NAME: &str = "bucket.state";
+/// The URL and the endpoint that passed the last probe.
+const LOCATION_FILE_NAME: &str = "bucket.txt";
+/// The attempts at each step of the start that needs the bucket.
+const START_ATTEMPT_COUNT: usize = 5;
+
+/// The bucket of a running relay.
+pub struct Bucket {
+    pub storage: Arc<S3Storage>,
+    pub catalog: Arc<Catalog>,
+    pub archive: Archive,
+    /// By owner, the hash of the setting that the bucket is known to have. Each is locked during an upload.
+    stored_settings: Mutex<HashMap<RepositoryId, Arc<Mutex<Option<blake3::Hash>>>>>,
+}
+
+impl Bucket {
+    /// Checks the settings, and takes over the catalog. It returns `None` for a relay without a bucket.
+    ///
+    /// A bucket that has worked with these settings may be unreachable, unless the relay must be rebuilt from it.
+    pub fn open(
+        config: &RelayConfig,
+        identity: &RelayIdentity,
+    ) -> Result<Option<Arc<Self>>, RelayError> {
+        let directory = &config.data_directory;
+        let (state_path, location_path) = (
+            directory.join(STATE_FILE_NAME),
+            directory.join(LOCATION_FILE_NAME),
+        );
+        let known_location = fs::read_to_string(&location_path).unwrap_or_default();
+        let Some(url) = &config.object_store else {
+            return match state_path.exists() && !known_location.is_empty() {
+                true => Err(RelayError::BucketOmitted {
+                    location: known_location.trim().to_owned(),
+                }),
+                false => Ok(None),
+            };
+        };
+        let storage = Arc::new(S3Storage::new(
+            url,
+            config.object_store_variables.0.clone(),
+        )?);
+        let secret = identity.derive_pack_key();
+        let catalog = Arc::new(Catalog::new(storage.clone(), secret, &state_path)?);
+        let location = format!("{storage}\n");
+        let is_optional = || location == known_location && !catalog.is_rebuilding();
+        let connect = || {
+            let properties = storage.probe()?;
+            catalog.connect().map(|()| properties)
+        };
+        match retry_transient(
+            if is_optional() {
+                1
+            } else {
+                START_ATTEMPT_COUNT
+            },
+            connect,
+        ) {
+            Ok(properties) if properties.keeps_versions => tracing::warn!(
+                "{url} keeps versions, so purged content and replaced objects stay in it and are billed. Suspend its versioning, or add a lifecycle rule that expires noncurrent versions"
+            ),
+            Ok(_) => {}
+            Err(error) if error.is_transient() && is_optional() => {
+                tracing::warn!(%error, "starting without the bucket; new data stays in the spool until it answers");
+            }
+            Err(error) => return Err(error.into()),
+        }
+        if location != known_location {
+            replace_file(&location_path, location.as_bytes(), 0o644)
+                .map_err(|cause| describe_directory(directory, cause))?;
+        }
+        Ok(Some(Arc::new(Self {
+            archive: Archive::new(catalog.clone()),
+            storage,
+            catalog,
+            stored_settings: Mutex::default(),
+        })))
+    }
+
+    /// Adds the sealed operations of `repository` that `store` lacks.
+    pub fn restore_history(
+        &self,
+        store: &Store,
+        repository: RepositoryId,
+        is_stopped: &dyn Fn() -> bool,
+    ) -> Result<(), ArchiveError> {
+        self.archive
+            .restore(store, &repository, &|segments| match is_stopped() {
+                true => Err(StorageError::new(ArchiveError::Interrupted)),
+                false => Ok(store.append(repository, segments)?),
+            })
+    }
+}
+
+/// Calls `request` up to `attempt_count` times, while it fails with a transient error.
+fn retry_transient<T>(
+    attempt_count: usize,
+    request: impl Fn() -> Result<T, PackError>,
+) -> Result<T, PackError> {
+    for _ in 1..attempt_count {
+        match request() {
+            Err(error) if error.is_transient() => tracing::debug!(%error, "retrying a request"),
+            result => return result,
+        }
+    }
+    request()
+}
+
+fn describe_directory(path: &Path, cause: io::Error) -> RelayError {
+    RelayError::DataDirectory {
+        path: path.to_owned(),
+        cause,
+    }
+}

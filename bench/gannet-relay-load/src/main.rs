@@ -2,11 +2,15 @@
 //!
 //! Unlike `gannet-bench`, it needs no link per device and no store, so one machine can saturate a relay.
 
+mod daemons;
 mod device;
 mod fleet;
+mod machine;
+mod network;
 mod relay;
 mod run;
 mod scenario;
+mod storm;
 mod worker;
 
 use std::{fs, path::PathBuf};

@@ -9,8 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use gannet_link::{Emulator, EmulatorConfig, LinkParameters};
-use gannet_transport::url::RemoteUrl;
+use gannet_link::{Emulator, EmulatorConfig};
 use rustix::{
     process::Signal,
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
@@ -18,16 +17,20 @@ use rustix::{
 
 use crate::{
     RunArguments,
-    fleet::write_store,
+    daemons::Receipt,
+    fleet::{Roster, write_store},
+    network::Links,
     relay::{DiskLimit, Relay, RelayCommand, evict_files},
-    scenario::{MirrorMode, Network, Phase, Restart, Scenario},
-    worker::{Assignment, Report, Request, Role, Worker},
+    scenario::{MirrorMode, Phase, Restart, Scenario},
+    storm::{Storm, count_lost_pushes},
+    worker::{Report, Request, Role, Worker},
 };
 
-const RELAY_PORT: u16 = 7447;
+pub const RELAY_PORT: u16 = 7447;
 const MIRROR_PORT: u16 = 7448;
 /// Each takes a file descriptor.
 const SUBSCRIBERS_PER_PROCESS: usize = 7000;
+const CORES_PER_EMULATOR_THREAD: usize = 4;
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -37,7 +40,11 @@ struct Run<'a> {
     command: RelayCommand,
     relay: Relay,
     mirror: Option<Relay>,
-    urls: Vec<String>,
+    links: Links<'a>,
+    /// The devices that the groups of earlier phases have used.
+    arrived_count: usize,
+    /// The last operation of each push of theirs that the relay acknowledged.
+    acknowledged: Vec<Receipt>,
     subscribers: Vec<Worker>,
     /// The number of connections of a subscriber that has returned after every restart.
     connection_count: u64,
@@ -50,6 +57,7 @@ pub fn run_scenario(scenario: &Scenario, arguments: &RunArguments) -> Result<u64
     let (relay_cores, load_cores) = divide_cores(scenario.relay_core_count)?;
     let config = EmulatorConfig {
         cores: load_cores.clone(),
+        thread_count: (load_cores.len() / CORES_PER_EMULATOR_THREAD).max(2),
         ..EmulatorConfig::default()
     };
     // It also moves this thread and its children into a private network namespace.
@@ -67,19 +75,24 @@ pub fn run_scenario(scenario: &Scenario, arguments: &RunArguments) -> Result<u64
     };
     let mut command = create_command("relay", RELAY_PORT, &relay_cores);
     let mut mirror_command = create_command("mirror", MIRROR_PORT, &load_cores);
-    write_store(&scenario.fleet, &command.data_directory)?;
+    write_store(
+        &Roster::new(scenario.fleet.clone()),
+        &command.data_directory,
+    )?;
     if scenario.mirror.is_some() {
         copy_directory(&command.data_directory, &mirror_command.data_directory)?;
     }
     let mut set = CpuSet::new();
     load_cores.iter().for_each(|core| set.set(*core));
     sched_setaffinity(None, &set)?;
-    let list_routes = |url: &RemoteUrl, port| match &scenario.network {
-        Some(network) => add_routes(&emulator, network, url, port),
-        None => Ok(vec![url.clone()]),
-    };
+    let links = Links::new(&emulator, scenario.network.as_ref());
     let follow = |follower: &mut RelayCommand, followed: &Relay, port| -> Result<()> {
-        let url = list_routes(&followed.url, port)?[0].to_string_with_token();
+        let url = (Links::new(&emulator, scenario.network.as_ref()).list_site_urls(
+            &followed.url,
+            port,
+            None,
+        ))?[0]
+            .to_string_with_token();
         follower.arguments.extend(["--mirror".into(), url]);
         Ok(())
     };
@@ -93,14 +106,15 @@ pub fn run_scenario(scenario: &Scenario, arguments: &RunArguments) -> Result<u64
         follow(&mut mirror_command, &relay, RELAY_PORT)?;
         mirror = Some(mirror_command.start_relay()?);
     }
-    let urls = list_routes(&relay.url, RELAY_PORT)?;
     let mut run = Run {
         scenario,
         arguments,
         command,
         relay,
         mirror,
-        urls: urls.iter().map(RemoteUrl::to_string).collect(),
+        links,
+        arrived_count: 0,
+        acknowledged: Vec::new(),
         subscribers: Vec::new(),
         connection_count: 1,
         error_count: 0,
@@ -109,17 +123,31 @@ pub fn run_scenario(scenario: &Scenario, arguments: &RunArguments) -> Result<u64
     for phase in &scenario.phases {
         run.run_phase(phase)?;
     }
+    if !run.acknowledged.is_empty() {
+        run.relay.stop(Signal::KILL)?;
+        let lost_count = count_lost_pushes(&run.command.data_directory, &run.acknowledged)?;
+        println!(
+            "after SIGKILL: acknowledged_pushes={} lost={lost_count}",
+            run.acknowledged.len()
+        );
+        run.error_count += lost_count;
+    }
     Ok(run.error_count)
 }
 
 impl Run<'_> {
     fn start_workers(&self, roles: impl Iterator<Item = Role>) -> Result<Vec<Worker>> {
         let start_worker = |role| {
-            Worker::start(&Assignment {
-                fleet: self.scenario.fleet.clone(),
-                urls: self.urls.clone(),
-                role,
-            })
+            // One address has 28,000 ports.
+            let is_subscriber = matches!(role, Role::Subscribers(_));
+            let host = is_subscriber
+                .then(|| self.links.add_host())
+                .transpose()?
+                .flatten();
+            let urls = self
+                .links
+                .list_site_urls(&self.relay.url, RELAY_PORT, host.as_ref())?;
+            Worker::start(&self.scenario.fleet, &urls, role, host.as_deref())
         };
         let mut workers: Vec<_> = roles.map(start_worker).collect::<Result<_>>()?;
         (workers.iter_mut()).try_for_each(|worker| worker.read_report().map(drop))?;
@@ -196,6 +224,13 @@ impl Run<'_> {
 
     fn run_phase(&mut self, phase: &Phase) -> Result<()> {
         let mut workers = self.start_workers(phase.loads.iter().cloned().map(Role::Syncs))?;
+        let storm = Storm::prepare(
+            &self.scenario.fleet,
+            phase,
+            self.arrived_count,
+            &self.links,
+            &self.relay.url,
+        )?;
         let restart = |restart| self.restart_relay(restart, phase.evicts_page_cache);
         let restart_time = phase.restart.map(restart).transpose()?;
         let (relay, directory) = (&self.relay, &self.command.data_directory);
@@ -215,6 +250,10 @@ impl Run<'_> {
         };
         (workers.iter_mut()).try_for_each(|worker| worker.send_line(&request))?;
         let (mut suffix, mut delivery_times_us) = (String::new(), Vec::new());
+        let outcome = storm.run_devices(phase, relay, &self.command.cores, &self.links)?;
+        self.arrived_count += outcome.device_count;
+        self.error_count += outcome.error_count;
+        self.acknowledged.extend(outcome.acknowledged);
         match restart_time {
             Some(time) => suffix = self.wait_until_settled(time)?,
             None => {
@@ -230,6 +269,7 @@ impl Run<'_> {
         );
         let traffic_bytes = after.traffic_bytes - before.traffic_bytes;
         let sync_count: usize = reports.iter().map(|report| report.times_us.len()).sum();
+        let sync_count = sync_count + outcome.device_count;
         println!(
             "{}: wall_s={wall_s:.2} cpu_s={cpu_s:.2} cpu_us_per_sync_or_delivery={:.0} traffic_mb_s={:.1} cpu_s_per_gb={:.2} peak_rss_mb={} threads={} socket_drops={}{suffix}",
             phase.name,
@@ -263,7 +303,7 @@ fn exchange_reports(workers: &mut [Worker], request: Request) -> Result<Vec<Repo
     workers.iter_mut().map(Worker::read_report).collect()
 }
 
-fn format_times(mut times_us: Vec<u64>) -> String {
+pub fn format_times(mut times_us: Vec<u64>) -> String {
     times_us.sort_unstable();
     let [p50, p90, p99] = [50, 90, 99].map(|percent| {
         let time_us = times_us.get(times_us.len().saturating_sub(1) * percent / 100);
@@ -284,26 +324,6 @@ fn divide_cores(relay_core_count: usize) -> Result<(Vec<usize>, Vec<usize>)> {
     );
     let load_cores = cores.split_off(relay_core_count);
     Ok((cores, load_cores))
-}
-
-/// Returns `url` as each site of `network` reaches it.
-fn add_routes(
-    emulator: &Emulator,
-    network: &Network,
-    url: &RemoteUrl,
-    port: u16,
-) -> Result<Vec<RemoteUrl>> {
-    let relay_link = emulator.add_link(LinkParameters::for_relay(network.relay_bandwidth_kbit_s));
-    let rtt = Duration::from_millis(network.rtt_ms);
-    let add_route = |_| {
-        let site = LinkParameters::for_site(rtt, network.site_bandwidth_kbit_s, 0.0);
-        let address = emulator.add_route(emulator.add_link(site), relay_link, port)?;
-        Ok(RemoteUrl {
-            token: url.token.clone(),
-            ..RemoteUrl::new(address, url.pin)
-        })
-    };
-    (0..network.site_count).map(add_route).collect()
 }
 
 fn copy_directory(source: &Path, target: &Path) -> Result<()> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
     pub relay_core_count: usize,
+    scale: Option<f64>,
     #[serde(default)]
     pub relay_arguments: Vec<String>,
     pub mirror: Option<MirrorMode>,
@@ -29,7 +30,7 @@ pub enum MirrorMode {
 }
 
 #[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub relay_bandwidth_kbit_s: u64,
     pub site_count: usize,
@@ -48,6 +49,9 @@ pub struct Fleet {
     pub operations_per_segment: usize,
     pub file_count: usize,
     pub file_bytes: [usize; 2],
+    pub weighted_repositories_per_device: [usize; 2],
+    pub weighted_operation_count: usize,
+    pub repository_skew: f64,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -62,6 +66,28 @@ pub struct Phase {
     pub commit_rate: f64,
     #[serde(rename = "load")]
     pub loads: Vec<Load>,
+    #[serde(rename = "group")]
+    pub groups: Vec<Group>,
+    pub report_interval_s: Option<f64>,
+}
+
+/// Daemons that each come online once, on a link of their own.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Group {
+    pub name: String,
+    pub device_count: usize,
+    pub arrival_s: [f64; 2],
+    pub is_ramp: bool,
+    pub online_s: [f64; 2],
+    pub rtt_ms: u64,
+    pub bandwidth_kbit_s: [u64; 2],
+    pub loss_fraction: f64,
+    pub missing_operation_count: [usize; 2],
+    pub commit_count: usize,
+    pub upload_count: usize,
+    pub upload_bytes: [usize; 2],
+    pub download_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -102,6 +128,40 @@ impl Default for Fleet {
             operations_per_segment: 1,
             file_count: 0,
             file_bytes: [1_000_000, 4_000_000],
+            weighted_repositories_per_device: [0, 0],
+            weighted_operation_count: 0,
+            repository_skew: 0.6,
+        }
+    }
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self {
+            relay_bandwidth_kbit_s: 10_000_000,
+            site_count: 1,
+            site_bandwidth_kbit_s: [10_000_000; 2],
+            rtt_ms: 0,
+        }
+    }
+}
+
+impl Default for Group {
+    fn default() -> Self {
+        Self {
+            name: "daemons".into(),
+            device_count: 100,
+            arrival_s: [0.0, 10.0],
+            is_ramp: false,
+            online_s: [300.0; 2],
+            rtt_ms: 30,
+            bandwidth_kbit_s: [100_000, 20_000],
+            loss_fraction: 0.0,
+            missing_operation_count: [0, 0],
+            commit_count: 0,
+            upload_count: 0,
+            upload_bytes: [2000, 20_000],
+            download_count: 0,
         }
     }
 }
@@ -133,6 +193,19 @@ impl Fleet {
 }
 
 impl Scenario {
+    /// Multiplies the numbers of repositories, of weighted operations and of the groups' devices by `factor`.
+    fn apply_scale(&mut self, factor: f64) {
+        let groups = self.phases.iter_mut().flat_map(|phase| &mut phase.groups);
+        let fleet = &mut self.fleet;
+        let counts = [
+            &mut fleet.repository_count,
+            &mut fleet.weighted_operation_count,
+        ];
+        for count in groups.map(|group| &mut group.device_count).chain(counts) {
+            *count = (*count as f64 * factor).round() as usize;
+        }
+    }
+
     /// Parses `text` after applying `overrides`, each of the form `dotted.key=TOML`.
     pub fn parse(text: &str, overrides: &[String]) -> Result<Self> {
         let mut document = toml::Value::Table(text.parse()?);
@@ -140,7 +213,8 @@ impl Scenario {
             apply_override(&mut document, assignment)
                 .with_context(|| format!("cannot apply --set {assignment}"))?;
         }
-        let scenario: Self = document.try_into()?;
+        let mut scenario: Self = document.try_into()?;
+        scenario.apply_scale(scenario.scale.unwrap_or(1.0));
         let (fleet, device_count) = (&scenario.fleet, scenario.fleet.count_devices());
         ensure!(
             scenario.subscriber_count <= device_count,
@@ -161,23 +235,46 @@ impl Scenario {
                 "download_count of load {name:?} exceeds fleet.file_count"
             );
         }
+        let groups = Vec::from_iter(scenario.phases.iter().flat_map(|phase| &phase.groups));
+        ensure!(
+            groups.is_empty() || scenario.network.is_some(),
+            "a group needs the key `network`"
+        );
+        ensure!(
+            groups.iter().map(|group| group.device_count).sum::<usize>() <= device_count,
+            "the groups' device_count exceeds the fleet's {device_count} devices"
+        );
+        ensure!(
+            groups
+                .iter()
+                .all(|group| group.download_count <= fleet.file_count),
+            "download_count of a group exceeds fleet.file_count"
+        );
         Ok(scenario)
     }
 }
 
 fn apply_override(document: &mut toml::Value, assignment: &str) -> Result<()> {
     let (path, value) = assignment.split_once('=').context("it has no `=`")?;
-    let mut target = document;
-    for key in path.split('.') {
-        target = match target {
-            toml::Value::Array(items) => (items.get_mut(key.parse::<usize>()?))
-                .with_context(|| format!("index {key} is out of range"))?,
-            toml::Value::Table(table) => table.entry(key).or_insert(toml::Table::new().into()),
-            _ => anyhow::bail!("the parent of {key} is neither a table nor an array"),
-        };
-    }
-    *target = value.parse()?;
-    Ok(())
+    assign_value(document, &Vec::from_iter(path.split('.')), &value.parse()?)
+}
+
+/// Sets the item at `keys`, in which `*` stands for every index of an array.
+fn assign_value(target: &mut toml::Value, keys: &[&str], value: &toml::Value) -> Result<()> {
+    let Some((&key, keys)) = keys.split_first() else {
+        *target = value.clone();
+        return Ok(());
+    };
+    let child = match target {
+        toml::Value::Array(items) if key == "*" => {
+            return (items.iter_mut()).try_for_each(|item| assign_value(item, keys, value));
+        }
+        toml::Value::Array(items) => (items.get_mut(key.parse::<usize>()?))
+            .with_context(|| format!("index {key} is out of range"))?,
+        toml::Value::Table(table) => table.entry(key).or_insert(toml::Table::new().into()),
+        _ => anyhow::bail!("the parent of {key} is neither a table nor an array"),
+    };
+    assign_value(child, keys, value)
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use gannet_core::transfer::{BlockStorage, RootState};
+use gannet_link::Host;
 use gannet_memory::MemoryStorage;
 use gannet_node::driver::{ConnectionState, RemotePlan, RemoteSet, SyncSettings, sync_remotes};
 use gannet_transport::url::RemoteUrl;
@@ -22,8 +23,9 @@ use tokio::{
 };
 
 use crate::{
-    device::{DELIVERY_TIMES_US, Device, create_devices},
-    fleet::{File, create_file_batch, create_files, derive_seed, get_root},
+    daemons::{Daemons, DaemonsReport, Schedule},
+    device::{DELIVERY_TIMES_US, Device, create_devices, get_unix_time_us},
+    fleet::{File, Roster, create_file_batch, create_files, derive_seed, get_root},
     scenario::{Fleet, Load},
 };
 
@@ -33,17 +35,18 @@ const UPLOAD_FILE_COUNT: usize = 128;
 const CONNECT_RATE: f64 = 1000.0;
 
 #[derive(Deserialize, Serialize)]
-pub struct Assignment {
-    pub fleet: Fleet,
+struct Assignment {
+    fleet: Fleet,
     /// Device `d` dials `urls[d % urls.len()]`.
-    pub urls: Vec<String>,
-    pub role: Role,
+    urls: Vec<String>,
+    role: Role,
 }
 
 #[derive(Deserialize, Serialize)]
 pub enum Role {
     Syncs(Load),
     Subscribers(Range<usize>),
+    Daemons(Schedule),
 }
 
 /// Starts a load, or has subscribers commit and report.
@@ -62,6 +65,7 @@ pub struct Report {
     pub errors: BTreeMap<String, u64>,
     /// The subscribers that are connected and synced, by their number of connections so far.
     pub synced_counts: BTreeMap<u64, usize>,
+    pub daemons: DaemonsReport,
 }
 
 /// The parent's handle of a worker. Dropping it kills the process.
@@ -86,14 +90,28 @@ struct Syncs {
 
 impl Worker {
     /// Starts a worker, whose first report says that it is ready.
-    pub fn start(assignment: &Assignment) -> Result<Self> {
+    pub fn start(
+        fleet: &Fleet,
+        urls: &[RemoteUrl],
+        role: Role,
+        host: Option<&Host>,
+    ) -> Result<Self> {
+        let assignment = &Assignment {
+            fleet: fleet.clone(),
+            urls: urls.iter().map(RemoteUrl::to_string).collect(),
+            role,
+        };
         let mut command = Command::new(std::env::current_exe()?);
         match &assignment.role {
             Role::Syncs(load) => command.env("GANNET_TRANSPORT", &load.transport),
-            Role::Subscribers(_) => command.env("GANNET_TRANSPORT", "udp"),
+            _ => command.env("GANNET_TRANSPORT", "udp"),
         };
         command.arg("worker").stdin(Stdio::piped());
-        let mut process = command.stdout(Stdio::piped()).spawn()?;
+        command.stdout(Stdio::piped());
+        let mut process = match host {
+            Some(host) => host.run_inside(|| command.spawn())??,
+            None => command.spawn()?,
+        };
         let mut worker = Self {
             input: process.stdin.take().context("stdin is not piped")?,
             output: BufReader::new(process.stdout.take().context("stdout is not piped")?),
@@ -128,7 +146,7 @@ pub fn run_worker() -> Result<()> {
         serde_json::from_str(&lines.next().context("stdin is empty")??)?;
     let urls: Result<Vec<RemoteUrl>, _> = urls.iter().map(|url| url.parse()).collect();
     let (urls, runtime) = (urls?, tokio::runtime::Runtime::new()?);
-    let mut files = create_files(&fleet, "file", fleet.file_count);
+    let roster = Roster::new(fleet.clone());
     let mut serve = |handle: &mut dyn FnMut(Request) -> Report| -> Result<()> {
         println!("{}", serde_json::to_string(&Report::default())?);
         for line in &mut lines {
@@ -140,18 +158,23 @@ pub fn run_worker() -> Result<()> {
     };
     match role {
         Role::Subscribers(indexes) => {
-            let mut devices = create_devices(&fleet, &files, indexes, 0);
+            let devices = create_devices(&roster, indexes, 0);
             let sets = runtime.block_on(connect_subscribers(&devices, &urls));
-            serve(&mut |request| runtime.block_on(run_commits(&mut devices, &sets, request)))
+            serve(&mut |request| runtime.block_on(run_commits(&devices, &sets, request)))
+        }
+        Role::Daemons(schedule) => {
+            let daemons = Arc::new(Daemons::new(roster, schedule));
+            serve(&mut |request| runtime.block_on(daemons.run_schedule(request.duration_s)))
         }
         Role::Syncs(load) => {
             let indexes = load.first_device..load.first_device + load.device_count;
-            let mut devices = create_devices(&fleet, &files, indexes, load.missing_segment_count);
+            let mut devices = create_devices(&roster, indexes, load.missing_segment_count);
             // Members of one repository are far apart in the queue.
             devices.sort_by_cached_key(|device| derive_seed("order", device.index));
-            if load.upload_count > 0 {
-                files = create_files(&fleet, &load.name, UPLOAD_FILE_COUNT);
-            }
+            let files = match load.upload_count {
+                0 => roster.files,
+                _ => create_files(fleet.file_bytes, &load.name, UPLOAD_FILE_COUNT),
+            };
             let syncs = Arc::new(Syncs {
                 load,
                 group_size: fleet.group_size,
@@ -175,21 +198,23 @@ async fn connect_subscribers(devices: &[Device], urls: &[RemoteUrl]) -> Vec<Remo
     let (start_time, mut sets) = (Instant::now(), Vec::new());
     for (number, device) in devices.iter().enumerate() {
         sleep_until(start_time + Duration::from_secs_f64(number as f64 / CONNECT_RATE)).await;
-        let set = RemoteSet::new(device.create_node(Arc::new(MemoryStorage::new(1))), None);
+        let node = device.create_node(Arc::new(MemoryStorage::new(1)));
+        let set = RemoteSet::new(Arc::new(node), None);
         set.set_plans(vec![create_plan(device, urls)], |_, _| false);
         sets.push(set);
     }
     sets
 }
 
-async fn run_commits(devices: &mut [Device], sets: &[RemoteSet], request: Request) -> Report {
+async fn run_commits(devices: &[Device], sets: &[RemoteSet], request: Request) -> Report {
     let (start_time, rate) = (Instant::now(), request.commit_rate);
     for number in 0..(rate * request.duration_s) as usize {
         sleep_until(start_time + Duration::from_secs_f64(number as f64 / rate)).await;
         // The prime spreads consecutive commits over the repositories.
         let index = number * 7919 % devices.len();
-        devices[index].commit_operation(Vec::new());
-        sets[index].notify_commit(devices[index].repositories[0]);
+        let repository = devices[index].repositories[0];
+        devices[index].commit_operation(repository, Vec::new(), get_unix_time_us());
+        sets[index].notify_commit(repository);
     }
     sleep_until(start_time + Duration::from_secs_f64(request.duration_s)).await;
     let mut report = Report {
@@ -239,10 +264,10 @@ impl Syncs {
             if due_time > Instant::now() {
                 sleep_until(due_time).await;
             }
-            let Some((mut device, mut file_count)) = self.devices.lock().pop_front() else {
+            let Some((device, mut file_count)) = self.devices.lock().pop_front() else {
                 return;
             };
-            let result = self.sync_device(&mut device, &mut file_count).await;
+            let result = self.sync_device(&device, &mut file_count).await;
             let time_us = due_time.elapsed().as_micros() as u64;
             if self.load.missing_segment_count > 0 && self.load.commit_count == 0 {
                 device.reset_history();
@@ -264,11 +289,7 @@ impl Syncs {
     }
 
     /// Returns the bytes of content that moved. The session and the block engine verify every answer.
-    async fn sync_device(
-        &self,
-        device: &mut Device,
-        file_count: &mut usize,
-    ) -> Result<u64, String> {
+    async fn sync_device(&self, device: &Device, file_count: &mut usize) -> Result<u64, String> {
         let (load, repository) = (&self.load, device.repositories[0]);
         let blocks = Arc::new(MemoryStorage::new(1));
         let (mut uploaded, mut requested, mut content_bytes) = (Vec::new(), Vec::new(), 0);
@@ -289,7 +310,11 @@ impl Syncs {
             (content_bytes, *file_count) = (content_bytes + root.tree_bytes, *file_count + 1);
         }
         for _ in 0..load.commit_count.max(load.upload_count.min(1)) {
-            device.commit_operation(std::mem::take(&mut uploaded));
+            device.commit_operation(
+                repository,
+                std::mem::take(&mut uploaded),
+                get_unix_time_us(),
+            );
         }
         let settings = SyncSettings {
             timeout: Some(Duration::from_secs_f64(load.timeout_s)),
@@ -299,7 +324,7 @@ impl Syncs {
             is_push_only: load.is_push_only,
             ..create_plan(device, &self.urls)
         };
-        let node = device.create_node(blocks.clone());
+        let node = Arc::new(device.create_node(blocks.clone()));
         let outcome = sync_remotes(&node, vec![plan], settings, &())
             .await
             .remove(0);

@@ -68,11 +68,19 @@ const KINDS: [ByteKind; 8] = [
     ByteKind::Probe,
 ];
 
+/// The bytes of several datagrams, which are added to [`ByteCounters`] at once.
+#[derive(Default)]
+pub(crate) struct PendingCounts {
+    pub socket_bytes: usize,
+    link_bytes: [usize; KINDS.len()],
+}
+
 #[derive(Debug, Default)]
 struct Counts {
     /// By [`Direction`].
     socket_bytes: [AtomicU64; 2],
     acknowledged_bytes: AtomicU64,
+    missed_packet_count: AtomicU64,
     /// The TCP sockets whose acknowledged bytes the kernel counts. Several are open only while handshakes race.
     tcp_sockets: Mutex<Vec<Weak<Socket>>>,
     /// By [`Direction`] and [`ByteKind`], shared with siblings.
@@ -95,6 +103,15 @@ impl ByteCounters {
     /// Returns the stream bytes that UDP has sent again.
     pub fn get_resent_bytes(&self) -> u64 {
         self.0.link_bytes[Direction::Sent as usize][ByteKind::Retransmission as usize].load(Relaxed)
+    }
+
+    /// Returns how many of the peer's UDP packets later ones have overtaken, and had not arrived then.
+    pub fn get_missed_packet_count(&self) -> u64 {
+        self.0.missed_packet_count.load(Relaxed)
+    }
+
+    pub(crate) fn set_missed_packet_count(&self, count: u64) {
+        self.0.missed_packet_count.fetch_max(count, Relaxed);
     }
 
     /// Returns growing totals of the stream bytes that have arrived at the peer, and here. Over TCP and HTTPS, only
@@ -162,6 +179,13 @@ impl ByteCounters {
         LinkBytes { sent, received }
     }
 
+    pub(crate) fn add_counts(&self, direction: Direction, counts: PendingCounts) {
+        self.add_socket_bytes(direction, counts.socket_bytes);
+        for (kind, byte_count) in KINDS.into_iter().zip(counts.link_bytes) {
+            self.add_link_bytes(direction, kind, byte_count);
+        }
+    }
+
     pub(crate) fn add_socket_bytes(&self, direction: Direction, byte_count: usize) {
         self.0.socket_bytes[direction as usize].fetch_add(byte_count as u64, Relaxed);
     }
@@ -171,6 +195,12 @@ impl ByteCounters {
             self.0.link_bytes[direction as usize][kind as usize]
                 .fetch_add(byte_count as u64, Relaxed);
         }
+    }
+}
+
+impl PendingCounts {
+    pub fn add_link_bytes(&mut self, kind: ByteKind, byte_count: usize) {
+        self.link_bytes[kind as usize] += byte_count;
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -44,11 +45,13 @@ struct Burst {
     has_backlog: bool,
 }
 
-/// A packet that the flow has handled.
+/// Packets that arrived together, and that the flow has handled.
 pub(super) struct Arrival {
     pub time: Instant,
-    pub number: u64,
+    pub numbers: Range<u64>,
+    /// Of the last, and of all.
     pub size: usize,
+    pub total_bytes: usize,
     pub content: PacketContent,
 }
 
@@ -112,8 +115,8 @@ impl Activity {
         if arrival.content.stream_bytes.is_some() {
             self.record_reception(timeline, &arrival, &flow);
         }
-        self.has_skipped_number |= arrival.number > self.next_packet_number;
-        self.next_packet_number = self.next_packet_number.max(arrival.number + 1);
+        self.has_skipped_number |= arrival.numbers.start > self.next_packet_number;
+        self.next_packet_number = self.next_packet_number.max(arrival.numbers.end);
         let progress_time = *self.progress_time.get_or_insert(arrival.time);
         if flow.received_offset > previous.received_offset {
             if self.has_incoming_loss {
@@ -173,7 +176,7 @@ impl Activity {
     fn record_reception(&mut self, timeline: &Timeline, arrival: &Arrival, flow: &Snapshot) {
         self.max_datagram_bytes = self.max_datagram_bytes.max(arrival.size);
         let is_full = arrival.size >= MIN_FULL_DATAGRAM_BYTES.max(self.max_datagram_bytes * 7 / 8);
-        let duration = compute_transmission_time(arrival.size, flow.incoming_capacity);
+        let duration = compute_transmission_time(arrival.total_bytes, flow.incoming_capacity);
         let durations = [duration, self.min_round_trip.unwrap_or_default()];
         let packet = (arrival.time, is_full);
         (self.incoming).record_gap(timeline, TimeCause::Receiving, packet, durations);

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::BytesMut;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
@@ -19,10 +20,11 @@ use super::{
     flow::{Flow, FlowError, PacketContent, Role},
     packet::{PacketCipher, count_handshake_bytes},
     send_budget::SendBudget,
-    socket::{Datagram, Socket},
+    socket::{Datagrams, Socket},
 };
 use crate::{
-    ByteCounters, ByteKind, Confirmation, PathTiming, TransportError, counters::Direction,
+    ByteCounters, ByteKind, Confirmation, PathTiming, TransportError,
+    counters::{Direction, PendingCounts},
     noise::TAG_BYTES,
 };
 
@@ -54,6 +56,7 @@ pub(super) struct Endpoint {
     validation: Validation,
     is_validation_strict: bool,
     activity: Activity,
+    received_packet_count: u64,
     counters: ByteCounters,
     sharing: Option<Sharing>,
     start_time: Instant,
@@ -96,13 +99,7 @@ struct Sharing {
 struct Batch {
     contents: Vec<u8>,
     datagram_bytes: usize,
-    datagrams: Vec<DatagramSummary>,
-}
-
-struct DatagramSummary {
-    size: usize,
-    handshake_bytes: usize,
-    content: PacketContent,
+    counts: PendingCounts,
 }
 
 impl Endpoint {
@@ -129,6 +126,7 @@ impl Endpoint {
             cipher,
             validation,
             activity: Activity::default(),
+            received_packet_count: 0,
             counters,
             sharing: shared_link.map(|link| Sharing {
                 link,
@@ -139,22 +137,58 @@ impl Endpoint {
         }
     }
 
-    pub fn handle_datagram(&mut self, datagram: Datagram) {
-        let arrival_time = datagram
-            .arrival_time
-            .saturating_duration_since(self.start_time);
-        let (size, handshake_bytes) =
-            (datagram.bytes.len(), count_handshake_bytes(&datagram.bytes));
-        let packet = match self.cipher.open(datagram.bytes, arrival_time) {
-            Ok(Some(packet)) if self.error.is_none() => packet,
-            Ok(_) => return,
+    pub fn handle_datagrams(&mut self, mut datagrams: Datagrams) {
+        let arrival_time = (datagrams.arrival_time).saturating_duration_since(self.start_time);
+        let (mut counts, mut latest) = (PendingCounts::default(), None::<Arrival>);
+        while !datagrams.bytes.is_empty() {
+            let bytes = match datagrams.bytes.len() > datagrams.stride {
+                true => datagrams.bytes.split_to(datagrams.stride),
+                false => std::mem::take(&mut datagrams.bytes),
+            };
+            let (size, handshake_bytes) = (bytes.len(), count_handshake_bytes(&bytes));
+            if let Some(number) = self.handle_datagram(bytes, arrival_time) {
+                self.received_packet_count += 1;
+                let content = self.flow.last_content;
+                self.count_datagram(&mut counts, size, handshake_bytes, content);
+                let arrival = latest.get_or_insert(Arrival {
+                    time: self.start_time + arrival_time,
+                    numbers: number..number,
+                    size,
+                    total_bytes: 0,
+                    content,
+                });
+                arrival.numbers.end = arrival.numbers.end.max(number + 1);
+                arrival.total_bytes += size;
+                arrival.size = size;
+                if content.stream_bytes.is_some() {
+                    arrival.content = content;
+                }
+            }
+        }
+        if let Some(arrival) = latest {
+            let missed_count = arrival
+                .numbers
+                .end
+                .saturating_sub(self.received_packet_count);
+            self.counters.set_missed_packet_count(missed_count);
+            let (timeline, snapshot) = (self.counters.get_timeline(), self.flow.take_snapshot());
+            self.activity.record_arrival(timeline, arrival, snapshot);
+            self.counters.add_counts(Direction::Received, counts);
+        }
+    }
+
+    /// Returns the packet's number, unless it is ignored.
+    fn handle_datagram(&mut self, bytes: BytesMut, arrival_time: Duration) -> Option<u64> {
+        let packet = match self.cipher.open(bytes, arrival_time) {
+            Ok(packet) => packet.filter(|_| self.error.is_none())?,
             Err(error) => {
                 // A server resets a connection whose keepalive arrives from a new port.
                 self.flow.adapt_keepalive(arrival_time, true);
-                return self.fail(error);
+                self.fail(error);
+                return None;
             }
         };
-        if self.cipher.is_confirmed() {
+        if self.cipher.is_confirmed() && !matches!(self.validation, Validation::Done) {
             if let Validation::AwaitingClient { confirmation, .. } = &self.validation {
                 confirmation.set();
             }
@@ -165,26 +199,7 @@ impl Endpoint {
         if let Err(error) = self.flow.handle_packet(packet) {
             self.fail(error.into());
         }
-        let content = self.flow.last_content;
-        let arrival = Arrival {
-            time: self.start_time + arrival_time,
-            number,
-            size,
-            content,
-        };
-        (self.activity).record_arrival(
-            self.counters.get_timeline(),
-            arrival,
-            self.flow.take_snapshot(),
-        );
-        self.count_datagram(
-            Direction::Received,
-            DatagramSummary {
-                size,
-                handshake_bytes,
-                content,
-            },
-        );
+        Some(number)
     }
 
     /// Records that the reader has taken stream bytes.
@@ -192,18 +207,20 @@ impl Endpoint {
         self.activity.record_read(self.counters.get_timeline());
     }
 
-    fn count_datagram(&self, direction: Direction, datagram: DatagramSummary) {
-        let (counters, content) = (&self.counters, datagram.content);
-        let link_bytes = datagram.size + count_header_bytes(self.path.remote_address);
-        let packet_bytes = link_bytes - datagram.handshake_bytes;
-        let content_bytes = content
-            .stream_bytes
-            .unwrap_or(packet_bytes)
-            .min(packet_bytes);
-        counters.add_socket_bytes(direction, datagram.size);
-        counters.add_link_bytes(direction, ByteKind::Handshake, datagram.handshake_bytes);
-        counters.add_link_bytes(direction, content.kind, content_bytes);
-        counters.add_link_bytes(direction, ByteKind::Header, packet_bytes - content_bytes);
+    fn count_datagram(
+        &self,
+        counts: &mut PendingCounts,
+        size: usize,
+        handshake_bytes: usize,
+        content: PacketContent,
+    ) {
+        let packet_bytes = size + count_header_bytes(self.path.remote_address) - handshake_bytes;
+        let content_bytes =
+            (content.stream_bytes).map_or(packet_bytes, |bytes| bytes.min(packet_bytes));
+        counts.socket_bytes += size;
+        counts.add_link_bytes(ByteKind::Handshake, handshake_bytes);
+        counts.add_link_bytes(content.kind, content_bytes);
+        counts.add_link_bytes(ByteKind::Header, packet_bytes - content_bytes);
     }
 
     /// Sends what is due, and returns when more is due.
@@ -305,7 +322,7 @@ impl Endpoint {
         let mut batch = Batch {
             contents,
             datagram_bytes: 0,
-            datagrams: Vec::new(),
+            counts: PendingCounts::default(),
         };
         let mut sent = SentBytes::default();
         while self.error.is_none() {
@@ -327,11 +344,13 @@ impl Endpoint {
             self.cipher
                 .seal(number, &header, &plaintext, &mut batch.contents);
             sent.add_packet(self.flow.last_content, size);
-            batch.datagrams.push(DatagramSummary {
+            let handshake_bytes = count_handshake_bytes(&header);
+            self.count_datagram(
+                &mut batch.counts,
                 size,
-                handshake_bytes: count_handshake_bytes(&header),
-                content: self.flow.last_content,
-            });
+                handshake_bytes,
+                self.flow.last_content,
+            );
         }
         self.send_batch(&mut batch);
         if !sent.is_empty() {
@@ -345,22 +364,17 @@ impl Endpoint {
         if batch.contents.is_empty() {
             return;
         }
-        let path = &self.path;
+        let (path, counts) = (&self.path, std::mem::take(&mut batch.counts));
         match path.socket.send(
             path.remote_address,
             path.local_ip,
             &batch.contents,
             batch.datagram_bytes,
         ) {
-            Ok(()) => {
-                for datagram in batch.datagrams.drain(..) {
-                    self.count_datagram(Direction::Sent, datagram);
-                }
-            }
+            Ok(()) => self.counters.add_counts(Direction::Sent, counts),
             Err(error) => self.handle_socket_error(error),
         }
         batch.contents.clear();
-        batch.datagrams.clear();
     }
 
     /// Ends the connection if the port is closed, or if a handshake has no route. Other errors count as loss.

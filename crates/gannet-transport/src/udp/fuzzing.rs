@@ -24,7 +24,7 @@ pub fn fuzz_datagram(input: &[u8]) {
         PacketCipher::for_client([0; 8], pin, initiator, request, early_key),
         PacketCipher::for_server([0; 8], accepted),
     ] {
-        let outcome = cipher.open(input.to_vec(), Duration::ZERO);
+        let outcome = cipher.open(input.into(), Duration::ZERO);
         assert!(
             !matches!(outcome, Ok(Some(_))),
             "a forged datagram was accepted"
@@ -46,7 +46,7 @@ fn run_script(mut flow: Flow, mut script: &[u8]) -> Result<(), FlowError> {
         script = remainder;
         match action % 8 {
             0 => now += Duration::from_micros(u64::from(argument).pow(3)),
-            1 => drop(flow.write(&vec![0; 64 * usize::from(argument)])),
+            1 => drop(flow.write(&vec![0; 64 * usize::from(argument)][..])),
             2 => drop(flow.read(&mut vec![0; usize::from(argument)])),
             3 if argument == 0 => flow.validate_address(),
             3 => flow.flush(),

@@ -33,7 +33,10 @@ fn datagrams_match_the_vectors() {
         ciphers[0].write_header(number, false, &mut header);
         ciphers[0].seal(number, &header, b"frame", &mut datagram);
         check_vector(name, &datagram);
-        let packet = ciphers[1].open(datagram, Duration::ZERO).unwrap().unwrap();
+        let packet = ciphers[1]
+            .open(datagram[..].into(), Duration::ZERO)
+            .unwrap()
+            .unwrap();
         assert_eq!(
             (packet.number, &packet.plaintext[..]),
             (number, &b"frame"[..])
@@ -45,7 +48,13 @@ fn datagrams_match_the_vectors() {
     client.write_header(5, true, &mut header);
     client.seal(5, &header, b"frame", &mut datagram);
     check_vector("early_data_packet", &datagram);
-    assert!(server.open(datagram, Duration::ZERO).unwrap().is_some() && !server.is_confirmed());
+    assert!(
+        server
+            .open(datagram[..].into(), Duration::ZERO)
+            .unwrap()
+            .is_some()
+            && !server.is_confirmed()
+    );
     client.permit = Some(super::AnswerPermit {
         token: *b"12345678",
         packet_count: 30,
@@ -81,7 +90,7 @@ fn request_of_another_version_is_refused_without_amplification() {
 fn refusal_by_a_later_version_names_that_version() {
     let [mut client, _] = create_ciphers();
     let refusal = [&[0x28][..], &CONNECTION_ID, KEY.as_bytes()].concat();
-    let error = client.open(refusal, Duration::ZERO).err();
+    let error = client.open(refusal[..].into(), Duration::ZERO).err();
     assert!(
         matches!(
             error,

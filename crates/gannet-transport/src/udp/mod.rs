@@ -10,6 +10,7 @@ mod endpoint;
 mod flow;
 #[cfg(fuzzing)]
 pub(super) mod fuzzing;
+mod inbox;
 #[cfg(test)]
 mod known_answers;
 mod monitor;

@@ -6,11 +6,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use gannet_core::{
-    PeerKey,
-    codec::{Reader, Writer},
-};
+use bytes::{Buf, BytesMut};
+use gannet_core::{PeerKey, codec::Writer};
 
 use super::{
     AddressToken, AnswerPermit,
@@ -40,7 +37,7 @@ const KIND_EARLY_DATA: u8 = 9;
 const KIND_PERMITTING_REQUEST: u8 = 10;
 const PERMITTING_REQUEST_BYTES: usize = noise::REQUEST_BYTES + size_of::<AddressToken>() + 1;
 const PREFIX_BYTES: usize = 1 + size_of::<ConnectionId>();
-const MAX_VARINT_BYTES: usize = 10;
+const MAX_NUMBER_BYTES: usize = 7;
 
 /// Chosen at random by the client, so that only a party on the path can forge a reset.
 pub(super) type ConnectionId = [u8; 8];
@@ -103,6 +100,20 @@ pub(super) fn build_version_refusal(datagram: &[u8], key: PeerKey) -> Option<Vec
         KIND_REQUEST | KIND_PERMITTING_REQUEST
     ) && datagram.len() >= refusal.len())
     .then_some(refusal)
+}
+
+/// Returns whether `first` and `second` are data packets of the same connection.
+pub(super) fn is_same_data_flow(first: &[u8], second: &[u8]) -> bool {
+    let prefix = first.first_chunk::<PREFIX_BYTES>();
+    prefix.is_some_and(|prefix| prefix[0] & KIND_MASK == KIND_DATA && second.starts_with(prefix))
+}
+
+/// Returns the minimal varint at the start of `bytes`, and its length. A `Reader` would need a copy of them.
+fn read_packet_number(bytes: &[u8]) -> Option<(u64, usize)> {
+    let length = 1 + (bytes.iter().take(MAX_NUMBER_BYTES)).position(|byte| *byte < 0x80)?;
+    let digits = bytes[..length].iter().rev();
+    let number = digits.fold(0, |number, byte| number << 7 | u64::from(byte & 0x7f));
+    (number < MAX_NUMBER && (length == 1 || bytes[length - 1] > 0)).then_some((number, length))
 }
 
 /// Returns the size of the handshake message in the header of `datagram`.
@@ -236,7 +247,7 @@ impl PacketCipher {
     /// Decrypts `datagram`. Returns `None` if it is not authentic, and an error if it ends the connection.
     pub fn open(
         &mut self,
-        datagram: Vec<u8>,
+        datagram: BytesMut,
         arrival_time: Duration,
     ) -> Result<Option<Packet>, TransportError> {
         let Some((_, header)) =
@@ -277,7 +288,7 @@ impl PacketCipher {
     fn decrypt(
         &mut self,
         header: &Header,
-        mut datagram: Vec<u8>,
+        mut datagram: BytesMut,
         arrival_time: Duration,
     ) -> Option<Packet> {
         let State::Keyed { keys, unconfirmed } = &mut self.state else {
@@ -285,10 +296,8 @@ impl PacketCipher {
         };
         let size = datagram.len();
         let number_start = PREFIX_BYTES + header.get_parts().1.len();
-        let number_bytes = &datagram[number_start..size.min(number_start + MAX_VARINT_BYTES)];
-        let mut reader = Reader::new(number_bytes.to_vec());
-        let number = reader.read_bounded("packet number", MAX_NUMBER - 1).ok()?;
-        let header_length = number_start + number_bytes.len() - reader.len();
+        let (number, number_length) = read_packet_number(&datagram[number_start..])?;
+        let header_length = number_start + number_length;
         let (cleartext, sealed) = datagram.split_at_mut(header_length);
         match header {
             Header::Request(_) | Header::PermittingRequest(_) | Header::EarlyData => {
@@ -302,9 +311,11 @@ impl PacketCipher {
                 *unconfirmed = None;
             }
         }
+        datagram.truncate(size - noise::TAG_BYTES);
+        datagram.advance(header_length);
         Some(Packet {
             number,
-            plaintext: Bytes::from(datagram).slice(header_length..size - noise::TAG_BYTES),
+            plaintext: datagram.freeze(),
             size,
             arrival_time,
         })

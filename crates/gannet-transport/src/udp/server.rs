@@ -19,12 +19,13 @@ use super::{
     address_token::TokenIssuer,
     endpoint::{Endpoint, Path, SharedLink, Validation},
     flow::MAX_ANSWER_PACKETS,
+    inbox::Inbox,
     packet::{
         ConnectionId, Header, PROBE, PROBE_ANSWER, PROLOGUE, PacketCipher, build_version_refusal,
         read_version,
     },
     send_budget::SendBudget,
-    socket::{Datagram, Socket},
+    socket::{Datagrams, Socket},
     stream::{Source, create_stream},
 };
 use crate::{
@@ -58,7 +59,7 @@ pub(crate) struct Router {
 }
 
 pub(super) struct Route {
-    sender: mpsc::Sender<Datagram>,
+    inbox: Arc<Inbox>,
     pub local_ip: Option<IpAddr>,
 }
 
@@ -79,8 +80,8 @@ struct Context {
 struct Arrival {
     connection_id: ConnectionId,
     request: noise::Request,
-    datagram: Datagram,
-    later_datagrams: mpsc::Receiver<Datagram>,
+    datagram: Datagrams,
+    later_datagrams: Arc<Inbox>,
     permit: OwnedSemaphorePermit,
     send_budget: SendBudget,
     shared_link: Arc<SharedLink>,
@@ -111,7 +112,7 @@ pub(crate) async fn run_server(
         tokio::select! {
             // An error on an unconnected socket concerns one datagram.
             _ = context.socket.receive(&mut datagrams) => {
-                routed_count += datagrams.len();
+                routed_count += datagrams.iter().map(Datagrams::count_datagrams).sum::<usize>();
                 datagrams.drain(..).for_each(|datagram| server.route_datagram(datagram));
                 if routed_count >= MAX_DATAGRAMS_PER_TURN {
                     routed_count = 0;
@@ -120,7 +121,7 @@ pub(crate) async fn run_server(
             }
             Some(outcome) = server.tasks.join_next() => match outcome {
                 Ok(key) => server.router.remove_connection(&key),
-                Err(_) => server.router.connections.write().retain(|_, route| !route.sender.is_closed()),
+                Err(_) => server.router.connections.write().retain(|_, route| Arc::strong_count(&route.inbox) > 1),
             },
             () = context.accepted.closed(), if server.tasks.is_empty() => return,
         }
@@ -145,21 +146,27 @@ impl Router {
         &self,
         key: ConnectionKey,
         local_ip: Option<IpAddr>,
-    ) -> Option<(mpsc::Receiver<Datagram>, Arc<SharedLink>)> {
+    ) -> Option<(Arc<Inbox>, Arc<SharedLink>)> {
         let mut connections = self.connections.write();
         if connections.len() >= self.max_connection_count.load(Relaxed)
             || connections.contains_key(&key)
         {
             return None;
         }
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_DATAGRAMS);
-        connections.insert(key, Route { sender, local_ip });
+        let inbox = Arc::<Inbox>::default();
+        connections.insert(
+            key,
+            Route {
+                inbox: inbox.clone(),
+                local_ip,
+            },
+        );
         self.has_new_connection.notify_one();
         let mut shared_links = self.shared_links.lock();
         let counts = shared_links
             .entry(get_site_address(key.0.ip()))
             .or_default();
-        Some((receiver, counts.clone()))
+        Some((inbox, counts.clone()))
     }
 
     fn remove_connection(&self, key: &ConnectionKey) {
@@ -175,8 +182,8 @@ impl Router {
 }
 
 impl Server {
-    fn route_datagram(&mut self, datagram: Datagram) {
-        if datagram.bytes == PROBE {
+    fn route_datagram(&mut self, datagram: Datagrams) {
+        if datagram.bytes[..] == PROBE {
             let token = self.router.tokens.issue_token(datagram.remote_address.ip());
             return self
                 .context
@@ -211,15 +218,13 @@ impl Server {
         match (
             connections
                 .get(&(datagram.remote_address, connection_id))
-                .map(|route| &route.sender),
+                .map(|route| &route.inbox),
             header,
         ) {
-            (Some(sender), Header::Request(_) | Header::EarlyData)
-                if MAX_QUEUED_DATAGRAMS - sender.capacity() >= MAX_QUEUED_REQUESTS => {}
-            // A datagram for a full queue is lost, as on a link.
-            (Some(sender), Header::Request(_) | Header::EarlyData | Header::Data) => {
-                drop(sender.try_send(datagram))
+            (Some(inbox), Header::Request(_) | Header::EarlyData) => {
+                inbox.push_datagrams(datagram, MAX_QUEUED_REQUESTS)
             }
+            (Some(inbox), Header::Data) => inbox.push_datagrams(datagram, MAX_QUEUED_DATAGRAMS),
             (None, Header::Request(request)) => {
                 drop(connections);
                 self.add_connection(connection_id, request, datagram, permitted_packet_count)
@@ -235,7 +240,7 @@ impl Server {
         &mut self,
         connection_id: ConnectionId,
         request: noise::Request,
-        datagram: Datagram,
+        datagram: Datagrams,
         permitted_packet_count: u8,
     ) {
         let Ok(permit) = self.router.validation_permits.clone().try_acquire_owned() else {
@@ -302,7 +307,7 @@ impl Context {
         );
         endpoint.send_budget = arrival.send_budget;
         endpoint.flow.permit_answer(arrival.permitted_packet_count);
-        endpoint.handle_datagram(datagram);
+        endpoint.handle_datagrams(datagram);
         let timing = PathTiming::new(endpoint.flow.get_allowance());
         endpoint.timing = timing.clone();
         let (reader, writer, task) =
@@ -321,7 +326,7 @@ impl Context {
     }
 
     /// Sends `reply`, which is at most 8 bytes longer than `datagram`, so a spoofed source gains almost nothing.
-    fn reply(&self, datagram: &Datagram, reply: &[u8]) {
+    fn reply(&self, datagram: &Datagrams, reply: &[u8]) {
         // The client's next packet repeats a reply that was not sent.
         let _ = self.socket.send(
             datagram.remote_address,

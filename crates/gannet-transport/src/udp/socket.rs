@@ -6,12 +6,13 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use bytes::BytesMut;
 use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Type};
 use tokio::{io::Interest, net::UdpSocket, task::coop::consume_budget};
 
-use super::flow::MAX_DATAGRAM_BYTES;
+use super::{flow::MAX_DATAGRAM_BYTES, packet::is_same_data_flow};
 use crate::port_sharing::PortSharing;
 
 /// The requested size of each kernel buffer. `net.core.rmem_max` and `wmem_max` cap it.
@@ -33,12 +34,21 @@ pub(crate) struct Socket {
     state: Option<UdpSocketState>,
 }
 
-pub(super) struct Datagram {
-    pub bytes: Vec<u8>,
+/// One datagram, or a train of data packets of one connection that the kernel has coalesced.
+pub(super) struct Datagrams {
+    pub bytes: BytesMut,
+    /// The size of each. The last may be shorter.
+    pub stride: usize,
     pub remote_address: SocketAddr,
     /// The address that it was sent to, from which replies must come.
     pub local_ip: Option<IpAddr>,
     pub arrival_time: Instant,
+}
+
+impl Datagrams {
+    pub fn count_datagrams(&self) -> usize {
+        self.bytes.len().div_ceil(self.stride)
+    }
 }
 
 impl Socket {
@@ -99,7 +109,7 @@ impl Socket {
     }
 
     /// Waits for datagrams and appends them to `datagrams`. Cancelling the wait loses none.
-    pub(super) async fn receive(&self, datagrams: &mut Vec<Datagram>) -> io::Result<()> {
+    pub(super) async fn receive(&self, datagrams: &mut Vec<Datagrams>) -> io::Result<()> {
         let previous_count = datagrams.len();
         while datagrams.len() == previous_count {
             consume_budget().await;
@@ -134,7 +144,11 @@ impl Socket {
     }
 
     /// Returns the number of messages, each of which holds one or more datagrams.
-    fn receive_batch(&self, buffer: &mut [u8], datagrams: &mut Vec<Datagram>) -> io::Result<usize> {
+    fn receive_batch(
+        &self,
+        buffer: &mut [u8],
+        datagrams: &mut Vec<Datagrams>,
+    ) -> io::Result<usize> {
         let mut chunks = buffer.chunks_mut(MESSAGE_BYTES);
         let mut messages: [_; RECEIVE_BATCH_MESSAGES] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
@@ -158,15 +172,22 @@ impl Socket {
                 .filter(|&age| age < MAX_TIMESTAMP_AGE)
                 .and_then(|age| now.checked_sub(age))
                 .unwrap_or(now);
-            let parts = message[..metadata.len].chunks(metadata.stride.max(1));
-            datagrams.extend(parts.filter(|bytes| bytes.len() <= MAX_DATAGRAM_BYTES).map(
-                |bytes| Datagram {
-                    bytes: bytes.to_vec(),
+            let (mut remainder, stride) = (&message[..metadata.len], metadata.stride.max(1));
+            while !remainder.is_empty() && stride <= MAX_DATAGRAM_BYTES {
+                let later = remainder.chunks(stride).skip(1);
+                let count = 1 + later
+                    .take_while(|bytes| is_same_data_flow(remainder, bytes))
+                    .count();
+                let bytes;
+                (bytes, remainder) = remainder.split_at(remainder.len().min(count * stride));
+                datagrams.push(Datagrams {
+                    bytes: bytes.into(),
+                    stride,
                     remote_address: metadata.addr,
                     local_ip: metadata.dst_ip,
                     arrival_time,
-                },
-            ));
+                });
+            }
         }
         Ok(count)
     }

@@ -3,6 +3,7 @@
 //! Whichever of them changes the flow also sends, so a write costs no hand-over to the task.
 
 use std::{
+    future::poll_fn,
     io,
     pin::{Pin, pin},
     sync::{Arc, Weak},
@@ -13,23 +14,21 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    sync::{Notify, mpsc},
+    sync::Notify,
 };
 
 use super::{
     endpoint::Endpoint,
-    socket::{Datagram, Socket},
+    inbox::Inbox,
+    socket::{Datagrams, Socket},
 };
-
-/// The most datagrams that are handled before the next transmission.
-const MAX_DATAGRAMS_PER_TURN: usize = 64;
 
 /// Where a connection's datagrams come from.
 pub(super) enum Source {
     /// A client's own socket.
     Socket(Arc<Socket>),
     /// The task that reads a server's socket.
-    Server(mpsc::Receiver<Datagram>),
+    Server(Arc<Inbox>),
 }
 
 pub(super) struct Reader(Arc<Shared>);
@@ -85,8 +84,9 @@ async fn run_task(guard: TaskGuard, mut source: Source) {
         {
             let mut state = shared.state.lock();
             for datagram in datagrams.drain(..) {
-                state.endpoint.handle_datagram(datagram);
+                state.endpoint.handle_datagrams(datagram);
             }
+            datagrams.shrink_to(4);
             if let Err(error) = outcome {
                 state.endpoint.handle_socket_error(error);
             }
@@ -125,14 +125,12 @@ impl WeakEndpoint {
 }
 
 impl Source {
-    async fn receive(&mut self, datagrams: &mut Vec<Datagram>) -> io::Result<()> {
+    async fn receive(&mut self, datagrams: &mut Vec<Datagrams>) -> io::Result<()> {
         match self {
             Self::Socket(socket) => socket.receive(datagrams).await,
-            Self::Server(receiver) => {
-                match receiver.recv_many(datagrams, MAX_DATAGRAMS_PER_TURN).await {
-                    0 => Err(io::ErrorKind::ConnectionRefused.into()),
-                    _ => Ok(()),
-                }
+            Self::Server(inbox) => {
+                poll_fn(|context| inbox.poll_datagrams(context, datagrams)).await;
+                Ok(())
             }
         }
     }
@@ -202,11 +200,12 @@ impl AsyncRead for Reader {
         let mut state = self.0.state.lock();
         let flow = &mut state.endpoint.flow;
         if flow.count_readable_bytes() > 0 {
-            let length = flow.count_readable_bytes().min(output.remaining());
-            flow.read(output.initialize_unfilled_to(length));
-            output.advance(length);
+            flow.read(output);
+            let is_update_due = flow.is_window_update_due();
             state.endpoint.record_read();
-            self.0.transmit(&mut state);
+            if is_update_due {
+                self.0.transmit(&mut state);
+            }
         } else if !flow.is_receive_complete() {
             state.check_error()?;
             state.reader_waker = Some(context.waker().clone());
@@ -233,9 +232,13 @@ impl AsyncWrite for Writer {
         let byte_count = state.endpoint.flow.write(&bytes[..length]);
         if byte_count == 0 && !bytes.is_empty() {
             state.writer_waker = Some(context.waker().clone());
+            self.0.transmit(&mut state);
             return Poll::Pending;
         }
-        self.0.transmit(&mut state);
+        // Otherwise a flush or another write follows, and one system call sends the bytes of both.
+        if byte_count < bytes.len() {
+            self.0.transmit(&mut state);
+        }
         Poll::Ready(Ok(byte_count))
     }
 

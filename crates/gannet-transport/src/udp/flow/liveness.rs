@@ -125,7 +125,7 @@ impl Flow {
         let remembered =
             (self.resumption.as_ref()).map(|link| link.compute_transmission_time(total_bytes));
         let seconds = seconds.max(remembered.unwrap_or_default().as_secs_f64());
-        Duration::from_secs_f64(seconds.min(MAX_DELAY_ALLOWANCE.as_secs_f64()))
+        convert_to_delay(seconds)
     }
 
     /// Returns the longest wait for a packet before a ping, unless the round trip needs more.
@@ -155,8 +155,7 @@ impl Flow {
         let incoming = self.received_packets.estimate_capacity();
         let capacities = [self.outgoing_capacity, incoming].into_iter();
         let capacity = capacities.filter(|&capacity| capacity > 0).min();
-        let seconds = capacity.map_or(0.0, |capacity| byte_count / capacity as f64);
-        Duration::from_secs_f64(seconds.min(MAX_DELAY_ALLOWANCE.as_secs_f64()))
+        convert_to_delay(capacity.map_or(0.0, |capacity| byte_count / capacity as f64))
     }
 
     /// Takes an allowance from elsewhere, since a flow whose first packets were dropped has measured nothing.
@@ -206,4 +205,9 @@ impl Flow {
             .max(self.get_queue_allowance())
             .min(MAX_DELAY_ALLOWANCE)
     }
+}
+
+/// Returns `seconds`, up to [`MAX_DELAY_ALLOWANCE`]. `Duration::from_secs_f64` rounds exactly, which is too slow for every packet.
+fn convert_to_delay(seconds: f64) -> Duration {
+    Duration::from_nanos((seconds.min(MAX_DELAY_ALLOWANCE.as_secs_f64()) * 1e9) as u64)
 }

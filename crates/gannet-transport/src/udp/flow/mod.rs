@@ -34,9 +34,9 @@ mod tests;
 mod throttling;
 mod transmit;
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use gannet_core::codec::DecodeError;
 
 use crate::ByteKind;
@@ -221,7 +221,7 @@ impl Flow {
     }
 
     /// Moves received bytes into `output`, and returns how many.
-    pub fn read(&mut self, output: &mut [u8]) -> usize {
+    pub fn read(&mut self, output: impl BufMut) -> usize {
         self.receive_buffer.read(output)
     }
 
@@ -290,6 +290,7 @@ impl Flow {
             return Ok(());
         }
         let time = packet.arrival_time;
+        self.transmission.train_time = None;
         self.has_peer_backlog = frame.has_backlog;
         self.sent_packets.mtu.record_arrival(packet.size);
         if frame.body == Body::Empty {
@@ -297,7 +298,7 @@ impl Flow {
         }
         let is_first_answer = self.is_unanswered();
         self.measure_first_flight(&frame, packet.size, time);
-        if frame.ack.is_none() && self.get_unanswered_time(time) > self.get_stall_timeout() / 2 {
+        if frame.ack.is_none() && self.is_half_stalled(time) {
             // The link is back, and only an acknowledgement shows what it dropped.
             self.request_probe();
         }
@@ -308,7 +309,7 @@ impl Flow {
             Some(ack) => self.handle_ack(ack, time)?,
             None => {}
         }
-        match frame.body.clone() {
+        match &frame.body {
             Body::Empty | Body::Ping { .. } => {
                 if !self.is_address_validated {
                     // The client may have lost every copy of the response.
@@ -325,10 +326,10 @@ impl Flow {
             } => {
                 self.last_stream_arrival_time = time;
                 let end = offset + bytes.len() as u64;
-                if !self.receive_buffer.insert(offset, bytes)? {
+                if !self.receive_buffer.insert(*offset, bytes)? {
                     return Ok(());
                 }
-                if is_final {
+                if *is_final {
                     self.receive_buffer.set_final_offset(end)?;
                 }
             }
@@ -338,10 +339,10 @@ impl Flow {
                 symbol,
             } => {
                 self.receive_buffer
-                    .insert_repair_symbol(range, index, symbol)?;
+                    .insert_repair_symbol(range.clone(), *index, symbol)?;
             }
             Body::Close { final_offset } => {
-                self.receive_buffer.set_final_offset(final_offset)?;
+                self.receive_buffer.set_final_offset(*final_offset)?;
                 return Err(FlowError::Closed);
             }
         }
@@ -350,7 +351,9 @@ impl Flow {
             // These acknowledgements may carry the handshake response, so one covers three packets.
             max_ack_delay = max_ack_delay.max(self.compute_transmission_time(BYTES_PER_ACK));
         }
-        if frame.has_backlog && self.last_content.stream_bytes.is_some() {
+        let ack_deadline = self.received_packets.get_ack_deadline();
+        let is_ack_earlier = ack_deadline.is_some_and(|deadline| deadline <= time + max_ack_delay);
+        if frame.has_backlog && self.last_content.stream_bytes.is_some() && !is_ack_earlier {
             let interval = self.estimate_shared_transmission_time(RETURN_BYTES_PER_ACK);
             let round_trip = self.controller.get_min_rtt().unwrap_or_default();
             max_ack_delay = max_ack_delay.max(interval.min(round_trip / 4));
@@ -430,13 +433,4 @@ impl Flow {
         let delay = self.controller.get_min_rtt().unwrap_or_default() / 8;
         delay.clamp(Duration::from_millis(1), Duration::from_millis(100))
     }
-}
-
-/// Fills `output` with the bytes of `source` from index `start` on.
-fn copy_range(source: &VecDeque<u8>, start: usize, output: &mut [u8]) {
-    let (front, back) = source.as_slices();
-    let front_part = front.get(start..).unwrap_or_default();
-    let (first, second) = output.split_at_mut(front_part.len().min(output.len()));
-    first.copy_from_slice(&front_part[..first.len()]);
-    second.copy_from_slice(&back[start.saturating_sub(front.len())..][..second.len()]);
 }

@@ -1,15 +1,17 @@
 //! A byte queue in pages, so that its memory follows its length and growth copies nothing.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
-const PAGE_BYTES: usize = 4096;
+use bytes::BufMut;
+
+/// Within this range, a new page is as large as the queue with its new bytes.
+const PAGE_BYTES: RangeInclusive<usize> = 512..=32 * 1024;
 
 #[derive(Default)]
 pub(super) struct PagedBytes {
-    /// All but the last are full.
-    pages: VecDeque<Vec<u8>>,
-    /// The bytes at the start of the first page that were removed.
-    removed_bytes: usize,
+    /// Each with the index of its first byte, which counts `removed_bytes` too. All but the last are full.
+    pages: VecDeque<(u64, Vec<u8>)>,
+    removed_bytes: u64,
     length: usize,
 }
 
@@ -23,16 +25,18 @@ impl PagedBytes {
     }
 
     pub fn push_bytes(&mut self, mut bytes: &[u8]) {
-        self.length += bytes.len();
-        if let Some(page) = self.pages.back_mut() {
-            let (first, remainder) = bytes.split_at(bytes.len().min(PAGE_BYTES - page.len()));
+        while !bytes.is_empty() {
+            if (self.pages.back()).is_none_or(|(_, page)| page.len() == page.capacity()) {
+                let capacity =
+                    (self.length + bytes.len()).clamp(*PAGE_BYTES.start(), *PAGE_BYTES.end());
+                let start = self.removed_bytes + self.length as u64;
+                self.pages.push_back((start, Vec::with_capacity(capacity)));
+            }
+            let (_, page) = self.pages.back_mut().expect("a page has room");
+            let (first, remainder) = bytes.split_at(bytes.len().min(page.capacity() - page.len()));
             page.extend_from_slice(first);
+            self.length += first.len();
             bytes = remainder;
-        }
-        for chunk in bytes.chunks(PAGE_BYTES) {
-            let mut page = Vec::with_capacity(PAGE_BYTES);
-            page.extend_from_slice(chunk);
-            self.pages.push_back(page);
         }
     }
 
@@ -43,21 +47,27 @@ impl PagedBytes {
             *self = Self::default();
             return;
         }
-        let start = self.removed_bytes + byte_count;
-        self.pages.drain(..start / PAGE_BYTES);
-        self.removed_bytes = start % PAGE_BYTES;
+        self.removed_bytes += byte_count as u64;
+        let is_removed =
+            |(start, page): &mut (u64, Vec<u8>)| *start + page.len() as u64 <= self.removed_bytes;
+        while self.pages.pop_front_if(is_removed).is_some() {}
     }
 
-    /// Copies the `byte_count` bytes from index `start` on, which must be present.
-    pub fn copy_bytes(&self, start: usize, byte_count: usize) -> Vec<u8> {
-        let mut output = Vec::with_capacity(byte_count);
-        while output.len() < byte_count {
-            let index = self.removed_bytes + start + output.len();
-            let (page_index, offset) = (index / PAGE_BYTES, index % PAGE_BYTES);
-            let length = (byte_count - output.len()).min(PAGE_BYTES - offset);
-            output.extend_from_slice(&self.pages[page_index][offset..][..length]);
+    /// Appends the `byte_count` bytes from index `start` on, which must be present, to `output`.
+    pub fn copy_bytes(&self, start: usize, mut byte_count: usize, output: &mut impl BufMut) {
+        let mut index = self.removed_bytes + start as u64;
+        let mut page_index = self.pages.partition_point(|(start, _)| *start <= index);
+        while byte_count > 0 {
+            let (start, page) = &self.pages[page_index - 1];
+            let part = &page[(index - start) as usize..];
+            let part = &part[..byte_count.min(part.len())];
+            output.put_slice(part);
+            (index, byte_count, page_index) = (
+                index + part.len() as u64,
+                byte_count - part.len(),
+                page_index + 1,
+            );
         }
-        output
     }
 }
 
@@ -72,7 +82,7 @@ mod tests {
 
         #[test]
         fn contents_match_a_vector_and_at_most_two_pages_are_partial(
-            steps in vec(prop::array::uniform3(prop_oneof![Just(PAGE_BYTES), 0..3 * PAGE_BYTES]), 0..20),
+            steps in vec(prop::array::uniform3(prop_oneof![Just(*PAGE_BYTES.end()), 0..1000usize, 0..3 * PAGE_BYTES.end()]), 0..20),
         ) {
             let (mut actual, mut expected) = (PagedBytes::default(), Vec::new());
             let mut source = (0..=250u8).cycle();
@@ -82,8 +92,11 @@ mod tests {
                 expected.extend(bytes);
                 actual.remove_prefix(expected.drain(..removed_bytes.min(expected.len())).len());
                 let start = start.min(expected.len());
-                prop_assert_eq!(actual.copy_bytes(start, actual.len() - start), &expected[start..]);
-                prop_assert!(actual.pages.len() <= expected.len() / PAGE_BYTES + 2);
+                let mut copy = Vec::new();
+                actual.copy_bytes(start, actual.len() - start, &mut copy);
+                prop_assert_eq!(copy, &expected[start..]);
+                let capacity: usize = actual.pages.iter().map(|(_, page)| page.capacity()).sum();
+                prop_assert!(capacity <= expected.len() + 2 * PAGE_BYTES.end());
             }
         }
     }

@@ -5,11 +5,12 @@ use std::{
     ops::Range,
 };
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 
 use super::{
-    FlowError, MAX_DATAGRAM_BYTES, MAX_WINDOW_BYTES, copy_range,
+    FlowError, MAX_DATAGRAM_BYTES, MAX_WINDOW_BYTES,
     erasure_code::{MAX_SOURCE_SYMBOLS, repair_block},
+    paged_bytes::PagedBytes,
 };
 
 /// The bytes kept behind the first gap, even once read, because a repair needs its whole block.
@@ -21,7 +22,7 @@ const WINDOW_BYTES_PER_FRAGMENT: u64 = 1024;
 
 pub(super) struct ReceiveBuffer {
     /// Contiguous bytes from `retained_offset` on.
-    bytes: VecDeque<u8>,
+    bytes: PagedBytes,
     retained_offset: u64,
     read_offset: u64,
     /// Fragments after the first gap, by offset. They may overlap.
@@ -39,7 +40,7 @@ struct RepairBlock {
 impl ReceiveBuffer {
     pub fn new(initial_window_bytes: u64) -> Self {
         Self {
-            bytes: VecDeque::new(),
+            bytes: PagedBytes::default(),
             retained_offset: 0,
             read_offset: 0,
             fragments: BTreeMap::new(),
@@ -72,10 +73,10 @@ impl ReceiveBuffer {
     }
 
     /// Moves readable bytes into `output`, and returns how many.
-    pub fn read(&mut self, output: &mut [u8]) -> usize {
-        let length = output.len().min(self.count_readable_bytes());
+    pub fn read(&mut self, mut output: impl BufMut) -> usize {
+        let length = output.remaining_mut().min(self.count_readable_bytes());
         let start = (self.read_offset - self.retained_offset) as usize;
-        copy_range(&self.bytes, start, &mut output[..length]);
+        self.bytes.copy_bytes(start, length, &mut output);
         self.read_offset += length as u64;
         self.release_bytes(RETAINED_BYTES);
         length
@@ -84,11 +85,10 @@ impl ReceiveBuffer {
     /// Frees the memory of bytes that were read. A later gap next to them needs a retransmission.
     pub fn release_memory(&mut self) {
         self.release_bytes(0);
-        self.bytes.shrink_to_fit();
     }
 
     /// Stores `bytes` at `offset`. Returns `false` if there are too many fragments to keep another.
-    pub fn insert(&mut self, offset: u64, bytes: Bytes) -> Result<bool, FlowError> {
+    pub fn insert(&mut self, offset: u64, bytes: &[u8]) -> Result<bool, FlowError> {
         let end = offset + bytes.len() as u64;
         self.check_offset(end)?;
         let max_fragment_count = self.get_window_bytes() / WINDOW_BYTES_PER_FRAGMENT;
@@ -106,9 +106,10 @@ impl ReceiveBuffer {
         &mut self,
         range: Range<u64>,
         index: u8,
-        symbol: Bytes,
+        symbol: &[u8],
     ) -> Result<(), FlowError> {
         self.check_offset(range.end)?;
+        let symbol = Bytes::copy_from_slice(symbol);
         let same_block = self
             .repair_blocks
             .iter_mut()
@@ -153,15 +154,15 @@ impl ReceiveBuffer {
         Ok(())
     }
 
-    fn insert_fragment(&mut self, offset: u64, bytes: Bytes) {
+    fn insert_fragment(&mut self, offset: u64, bytes: &[u8]) {
         if offset > self.get_contiguous_offset() {
             let held = self.fragments.entry(offset).or_default();
             if bytes.len() > held.len() {
-                *held = bytes;
+                *held = Bytes::copy_from_slice(bytes);
             }
             return;
         }
-        self.append_new_part(offset, &bytes);
+        self.append_new_part(offset, bytes);
         loop {
             let contiguous_offset = self.get_contiguous_offset();
             match self.fragments.first_entry() {
@@ -177,18 +178,22 @@ impl ReceiveBuffer {
     fn append_new_part(&mut self, offset: u64, bytes: &[u8]) {
         let held_length = (self.get_contiguous_offset() - offset) as usize;
         self.bytes
-            .extend(bytes.get(held_length..).unwrap_or_default());
+            .push_bytes(bytes.get(held_length..).unwrap_or_default());
     }
 
     fn release_bytes(&mut self, retained_bytes: u64) {
         let offset = self.get_contiguous_offset().saturating_sub(retained_bytes);
         let offset = offset.clamp(self.retained_offset, self.read_offset);
-        self.bytes.drain(..(offset - self.retained_offset) as usize);
+        self.bytes
+            .remove_prefix((offset - self.retained_offset) as usize);
         self.retained_offset = offset;
     }
 
     /// Tries to repair each block that overlaps `changed_range`, and forgets blocks with no gap left.
     fn repair_gaps(&mut self, changed_range: &Range<u64>) {
+        if self.repair_blocks.is_empty() {
+            return;
+        }
         let mut blocks = std::mem::take(&mut self.repair_blocks);
         blocks.retain(|block| {
             let range = &block.range;
@@ -228,7 +233,7 @@ impl ReceiveBuffer {
         let mut contents = vec![0; to_index(end)];
         if contiguous_length > 0 {
             let index = (start - self.retained_offset) as usize;
-            copy_range(&self.bytes, index, &mut contents[..contiguous_length]);
+            (self.bytes).copy_bytes(index, contiguous_length, &mut &mut contents[..]);
         }
         for (&offset, bytes) in overlapping_fragments {
             let destination =
@@ -243,7 +248,7 @@ impl ReceiveBuffer {
                 .step_by(symbol_bytes)
                 .zip(contents[gap].chunks(symbol_bytes))
             {
-                self.insert_fragment(start + index as u64, Bytes::copy_from_slice(bytes));
+                self.insert_fragment(start + index as u64, bytes);
             }
         }
         Some(())

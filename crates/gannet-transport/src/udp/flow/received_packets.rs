@@ -39,6 +39,8 @@ pub(super) struct ReceivedPackets {
     pair_count: u32,
     pair_bytes: f64,
     pair_seconds: f64,
+    /// The result of [`Self::estimate_capacity`].
+    capacity: u64,
     /// The highest early estimate of the capacity, and the recent fraction of pairs that arrived at about that rate.
     max_capacity: u64,
     tight_pair_fraction: f64,
@@ -86,6 +88,9 @@ impl ReceivedPackets {
             self.pair_count = self.pair_count.saturating_add(1);
             self.pair_bytes = self.pair_bytes * PAIR_DECAY + size as f64;
             self.pair_seconds = self.pair_seconds * PAIR_DECAY + spacing.as_secs_f64();
+            if self.pair_count >= 2 || self.pair_seconds >= MIN_PAIR_SECONDS {
+                self.capacity = MAX_NUMBER.min((self.pair_bytes / self.pair_seconds) as u64);
+            }
             if self.pair_count <= BURST_PAIR_COUNT {
                 self.max_capacity = self.max_capacity.max(self.estimate_capacity());
             }
@@ -138,10 +143,7 @@ impl ReceivedPackets {
 
     /// Returns the bytes per second at which back-to-back packets arrived, or 0 if too few did.
     pub fn estimate_capacity(&self) -> u64 {
-        if self.pair_count < 2 && self.pair_seconds < MIN_PAIR_SECONDS {
-            return 0;
-        }
-        MAX_NUMBER.min((self.pair_bytes / self.pair_seconds) as u64)
+        self.capacity
     }
 
     /// Returns whether pairs still arrive as the first ones did. Behind a shaper few do.

@@ -130,11 +130,10 @@ impl SendBuffer {
         self.discard_delivered_spans();
     }
 
-    /// Copies `range`, which must not be acknowledged yet.
-    pub fn copy_bytes(&self, range: &Range<u64>) -> Vec<u8> {
+    /// Appends `range`, which must not be acknowledged yet, to `output`.
+    pub fn copy_bytes(&self, range: &Range<u64>, output: &mut Vec<u8>) {
         let start = (range.start - self.acknowledged_offset) as usize;
-        self.bytes
-            .copy_bytes(start, (range.end - range.start) as usize)
+        (self.bytes).copy_bytes(start, (range.end - range.start) as usize, output);
     }
 
     fn discard_delivered_spans(&mut self) {

@@ -442,7 +442,7 @@ impl Party {
         self.throttling = self.throttling.or(self.flow.get_throttling());
         let allowed_bytes = (scenario.read_rate * now.as_secs_f64()) as usize - self.read_bytes;
         let mut bytes = vec![0; self.flow.count_readable_bytes().min(allowed_bytes)];
-        self.flow.read(&mut bytes);
+        self.flow.read(&mut bytes[..]);
         for chunk in bytes.chunks(PATTERN_BYTES) {
             let expected = get_stream_bytes(self.read_bytes, chunk.len());
             assert!(chunk == expected, "offset {}", self.read_bytes);

@@ -50,6 +50,12 @@ impl Flow {
             + STALL_ROUND_TRIP_COUNT * round_trip.map_or(Duration::ZERO, |rtt| rtt.smoothed)
     }
 
+    /// Returns whether the flow has waited without any packet for over half of [`Flow::get_stall_timeout`].
+    pub(super) fn is_half_stalled(&self, now: Duration) -> bool {
+        let time = self.get_unanswered_time(now);
+        time > MIN_STALL_TIMEOUT / 2 && time > self.get_stall_timeout() / 2
+    }
+
     /// Updates the wait after a packet that arrived at `time`.
     pub(super) fn update_wait(&mut self, time: Duration) {
         let acknowledged_offset = self.send_buffer.get_acknowledged_offset();

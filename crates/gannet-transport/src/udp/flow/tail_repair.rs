@@ -56,7 +56,8 @@ pub(super) fn build_repair_symbols(
             packet_count += 1;
             max_packet_bytes = max_packet_bytes.max(range.end - range.start);
         }
-        let bytes = buffer.copy_bytes(&block);
+        let mut bytes = Vec::with_capacity((block.end - block.start) as usize);
+        buffer.copy_bytes(&block, &mut bytes);
         // A few very small packets share one row, so that one symbol repairs all of them.
         let row_bytes = (max_packet_bytes as usize)
             .max(bytes.len().div_ceil(MAX_SOURCE_SYMBOLS))

@@ -324,7 +324,7 @@ fn mutated_packets_never_cause_a_panic() {
             flows.swap(0, 1);
             let [sender, receiver] = &mut flows;
             sender.validate_address();
-            sender.read(&mut [0; 3000]);
+            sender.read(&mut [0; 3000][..]);
             sender.write(&vec![0; random.random_range(0..3000) * (turn % 3)]);
             sender.flush();
             let mut plaintext = Vec::new();

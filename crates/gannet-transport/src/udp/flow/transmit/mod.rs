@@ -5,6 +5,7 @@ mod resend;
 
 use std::{collections::VecDeque, time::Duration};
 
+use bytes::Bytes;
 use gannet_core::codec::{ByteCounter, Writer};
 
 use super::{
@@ -95,6 +96,8 @@ pub(super) struct State {
     /// What a client's first packets tell the server about the link.
     pub announcement: Option<Ack>,
     repair_symbols: VecDeque<Body>,
+    /// The time of the last poll, if that returned a packet and nothing has arrived since.
+    pub train_time: Option<Duration>,
 }
 
 /// What is ready to be sent, subject to the pacer.
@@ -192,33 +195,10 @@ impl Flow {
         overhead_bytes: usize,
         output: &mut Vec<u8>,
     ) -> Result<bool, FlowError> {
-        if self
-            .get_idle_deadline()
-            .is_some_and(|deadline| now >= deadline)
-        {
-            return Err(FlowError::IdleTimeout);
+        if self.transmission.train_time.take() != Some(now) {
+            self.handle_deadlines(now)?;
         }
-        while let Some(packet) = self.sent_packets.pop_lost_packet(now) {
-            if self.sent_packets.mtu.record_loss(
-                packet.size,
-                packet.time,
-                now,
-                self.controller.is_link_shared(),
-            ) {
-                // Those losses said nothing about the rate.
-                self.controller.restart();
-            }
-            if let Some(span) = packet.span {
-                self.send_buffer.mark_lost(span);
-            }
-        }
-        if self.get_resend_deadline().is_some_and(|time| time <= now) {
-            self.resend_tail(now);
-        }
-        self.pacer.refill(now, &self.controller);
-        let opened_bytes =
-            self.receive_buffer.get_permitted_offset() - self.transmission.advertised_offset;
-        if opened_bytes >= self.receive_buffer.get_window_bytes() / 4 {
+        if self.is_window_update_due() {
             self.received_packets.schedule_ack(now);
         }
         let datagram_bytes = self.sent_packets.mtu.get_datagram_bytes();
@@ -249,8 +229,50 @@ impl Flow {
         self.update_throttling(&frame, now);
         let start = output.len();
         frame.encode(output);
+        if let Some(span) = &span {
+            // The stream's bytes end the frame, so they go from the buffer straight to `output`.
+            self.send_buffer.copy_bytes(&span.range, output);
+            self.last_content.stream_bytes = Some((span.range.end - span.range.start) as usize);
+        }
         self.record_packet(&frame, span, output.len() - start + overhead_bytes, now);
+        self.transmission.train_time = Some(now);
         Ok(true)
+    }
+
+    /// Applies what is due at `now`, which is the same for all packets of a train.
+    fn handle_deadlines(&mut self, now: Duration) -> Result<(), FlowError> {
+        if self
+            .get_idle_deadline()
+            .is_some_and(|deadline| now >= deadline)
+        {
+            return Err(FlowError::IdleTimeout);
+        }
+        while let Some(packet) = self.sent_packets.pop_lost_packet(now) {
+            if self.sent_packets.mtu.record_loss(
+                packet.size,
+                packet.time,
+                now,
+                self.controller.is_link_shared(),
+            ) {
+                // Those losses said nothing about the rate.
+                self.controller.restart();
+            }
+            if let Some(span) = packet.span {
+                self.send_buffer.mark_lost(span);
+            }
+        }
+        if self.get_resend_deadline().is_some_and(|time| time <= now) {
+            self.resend_tail(now);
+        }
+        self.pacer.refill(now, &self.controller);
+        Ok(())
+    }
+
+    /// Returns whether so much has been read that the peer must be told.
+    pub fn is_window_update_due(&self) -> bool {
+        let opened_bytes =
+            self.receive_buffer.get_permitted_offset() - self.transmission.advertised_offset;
+        opened_bytes >= self.receive_buffer.get_window_bytes() / 4
     }
 
     /// Appends the plaintext of a packet that ends the connection, or returns `false` if none may be sent.
@@ -433,14 +455,14 @@ impl Flow {
                 < REPAIR_ALLOWANCE_BYTES[usize::from(self.sent_packets.is_known_lossy())]
     }
 
+    /// Returns the frame without its bytes, and their span.
     fn build_stream_frame(
         &mut self,
         now: Duration,
         symbol_bytes: usize,
     ) -> Option<(Frame, Option<Span>)> {
-        if now
-            > self.transmission.last_stream_send_time + PAUSE_DURATION + self.get_delay_allowance()
-        {
+        let pause = now.saturating_sub(self.transmission.last_stream_send_time);
+        if pause > PAUSE_DURATION && pause > PAUSE_DURATION + self.get_delay_allowance() {
             self.controller.restart();
             self.resumption = None;
         }
@@ -481,7 +503,7 @@ impl Flow {
             .get_or_insert(state.next_number);
         let body = Body::Stream {
             offset: span.range.start,
-            bytes: self.send_buffer.copy_bytes(&span.range).into(),
+            bytes: Bytes::new(),
             is_final: span.is_final,
         };
         let mut frame = Frame::new(ack, body);

@@ -1,13 +1,16 @@
 //! Message queues between a connection and the services that use its lanes.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll, Waker},
 };
 
 use bytes::Bytes;
 use gannet_core::PeerKey;
-use tokio::sync::{Semaphore, mpsc};
+use parking_lot::Mutex;
+use tokio::task::coop::cooperative;
 
 /// What each queued message counts in addition to its length, so that empty messages are bounded too.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
@@ -37,109 +40,174 @@ pub struct BlockLane {
 }
 
 /// The sending end of a queue that is bounded in bytes.
-#[derive(Clone, Debug)]
-pub struct LaneSender {
-    messages: mpsc::UnboundedSender<Bytes>,
-    budget: Arc<Budget>,
-}
+#[derive(Debug)]
+pub struct LaneSender(Arc<Mutex<Queue>>);
 
 /// The receiving end of a queue that is bounded in bytes.
 #[derive(Debug)]
-pub struct LaneReceiver {
-    messages: mpsc::UnboundedReceiver<Bytes>,
-    budget: Arc<Budget>,
-}
+pub struct LaneReceiver(Arc<Mutex<Queue>>);
 
 /// The other end of a lane is gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the connection is closed")]
 pub struct LaneClosed;
 
+/// A channel and a semaphore would take 2 kB even while empty, and a connection has six queues.
 #[derive(Debug)]
-struct Budget {
-    free_bytes: Semaphore,
+struct Queue {
+    messages: VecDeque<Bytes>,
+    queued_bytes: usize,
     capacity_bytes: usize,
     /// The queued bytes up to which the receiver asks for more.
-    low_water_bytes: AtomicUsize,
+    low_water_bytes: usize,
+    sender_count: usize,
+    has_receiver: bool,
+    receiver_waker: Option<Waker>,
+    /// Each with the queued bytes at which it can proceed.
+    sender_wakers: Vec<(Waker, usize)>,
 }
 
 /// Creates a queue that holds `capacity_bytes`, or one larger message.
 pub fn create_lane_queue(capacity_bytes: usize) -> (LaneSender, LaneReceiver) {
-    let (sender, receiver) = mpsc::unbounded_channel();
-    let budget = Arc::new(Budget {
-        free_bytes: Semaphore::new(capacity_bytes),
+    let queue = Arc::new(Mutex::new(Queue {
+        messages: VecDeque::new(),
+        queued_bytes: 0,
         capacity_bytes,
-        low_water_bytes: capacity_bytes.into(),
-    });
-    let sender = LaneSender {
-        messages: sender,
-        budget: budget.clone(),
-    };
-    let receiver = LaneReceiver {
-        messages: receiver,
-        budget,
-    };
-    (sender, receiver)
+        low_water_bytes: capacity_bytes,
+        sender_count: 1,
+        has_receiver: true,
+        receiver_waker: None,
+        sender_wakers: Vec::new(),
+    }));
+    (LaneSender(queue.clone()), LaneReceiver(queue))
 }
 
 impl LaneSender {
     /// Waits until the queue is at its low-water mark or closed. A message that is chosen only then overtakes less urgent ones.
     pub async fn wait_for_demand(&self) {
-        let free_bytes = self.budget.get_demand_threshold() as u32;
-        drop(self.budget.free_bytes.acquire_many(free_bytes).await);
+        let poll_demand = |context: &mut Context<'_>| {
+            let queue = &mut *self.0.lock();
+            queue.poll_length(context, queue.low_water_bytes)
+        };
+        cooperative(poll_fn(poll_demand)).await;
     }
 
     /// Returns whether [`Self::wait_for_demand`] would return at once.
     pub fn has_demand(&self) -> bool {
-        let free_bytes = &self.budget.free_bytes;
-        free_bytes.is_closed()
-            || free_bytes.available_permits() >= self.budget.get_demand_threshold()
+        let queue = self.0.lock();
+        queue.queued_bytes <= queue.low_water_bytes
     }
 
     /// Waits for room in the queue and appends `message`. A cancelled call appends nothing.
-    pub async fn send(&self, message: Bytes) -> Result<(), LaneClosed> {
-        let cost = self.budget.get_cost(&message) as u32;
-        let permit = self.budget.free_bytes.acquire_many(cost).await;
-        permit.map_err(|_| LaneClosed)?.forget();
-        self.messages.send(message).map_err(|_| LaneClosed)
+    pub async fn send(&self, mut message: Bytes) -> Result<(), LaneClosed> {
+        let poll_send = |context: &mut Context<'_>| {
+            let queue = &mut *self.0.lock();
+            let cost = queue.get_cost(&message);
+            std::task::ready!(queue.poll_length(context, queue.capacity_bytes - cost));
+            if !queue.has_receiver {
+                return Poll::Ready(Err(LaneClosed));
+            }
+            queue.queued_bytes += cost;
+            queue.messages.push_back(std::mem::take(&mut message));
+            queue.wake_receiver();
+            Poll::Ready(Ok(()))
+        };
+        cooperative(poll_fn(poll_send)).await
+    }
+}
+
+impl Clone for LaneSender {
+    fn clone(&self) -> Self {
+        self.0.lock().sender_count += 1;
+        Self(self.0.clone())
+    }
+}
+
+impl Drop for LaneSender {
+    fn drop(&mut self) {
+        let mut queue = self.0.lock();
+        queue.sender_count -= 1;
+        if queue.sender_count == 0 {
+            queue.wake_receiver();
+        }
     }
 }
 
 impl LaneReceiver {
     /// Waits for the next message, or returns `None` once every sender is gone. It is cancel safe.
     pub async fn recv(&mut self) -> Option<Bytes> {
-        let message = self.messages.recv().await?;
-        Some(self.release(message))
+        let poll_message = |context: &mut Context<'_>| {
+            let mut queue = self.0.lock();
+            let message = queue.pop_message();
+            if message.is_some() || queue.sender_count == 0 {
+                return Poll::Ready(message);
+            }
+            if !(queue.receiver_waker.as_ref())
+                .is_some_and(|waker| waker.will_wake(context.waker()))
+            {
+                queue.receiver_waker = Some(context.waker().clone());
+                queue.messages.shrink_to(4);
+            }
+            Poll::Pending
+        };
+        cooperative(poll_fn(poll_message)).await
     }
 
     /// Returns the next message if one is queued.
     pub fn try_recv(&mut self) -> Option<Bytes> {
-        let message = self.messages.try_recv().ok()?;
-        Some(self.release(message))
+        self.0.lock().pop_message()
+    }
+
+    /// Returns about the bytes of the queued messages.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.0.lock().queued_bytes
     }
 
     /// Sets the queued bytes up to which [`LaneSender::wait_for_demand`] returns.
     pub fn set_low_water_mark(&self, byte_count: usize) {
-        self.budget.low_water_bytes.store(byte_count, Relaxed);
-    }
-
-    fn release(&self, message: Bytes) -> Bytes {
-        let cost = self.budget.get_cost(&message);
-        self.budget.free_bytes.add_permits(cost);
-        message
+        self.0.lock().low_water_bytes = byte_count;
     }
 }
 
 impl Drop for LaneReceiver {
     fn drop(&mut self) {
-        self.budget.free_bytes.close();
+        let mut queue = self.0.lock();
+        (queue.has_receiver, queue.queued_bytes, queue.messages) = (false, 0, VecDeque::new());
+        queue.wake_senders();
     }
 }
 
-impl Budget {
-    /// Returns the free bytes at the low-water mark.
-    fn get_demand_threshold(&self) -> usize {
-        (self.capacity_bytes).saturating_sub(self.low_water_bytes.load(Relaxed))
+impl Queue {
+    /// Is ready once at most `max_bytes` are queued. A closed queue is empty.
+    fn poll_length(&mut self, context: &Context<'_>, max_bytes: usize) -> Poll<()> {
+        if self.queued_bytes <= max_bytes {
+            return Poll::Ready(());
+        }
+        let mut entries = self.sender_wakers.iter_mut();
+        match entries.find(|(waker, _)| waker.will_wake(context.waker())) {
+            Some((_, known_bytes)) => *known_bytes = max_bytes.max(*known_bytes),
+            None => self
+                .sender_wakers
+                .push((context.waker().clone(), max_bytes)),
+        }
+        Poll::Pending
+    }
+
+    fn pop_message(&mut self) -> Option<Bytes> {
+        let message = self.messages.pop_front()?;
+        self.queued_bytes -= self.get_cost(&message);
+        self.wake_senders();
+        Some(message)
+    }
+
+    fn wake_receiver(&mut self) {
+        self.receiver_waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn wake_senders(&mut self) {
+        let ready =
+            (self.sender_wakers).extract_if(.., |(_, max_bytes)| self.queued_bytes <= *max_bytes);
+        ready.for_each(|(waker, _)| waker.wake());
     }
 
     fn get_cost(&self, message: &Bytes) -> usize {

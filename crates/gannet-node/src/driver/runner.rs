@@ -15,6 +15,7 @@ use gannet_sync::session::{Session, Statistics, StreamActivity};
 use gannet_transport::{TimeCause, get_delay_until_tick};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    task::coop::consume_budget,
     time::{Instant, sleep_until},
 };
 
@@ -262,9 +263,8 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
             && !*self.status.has_session_backlog.borrow();
         let is_short = input_bytes <= MAX_INLINE_INPUT_BYTES;
         let is_cache_only = is_short && worker.can_run_from_cache(can_send);
-        let kind = if is_cache_only || (is_short && !is_bulk && worker.replica.is_in_memory()) {
-            StepKind::Inline
-        } else if worker.is_mirror {
+        let is_inline = is_cache_only || (is_short && !is_bulk && worker.replica.is_in_memory());
+        let kind = if worker.is_mirror {
             StepKind::Mirror
         } else if is_bulk {
             StepKind::Bulk
@@ -277,8 +277,15 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
             let result = worker.run_step(can_send, is_cache_only, reservation);
             (worker, result)
         };
-        let step = measure_job(&timeline, step);
-        let (worker, result) = node.scheduler.run_step(kind, step).await;
+        let (worker, result) = match is_inline {
+            // It wakes no thread. It only computes, so the clocks of this one are not worth their four system calls.
+            true => {
+                consume_budget().await;
+                let _span = timeline.start_span(TimeCause::Computing);
+                step()
+            }
+            false => (node.scheduler.run_step(kind, measure_job(&timeline, step))).await,
+        };
         if worker.session.is_idle() {
             self.bytes_at_idle = moved_bytes;
         }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::oneshot, task::coop::consume_budget};
+use tokio::{runtime::Handle, sync::oneshot};
 
 /// A connection whose session has moved more than this since it was last idle is bulk work.
 pub const BULK_THRESHOLD_BYTES: u64 = 512 * 1024;
@@ -16,11 +16,9 @@ pub const BULK_THRESHOLD_BYTES: u64 = 512 * 1024;
 const THREADS_PER_CORE: usize = 4;
 const MAX_THREAD_COUNT: usize = 32;
 
-/// The queue and the thread of a step. Within one pool, an earlier variant goes first.
+/// The queue and the thread of a step that is too long for the reactor, or that needs the disk. Within one pool, an earlier variant goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum StepKind {
-    /// Short and expected to need no disk, so it runs on the reactor at once and wakes no thread.
-    Inline,
     /// Of a connection between two relays, which the syncs of both may wait for.
     Mirror,
     /// It has input, such as a push or a request.
@@ -87,10 +85,6 @@ impl Scheduler {
         step: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let pool = match kind {
-            StepKind::Inline => {
-                consume_budget().await;
-                return step();
-            }
             StepKind::Mirror | StepKind::Request | StepKind::Answer => &self.interactive,
             StepKind::Bulk => &self.bulk,
         };

@@ -163,6 +163,7 @@ impl MetricSources {
             ("connections", "Accepted connections that are open", Some(self.server.get_connection_count() as u64)),
             ("step_queue_length", "Session steps that are queued or running", Some(self.node.get_step_count() as u64)),
             ("send_limit_bytes_per_second", "The rate to which sending is limited while the link is full, or 0", Some(self.node.get_send_limit().unwrap_or(0.0) as u64)),
+            ("receive_limit_bytes_per_second", "The rate to which requests for blocks are limited while the link is full, or 0", Some(self.node.get_receive_limit().unwrap_or(0.0) as u64)),
             ("write_queue_bytes", "Bytes of operations that wait for the disk", Some(self.store.get_queued_bytes() as u64)),
             ("block_queue_bytes", "Bytes of blocks that are still to be fetched", Some(blocks.remaining_download_bytes)),
             ("history_bytes", "Length of the history log", self.store.get_change_counter().ok()),

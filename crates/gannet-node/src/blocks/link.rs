@@ -8,7 +8,7 @@ use gannet_sync::{
     blocks::{LinkError, LinkId, LinkKind, LinkReport, message::Message},
     session::SentRoots,
 };
-use gannet_transport::CpuAccount;
+use gannet_transport::{CpuAccount, Service};
 use tokio::{runtime::Handle, sync::Notify, task::AbortHandle};
 
 use super::{Shared, State};
@@ -45,6 +45,8 @@ pub struct LinkHandle {
 pub(super) struct LinkState {
     pub signals: Arc<Signals>,
     ending: Option<Ending>,
+    /// The bytes that the peer has delivered lately.
+    pub service: Service,
     pub accounting: Option<super::accounting::LinkAccounting>,
 }
 
@@ -72,6 +74,7 @@ impl LinkHandle {
                 LinkState {
                     signals: signals.clone(),
                     ending: None,
+                    service: super::upload_turns::create_service(),
                     accounting: None,
                 },
             );
@@ -385,6 +388,8 @@ async fn receive_messages(
     mut receiver: LaneReceiver,
 ) -> TransferError {
     while let Some(first) = receiver.recv().await {
+        let queued_bytes = first.len() + receiver.get_queued_bytes();
+        shared.wait_for_writer(id, queued_bytes).await;
         let result = shared.update(|state| {
             state.record_input(id);
             let mut batch_bytes = 0;
@@ -398,12 +403,13 @@ async fn receive_messages(
                     break;
                 }
             }
-            Ok::<_, LinkError>(state.engine.is_congested(id))
+            if let Some(link) = state.links.get_mut(&id) {
+                link.service.amount += batch_bytes as u64;
+            }
+            Ok::<_, LinkError>(())
         });
-        match result {
-            Ok(true) => shared.wait_until(|engine| !engine.is_congested(id)).await,
-            Ok(false) => {}
-            Err(error) => return error.into(),
+        if let Err(error) = result {
+            return error.into();
         }
     }
     TransferError::Closed

@@ -2,6 +2,7 @@
 
 mod accounting;
 mod link;
+mod upload_turns;
 
 use std::{
     collections::HashMap,
@@ -66,6 +67,7 @@ struct State {
     links: HashMap<LinkId, LinkState>,
     /// The links for which a caller waits in [`LinkHandle::wait_until_settled`].
     awaited_links: Vec<LinkId>,
+    upload_turns: upload_turns::UploadTurns,
     worker_count: usize,
     next_timeout: Option<Duration>,
     uplink_events: Option<mpsc::UnboundedSender<(RepositoryId, BlockId, UplinkEvent)>>,
@@ -105,6 +107,7 @@ impl BlockService {
                 engine: Engine::new(mode, RandomState::new().hash_one(0)),
                 links: HashMap::new(),
                 awaited_links: Vec::new(),
+                upload_turns: upload_turns::UploadTurns::new(),
                 worker_count: 0,
                 next_timeout: None,
                 uplink_events: None,
@@ -127,11 +130,6 @@ impl BlockService {
     /// Runs the blocks lane of a connection until it closes or the result is dropped.
     pub fn attach(&self, lane: BlockLane, kind: LinkKind) -> LinkHandle {
         LinkHandle::attach(self.0.clone(), lane, kind)
-    }
-
-    /// See [`Engine::limit_requests`].
-    pub fn limit_requests(&self, byte_count: u64) {
-        self.0.lock().engine.limit_requests(byte_count);
     }
 
     /// Picks up the wants and complete roots of `repository` that were written to storage.
@@ -200,7 +198,8 @@ impl Shared {
     fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let mut guard = self.lock();
         let state = &mut *guard;
-        state.engine.set_time(self.get_time());
+        let now = self.get_time();
+        state.engine.set_time(now);
         let value = change(state);
         let mut jobs = Vec::new();
         while state.worker_count < self.worker_limit
@@ -214,6 +213,8 @@ impl Shared {
                 link.signals.has_output.notify_one();
             }
         }
+        let permit_time =
+            (state.upload_turns).grant_turns(&mut state.engine, &mut state.links, now);
         for id in &state.awaited_links {
             if let Some(link) = state.links.get(id)
                 && state.engine.is_settled(*id)
@@ -230,7 +231,12 @@ impl Shared {
             let _ = (state.engine.take_uplink_events().into_iter())
                 .try_for_each(|event| sender.send(event));
         }
-        let timeout = state.engine.get_next_timeout();
+        let timeout = state
+            .engine
+            .get_next_timeout()
+            .into_iter()
+            .chain(permit_time)
+            .min();
         if timeout.is_some_and(|timeout| {
             state
                 .next_timeout
@@ -306,10 +312,11 @@ impl Drop for Shared {
 
 async fn run_timer(service: Weak<Shared>, timer_changed: Arc<Notify>) {
     while let Some(shared) = service.upgrade() {
-        let timeout = shared.update(|state| {
-            state.next_timeout = state.engine.get_next_timeout();
-            state.next_timeout
-        });
+        // The update sets it again.
+        shared.update(|state| state.next_timeout = None);
+        // That leaves a notification, which must not end the wait.
+        std::pin::pin!(timer_changed.notified()).enable();
+        let timeout = shared.lock().next_timeout;
         let delay = timeout.map_or(Duration::MAX, |timeout| {
             timeout.saturating_sub(shared.get_time())
         });

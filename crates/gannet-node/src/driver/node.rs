@@ -88,6 +88,7 @@ impl Node {
 
     /// Makes the node transfer blocks through `service`.
     pub fn with_blocks(mut self, service: BlockService) -> Self {
+        (self.egress.iter()).for_each(|egress| egress.set_blocks(service.clone()));
         self.blocks = Some(service);
         self
     }
@@ -172,6 +173,11 @@ impl Node {
     /// Returns the bytes per second to which a relay limits what it sends, while its link is full.
     pub fn get_send_limit(&self) -> Option<f64> {
         self.egress.as_ref()?.get_limit()
+    }
+
+    /// Returns the bytes per second to which a relay limits its requests for blocks, while its link is full.
+    pub fn get_receive_limit(&self) -> Option<f64> {
+        self.egress.as_ref()?.get_incoming_limit()
     }
 
     /// Returns the number of session steps that are queued or running.

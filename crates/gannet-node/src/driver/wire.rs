@@ -27,7 +27,7 @@ use super::{
     FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, Node, PartyKind, SendLimits,
     accounting::TimeReporter,
     create_lane_queue,
-    egress::{Egress, EgressAccount, MIN_BULK_BYTES},
+    egress::{Egress, EgressAccount, IngressAccount, MIN_BULK_BYTES},
     options::RelayPath,
     throttle::{
         INITIAL_WRITE_BYTES, Throttle, ThrottleClocks, adapt_write_size, count_used_bytes,
@@ -256,6 +256,7 @@ impl Wire {
             let mut reading = pin!(self.inbound.read_messages(
                 &mut reader,
                 download_throttle,
+                egress.as_ref().map(EgressAccount::open_ingress),
                 status
             ));
             let error = tokio::select! {
@@ -419,6 +420,7 @@ impl Inbound {
         &mut self,
         reader: &mut ConnectionReader,
         mut throttle: Throttle,
+        mut ingress: Option<IngressAccount>,
         status: &WireStatus,
     ) -> ConnectionError {
         let mut decoder = FrameDecoder::default();
@@ -440,6 +442,7 @@ impl Inbound {
             .await?;
             status.is_reading.store(false, Relaxed);
             status.add_stream_bytes(1, byte_count);
+            (ingress.iter_mut()).for_each(|ingress| ingress.record_read(byte_count));
             status.publish_byte_counts();
             let session_bytes = decoder.get_session_bytes() - session_bytes_before;
             status.session_bytes_received.add(session_bytes);

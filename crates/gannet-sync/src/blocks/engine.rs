@@ -81,9 +81,9 @@ impl Engine {
         }
     }
 
-    /// Bounds the bytes that all peers together have been asked for, beyond a small window each.
-    pub fn limit_requests(&mut self, byte_count: u64) {
-        self.shared.scheduler.budget.limit_bytes = Some(byte_count);
+    /// Returns what limits the requests to all peers together. Without a call of its setters, nothing does.
+    pub fn get_request_budget(&mut self) -> &mut super::RequestBudget {
+        &mut self.shared.scheduler.budget
     }
 
     /// Advances the clock to `now`, since the Unix epoch, and handles the timeouts that are due.

@@ -25,6 +25,7 @@ pub use job::{Job, JobContext, Outcome};
 pub use link::SelectNewRoots;
 pub use message::OfferResult;
 pub use plan::{SentRoot, StreamBudget};
+pub use scheduler::budget::RequestBudget;
 
 type BlockKey = (RepositoryId, BlockId);
 

@@ -2,7 +2,8 @@
 //!
 //! Congestion control gives every flow an equal share, so beside 500 downloads a small sync gets a 500th of the
 //! link and a third of its packets are lost. Once [`RateController`] has found the link full, bulk bytes
-//! therefore leave in turns. `journal/relay-overload.md` has the measurements.
+//! therefore leave in turns. For the incoming direction, the requests for blocks do.
+//! `journal/relay-overload.md` has the measurements.
 
 mod controller;
 
@@ -10,7 +11,7 @@ use std::{
     collections::HashMap,
     net::IpAddr,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -24,6 +25,7 @@ use tokio::{
 };
 
 use self::controller::{RateController, SAMPLE_INTERVAL, Sample};
+use crate::blocks::BlockService;
 
 /// Fewer pending bytes than this, such as acknowledgements and updates, need no turn.
 pub(super) const MIN_BULK_BYTES: usize = 4096;
@@ -31,6 +33,8 @@ pub(super) const MIN_BULK_BYTES: usize = 4096;
 const TURN_BYTES: i64 = 32 * 1024;
 /// The size of a small sync.
 const SMALL_SERVICE_BYTES: u64 = 256 * 1024;
+/// What a missed packet counts as.
+const PACKET_BYTES: u64 = 1200;
 const TURN_INTERVAL: Duration = Duration::from_millis(1);
 /// The unused time that may be made up for.
 const MAX_BURST: Duration = Duration::from_millis(5);
@@ -40,6 +44,15 @@ pub(super) struct Egress {
     is_limited: AtomicBool,
     state: Mutex<State>,
     has_waiter: Notify,
+    /// Its requests decide what arrives.
+    blocks: OnceLock<BlockService>,
+}
+
+/// Has the losses of one connection count while it receives much.
+pub(super) struct IngressAccount {
+    egress: Arc<Egress>,
+    sender: Arc<Sender>,
+    unsampled_bytes: usize,
 }
 
 /// One connection's use of an [`Egress`].
@@ -56,7 +69,7 @@ struct Sender {
     counters: ByteCounters,
     has_own_socket: bool,
     /// The result of `read_totals` at the latest sample.
-    sampled_totals: Mutex<[u64; 3]>,
+    sampled_totals: Mutex<[[u64; 3]; 2]>,
     /// The bytes written under a limit.
     service: Mutex<Service>,
     is_sampled: AtomicBool,
@@ -66,7 +79,8 @@ struct Sender {
 
 struct State {
     controller: RateController,
-    /// The connections that have sent bulk bytes lately.
+    incoming_controller: RateController,
+    /// The connections that have sent or received bulk bytes lately.
     sampled: Vec<Arc<Sender>>,
     waiting: ServiceQueue<Arc<Sender>>,
     /// What the limit permits now. It is negative after a write that exceeded its turn.
@@ -81,6 +95,7 @@ impl Egress {
             is_limited: AtomicBool::new(false),
             state: Mutex::new(State {
                 controller: RateController::default(),
+                incoming_controller: RateController::default(),
                 sampled: Vec::new(),
                 waiting: ServiceQueue::new(SMALL_SERVICE_BYTES),
                 credit_bytes: 0,
@@ -88,7 +103,42 @@ impl Egress {
                 is_running: false,
             }),
             has_waiter: Notify::new(),
+            blocks: OnceLock::new(),
         })
+    }
+
+    /// Has the requests of `service` limited while the incoming direction is full.
+    pub(super) fn set_blocks(&self, service: BlockService) {
+        self.blocks.get_or_init(|| service);
+    }
+
+    /// Returns the current limit on requests in bytes per second, if there is one.
+    pub(super) fn get_incoming_limit(&self) -> Option<f64> {
+        self.state.lock().incoming_controller.get_limit()
+    }
+
+    /// Adds `sender` to the sampled connections, and starts the task.
+    fn start_sampling(self: &Arc<Self>, state: &mut State, sender: &Arc<Sender>) {
+        if !sender.is_sampled.swap(true, Relaxed) {
+            *sender.sampled_totals.lock() = sender.read_totals();
+            state.sampled.push(sender.clone());
+            if !std::mem::replace(&mut state.is_running, true) {
+                tokio::spawn(self.clone().run_task());
+            }
+        }
+    }
+
+    fn handle_incoming_sample(&self, controller: &mut RateController, mut sample: Sample) {
+        let Some(blocks) = self.blocks.get() else {
+            return;
+        };
+        let delay;
+        (sample.has_demand, delay) = blocks.limit_request_rate(controller.get_limit());
+        // What was requested before the limit still arrives as fast as it can.
+        if delay < SAMPLE_INTERVAL {
+            controller.handle_sample(sample);
+            blocks.limit_request_rate(controller.get_limit());
+        }
     }
 
     /// Returns the current limit in bytes per second, if there is one.
@@ -131,13 +181,17 @@ impl Egress {
             let is_waiting = {
                 let (state, now) = (&mut *self.state.lock(), Instant::now());
                 if now >= sample_time + SAMPLE_INTERVAL {
-                    let sample = state.take_sample(now - std::mem::replace(&mut sample_time, now));
-                    state.controller.handle_sample(sample);
+                    let [outgoing, incoming] =
+                        state.take_samples(now - std::mem::replace(&mut sample_time, now));
+                    state.controller.handle_sample(outgoing);
+                    self.handle_incoming_sample(&mut state.incoming_controller, incoming);
                 }
                 let limit = state.controller.get_limit();
                 self.is_limited.store(limit.is_some(), Relaxed);
                 state.grant_turns(limit, now - std::mem::replace(&mut refill_time, now));
-                if limit.is_none() && state.sampled.is_empty() {
+                if limit.or(state.incoming_controller.get_limit()).is_none()
+                    && state.sampled.is_empty()
+                {
                     return state.is_running = false;
                 }
                 !state.waiting.is_empty()
@@ -154,28 +208,35 @@ impl Egress {
 }
 
 impl State {
-    fn take_sample(&mut self, elapsed: Duration) -> Sample {
-        let (mut delivered_bytes, mut sites) = (0, HashMap::<IpAddr, [u64; 2]>::new());
+    /// Returns the samples of the outgoing and the incoming direction.
+    fn take_samples(&mut self, elapsed: Duration) -> [Sample; 2] {
+        let mut directions = <[(u64, HashMap<IpAddr, [u64; 2]>); 2]>::default();
         self.sampled.retain(|sender| {
             let totals = sender.read_totals();
             let previous = std::mem::replace(&mut *sender.sampled_totals.lock(), totals);
-            let [delivered, sent, resent] = [0, 1, 2].map(|index| totals[index] - previous[index]);
-            delivered_bytes += delivered;
-            // The kernel does not report the losses of TCP.
-            if sent >= MIN_BULK_BYTES as u64 && !sender.has_own_socket {
-                let site = sites.entry(sender.site).or_default();
-                *site = [site[0] + sent, site[1] + resent];
+            for (direction, (delivered_bytes, sites)) in directions.iter_mut().enumerate() {
+                let [delivered, sent, lost] =
+                    [0, 1, 2].map(|index| totals[direction][index] - previous[direction][index]);
+                *delivered_bytes += delivered;
+                // The kernel does not report the losses of TCP.
+                if sent >= MIN_BULK_BYTES as u64 && !sender.has_own_socket {
+                    let site = sites.entry(sender.site).or_default();
+                    *site = [site[0] + sent, site[1] + lost];
+                }
             }
-            sender.is_sampled.store(delivered + sent > 0, Relaxed);
-            delivered + sent > 0
+            sender.is_sampled.store(totals != previous, Relaxed);
+            totals != previous
         });
-        let losses = (sites.values()).map(|[sent, resent]| *resent as f64 / *sent as f64);
-        Sample {
-            delivery_rate: delivered_bytes as f64 / elapsed.as_secs_f64(),
-            site_count: sites.len(),
-            loss_fraction: losses.sum::<f64>() / sites.len().max(1) as f64,
-            has_demand: std::mem::take(&mut self.has_deferred_turn),
-        }
+        let has_demand = std::mem::take(&mut self.has_deferred_turn);
+        directions.map(|(delivered_bytes, sites)| {
+            let losses = (sites.values()).map(|[sent, lost]| *lost as f64 / *sent as f64);
+            Sample {
+                delivery_rate: delivered_bytes as f64 / elapsed.as_secs_f64(),
+                site_count: sites.len(),
+                loss_fraction: losses.sum::<f64>() / sites.len().max(1) as f64,
+                has_demand,
+            }
+        })
     }
 
     /// Adds what `limit` has permitted in the last `elapsed`, and spends it on turns.
@@ -198,18 +259,45 @@ impl State {
 }
 
 impl Sender {
-    /// Returns the bytes that were delivered, sent, and sent again.
-    fn read_totals(&self) -> [u64; 3] {
-        let (counters, sent_bytes) = (&self.counters, self.counters.get_bytes_sent());
-        let delivered_bytes = match self.has_own_socket {
-            true => sent_bytes,
-            false => counters.get_delivered_bytes()[0],
+    /// Returns the bytes that were delivered, sent and lost, toward the peer and from it.
+    fn read_totals(&self) -> [[u64; 3]; 2] {
+        let counters = &self.counters;
+        let (sent_bytes, received_bytes) =
+            (counters.get_bytes_sent(), counters.get_bytes_received());
+        let [delivered_bytes, arrived_bytes] = match self.has_own_socket {
+            true => [sent_bytes, received_bytes],
+            false => counters.get_delivered_bytes(),
         };
-        [delivered_bytes, sent_bytes, counters.get_resent_bytes()]
+        let missed_bytes = counters.get_missed_packet_count() * PACKET_BYTES;
+        [
+            [delivered_bytes, sent_bytes, counters.get_resent_bytes()],
+            [arrived_bytes, received_bytes + missed_bytes, missed_bytes],
+        ]
+    }
+}
+
+impl IngressAccount {
+    pub(super) fn record_read(&mut self, byte_count: usize) {
+        if !self.sender.is_sampled.load(Relaxed) {
+            self.unsampled_bytes += byte_count;
+            if self.unsampled_bytes >= MIN_BULK_BYTES {
+                self.unsampled_bytes = 0;
+                (self.egress).start_sampling(&mut self.egress.state.lock(), &self.sender);
+            }
+        }
     }
 }
 
 impl EgressAccount {
+    /// Returns the account for the reading half of the connection.
+    pub(super) fn open_ingress(&self) -> IngressAccount {
+        IngressAccount {
+            egress: self.egress.clone(),
+            sender: self.sender.clone(),
+            unsampled_bytes: 0,
+        }
+    }
+
     /// Returns whether bulk bytes must wait for [`Self::wait_for_turn`].
     pub(super) fn is_waiting(&self) -> bool {
         self.sender.is_waiting.load(Relaxed)
@@ -229,12 +317,7 @@ impl EgressAccount {
         }
         let state = &mut *egress.state.lock();
         if needs_sampling {
-            sender.is_sampled.store(true, Relaxed);
-            *sender.sampled_totals.lock() = sender.read_totals();
-            state.sampled.push(sender.clone());
-            if !std::mem::replace(&mut state.is_running, true) {
-                tokio::spawn(egress.clone().run_task());
-            }
+            egress.start_sampling(state, sender);
         }
         if state.controller.get_limit().is_none() {
             return;

@@ -1,24 +1,134 @@
-//! Bounds the bytes that all sources together have been asked for.
+//! Bounds the bytes that all sources together have been asked for, and their rate.
 //!
 //! Requested bytes arrive whether or not the disk and the cores keep up, and then wait in memory.
 
-use std::collections::HashMap;
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use super::meter::MIN_WINDOW_BYTES;
 use crate::blocks::LinkId;
 
-/// Scales the windows of the sources so that their sum fits a limit. Each still gets [`MIN_WINDOW_BYTES`], or one block.
+/// What a permit is expected to request: one full block.
+const PERMIT_BYTES: u64 = 256 << 10;
+/// The unused time that requests may make up for.
+const MAX_BURST: Duration = Duration::from_millis(20);
+
+/// Scales the windows of the sources so that their sum fits a limit. If even one block for each would exceed it,
+/// or if the rate is limited, a source needs a permit for each request. The caller decides their order.
 #[derive(Default)]
-pub(in crate::blocks) struct RequestBudget {
-    pub limit_bytes: Option<u64>,
+pub struct RequestBudget {
+    limit_bytes: Option<u64>,
+    /// The bytes per second that may be requested.
+    rate: Option<f64>,
+    /// What `rate` permitted at the time beside it. It is negative after a request that exceeded that.
+    credit: (f64, Duration),
+    /// The sources that wait for a permit, those of them that the caller has not taken, and those that have one.
+    waiting: HashSet<LinkId>,
+    newly_waiting: Vec<LinkId>,
+    permitted: HashSet<LinkId>,
     /// The unscaled window and the requested bytes of each source that has requests, and their sums.
     sources: HashMap<LinkId, [u64; 2]>,
     totals: [u64; 2],
 }
 
 impl RequestBudget {
+    /// Sets the most bytes that are requested and have not arrived.
+    pub fn set_limit(&mut self, byte_count: u64) {
+        self.limit_bytes = Some(byte_count);
+    }
+
+    /// Sets the bytes per second that may be requested. Earlier requests count against a new limit.
+    pub fn set_rate(&mut self, rate: Option<f64>) {
+        if std::mem::replace(&mut self.rate, rate).is_none() {
+            self.credit.0 = -(self.totals[1] as f64);
+        }
+    }
+
+    /// Returns for how long the rate permits no further request.
+    pub fn get_delay(&self) -> Duration {
+        let delay =
+            (self.rate).and_then(|rate| Duration::try_from_secs_f64(-self.credit.0 / rate).ok());
+        delay.unwrap_or_default()
+    }
+
+    /// Returns whether a source waits for a permit.
+    pub fn has_waiting_source(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Returns the sources that have begun to wait for a permit since the last call.
+    pub fn take_waiting_sources(&mut self) -> Vec<LinkId> {
+        std::mem::take(&mut self.newly_waiting)
+    }
+
+    /// Returns whether another request fits the limit and the rate at `now`.
+    pub fn has_room(&mut self, now: Duration) -> bool {
+        let (credit_bytes, previous_time) = self.credit;
+        let compute_bytes = |time: Duration| self.rate.unwrap_or(0.0) * time.as_secs_f64();
+        let earned_bytes = compute_bytes(now.saturating_sub(previous_time));
+        self.credit = (
+            compute_bytes(MAX_BURST).min(credit_bytes + earned_bytes),
+            now,
+        );
+        !self.is_full() && (self.rate.is_none() || self.credit.0 > 0.0)
+    }
+
+    /// Lets `link` make its next request, if it still waits. The caller must then poll its messages.
+    pub fn grant_permit(&mut self, link: LinkId) {
+        if self.waiting.remove(&link) {
+            self.permitted.insert(link);
+            self.credit.0 -= PERMIT_BYTES as f64;
+        }
+    }
+
+    /// Returns the window of a source that owes `requested_bytes`, has its own `window_bytes`, and has a next root
+    /// that lacks `missing_bytes`. With a result of 0, it waits for a permit.
+    pub(super) fn take_window(
+        &mut self,
+        link: LinkId,
+        window_bytes: u64,
+        requested_bytes: u64,
+        missing_bytes: Option<u64>,
+    ) -> u64 {
+        let window_bytes = self.scale_window(window_bytes);
+        if self.permitted.remove(&link) {
+            self.credit.0 += PERMIT_BYTES as f64;
+            // A source asks for nothing while three quarters of its window are in use.
+            return requested_bytes / 3 * 4 + MIN_WINDOW_BYTES;
+        }
+        if self.rate.is_none() && self.waiting.is_empty() && !self.is_full() {
+            return window_bytes;
+        }
+        match missing_bytes {
+            Some(..=MIN_WINDOW_BYTES) if requested_bytes == 0 => return MIN_WINDOW_BYTES,
+            Some(_) if requested_bytes < window_bytes && self.waiting.insert(link) => {
+                self.newly_waiting.push(link)
+            }
+            _ => {}
+        }
+        0
+    }
+
+    /// Counts `byte_count` newly requested bytes against the rate.
+    pub(super) fn record_request(&mut self, byte_count: u64) {
+        self.credit.0 -= byte_count as f64;
+    }
+
+    pub(super) fn remove_source(&mut self, link: LinkId) {
+        self.record_source(link, 0, 0);
+        self.waiting.remove(&link);
+        self.permitted.remove(&link);
+    }
+
+    fn is_full(&self) -> bool {
+        let reserved_bytes = self.totals[1] + self.permitted.len() as u64 * PERMIT_BYTES;
+        (self.limit_bytes).is_some_and(|limit_bytes| reserved_bytes >= limit_bytes)
+    }
+
     /// Returns the part of `window_bytes` that a source may use.
-    pub(super) fn scale_window(&self, window_bytes: u64) -> u64 {
+    fn scale_window(&self, window_bytes: u64) -> u64 {
         let [total_window_bytes, total_requested_bytes] = self.totals;
         match self.limit_bytes {
             // Earlier sources have used their windows before those were scaled.
@@ -49,21 +159,53 @@ impl RequestBudget {
 mod tests {
     use super::*;
 
+    const WINDOW_BYTES: u64 = 2 << 20;
+
+    /// Has `link`, which owes nothing, request what it may of a root that lacks `missing_bytes`. Returns that.
+    fn request_root(budget: &mut RequestBudget, link: LinkId, missing_bytes: u64) -> u64 {
+        let byte_count = budget.take_window(link, WINDOW_BYTES, 0, Some(missing_bytes));
+        budget.record_request(byte_count.min(missing_bytes));
+        budget.record_source(link, WINDOW_BYTES, byte_count.min(missing_bytes));
+        byte_count.min(missing_bytes)
+    }
+
     #[test]
-    fn many_sources_stay_within_the_limit_plus_their_minimum_and_release_it() {
-        let (limit_bytes, window_bytes) = (64 << 20, 2 << 20);
-        let mut budget = RequestBudget {
-            limit_bytes: Some(limit_bytes),
-            ..RequestBudget::default()
-        };
+    fn rate_delays_large_roots_but_no_small_one() {
+        let mut budget = RequestBudget::default();
+        budget.set_limit(64 << 20);
+        assert_eq!(request_root(&mut budget, LinkId(0), 1 << 30), WINDOW_BYTES);
+        budget.set_rate(Some(WINDOW_BYTES as f64));
+        assert_eq!(budget.get_delay(), Duration::from_secs(1));
+        assert_eq!(request_root(&mut budget, LinkId(1), 1 << 30), 0);
+        assert_eq!(request_root(&mut budget, LinkId(2), 1000), 1000);
+        assert_eq!(budget.take_waiting_sources(), [LinkId(1)]);
+        assert!(!budget.has_room(Duration::from_millis(990)));
+        assert!(budget.has_room(Duration::from_millis(1010)));
+        budget.grant_permit(LinkId(1));
+        assert!(!budget.has_room(Duration::from_millis(1010)));
+        assert_eq!(
+            request_root(&mut budget, LinkId(1), 1 << 30),
+            MIN_WINDOW_BYTES
+        );
+    }
+
+    #[test]
+    fn many_sources_stay_within_the_limit_and_release_it() {
+        let (limit_bytes, window_bytes) = (64 << 20, WINDOW_BYTES);
+        let mut budget = RequestBudget::default();
+        budget.set_limit(limit_bytes);
         let links = Vec::from_iter((0..1000).map(LinkId));
-        for link in &links {
-            budget.record_source(*link, window_bytes, budget.scale_window(window_bytes));
-        }
-        assert!(budget.totals[1] <= limit_bytes + 1000 * MIN_WINDOW_BYTES);
+        let requested_bytes: u64 = (links
+            .iter()
+            .map(|link| request_root(&mut budget, *link, 1 << 30)))
+        .sum();
+        assert_eq!(requested_bytes, limit_bytes);
+        assert_eq!(budget.take_waiting_sources(), links[32..]);
+        assert!(!budget.has_room(Duration::ZERO));
         for link in &links {
             budget.record_source(*link, window_bytes, u64::from(link.0 < 64));
         }
+        assert!(budget.has_room(Duration::ZERO));
         assert_eq!(budget.scale_window(window_bytes), window_bytes / 2);
     }
 }

@@ -4,7 +4,7 @@
 //! after a restart, the state is rebuilt from the stored wants, manifests and partial blocks.
 
 mod ban;
-mod budget;
+pub(super) mod budget;
 mod chains;
 mod holders;
 mod meter;
@@ -292,7 +292,7 @@ impl Scheduler {
             self.remove_repository_source(link, repository);
         }
         self.sources.remove(&link);
-        self.budget.record_source(link, 0, 0);
+        self.budget.remove_source(link);
     }
 
     /// Queries `link` for every root of `repository`, now and later.

@@ -64,7 +64,7 @@ impl Root {
         }
     }
 
-    fn estimate_missing_bytes(&self) -> u64 {
+    pub(super) fn estimate_missing_bytes(&self) -> u64 {
         match self.subtree_bytes {
             _ if self.lacks_delta => 0,
             0 if self.class == Some(TransferClass::Edit) => self.new_bytes.unwrap_or(0),

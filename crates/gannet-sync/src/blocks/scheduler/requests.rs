@@ -42,9 +42,18 @@ impl Scheduler {
 
     /// Returns the next `Cancel` or `Request` for `link`.
     pub fn poll_request(&mut self, link: LinkId) -> Option<Message> {
-        let window_bytes = self.sources[&link].meter.get_window_bytes(self.now);
-        let message = self.build_request(link, self.budget.scale_window(window_bytes));
-        (self.budget).record_source(link, window_bytes, self.sources[&link].flight_bytes);
+        let source = &self.sources[&link];
+        let (window_bytes, previous_bytes) =
+            (source.meter.get_window_bytes(self.now), source.flight_bytes);
+        let next_root = source.ready.first().map(|(_, index)| self.roots.get(index));
+        let missing_bytes =
+            next_root.map(|root| root.map_or(0, |root| root.estimate_missing_bytes()));
+        let permitted_bytes =
+            (self.budget).take_window(link, window_bytes, previous_bytes, missing_bytes);
+        let message = self.build_request(link, permitted_bytes);
+        let requested_bytes = self.sources[&link].flight_bytes;
+        (self.budget).record_request(requested_bytes.saturating_sub(previous_bytes));
+        (self.budget).record_source(link, window_bytes, requested_bytes);
         message
     }
 

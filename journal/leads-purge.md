@@ -24,7 +24,7 @@ The last is now first reported as a lost live version, so `mutations.rs` expects
 | Lead | Result |
 |---|---|
 | After an approved plain purge and its admin's removal, the file stays `waiting_for_content` | Open as [remainders-3](bugs/remainders-3.md). The removal cancels the deletion, and a device that is offline may still have the content, so deleting the file unasked would let a stolen admin destroy it. The status lists the excluded deletion. Its `--widen-cutoff`, or another `purge`, ends the wait on real processes. |
-| Purged blocks in old packs | Open as purge-1. |
+| Purged blocks in old packs | Fixed as purge-1. |
 | Purged bytes that remain in a rebased delta, in a reader's delta or under a former name | Only read. Each is listed by `purge`, `status` or `release list`, and erasing it unasked would destroy the only copy of an edit or of another path's version. The orphan delta of a build before c8f6cc1 was not tried. |
 | The theft check exempts a version that only the stolen device has restored | Only read. Every honest copy was erased with approval, and the removed device cannot upload, so no replica can supply it. The file waits visibly. The exemption stays. |
 

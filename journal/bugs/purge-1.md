@@ -6,12 +6,19 @@
 
 **Cause.** Their manifests were in another pack and are erased, so no released root reaches them. An older generation of one volume (store2-1) has the same effect.
 
-**Not fixed.** Such a block has the same bytes on the relay as one whose manifest is lost, or whose operation the restored history lacks, and which may be the last copy. Deleting every unreachable block would destroy those. A list of erased ids would tell them apart, but 0.3.0 wrote none.
+**Fix.** Indexing blocks outside a transfer starts a grace period of `--release-grace` for the repository, and so does the upgrade of a relay that was restored earlier.
+When it ends, and the repository has an erased purge, the relay deletes its *orphans*: the data blocks that no root and no held manifest reaches (`transfer/orphans.rs`).
+Sealed packs made this necessary for every relay: they are deleted after a rewrite, so any backup without `--delete` has such packs.
 
-**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/operator/backup_of_0_3_0_relay_keeps_purged_blocks.py`.
+An orphan has the same bytes on the relay in three histories.
 
-**Two histories.** (1) The block belongs to purged content whose manifest was erased. (2) It belongs to a current file whose manifest was in a lost pack, and a device will send that manifest again but has since lost the block. A relay cannot decrypt, and sees an intact block that no manifest reaches in both. Devices cannot list the ids either, since they have erased the same manifests. A backup that is refreshed with `rsync --delete` has no such packs.
+| It belongs to | It is |
+|---|---|
+| Purged content, whose manifest is erased | Deleted |
+| A version whose manifest is lost | Kept: while any unreleased version is incomplete, the grace period starts again |
+| A version whose operation the restored history lacks | Kept if its manifest is held. Otherwise a device has the grace period to bring the operation. |
 
-Waiting until every unreleased root is complete on the relay would exclude (2), but not (3): the same block, whose operation the restored history lacks too. An offline device can bring that operation and the manifest at any later time, so the relay never knows the whole set to keep. That rule was considered, and not written.
+**What remains.** A relay cannot tell the first history from the last. It deletes a block of the last kind if the restore lost both its operation and its manifest (or the file has one block), and no device brought the
+operation within the grace period. That is a loss only if every holder has evicted the file too. In the other direction, one version that was never uploaded keeps a repository's orphans until it is released.
 
-A migration that erases every unreachable block meets the same cases (2) and (3). Sealing the packs of a relay visits each block with the roots that reach it, so that is the place to decide it.
+**Tests.** `backup_with_deleted_packs_keeps_purged_blocks.py` leaves 8.9 MB without the fix, and none with it. `backup_of_0_3_0_relay_keeps_purged_blocks.py` starts from 0.3.0 itself. Both are in `crates/gannet-cli/tests/regressions/operator`.

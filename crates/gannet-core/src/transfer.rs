@@ -156,6 +156,11 @@ pub trait BlockStorage: Send + Sync {
         None
     }
 
+    /// Returns the bytes of a [`Self::write_batch`] that keep all its disks busy, or 0 if it has only one.
+    fn get_striped_batch_bytes(&self) -> usize {
+        0
+    }
+
     /// Returns what is stored about `remote`.
     fn load_remote(&self, remote: &PeerKey) -> Result<RemoteRecord, BlockStorageError>;
 

@@ -20,7 +20,7 @@ use crate::{RelayError, SpoolReport, quota::Accounting};
 
 const RULES_FILE_NAME: &str = "access.json";
 /// Changing a rule and erasing blocks both write before anything is freed.
-const SPARE_FILE: SpareFile = SpareFile {
+pub const SPARE_FILE: SpareFile = SpareFile {
     name: "spare-for-commands",
     size: 1 << 20,
 };

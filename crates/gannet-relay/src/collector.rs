@@ -195,10 +195,8 @@ impl Eraser {
         let effective = releases.iter().filter(|release| release.is_approved);
         let effective = Vec::from_iter(effective.map(|release| release.id));
         self.archiver.upload_releases(repository, &effective)?;
-        if self
-            .blocks
-            .has_applied_releases(history, state, &releases)?
-        {
+        let are_orphans_due = (self.blocks).are_orphans_due(repository, self.grace_period_ms)?;
+        if !are_orphans_due && (self.blocks).has_applied_releases(history, state, &releases)? {
             return Ok(0);
         }
         self.sealer.reconcile_volumes()?;
@@ -218,7 +216,10 @@ impl Eraser {
             roots,
             protected_roots,
         };
-        let freed_bytes = self.blocks.apply_releases(&plan, should_continue)?;
+        let freed_bytes = match are_orphans_due {
+            true => self.blocks.erase_orphans(&plan, should_continue)?,
+            false => self.blocks.apply_releases(&plan, should_continue)?,
+        };
         self.service.check_damage();
         self.service.refresh(*repository);
         tracing::info!(%repository, root_count = plan.roots.len(), freed_bytes, "applied releases");

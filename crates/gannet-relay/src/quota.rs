@@ -22,12 +22,16 @@ use parking_lot::Mutex;
 const REVOCATION_ALLOWANCE_BYTES: i64 = 1 << 30;
 /// What a stored segment is counted as beyond its bodies: its header, signature and index row.
 const SEGMENT_OVERHEAD_BYTES: u64 = 200;
+/// What one write gives each volume. At 200 MB/s, its two fsyncs of 8 ms then take a tenth of the time.
+const STRIPE_BYTES: usize = 32 << 20;
 
 /// The stores of a relay, with the usage of each repository.
 pub struct Accounting {
     pub store: Store,
     pub blocks: BlockStore,
     pub sealer: Sealer,
+    /// The memory for the received blocks of one write.
+    max_batch_bytes: usize,
     histories: Mutex<HashMap<RepositoryId, Arc<Mutex<HistoryUsage>>>>,
 }
 
@@ -42,11 +46,12 @@ struct HistoryUsage {
 }
 
 impl Accounting {
-    pub fn new(store: Store, blocks: BlockStore, sealer: Sealer) -> Self {
+    pub fn new(store: Store, blocks: BlockStore, sealer: Sealer, max_batch_bytes: usize) -> Self {
         Self {
             store,
             blocks,
             sealer,
+            max_batch_bytes,
             histories: Mutex::default(),
         }
     }
@@ -212,6 +217,13 @@ impl BlockStorage for Accounting {
         BlockStore::measure_free_bytes(&self.blocks)
             .ok()
             .filter(|bytes| *bytes > 0)
+    }
+
+    fn get_striped_batch_bytes(&self) -> usize {
+        match self.blocks.get_options().volumes.len() {
+            0 | 1 => 0,
+            count => (count * STRIPE_BYTES).min(self.max_batch_bytes),
+        }
     }
 
     fn measure_operations(

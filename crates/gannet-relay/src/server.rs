@@ -27,7 +27,7 @@ use tokio::{
 use crate::{
     RelayConfig, RelayError, RelayIdentity,
     access::TokenAuthorizer,
-    administration::Administration,
+    administration::{Administration, SPARE_FILE},
     archiver::{Archiver, ArchiverThreads},
     bucket::{Bucket, Rebuild, RebuildQueue, RebuildThread},
     catch_up::CatchUp,
@@ -145,7 +145,14 @@ impl Relay {
             chunk_cache_bytes,
         ));
         let rebuild = Arc::new(RebuildQueue::new(is_rebuilding));
-        let block_store = BlockStore::open(directory, block_options)?;
+        let block_store = match BlockStore::open(directory, block_options.clone()) {
+            // A migration of the index needs some space.
+            Err(StoreError::DiskFull { .. }) => {
+                SPARE_FILE.release_if_needed(directory);
+                BlockStore::open(directory, block_options)?
+            }
+            result => result?,
+        };
         let sealer_options = SealerOptions {
             catalog: bucket.as_ref().map(|bucket| bucket.catalog.clone()),
             max_spool_age: config.max_spool_age,
@@ -166,6 +173,7 @@ impl Relay {
             store.clone(),
             block_store.clone(),
             sealer.clone(),
+            budget.request_bytes,
         ));
         if accounting.get_quota_bytes().is_some()
             && !is_rebuilding

@@ -176,6 +176,10 @@ impl PackLocation for PackDirectory {
     fn verify_location(&self) -> Result<(), PackError> {
         Ok(())
     }
+
+    fn confirm_read_error(&self, _pack: &PackInfo) -> Result<(), PackError> {
+        Ok(())
+    }
 }
 
 fn format_name(pack: &PackInfo) -> String {

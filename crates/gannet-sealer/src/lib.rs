@@ -44,7 +44,7 @@ pub const DEFAULT_MAX_SPOOL_AGE: Duration = Duration::from_secs(24 * 3600);
 /// The default of [`SealerOptions::cache_bytes`].
 pub const DEFAULT_CACHE_BYTES: u64 = 256 << 30;
 
-const CACHE_DIRECTORY_NAME: &str = "cache";
+const CACHE_DIRECTORY_NAME: &str = "pack-cache";
 
 /// See [`SealerOptions::before_deletion`].
 pub type DeletionHook = Arc<dyn Fn() -> Result<(), PackError> + Send + Sync>;

@@ -23,6 +23,9 @@ pub trait PackLocation: Send + Sync {
 
     /// Fails unless the location is the right one, and its answers arrive intact.
     fn verify_location(&self) -> Result<(), PackError>;
+
+    /// Fails unless a read of `pack` that has returned [`PackError::Corrupt`] shows damage to the stored object.
+    fn confirm_read_error(&self, pack: &PackInfo) -> Result<(), PackError>;
 }
 
 impl PackLocation for Catalog {
@@ -49,6 +52,18 @@ impl PackLocation for Catalog {
 
     fn verify_location(&self) -> Result<(), PackError> {
         self.verify_ownership()
+    }
+
+    /// A response can be cut short in transit, so only a missing last byte counts.
+    fn confirm_read_error(&self, pack: &PackInfo) -> Result<(), PackError> {
+        match self.read_range(pack, pack.length.saturating_sub(1)..pack.length) {
+            Ok(_) => Err(PackError::Unavailable(format!(
+                "a response for the object {} was incomplete",
+                pack.format_key()
+            ))),
+            Err(PackError::Corrupt { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 }
 

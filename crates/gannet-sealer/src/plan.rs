@@ -90,7 +90,8 @@ impl Shared {
         plan.unfinished.extend(self.erasures.lock().iter());
         for repository in (repositories.iter().chain(due)).filter(|id| visited.insert(*id)) {
             let first_index = plan.tasks.len();
-            self.plan_repository(&mut plan, repository, is_due.contains(repository))?;
+            let result = self.plan_repository(&mut plan, repository, is_due.contains(repository));
+            report.record(result);
             for mut task in plan.tasks.split_off(first_index) {
                 match report.record(self.select_volume(&mut volumes, &task)) {
                     Some(volume) => {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::{
     SealError, Shared,
     cache::{CHUNK_BYTES, list_chunks},
-    location::get_info,
+    location::{PackLocation, get_info},
     verification::reread_block,
 };
 
@@ -247,25 +247,28 @@ impl Shared {
     fn fetch_run(&self, pack: &SealedPack, run: &mut Range<u64>) -> Result<(), SealError> {
         let end = (run.end * CHUNK_BYTES).min(pack.length);
         let range = (run.start * CHUNK_BYTES).min(end.saturating_sub(1))..end;
-        let parts = match self.get_catalog()?.open_range(&get_info(pack), range) {
-            Err(PackError::Lost { .. } | PackError::Dropped { .. } | PackError::Corrupt { .. }) => {
-                return self.recheck_pack(pack).map(drop);
+        let (catalog, info) = (self.get_catalog()?, get_info(pack));
+        let mut store_parts = || {
+            let mut buffer = BytesMut::new();
+            for part in catalog.open_range(&info, range.clone())? {
+                buffer.extend_from_slice(&part?);
+                while !run.is_empty()
+                    && let length =
+                        CHUNK_BYTES.min(end.saturating_sub(run.start * CHUNK_BYTES)) as usize
+                    && buffer.len() >= length
+                {
+                    (self.cache).store((pack.number, run.start), buffer.split_to(length).freeze());
+                    run.start += 1;
+                }
             }
-            parts => parts?,
+            Ok(())
         };
-        let mut buffer = BytesMut::new();
-        for part in parts {
-            buffer.extend_from_slice(&part?);
-            while !run.is_empty()
-                && let length =
-                    CHUNK_BYTES.min(end.saturating_sub(run.start * CHUNK_BYTES)) as usize
-                && buffer.len() >= length
-            {
-                (self.cache).store((pack.number, run.start), buffer.split_to(length).freeze());
-                run.start += 1;
-            }
+        match store_parts() {
+            Err(PackError::Corrupt { .. }) => catalog.confirm_read_error(&info)?,
+            Err(PackError::Lost { .. } | PackError::Dropped { .. }) => {}
+            result => return Ok(result?),
         }
-        Ok(())
+        self.recheck_pack(pack).map(drop)
     }
 
     fn finish_fetch(&self, result: Result<(), SealError>) {

@@ -167,7 +167,10 @@ impl Shared {
                 if let (BUCKET_VOLUME, Some(hook)) = (volume, &self.options.before_deletion) {
                     hook()?;
                 }
+                self.store.confirm_empty_packs(&packs)?;
                 repeat_if_transient(|| location.delete(&infos))?;
+                // A reader may have fetched chunks meanwhile.
+                (packs.iter()).for_each(|pack| self.cache.remove_pack(pack.number));
                 // An empty mount point also reports success.
                 self.store.check_volumes()?;
                 self.get_location(volume)?;

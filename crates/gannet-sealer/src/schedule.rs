@@ -21,6 +21,9 @@ const BACKUP_LOCK_NAME: &str = "backup.lock";
 /// The interval at which the spool is examined, unless that takes more than its share of the time.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const SCAN_TIME_DIVISOR: u32 = 100;
+/// After a round the thread sleeps this many times as long as it took, unless it uploads to a bucket.
+/// A block is as safe in the spool as in a sealed pack on the same disks, so transfers go first.
+const VOLUME_SLEEP_FACTOR: u32 = 3;
 /// The wait after a failed round doubles up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -77,10 +80,16 @@ impl Shared {
     fn run_in_background(&self) {
         let (mut retry_delay, mut generation) = (Duration::ZERO, None);
         while self.check_running().is_ok() {
-            let mut delay = SCAN_INTERVAL;
+            let (start, mut delay) = (Instant::now(), SCAN_INTERVAL);
             let mut run_step = || {
-                let (start, current) = (Instant::now(), Some(self.store.get_volume_generation()));
+                let current = Some(self.store.get_volume_generation());
                 let due = self.list_due_repositories(read_unix_seconds())?;
+                // No further read may come to show that an outage has ended.
+                if self.read_error.lock().is_some()
+                    && self.get_catalog()?.verify_ownership().is_ok()
+                {
+                    self.read_error.lock().take();
+                }
                 // An interrupted round may have left work, on any volume that comes online.
                 let is_idle = due.is_empty()
                     && generation == current
@@ -102,8 +111,13 @@ impl Shared {
                 false => Duration::ZERO,
             };
             let mut is_woken = self.is_woken.lock();
-            if !report.has_progress && !*is_woken {
-                self.woken.wait_for(&mut is_woken, delay.max(retry_delay));
+            let delay = match (report.has_progress, &self.options.catalog) {
+                (true, Some(_)) => Duration::ZERO,
+                (true, None) => start.elapsed() * VOLUME_SLEEP_FACTOR,
+                (false, _) => delay.max(retry_delay),
+            };
+            if !*is_woken {
+                self.woken.wait_for(&mut is_woken, delay);
             }
             *is_woken = false;
         }

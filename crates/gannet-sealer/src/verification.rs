@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use gannet_core::{BlockId, block::VerifiedBlock};
 use gannet_pack::{PackEntry, PackError, PackInfo};
 use gannet_store::blocks::sealed::{BUCKET_VOLUME, SealedPack};
@@ -101,7 +102,9 @@ pub fn read_entries(
     let start = entries.first().map_or(0, |entry| entry.offset);
     let end = (entries.iter().map(|entry| entry.get_range().end).max()).unwrap_or(0);
     let bytes = match location.read_range(pack, start.min(pack.length)..end.min(pack.length)) {
-        Err(PackError::Corrupt { .. }) => Default::default(),
+        Err(PackError::Corrupt { .. }) => {
+            location.confirm_read_error(pack).map(|()| Bytes::new())?
+        }
         bytes => bytes?,
     };
     let read_entry = |entry: &PackEntry| {
@@ -133,7 +136,9 @@ pub fn reread_block(
         let end = (range.end + 5 * attempt).min(pack.length);
         let bytes = match location.read_range(pack, start..end) {
             Ok(bytes) => bytes.slice((range.start - start) as usize..(range.end - start) as usize),
-            Err(PackError::Corrupt { .. }) => Default::default(),
+            Err(PackError::Corrupt { .. }) => {
+                location.confirm_read_error(pack).map(|()| Bytes::new())?
+            }
             Err(error) => return Err(error),
         };
         if let Ok(block) = VerifiedBlock::verify(id, bytes.clone()) {

@@ -41,6 +41,38 @@ fn get_allocated_bytes(directory: &std::path::Path) -> u64 {
 }
 
 #[test]
+fn large_batch_is_divided_among_the_volumes_and_a_repeated_block_is_stored_once() {
+    use gannet_core::transfer::{BlockStorage, TransferBatch};
+
+    let (directory, repository) = (tempfile::tempdir().unwrap(), RepositoryId([1; 32]));
+    let options = BlockStoreOptions {
+        volumes: Vec::from(["a", "b", "c"].map(|name| directory.path().join(name))),
+        ..BlockStoreOptions::default()
+    };
+    let (store, blocks) = (
+        BlockStore::open(directory.path(), options).unwrap(),
+        create_blocks(1, 30, 200_000),
+    );
+    let repeated = blocks.iter().chain(&blocks[..1]);
+    let batch = TransferBatch {
+        blocks: Vec::from_iter(repeated.map(|block| (repository, block.clone()))),
+        ..TransferBatch::default()
+    };
+    store.write_batch(&batch).unwrap();
+    let volumes = store.check_volumes().unwrap();
+    assert!(
+        volumes.iter().all(|volume| volume.usage.block_count >= 9),
+        "{volumes:?}"
+    );
+    let report = store.verify().unwrap();
+    assert_eq!(
+        (report.checked.block_count, report.damaged_blocks.len()),
+        (30, 0)
+    );
+    assert_eq!(store.get_usage().unwrap().block_count, 30);
+}
+
+#[test]
 fn blocks_survive_reopening_and_stay_in_their_repository() {
     let directory = tempdir().unwrap();
     let blocks = [

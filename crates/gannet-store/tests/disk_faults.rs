@@ -27,7 +27,7 @@ const FAULTY_STEP_COUNT: usize = 20;
 const STEP_COUNT: usize = FAULTY_STEP_COUNT + 2;
 /// The calls that create the store and make the first steps. The later steps repeat them, and are
 /// covered only if `GANNET_TEST_EVERY_CALL` is set.
-const LEADING_CALL_COUNT: u64 = 130;
+const LEADING_CALL_COUNT: u64 = 200;
 /// The calls of the checkpoint.
 const TRAILING_CALL_COUNT: u64 = 30;
 

@@ -141,7 +141,7 @@ fn damaged_cache_is_fetched_again() {
     let files = generate_files(0..2);
     let (site, content) = seal_files(&files);
     content.assert_served(&files);
-    for path in list_files(&site.get_path("data/cache")) {
+    for path in list_files(&site.get_path("data/pack-cache")) {
         fs::write(path, [0; 100]).unwrap();
     }
     content.assert_sealed(&files);

@@ -83,7 +83,10 @@ fn check_every_call(has_bucket: bool, fault: Fault, first_call: u64) {
         std::fs::create_dir(template.path().join("bucket")).unwrap();
     }
     let all = [&kept[..], &[other]].concat();
-    let stride = env::var_os("GANNET_TEST_EVERY_CALL").map_or(CALL_STRIDE, |_| 1);
+    // A disk that fails from the commit of the index on needs that very call.
+    let is_exhaustive =
+        fault == Fault::PersistentError || env::var_os("GANNET_TEST_EVERY_CALL").is_some();
+    let stride = if is_exhaustive { 1 } else { CALL_STRIDE };
     for call_index in (first_call % stride..).step_by(stride as usize) {
         println!("call {call_index}");
         let directory = create_directory();

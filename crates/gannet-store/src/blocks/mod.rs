@@ -64,6 +64,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(sealed::SEALED_UPGRADE),
         Migration::Sql(transfer::consumers::CONSUMER_UPGRADE),
         Migration::Sql(transfer::wants::REPAIR_UPGRADE),
+        Migration::Sql(transfer::orphans::ORPHAN_UPGRADE),
     ],
     is_durable: true,
 };

@@ -311,6 +311,16 @@ impl BlockStore {
         needed_bytes: u64,
         excluded_numbers: &[i64],
     ) -> Result<(Volume, u64), StoreError> {
+        Ok((self.select_volumes(needed_bytes, excluded_numbers, 1)?).swap_remove(0))
+    }
+
+    /// Like [`Self::select_volume`], but picks from one to `count` distinct volumes.
+    pub(super) fn select_volumes(
+        &self,
+        needed_bytes: u64,
+        excluded_numbers: &[i64],
+        count: usize,
+    ) -> Result<Vec<(Volume, u64)>, StoreError> {
         self.check_volumes()?;
         let configured = self.list_configured_paths()?;
         let mut refusal = StoreError::NoVolume {
@@ -331,11 +341,13 @@ impl BlockStore {
         let (failing, healthy): (Vec<_>, Vec<_>) =
             (candidates.into_iter()).partition(|(volume, _)| self.has_write_failure(volume.number));
         let candidates = if healthy.is_empty() { failing } else { healthy };
-        let choice = candidates
-            .choose_weighted(&mut gannet_core::create_rng(), |(_, usable_bytes)| {
-                *usable_bytes as f64
-            });
-        choice.cloned().map_err(|_| refusal)
+        let choice = candidates.sample_weighted(
+            &mut gannet_core::create_rng(),
+            count,
+            |(_, usable_bytes)| *usable_bytes as f64,
+        );
+        let chosen = Vec::from_iter(choice.into_iter().flatten().cloned());
+        (!chosen.is_empty()).then_some(chosen).ok_or(refusal)
     }
 
     /// Returns the space above the reserve on all configured online volumes. Volumes on one disk each count it.

@@ -1,6 +1,6 @@
 //! Streams blocks into a pack, and commits many of them with one fsync of the pack and one of the index.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, thread};
 
 use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock};
 use gannet_platform::FileExt;
@@ -11,6 +11,7 @@ use super::{
     BlockStore, STREAMED_BLOCK_BYTES,
     index::{self, BlockRecord},
     pack::{self, BLOCK_HEADER_BYTES, PackLease},
+    volume::Volume,
 };
 use crate::{StoreError, error::IoContext, filesystem};
 
@@ -22,12 +23,16 @@ const MAX_UNCOMMITTED_BLOCKS: usize = 16_384;
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 /// Writeback starts whenever this many bytes have accumulated.
 const WRITEBACK_BYTES: u64 = 2 << 20;
+/// The least bytes that are worth a further volume's fsync.
+const MIN_STRIPE_BYTES: u64 = 1 << 20;
 
 /// A stream of blocks for one repository. Threads may share it. Dropping it discards uncommitted blocks.
 #[derive(Debug)]
 pub struct BlockWriter {
     store: BlockStore,
     repository: RepositoryId,
+    /// The volume to try first.
+    preferred_volume: Option<Volume>,
     /// An error once accepted blocks were lost, so that no later flush reports success.
     batch: Mutex<Result<Option<Batch>, StoreError>>,
 }
@@ -62,6 +67,7 @@ impl BlockWriter {
         Self {
             store,
             repository,
+            preferred_volume: None,
             batch: Mutex::new(Ok(None)),
         }
     }
@@ -74,11 +80,7 @@ impl BlockWriter {
     }
 
     /// Like [`Self::put`] for another repository, so that several share one commit.
-    pub(crate) fn put_into(
-        &self,
-        repository: &RepositoryId,
-        block: &VerifiedBlock,
-    ) -> Result<(), StoreError> {
+    fn put_into(&self, repository: &RepositoryId, block: &VerifiedBlock) -> Result<(), StoreError> {
         let id = block.get_id();
         if self.store.has_block(repository, &id)? {
             return Ok(());
@@ -106,12 +108,12 @@ impl BlockWriter {
             let repository_bytes = length + pending.map_or(0, |pending| pending.block_bytes);
             let total_bytes = length + slot.as_ref().map_or(0, |batch| batch.block_bytes);
             self.store.get_index().read(|connection| {
-                self.check_quotas(connection, repository, repository_bytes, total_bytes)
+                (self.store).check_quotas(connection, repository, repository_bytes, total_bytes)
             })?;
         }
         let batch = match slot {
             Some(batch) => batch,
-            None => slot.insert(Batch::begin(&self.store, length)?),
+            None => slot.insert(Batch::begin(self, length)?),
         };
         let (volume, result) = (batch.lease.pack.volume, batch.append(repository, block));
         let result = result.inspect_err(|error| self.store.record_write_failure(volume, error));
@@ -144,52 +146,105 @@ impl BlockWriter {
         state: &mut Result<Option<Batch>, StoreError>,
         update: impl FnOnce(&Connection) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        match get_batch(state)?.take() {
-            Some(batch) => self
-                .commit_batch(batch, update)
-                .inspect_err(|error| *state = Err(error.clone())),
-            None => self.store.get_index().write_recomputable(update),
-        }
-    }
-
-    fn commit_batch<T>(
-        &self,
-        mut batch: Batch,
-        update: impl FnOnce(&Connection) -> Result<T, StoreError>,
-    ) -> Result<T, StoreError> {
+        let Some(mut batch) = get_batch(state)?.take() else {
+            return self.store.get_index().write_recomputable(update);
+        };
         let _guard =
             (batch.block_bytes <= WRITEBACK_BYTES).then(|| self.store.0.small_commit_lock.read());
-        let volume = batch.lease.pack.volume;
-        let record_failure = |error: &_| self.store.record_write_failure(volume, error);
-        batch.write_buffer().inspect_err(record_failure)?;
-        let PackLease {
-            pack, path, file, ..
-        } = &batch.lease;
-        (gannet_platform::sync_data(&file.0).with_path("sync", path))
-            .inspect_err(record_failure)?;
-        if batch.block_bytes >= batch.block_count as u64 * STREAMED_BLOCK_BYTES {
-            filesystem::release_cache_behind(
-                &file.0,
-                batch.lease.indexed_length..batch.written_length,
-            );
+        (batch.sync(&self.store))
+            .and_then(|()| self.store.index_batches(&mut [batch], update))
+            .inspect_err(|error| *state = Err(error.clone()))
+    }
+}
+
+impl BlockStore {
+    /// Stores `blocks`, and runs `update` in the transaction that indexes the last of them.
+    /// Many blocks are divided among the volumes, which write them at once.
+    pub(crate) fn commit_blocks<T>(
+        &self,
+        blocks: &[(RepositoryId, VerifiedBlock)],
+        update: impl FnOnce(&Connection) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let get_length = |(_, block): &(_, VerifiedBlock)| block.as_bytes().len() as u64;
+        let total_bytes: u64 = blocks.iter().map(get_length).sum();
+        let stripe_count =
+            (self.get_options().volumes.len()).min((total_bytes / MIN_STRIPE_BYTES) as usize);
+        let volumes = match stripe_count {
+            0 | 1 => Vec::new(),
+            // Without a volume, the write below reports the cause.
+            _ => (self.select_volumes(MIN_STRIPE_BYTES, &[], stripe_count)).unwrap_or_default(),
+        };
+        if volumes.len() < 2 {
+            let writer = self.create_writer(&RepositoryId::ZERO);
+            (blocks.iter())
+                .try_for_each(|(repository, block)| writer.put_into(repository, block))?;
+            return writer.flush_with(update);
         }
+        // A repository's blocks stay adjacent, so that sealing reads them sequentially.
+        let mut sorted = Vec::from_iter(blocks);
+        sorted.sort_by_key(|(repository, _)| repository);
+        let (mut stripes, mut offset) = (vec![Vec::new(); volumes.len()], 0);
+        for block in sorted {
+            stripes[(offset * volumes.len() as u64 / (total_bytes + 1)) as usize].push(block);
+            offset += get_length(block);
+        }
+        let write_stripe = |stripe: Vec<&(RepositoryId, VerifiedBlock)>, volume| {
+            let writer = BlockWriter {
+                preferred_volume: Some(volume),
+                ..self.create_writer(&RepositoryId::ZERO)
+            };
+            (stripe.iter())
+                .try_for_each(|(repository, block)| writer.put_into(repository, block))?;
+            let mut batch = writer.batch.into_inner()?;
+            batch.iter_mut().try_for_each(|batch| batch.sync(self))?;
+            Ok::<_, StoreError>(batch)
+        };
+        let mut batches = thread::scope(|scope| {
+            let spawn = |(stripe, (volume, _))| scope.spawn(move || write_stripe(stripe, volume));
+            let threads = Vec::from_iter(stripes.into_iter().zip(volumes).map(spawn));
+            (threads.into_iter())
+                .filter_map(|thread| {
+                    thread
+                        .join()
+                        .unwrap_or(Err(StoreError::WriterPanicked))
+                        .transpose()
+                })
+                .collect::<Result<Vec<_>, _>>()
+        })?;
+        self.index_batches(&mut batches, update)
+    }
+
+    /// Indexes the synced `batches` and runs `update`, in one transaction.
+    fn index_batches<T>(
+        &self,
+        batches: &mut [Batch],
+        update: impl FnOnce(&Connection) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
         let mut duplicates = Vec::new();
-        let value = self.store.get_index().write_recomputable(|connection| {
-            for (repository, pending) in &batch.repositories {
-                duplicates.push((
-                    repository,
-                    index::insert_blocks(connection, repository, pack, pending.records.values())?,
-                ));
-                // Concurrent writers each passed the check in `put` alone.
-                self.check_quotas(connection, repository, 0, 0)?;
+        let value = self.get_index().write_recomputable(|connection| {
+            for batch in batches.iter() {
+                let pack = &batch.lease.pack;
+                for (repository, pending) in &batch.repositories {
+                    let records = index::insert_blocks(
+                        connection,
+                        repository,
+                        pack,
+                        pending.records.values(),
+                    )?;
+                    duplicates.extend(
+                        (!records.is_empty()).then(|| (*repository, pack.clone(), records)),
+                    );
+                    // Concurrent writers each passed the check in `put` alone.
+                    self.check_quotas(connection, repository, 0, 0)?;
+                }
+                pack::extend_pack(connection, pack, batch.written_length)?;
             }
-            pack::extend_pack(connection, pack, batch.written_length)?;
             let value = update(connection)?;
-            batch.may_be_indexed = true;
+            (batches.iter_mut()).for_each(|batch| batch.may_be_indexed = true);
             Ok::<_, StoreError>(value)
         })?;
-        for (repository, records) in duplicates.iter().filter(|(_, records)| !records.is_empty()) {
-            if let Err(error) = self.store.free_records(repository, pack, records) {
+        for (repository, pack, records) in &duplicates {
+            if let Err(error) = self.free_records(repository, pack, records) {
                 tracing::warn!(%error, "duplicate blocks keep their disk space");
             }
         }
@@ -204,7 +259,7 @@ impl BlockWriter {
         repository_bytes: u64,
         total_bytes: u64,
     ) -> Result<(), StoreError> {
-        let options = self.store.get_options();
+        let options = self.get_options();
         if let Some(quota_bytes) = options.quota_bytes
             && index::get_usage(connection)?.byte_count + total_bytes > quota_bytes
         {
@@ -221,9 +276,7 @@ impl BlockWriter {
         }
         Ok(())
     }
-}
 
-impl BlockStore {
     /// Waits for this process's running commits of few bytes, which is for about one flush.
     pub fn wait_for_small_commits(&self) {
         drop(self.0.small_commit_lock.write());
@@ -231,9 +284,20 @@ impl BlockStore {
 }
 
 impl Batch {
-    fn begin(store: &BlockStore, first_block_bytes: u64) -> Result<Self, StoreError> {
+    fn begin(writer: &BlockWriter, first_block_bytes: u64) -> Result<Self, StoreError> {
+        let needed_bytes = BLOCK_HEADER_BYTES + first_block_bytes;
+        let preferred = (writer.preferred_volume.as_ref()).and_then(|volume| {
+            let usable_bytes = writer
+                .store
+                .measure_usable_bytes(volume, needed_bytes)
+                .ok()?;
+            let lease = writer.store.lease_pack(volume);
+            let lease =
+                lease.inspect_err(|error| writer.store.record_write_failure(volume.number, error));
+            Some((lease.ok()?, usable_bytes))
+        });
         let (lease, usable_bytes) =
-            store.lease_writable_pack(BLOCK_HEADER_BYTES + first_block_bytes)?;
+            preferred.map_or_else(|| writer.store.lease_writable_pack(needed_bytes), Ok)?;
         Ok(Self {
             repositories: BTreeMap::new(),
             block_count: 0,
@@ -245,6 +309,23 @@ impl Batch {
             may_be_indexed: false,
             lease,
         })
+    }
+
+    /// Makes the records durable.
+    fn sync(&mut self, store: &BlockStore) -> Result<(), StoreError> {
+        let volume = self.lease.pack.volume;
+        let record_failure = |error: &_| store.record_write_failure(volume, error);
+        self.write_buffer().inspect_err(record_failure)?;
+        let PackLease { path, file, .. } = &self.lease;
+        (gannet_platform::sync_data(&file.0).with_path("sync", path))
+            .inspect_err(record_failure)?;
+        if self.block_bytes >= self.block_count as u64 * STREAMED_BLOCK_BYTES {
+            filesystem::release_cache_behind(
+                &file.0,
+                self.lease.indexed_length..self.written_length,
+            );
+        }
+        Ok(())
     }
 
     fn get_length(&self) -> u64 {

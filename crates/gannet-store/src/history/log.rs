@@ -221,10 +221,10 @@ impl<'a> LogWriter<'a> {
         {
             return Ok(());
         }
-        if self
-            .file
-            .write_all_at(&vec![0; PREALLOCATION_BYTES as usize], end)
-            .is_err()
+        // One write would be cached as one large folio, all of which each later group would count as dirty.
+        let mut offsets = (end..end + PREALLOCATION_BYTES).step_by(PAGE_BYTES as usize);
+        if offsets
+            .any(|offset| (self.file.write_all_at(&[0; PAGE_BYTES as usize], offset)).is_err())
         {
             // The group may fit on a disk that has no space for the zeros.
             return self.file.set_len(end).with_path("truncate", self.path);

@@ -28,11 +28,12 @@ use crate::{
 };
 
 impl BlockStore {
-    /// Deletes the blocks that only the erased roots of `plan` reach, while `applied_releases` has `token`.
+    /// Deletes `orphans` and the blocks of the erased roots of `plan` that no other root reaches, while `applied_releases` has `token`.
     /// Returns their bytes, and whether it has deleted them all.
     pub(super) fn erase_blocks(
         &self,
         plan: &ReleasePlan,
+        orphans: &[BlockId],
         token: &[u8],
         should_continue: StepCallback,
     ) -> Result<(u64, bool), StoreError> {
@@ -40,6 +41,7 @@ impl BlockStore {
         let Some(mut candidates) = self.list_erased_blocks(plan, |_| true, should_continue)? else {
             return Ok((0, false));
         };
+        candidates.extend(orphans);
         let (mut kept, mut sequence, mut freed_bytes) = (ReachableBlocks::default(), 0, 0);
         if plan.roots.values().any(|root| root.is_approved) {
             self.require_complete_index(&repository)?;

@@ -5,6 +5,7 @@ pub(crate) mod consumers;
 pub(crate) mod digests;
 mod erasure;
 mod expiry;
+pub(crate) mod orphans;
 mod partials;
 pub(crate) mod previews;
 pub(crate) mod reachable;
@@ -404,10 +405,6 @@ impl BlockStorage for BlockStore {
 
     fn write_batch(&self, batch: &TransferBatch) -> Result<Vec<PeerKey>, BlockStorageError> {
         self.check_not_refused(batch)?;
-        let writer = self.create_writer(&RepositoryId::ZERO);
-        for (repository, block) in &batch.blocks {
-            writer.put_into(repository, block)?;
-        }
         // No later sync is certain to repeat a ban, or the withdrawal of an acknowledgement.
         let mut needs_flush = batch.updates.iter().any(|update| {
             matches!(
@@ -417,7 +414,7 @@ impl BlockStorage for BlockStore {
                     | TransferUpdate::Acknowledge { is_held: false, .. }
             )
         });
-        let expired_remotes = writer.flush_with(|connection| {
+        let expired_remotes = self.commit_blocks(&batch.blocks, |connection| {
             let expired_remotes = self.apply_batch(connection, batch)?;
             needs_flush |= !expired_remotes.is_empty();
             if needs_flush {

@@ -244,6 +244,7 @@ pub(crate) fn require_registration(
     connection
         .prepare_cached("REPLACE INTO due_registrations VALUES (?1, random())")?
         .execute([repository])?;
+    super::orphans::restart_grace_period(connection, repository)?;
     super::withdrawn::invalidate_applied(connection, repository)
 }
 

@@ -190,6 +190,16 @@ impl BlockStore {
         plan: &ReleasePlan,
         should_continue: StepCallback,
     ) -> Result<u64, StoreError> {
+        Ok(self.apply_plan(plan, &[], should_continue)?.0)
+    }
+
+    /// Like [`Self::apply_releases`], and treats `orphans` as blocks of erased roots. Also returns whether it has finished.
+    pub(super) fn apply_plan(
+        &self,
+        plan: &ReleasePlan,
+        orphans: &[BlockId],
+        should_continue: StepCallback,
+    ) -> Result<(u64, bool), StoreError> {
         let (repository, token) = (
             plan.state.get_repository(),
             gannet_core::generate_random::<[u8; 16]>(),
@@ -219,10 +229,11 @@ impl BlockStore {
                     .try_for_each(|(root, state)| set_withdrawal(connection, number, root, *state))
             })?;
             if !should_continue() {
-                return Ok(0);
+                return Ok((0, false));
             }
         }
-        let (freed_bytes, is_complete) = self.erase_blocks(plan, &token, should_continue)?;
+        let (freed_bytes, is_complete) =
+            self.erase_blocks(plan, orphans, &token, should_continue)?;
         if let Some(releases) = plan.releases.filter(|_| is_complete) {
             self.write_repository(&repository, |connection, number| {
                 Ok(connection.execute(
@@ -231,7 +242,7 @@ impl BlockStore {
                 )?)
             })?;
         }
-        Ok(freed_bytes)
+        Ok((freed_bytes, is_complete))
     }
 
     /// Returns whether `repository` has a withdrawn root.

@@ -670,6 +670,7 @@ impl Engine {
     }
 
     fn handle_written(&mut self, result: WriteResult) {
+        self.shared.scheduler.writer.striped_batch_bytes = result.striped_batch_bytes;
         self.shared.scheduler.finish_write(result.error.is_none());
         let mut changed: BTreeMap<_, _> = result
             .repositories

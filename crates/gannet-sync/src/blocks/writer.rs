@@ -56,6 +56,8 @@ pub(super) struct WriteResult {
     pub error: Option<BlockStorageError>,
     /// Whether `error` kept an acknowledgement or an invalidation from being stored.
     pub has_lost_acknowledgements: bool,
+    /// The storage's [`gannet_core::transfer::BlockStorage::get_striped_batch_bytes`].
+    pub striped_batch_bytes: usize,
 }
 
 /// Collects writes and runs one write job at a time.
@@ -64,6 +66,8 @@ pub(super) struct Writer {
     batch: TransferBatch,
     roots: Vec<FinishedRoot>,
     batch_bytes: usize,
+    /// From the last [`WriteResult`].
+    pub striped_batch_bytes: usize,
     checks_damage: bool,
     is_writing: bool,
     finished_count: u64,
@@ -121,7 +125,7 @@ impl Writer {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.batch_bytes > MAX_UNWRITTEN_BYTES
+        self.batch_bytes > MAX_UNWRITTEN_BYTES.max(self.striped_batch_bytes)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -200,6 +204,7 @@ fn run_write(
             .into_iter()
             .map(|root| (root, OfferResult::Held))
             .collect(),
+        striped_batch_bytes: context.storage.get_striped_batch_bytes(),
         ..WriteResult::default()
     };
     if let Err(error) = catch_panic(|| try_write(context, &mut batch, &mut result)) {

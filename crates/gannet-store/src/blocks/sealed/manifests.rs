@@ -41,12 +41,20 @@ impl BlockStore {
         repository: &RepositoryId,
         id: &BlockId,
     ) -> Result<Option<(VerifiedBlock, u64)>, StoreError> {
-        match self.read_intact_block(repository, id)? {
-            Some(block) => Ok(Some((block, 0))),
-            None => {
-                (self.get_index()).read(|connection| read_sealed_header(connection, repository, id))
-            }
+        if let Some(block) = self.read_intact_block(repository, id)? {
+            return Ok(Some((block, 0)));
         }
+        let (header, damaged) = self.get_index().read(|connection| {
+            Ok::<_, StoreError>(match read_sealed_header(connection, repository, id)? {
+                None => (None, find_sealed_block(connection, repository, id)?),
+                header => (header, None),
+            })
+        })?;
+        if let Some(location) = damaged {
+            // Reading its pack, or a refill, restores the copy.
+            self.lose_sealed_blocks(&location.pack, &[*id])?;
+        }
+        Ok(header)
     }
 
     /// Returns the block of [`Self::read_header`].
@@ -59,7 +67,7 @@ impl BlockStore {
     }
 }
 
-/// [`BlockStore::read_header`] for a sealed block.
+/// [`BlockStore::read_header`] for a sealed block. It returns `None` for a damaged copy too.
 pub(crate) fn read_sealed_header(
     connection: &Connection,
     repository: &RepositoryId,
@@ -70,11 +78,7 @@ pub(crate) fn read_sealed_header(
     };
     let prefix = match read_prefix(connection, repository, id)? {
         Some((prefix, checksum)) if compute_checksum(&prefix) == checksum => prefix.into(),
-        Some(_) => {
-            return Err(StoreError::from_damage(format!(
-                "the index's copy of block {id} does not match its checksum"
-            )));
-        }
+        Some(_) => return Ok(None),
         None => Bytes::from_static(LEAF_HEADER),
     };
     let omitted_bytes = location.length.saturating_sub(prefix.len() as u64);

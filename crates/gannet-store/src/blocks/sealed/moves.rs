@@ -240,6 +240,23 @@ impl BlockStore {
         })
     }
 
+    /// Fails unless it is durable that `packs` have no blocks, which must precede their deletion. A failed commit
+    /// that gave them blocks can still take effect at the next start, until a later one has overwritten it.
+    pub fn confirm_empty_packs(&self, packs: &[SealedPack]) -> Result<(), StoreError> {
+        self.get_index().write(|connection| {
+            let mut update = connection.prepare_cached(
+                "UPDATE sealed_packs SET entry_count = entry_count + 1 WHERE number = ?1 AND row_count = 0 AND entry_count > 0",
+            )?;
+            for pack in packs {
+                if update.execute([pack.number])? == 0 {
+                    let repository = pack.repository;
+                    return Err(StoreError::RegistrationDue { repository });
+                }
+            }
+            Ok(())
+        })
+    }
+
     /// Deletes the rows of `packs`, which have no blocks and whose objects are deleted.
     pub fn delete_sealed_packs(&self, packs: &[SealedPack]) -> Result<(), StoreError> {
         // The log has the erased manifests. A crash repeats this, since the rows are still there.

@@ -49,6 +49,9 @@ struct OpenSample {
     download_sets: Vec<OperationSet>,
     /// The relay's disturbance marker at the start; `None` if a fault may explain an incomplete sync.
     marker: Option<u64>,
+    /// Whether the device's reports are of a sync that began after the start. A daemon whose connection
+    /// outlasts a gap may first report one that began before.
+    has_new_sync: bool,
     /// What the device held at the start.
     initial_holdings: Vec<Holdings>,
     /// After the sync, the files of its operations that have not been seen in their working directories.
@@ -137,6 +140,7 @@ impl Member {
             upload_sets: Vec::new(),
             download_sets: Vec::new(),
             marker: run.relay.get_marker(),
+            has_new_sync: !run.plan.is_daemon(self.index),
             initial_holdings: self.holdings.clone(),
             absent_paths: Vec::new(),
             end_s: 0.0,
@@ -220,7 +224,12 @@ impl Member {
         let time_s = run.clock.convert_to_seconds(time);
         match event {
             SyncEvent::Account(account) => self.tracker.record_account(run, account, time),
-            SyncEvent::Stage(name) => self.tracker.timeline.stages.push((name, time_s)),
+            SyncEvent::Stage(name) => {
+                if let Some(sample) = &mut self.sample {
+                    sample.has_new_sync |= name == "first_answer";
+                }
+                self.tracker.timeline.stages.push((name, time_s));
+            }
             SyncEvent::Pushed => self.check_push(run, time_s, false)?,
             SyncEvent::Synced => {
                 self.check_push(run, time_s, true)?;
@@ -236,6 +245,7 @@ impl Member {
             SyncEvent::Ended(None) => {
                 self.is_syncing = false;
                 run.files.record_complete_sync(run, self.index, time_s);
+                self.check_completion(run)?;
             }
         }
         Ok(None)
@@ -429,7 +439,8 @@ impl Member {
             .filter(|(_, set)| !set.is_empty())
         {
             let repository_index = membership.repository_index;
-            let is_vouched = is_synced && run.relay.is_undisturbed_since(sample.marker);
+            let is_vouched =
+                is_synced && sample.has_new_sync && run.relay.is_undisturbed_since(sample.marker);
             if !run
                 .relay
                 .confirm_acknowledgement(run, repository_index, set, is_vouched)?
@@ -466,7 +477,7 @@ impl Member {
         };
         let mut sets = self.holdings.iter().zip(&sample.download_sets);
         if let Some((_, set)) = sets.find(|(holdings, set)| !holdings.contains(set)) {
-            if run.relay.is_undisturbed_since(sample.marker) {
+            if sample.has_new_sync && run.relay.is_undisturbed_since(sample.marker) {
                 run.violations.add(format!(
                     "device {} reported a complete sync, but lacks part of {set}",
                     self.index
@@ -510,6 +521,38 @@ impl Member {
                 .max(push_ms),
         );
         sample.record.is_in_first_window = timeline.periods[window_index].end_s.is_none();
+        Ok(())
+    }
+
+    /// Checks a daemon's `complete` on a connection that has outlasted the gap. The relay answered each push
+    /// after the start, so in those repositories both sets must have moved.
+    fn check_completion(&mut self, run: &Run) -> Result<()> {
+        // At a site, a neighbor may have pushed the operations.
+        let is_alone = run.plan.get_site(self.index).devices.len() == 1;
+        let is_unchecked = |sample: &&OpenSample| {
+            is_alone
+                && !sample.has_new_sync
+                && sample.record.sync_ms.is_none()
+                && run.relay.is_undisturbed_since(sample.marker)
+        };
+        if self.sample.as_ref().filter(is_unchecked).is_none() {
+            return Ok(());
+        }
+        self.observe_holdings(run)?;
+        let sample = self.sample.as_ref().expect("it was just tested");
+        for (offset, membership) in run.plan.get_site(self.index).memberships.iter().enumerate() {
+            let (uploads, downloads) = (&sample.upload_sets[offset], &sample.download_sets[offset]);
+            let repository_index = membership.repository_index;
+            if !uploads.is_empty()
+                && !(self.holdings[offset].contains(downloads)
+                    && (run.relay).confirm_acknowledgement(run, repository_index, uploads, true)?)
+            {
+                run.violations.add(format!(
+                    "device {} reported `complete` for repository {repository_index} before {uploads} had gone up and {downloads} down",
+                    self.index
+                ));
+            }
+        }
         Ok(())
     }
 

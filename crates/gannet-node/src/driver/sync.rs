@@ -411,12 +411,7 @@ impl RemoteSet {
         }
         let is_synced = has_results
             && holds_for_all(&participants, |participant, status, id| {
-                let is_current = |number: &u64| {
-                    *number > participant.reported_count || !status.pending.contains(id)
-                };
-                is_pushed(status, id)
-                    && status.has_synced(id)
-                    && status.sync_numbers.get(id).is_some_and(is_current)
+                is_pushed(status, id) && status.is_current(id, participant.reported_count)
             });
         for participant in participants.iter_mut().filter(|_| is_synced) {
             participant.reported_count = participant.remote.get_status().sync_count;

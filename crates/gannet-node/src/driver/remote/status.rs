@@ -81,6 +81,19 @@ impl ConnectionStatus {
         matches!(self.results.get(repository), Some(Ok(())))
     }
 
+    /// Returns whether an exchange of `repository` has completed since its last commit, and if another is
+    /// pending, since `sync_count` was `reported_count`.
+    pub(in crate::driver) fn is_current(
+        &self,
+        repository: &RepositoryId,
+        reported_count: u64,
+    ) -> bool {
+        self.has_synced(repository)
+            && (self.sync_numbers.get(repository)).is_some_and(|number| {
+                *number > reported_count || !self.pending.contains(repository)
+            })
+    }
+
     /// Returns whether a commit or a pending exchange delays the end of a sync. `background` does not,
     /// so that others' continuous changes do not starve it.
     pub fn has_awaited_exchange(&self) -> bool {
@@ -93,6 +106,8 @@ impl ConnectionStatus {
         self.background.remove(&repository);
         if self.committed.remove(&repository) {
             self.pushed.remove(&repository);
+            // The push is acknowledged before its exchange has stored the remote's operations.
+            self.sync_numbers.remove(&repository);
         }
     }
 
@@ -106,5 +121,27 @@ impl ConnectionStatus {
         self.record_push(repository);
         self.sync_count += 1;
         self.sync_numbers.insert(repository, self.sync_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exchange_that_precedes_a_commit_does_not_make_its_repository_current() {
+        let (mut status, repository) = (ConnectionStatus::default(), RepositoryId([1; 32]));
+        status.results.insert(repository, Ok(()));
+        status.record_sync(repository);
+        // Another device's change must not starve the report.
+        status.record_request(repository);
+        assert!(status.is_current(&repository, 0));
+
+        status.committed.insert(repository);
+        status.record_request(repository);
+        status.record_push(repository);
+        assert!(!status.is_current(&repository, 0));
+        status.record_sync(repository);
+        assert!(status.is_current(&repository, 0));
     }
 }

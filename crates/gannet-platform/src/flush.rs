@@ -19,15 +19,12 @@ use crate::{
     vfs::{DirectoryHandle, FileHandle},
 };
 
-/// With more unwritten data than this on the machine, a few files get an fsync each.
-const MAX_DIRTY_BYTES: u64 = 16 << 20;
+/// About what a disk writes in the time of one fsync: 50 ms at 160 MB/s, or 4 ms at 2 GB/s.
+const BYTES_PER_FLUSH: u64 = 8 << 20;
 /// More files than this share a sync of their file system, whatever else is unwritten.
 pub const MAX_SEPARATE_SYNCS: usize = 32;
 /// A flush waits for the members of the previous one for at most that one's duration divided by this.
-const GATHER_DIVISOR: u32 = 2;
-
-/// One repository flushes its blocks beside its files or its history, and its next step waits for both.
-const MAX_REQUESTS_PER_REPOSITORY: usize = 2;
+const GATHER_DIVISOR: u32 = 4;
 
 /// The queue of each file system that has a [`FlushSharing`]. A relay has none.
 static QUEUES: RwLock<Vec<Weak<Queue>>> = RwLock::new(Vec::new());
@@ -117,23 +114,69 @@ fn find_in(queues: &[Weak<Queue>], device: u64) -> Option<Arc<Queue>> {
     (queues.iter().filter_map(Weak::upgrade)).find(|queue| queue.device == device)
 }
 
-impl Membership {
-    /// Adds `file_count` files to the next flush of the file system that `read_device` identifies, if that is shared.
-    fn join(read_device: impl FnOnce() -> Option<u64>, file_count: usize) -> Option<Self> {
+impl Queue {
+    /// Returns the queue of the file system that `read_device` identifies, if its flushes are shared.
+    fn find(read_device: impl FnOnce() -> Option<u64>) -> Option<Arc<Self>> {
         let queues = QUEUES.read();
-        let queue = find_in(&queues, (!queues.is_empty()).then(read_device)??)?;
-        drop(queues);
-        if !queue.is_in_memory && system_flush::read_dirty_bytes()? > MAX_DIRTY_BYTES {
-            return None;
-        }
-        let mut state = queue.state.lock();
+        find_in(&queues, (!queues.is_empty()).then(read_device)??)
+    }
+
+    /// Adds `file_count` files to the next flush.
+    fn join(self: Arc<Self>, file_count: usize) -> Membership {
+        let mut state = self.state.lock();
         state.next.request_count += 1;
         state.next.file_count += file_count;
         let outcome = state.next.outcome.clone();
         drop(state);
-        Some(Self { queue, outcome })
+        Membership {
+            queue: self,
+            outcome,
+        }
     }
 
+    /// Has `run_flush`, a sync of the file system for a request of many files, serve the waiting requests too.
+    /// Returns its result, unless it would delay them more than their own fsyncs, and so was not called.
+    fn lead_flush(&self, run_flush: impl FnOnce() -> bool) -> Option<bool> {
+        let mut state = self.state.lock();
+        self.has_changed
+            .wait_while(&mut state, |state| state.is_flushing);
+        state.next.request_count += 1;
+        state.next.file_count += MAX_SEPARATE_SYNCS;
+        self.flush_group(state, |_| run_flush())
+    }
+
+    /// Ends the wait of the next group. If sharing is cheaper, it first calls `run_flush` with the number
+    /// of the group's files, and returns whether that has covered them.
+    fn flush_group(
+        &self,
+        mut state: MutexGuard<QueueState>,
+        run_flush: impl FnOnce(usize) -> bool,
+    ) -> Option<bool> {
+        let (group, start_time) = (std::mem::take(&mut state.next), Instant::now());
+        state.is_flushing = true;
+        let result = MutexGuard::unlocked(&mut state, || {
+            let is_cheaper = self.is_in_memory
+                || system_flush::read_dirty_bytes()
+                    .is_some_and(|dirty_bytes| is_sharing_cheaper(group.file_count, dirty_bytes));
+            is_cheaper.then(|| run_flush(group.file_count))
+        });
+        *group.outcome.lock() = Some(result == Some(true));
+        let gather_time: Duration = start_time.elapsed() / GATHER_DIVISOR;
+        let expected_count = group.request_count + state.next.request_count;
+        state.expected = result.map(|_| (expected_count, Instant::now() + gather_time));
+        state.is_flushing = false;
+        self.has_changed.notify_all();
+        result
+    }
+}
+
+/// Returns whether writing `dirty_bytes` is expected to take less time than an fsync of each of `file_count` files.
+/// A single file counts as two, since the requests that arrive during its fsync then share the next flush.
+fn is_sharing_cheaper(file_count: usize, dirty_bytes: u64) -> bool {
+    dirty_bytes <= file_count.max(2) as u64 * BYTES_PER_FLUSH
+}
+
+impl Membership {
     /// Waits for the group's flush, and returns whether it has covered the group's files. If this
     /// thread has to run it, it calls `run_flush` with the number of those files.
     fn wait(self, run_flush: impl FnOnce(usize) -> bool) -> bool {
@@ -149,20 +192,9 @@ impl Membership {
                 {
                     self.queue.has_changed.wait_until(&mut state, deadline);
                 }
-                _ => break,
+                _ => return self.queue.flush_group(state, run_flush) == Some(true),
             }
         }
-        let (group, start_time) = (std::mem::take(&mut state.next), Instant::now());
-        state.is_flushing = true;
-        let is_covered = MutexGuard::unlocked(&mut state, || run_flush(group.file_count));
-        *group.outcome.lock() = Some(is_covered);
-        let gather_time: Duration = start_time.elapsed() / GATHER_DIVISOR;
-        let expected_count = group.request_count + state.next.request_count;
-        state.expected = (expected_count > MAX_REQUESTS_PER_REPOSITORY)
-            .then(|| (expected_count, Instant::now() + gather_time));
-        state.is_flushing = false;
-        self.queue.has_changed.notify_all();
-        is_covered
     }
 }
 
@@ -176,7 +208,7 @@ impl<'a> FlushRequest<'a> {
             file_count,
             membership: (1..=MAX_SEPARATE_SYNCS)
                 .contains(&file_count)
-                .then(|| Membership::join(read_device, file_count))
+                .then(|| Some(Queue::find(read_device)?.join(file_count)))
                 .flatten(),
         }
     }
@@ -230,7 +262,13 @@ impl Flush<'_> {
             return false;
         };
         let sync = || match directory.get_file_system_sync() {
-            FileSystemSync::Complete => directory.sync_file_system().is_ok(),
+            // Another descriptor's call may miss the error of a closed file, so this request runs its own.
+            FileSystemSync::Complete => {
+                let run_flush = || directory.sync_file_system().is_ok();
+                (Queue::find(|| directory.read_device()))
+                    .and_then(|queue| queue.lead_flush(run_flush))
+                    .unwrap_or_else(run_flush)
+            }
             FileSystemSync::Unconfirmed => {
                 // The fsyncs then have nothing to write, and report any error.
                 let _ = directory.sync_file_system();
@@ -273,16 +311,26 @@ impl Flush<'_> {
 
 /// Makes the content of `file` durable, together with the flushes of other threads if there is a [`FlushSharing`].
 pub fn sync_data(file: &dyn FileHandle) -> io::Result<()> {
+    share_sync(file, || file.sync_data())
+}
+
+/// Like [`sync_data`], for the metadata of `file` too.
+pub fn sync_file(file: &dyn FileHandle) -> io::Result<()> {
+    share_sync(file, || file.sync_all())
+}
+
+/// Has a shared flush cover `file`, or else calls `sync`.
+fn share_sync(file: &dyn FileHandle, sync: impl Fn() -> io::Result<()>) -> io::Result<()> {
     let mut own_result = None;
     let run_flush = |file_count| match file_count {
-        1 => own_result.insert(file.sync_data()).is_ok(),
+        1 => own_result.insert(sync()).is_ok(),
         _ => file.sync_file_system().is_ok(),
     };
-    let is_covered = Membership::join(|| file.read_device(), 1)
-        .is_some_and(|membership| membership.wait(run_flush));
+    let is_covered =
+        Queue::find(|| file.read_device()).is_some_and(|queue| queue.join(1).wait(run_flush));
     own_result.unwrap_or_else(|| match is_covered {
         true => file.sync_shared(),
-        false => file.sync_data(),
+        false => sync(),
     })
 }
 
@@ -296,6 +344,14 @@ mod tests {
     const DEVICE: u64 = u64::MAX;
 
     #[test]
+    fn separate_fsyncs_grow_with_the_unwritten_data() {
+        for (dirty_mib, expected) in [(16, 0), (17, 2), (40, 4), (100, 12)] {
+            let separate = (1..100).filter(|count| !is_sharing_cheaper(*count, dirty_mib << 20));
+            assert_eq!(separate.count(), expected, "{dirty_mib} MiB");
+        }
+    }
+
+    #[test]
     fn each_request_is_served_by_a_flush_that_starts_after_it() {
         let queue = Arc::new(Queue {
             device: DEVICE,
@@ -304,10 +360,14 @@ mod tests {
             has_changed: Condvar::new(),
         });
         QUEUES.write().push(Arc::downgrade(&queue));
-        let join = || Membership::join(|| Some(DEVICE), 1).unwrap();
+        let join = || Queue::find(|| Some(DEVICE)).unwrap().join(1);
         let (first, second) = (join(), join());
         assert!(!second.wait(|file_count| file_count != 2));
         assert!(!first.wait(|_| unreachable!("the other member has run the flush")));
+
+        let waiting = join();
+        assert_eq!(queue.lead_flush(|| true), Some(true));
+        assert!(waiting.wait(|_| unreachable!("the request of many files has run the flush")));
 
         let (written, durable) = (AtomicU64::new(0), AtomicU64::new(0));
         let write_and_flush = || {

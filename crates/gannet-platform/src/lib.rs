@@ -72,11 +72,6 @@ pub enum FileSystemSync {
     Absent,
 }
 
-/// Makes the content and the metadata of `file` durable, with a flush of its own.
-pub fn sync_file(file: &std::fs::File) -> std::io::Result<()> {
-    system_flush::sync_file(file)
-}
-
 /// Returns the name of this machine.
 pub fn get_host_name() -> String {
     gethostname::gethostname().to_string_lossy().into_owned()

@@ -12,7 +12,10 @@ use std::{
 use gannet_content::{ChangedPages, ContentError, ReadAt, read_blocks};
 use gannet_local::{FileEntry, RepositoryBlocks};
 use gannet_model::{BlockContent, ContentRef};
-use gannet_platform::vfs::{self as fs, File};
+use gannet_platform::{
+    FlushRequest,
+    vfs::{self as fs, Directory, File},
+};
 use rusqlite::{Connection, types::Null};
 
 use super::{
@@ -175,8 +178,11 @@ impl Workdir {
     fn write_cookie(&self, slot: &str, cookie: u32) -> io::Result<()> {
         let mut file = File::create(self.get_cookie_path(slot))?;
         file.write_all(&cookie.to_be_bytes())?;
-        file.sync_all()?;
-        fs::sync_directory(&self.get_staging_path())
+        let staging = Directory::open(&self.get_staging_path())?;
+        let flush = FlushRequest::new(staging.as_handle(), 2).wait();
+        flush.sync_file(&*file)?;
+        flush.sync_directory(staging.as_handle())?;
+        flush.finish()
     }
 
     pub(super) fn read_patch(&self, slot: &str, page_bytes: u64) -> io::Result<Pages> {

@@ -172,7 +172,8 @@ impl FileManager<'_> {
             None => (Some(Vec::new()), RecordCursor::default()),
         };
         let stored = stored.filter(|_| recorded_paths.is_some());
-        let mut wants = create_requests(self.list_open_requests()?);
+        let mut wants =
+            create_requests([self.list_open_requests()?, self.list_merge_inputs()?].concat());
         let tree = self.repository.get_tree()?;
         let (mut changes, feed) = tree.read_feed(stored.as_ref().map(|stored| &stored.feed))?;
         changes.add_paths(recorded_paths.into_iter().flatten());

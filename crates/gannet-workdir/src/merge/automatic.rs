@@ -42,6 +42,9 @@ pub(crate) struct Outcome {
     members: Vec<VersionId>,
     /// The content that a merge of all `live` versions waits for.
     missing_roots: Vec<[u8; 32]>,
+    /// The size of each of those. Release 0.4.0 stored none, since it wrote requests for them.
+    #[serde(default)]
+    missing_sizes: Vec<u64>,
     /// Whether content is missing, and no [`ViewScope::Present`] merge has ended.
     is_postponed: bool,
     pub refusal: Option<Refusal>,
@@ -362,6 +365,23 @@ impl FileManager<'_> {
         (Outcomes::read(self.repository).by_path.values()).any(|outcome| outcome.has_failed)
     }
 
+    /// Returns the root and the size of each version that an automatic merge waits for, unless it is released.
+    pub(crate) fn list_merge_inputs(&self) -> Result<Vec<(BlockId, u64)>> {
+        let outcomes = Outcomes::read(self.repository);
+        let inputs = (outcomes.by_path.values())
+            .flat_map(|outcome| outcome.missing_roots.iter().zip(&outcome.missing_sizes));
+        let mut inputs = Vec::from_iter(inputs.map(|(root, size)| (BlockId(*root), *size)));
+        if !inputs.is_empty() {
+            let roots = Vec::from_iter(inputs.iter().map(|(root, _)| *root));
+            let store = self.repository.get_device().get_block_store()?;
+            let mut withdrawals = store
+                .get_withdrawals(&self.repository.get_id(), &roots)?
+                .into_iter();
+            inputs.retain(|_| withdrawals.next() == Some(None));
+        }
+        Ok(inputs)
+    }
+
     /// Returns the paths whose merge waits for content, after [`ViewScope::Complete`].
     pub(crate) fn list_postponed_merges(&self) -> BTreeSet<String> {
         let outcomes = Outcomes::read(self.repository);
@@ -457,7 +477,9 @@ impl FileManager<'_> {
                 outcome.is_postponed = scope == ViewScope::Complete
                     || outcome.members.is_empty() && versions.check_awaited().is_err();
                 drop(store);
-                outcome.missing_roots = versions.request_versions(&versions.awaited)?;
+                let roots = versions.rebuild_versions(&versions.awaited)?.into_iter();
+                (outcome.missing_roots, outcome.missing_sizes) =
+                    roots.map(|(root, size)| (root.0, size)).unzip();
             }
         }
         Ok(outcome)

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gannet_content::read_blocks;
-use gannet_core::{Locator, OperationId};
+use gannet_core::{BlockId, Locator, OperationId};
 use gannet_local::{FileEntry, LocalError, LocalRepository, LogOptions};
 use gannet_merge::{
     Format, History, Lineage, MergeError, MergeOptions, Provenance, Refusal, SQLITE_MAGIC, Version,
@@ -596,17 +596,22 @@ impl<'a> PathVersions<'a> {
     }
 
     /// Rebuilds `missing` from working files where it can, and has the next sync fetch the others.
-    /// Returns all their roots. The caller must hold neither the repository's writer nor its views.
-    pub fn request_versions(&self, missing: &[VersionId]) -> Result<Vec<[u8; 32]>> {
+    /// The caller must hold neither the repository's writer nor its views.
+    pub fn request_versions(&self, missing: &[VersionId]) -> Result<()> {
+        let roots = self.rebuild_versions(missing)?;
+        self.repository.manage_files().request_roots(&roots)
+    }
+
+    /// Rebuilds those of `missing` that working files have, and returns the root and the size of each of `missing`.
+    pub fn rebuild_versions(&self, missing: &[VersionId]) -> Result<Vec<(BlockId, u64)>> {
         let files = missing.iter().map(|id| &self.files[id].1);
         let roots = Vec::from_iter(
             files.filter_map(|file| Some((file.content.to_ref().get_root()?, file.size))),
         );
-        self.repository.manage_files().request_roots(&roots)?;
         (self.repository)
             .manage_files()
             .rebuild_roots(&Vec::from_iter(roots.iter().map(|(root, _)| *root)))?;
-        Ok(roots.iter().map(|(root, _)| root.0).collect())
+        Ok(roots)
     }
 
     /// Creates the file `path` with the content of the version `id`.

@@ -134,24 +134,13 @@ impl Queue {
         }
     }
 
-    /// Has `run_flush`, a sync of the file system for a request of many files, serve the waiting requests too.
-    /// Returns its result, unless it would delay them more than their own fsyncs, and so was not called.
-    fn lead_flush(&self, run_flush: impl FnOnce() -> bool) -> Option<bool> {
-        let mut state = self.state.lock();
-        self.has_changed
-            .wait_while(&mut state, |state| state.is_flushing);
-        state.next.request_count += 1;
-        state.next.file_count += MAX_SEPARATE_SYNCS;
-        self.flush_group(state, |_| run_flush())
-    }
-
     /// Ends the wait of the next group. If sharing is cheaper, it first calls `run_flush` with the number
     /// of the group's files, and returns whether that has covered them.
     fn flush_group(
         &self,
         mut state: MutexGuard<QueueState>,
         run_flush: impl FnOnce(usize) -> bool,
-    ) -> Option<bool> {
+    ) -> bool {
         let (group, start_time) = (std::mem::take(&mut state.next), Instant::now());
         state.is_flushing = true;
         let result = MutexGuard::unlocked(&mut state, || {
@@ -166,7 +155,7 @@ impl Queue {
         state.expected = result.map(|_| (expected_count, Instant::now() + gather_time));
         state.is_flushing = false;
         self.has_changed.notify_all();
-        result
+        result == Some(true)
     }
 }
 
@@ -192,7 +181,7 @@ impl Membership {
                 {
                     self.queue.has_changed.wait_until(&mut state, deadline);
                 }
-                _ => return self.queue.flush_group(state, run_flush) == Some(true),
+                _ => return self.queue.flush_group(state, run_flush),
             }
         }
     }
@@ -206,24 +195,34 @@ impl<'a> FlushRequest<'a> {
         Self {
             directory,
             file_count,
-            membership: (1..=MAX_SEPARATE_SYNCS)
-                .contains(&file_count)
-                .then(|| Some(Queue::find(read_device)?.join(file_count)))
+            // Small requests must not wait for as much unwritten data as a large one would.
+            membership: (file_count > 0)
+                .then(|| Some(Queue::find(read_device)?.join(file_count.min(MAX_SEPARATE_SYNCS))))
                 .flatten(),
         }
     }
 
     /// Waits for a shared flush, if there is to be one. After its failure, the fsync of each file tells which are affected.
     pub fn wait(self) -> Flush<'a> {
-        let directory = self.directory;
+        let (directory, mut own_result) = (self.directory, None);
         let is_shared = match self.membership {
-            Some(membership) => membership.wait(|_| directory.sync_file_system().is_ok()),
+            Some(membership) => {
+                membership.wait(|_| *own_result.insert(directory.sync_file_system().is_ok()))
+            }
             None => directory.get_semantics().defers_cache_flush && self.file_count > 1,
         };
+        let device = directory.read_device();
+        // Another descriptor's sync may have missed the error of a closed file, so each then needs its own call.
+        let has_synced =
+            own_result.is_some() || is_shared && !directory.get_semantics().defers_cache_flush;
+        let synced_device = device
+            .filter(|_| has_synced)
+            .map(|device| (device, own_result == Some(true)));
         let flush = Flush {
             directory,
-            shared_device: is_shared.then(|| directory.read_device()).flatten(),
-            synced_devices: (self.file_count > MAX_SEPARATE_SYNCS).then(RefCell::default),
+            shared_device: device.filter(|_| is_shared),
+            synced_devices: (self.file_count > MAX_SEPARATE_SYNCS)
+                .then(|| RefCell::new(HashMap::from_iter(synced_device))),
         };
         flush.cover_directory(directory);
         flush
@@ -262,13 +261,7 @@ impl Flush<'_> {
             return false;
         };
         let sync = || match directory.get_file_system_sync() {
-            // Another descriptor's call may miss the error of a closed file, so this request runs its own.
-            FileSystemSync::Complete => {
-                let run_flush = || directory.sync_file_system().is_ok();
-                (Queue::find(|| directory.read_device()))
-                    .and_then(|queue| queue.lead_flush(run_flush))
-                    .unwrap_or_else(run_flush)
-            }
+            FileSystemSync::Complete => directory.sync_file_system().is_ok(),
             FileSystemSync::Unconfirmed => {
                 // The fsyncs then have nothing to write, and report any error.
                 let _ = directory.sync_file_system();
@@ -364,10 +357,6 @@ mod tests {
         let (first, second) = (join(), join());
         assert!(!second.wait(|file_count| file_count != 2));
         assert!(!first.wait(|_| unreachable!("the other member has run the flush")));
-
-        let waiting = join();
-        assert_eq!(queue.lead_flush(|| true), Some(true));
-        assert!(waiting.wait(|_| unreachable!("the request of many files has run the flush")));
 
         let (written, durable) = (AtomicU64::new(0), AtomicU64::new(0));
         let write_and_flush = || {

@@ -398,6 +398,17 @@ impl Database {
         })
     }
 
+    /// Commits no change if the write-ahead log is empty. The first commit to a log flushes its header and its directory.
+    pub fn start_wal(&self) -> Result<(), DatabaseError> {
+        let wal = fs::metadata(self.get_sibling_path("-wal"));
+        if !wal.is_ok_and(|wal| wal.len() == 0) {
+            return Ok(());
+        }
+        self.write(|connection| {
+            Ok(connection.pragma_update(None, "user_version", get_version(connection)?)?)
+        })
+    }
+
     /// Checkpoints and empties the write-ahead log, which has earlier contents of deleted rows.
     /// The log stays if a reader or another process keeps it busy.
     pub fn truncate_wal(&self) -> Result<(), DatabaseError> {

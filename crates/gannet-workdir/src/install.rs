@@ -108,6 +108,11 @@ pub(super) struct Installer<'a> {
 }
 
 impl Workdir {
+    /// Makes the flushes that would otherwise delay the next checkout's journal.
+    pub fn prepare_checkout(&self) -> Result<()> {
+        Ok(self.state.start_wal()?)
+    }
+
     pub(super) fn get_staging_path(&self) -> PathBuf {
         (self.root_path.join(STATE_DIRECTORY_NAME)).join(STAGING_DIRECTORY_NAME)
     }

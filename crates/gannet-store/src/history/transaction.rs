@@ -9,9 +9,9 @@ use std::{
 };
 
 use gannet_core::{
-    Admission, AdmissionError, BlockId, Body, BranchIndex, Checkpoint, GrantId, OperationId,
-    PeerKey, RepositoryId, RepositoryState, Segment, SegmentEntry, SegmentSink, SegmentSource,
-    StorageError, VerifiedSegment, Write, WriteOutcome,
+    Admission, AdmissionError, BlockId, Body, BranchIndex, Checkpoint, GrantId, Locator,
+    OperationId, PeerKey, RepositoryId, RepositoryState, Segment, SegmentEntry, SegmentSink,
+    SegmentSource, StorageError, VerifiedSegment, Write, WriteOutcome,
 };
 use parking_lot::RwLockReadGuard;
 use rusqlite::Connection;
@@ -250,10 +250,23 @@ impl<'a> Transaction<'a> {
         let stored = index::get_checkpoint(self.connection, remote, repository)?;
         let has_cursor = checkpoint.local_cursor == stored.local_cursor
             || checkpoint.local_cursor.position > stored.local_cursor.position;
-        let has_tips =
-            (stored.acknowledged.iter()).all(|tip| checkpoint.acknowledged.contains(tip));
-        Ok(has_cursor && has_tips
-            || checkpoint.local_cursor == self.get_state(repository)?.get_totals().cursor)
+        let is_listed = |tip| checkpoint.acknowledged.contains(tip);
+        if has_cursor && stored.acknowledged.iter().all(is_listed) {
+            return Ok(true);
+        }
+        let state = self.get_state(repository)?;
+        // Unless its log is forked, a later tip covers a tip, and so does a cursor after the log's last segment.
+        let is_covered = |tip: &Locator| {
+            let mut branches = state.iter_log_branches(&tip.log);
+            let (Some((_, branch)), None) = (branches.next(), branches.next()) else {
+                return checkpoint.acknowledged.contains(tip);
+            };
+            branch.last_position <= checkpoint.local_cursor.position
+                || (checkpoint.acknowledged.iter())
+                    .any(|other| other.log == tip.log && other.sequence >= tip.sequence)
+        };
+        Ok(has_cursor && stored.acknowledged.iter().all(is_covered)
+            || checkpoint.local_cursor == state.get_totals().cursor)
     }
 
     /// Admits the segment that the log has at `range`, or keeps it as an orphan if damage took one of its ancestors.

@@ -380,7 +380,10 @@ impl Pass<'_> {
             drop(self.open.repository.get_tree());
         }
         if self.engine.observer.uses_working_directories() && self.has_history() {
-            drop(self.open.use_workdir(|_| Ok(())));
+            drop(
+                self.open
+                    .use_workdir(|workdir| Ok(workdir.prepare_checkout()?)),
+            );
         }
     }
 

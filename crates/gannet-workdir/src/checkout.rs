@@ -1,6 +1,10 @@
 //! Brings the working directory up to date with the tree.
 
-use std::{io::Write, iter::Peekable};
+use std::{
+    collections::HashMap,
+    io::{self, Write},
+    iter::Peekable,
+};
 
 use gannet_content::{
     ContentError, MAX_PARALLEL_FILE_BYTES, get_thread_pool, read_from_local_copy,
@@ -21,7 +25,8 @@ use super::{
     file_sets::{fail_whole_sets, sort_keeping_sets},
     filesystem::{DirectoryCache, FileStat, set_mtime},
     ignore::is_local_ignore_name,
-    merge::{KeyCheckFailures, UncommittedKeyChecker, ViewScope},
+    install::{SlotState, Step},
+    merge::{KeyCheckFailures, UncommittedKeyChecker, ViewDescriptions, ViewScope},
     plan::{Plan, Task},
     record::Record,
     staged_output::StagedOutput,
@@ -434,12 +439,10 @@ impl Locked<'_> {
             error.map(|error| failures.push((task, error))).is_none()
         });
         fail_whole_sets(&mut jobs, &mut failures);
-        if !jobs.is_empty() {
-            self.installer.prepare_slots()?;
-        }
         let mut steps = Vec::new();
+        let first_slot = self.installer.reserve_slots(jobs.len())?;
         for (slot, (&(task, ref old), staged)) in
-            jobs.iter().zip(stager.stage_all(&jobs)?).enumerate()
+            (first_slot..).zip(jobs.iter().zip(stager.stage_all(&jobs, first_slot)?))
         {
             match staged.and_then(|new| {
                 self.installer
@@ -457,6 +460,21 @@ impl Locked<'_> {
         }
         fail_whole_sets(&mut steps, &mut failures);
         sort_keeping_sets(&mut steps, |(task, _)| &task.path, |_| ());
+        if !steps.is_empty() {
+            let (mut errors, step_count) = (stager.flush_steps(&steps)?, steps.len());
+            steps.retain(|(task, step)| {
+                let error = errors.remove(&step.slot);
+                error
+                    .map(|error| failures.push((task, error.into())))
+                    .is_none()
+            });
+            fail_whole_sets(&mut steps, &mut failures);
+            if steps.len() < step_count {
+                let steps = steps.iter().map(|(_, step)| step);
+                self.installer.write_journal(steps, SlotState::Durable)?;
+                workdir.state.sync()?;
+            }
+        }
         let (step_tasks, steps): (Vec<_>, Vec<_>) = steps.into_iter().unzip();
         if let Some(blocks) = &blocks
             && failures
@@ -519,8 +537,12 @@ enum FlushMode {
 }
 
 impl Stager<'_> {
-    /// Stages each job's file in the slot of the job's index.
-    fn stage_all(&self, jobs: &[Job]) -> Result<Vec<Result<Option<Record>, CheckoutError>>> {
+    /// Stages each job's file in the slot `first_slot` plus the job's index.
+    fn stage_all(
+        &self,
+        jobs: &[Job],
+        first_slot: usize,
+    ) -> Result<Vec<Result<Option<Record>, CheckoutError>>> {
         let repository = &self.locked.workdir.repository;
         let contents = jobs.iter().map(|(task, _)| {
             task.entry
@@ -531,13 +553,19 @@ impl Stager<'_> {
         });
         let contents = contents.collect::<Result<Vec<_>>>()?;
         let displacement = self.locked.workdir.read_displacement()?;
-        let stage = |slot: usize| match (&jobs[slot].0.entry, &contents[slot]) {
+        let stage = |index: usize| match (&jobs[index].0.entry, &contents[index]) {
             (Some(entry), content) => {
                 let bases =
                     self.locked
                         .workdir
-                        .derive_earlier_bases(jobs[slot].0, entry, displacement)?;
-                let staged = self.stage(slot, entry, content.as_ref(), &jobs[slot], &bases)?;
+                        .derive_earlier_bases(jobs[index].0, entry, displacement)?;
+                let staged = self.stage(
+                    first_slot + index,
+                    entry,
+                    content.as_ref(),
+                    &jobs[index],
+                    &bases,
+                )?;
                 Ok(staged.map(|record| {
                     Some(Record {
                         earlier_bases: bases.0,
@@ -548,37 +576,41 @@ impl Stager<'_> {
             _ => Ok(Ok(None)),
         };
         // A large file needs the whole pool. So may a view, whose merge waits for threads that use it.
-        let stage_if_small = |(slot, (task, _)): (usize, &Job)| {
+        let stage_if_small = |(index, (task, _)): (usize, &Job)| {
             let is_view = task.entry.as_ref().is_some_and(FileEntry::is_view);
             (task.get_size() <= MAX_PARALLEL_FILE_BYTES && !is_view)
-                .then(|| stage(slot))
+                .then(|| stage(index))
                 .transpose()
         };
-        let mut staged: Vec<_> = if jobs.len() < MIN_PARALLEL_FILE_COUNT {
+        let staged: Vec<_> = if jobs.len() < MIN_PARALLEL_FILE_COUNT {
             (0..jobs.len()).map(stage).collect::<Result<_>>()?
         } else {
             let staged = jobs.par_iter().enumerate().map(stage_if_small);
             let staged = get_thread_pool().install(|| staged.collect::<Result<Vec<_>>>())?;
             (staged.into_iter().enumerate())
-                .map(|(slot, staged)| staged.map_or_else(|| stage(slot), Ok))
+                .map(|(index, staged)| staged.map_or_else(|| stage(index), Ok))
                 .collect::<Result<_>>()?
         };
-        self.flush_staged_files(&mut staged)?;
         Ok(staged)
     }
 
-    /// Makes the files of `staged` and their names durable, and turns each that fails into an error.
-    fn flush_staged_files(
-        &self,
-        staged: &mut [Result<Option<Record>, CheckoutError>],
-    ) -> Result<()> {
-        let (workdir, staging) = (self.locked.workdir, &self.locked.installer.staging);
-        let slots =
-            Vec::from_iter((0..staged.len()).filter(|slot| matches!(staged[*slot], Ok(Some(_)))));
-        if slots.is_empty() {
-            return Ok(());
-        }
-        let flush = FlushRequest::new(staging.as_handle(), slots.len() + 1).wait();
+    /// Writes the journal of `steps`, and makes it durable together with their staged files and the descriptions
+    /// of their views. Returns the error of each slot whose file failed.
+    fn flush_steps(&self, steps: &[(&Task, Step)]) -> Result<HashMap<usize, io::Error>> {
+        let (workdir, installer) = (self.locked.workdir, &self.locked.installer);
+        let staging = &installer.staging;
+        installer.write_journal(steps.iter().map(|(_, step)| step), SlotState::Unflushed)?;
+        let files = steps.iter().filter(|(_, step)| step.new.is_some());
+        let slots = Vec::from_iter(files.map(|(_, step)| step.slot));
+        let entries = steps.iter().filter_map(|(task, _)| task.entry.as_ref());
+        let views = ViewDescriptions::new(
+            &workdir.repository,
+            entries
+                .filter(|entry| entry.is_view())
+                .map(|entry| &entry.base),
+        );
+        let file_count = slots.len() + views.count_files() + 2;
+        let flush = FlushRequest::new(staging.as_handle(), file_count).wait();
         let results = match &self.flush_mode {
             FlushMode::KeepOpen(files) => {
                 let files = std::mem::take(&mut *files.lock()).into_iter();
@@ -590,17 +622,15 @@ impl Stager<'_> {
             }
             _ => Vec::new(),
         };
-        for (slot, result) in results {
-            if let Err(error) = result {
-                // The staging directory is emptied later in any case.
-                let _ = staging.remove_file(&slot.to_string());
-                staged[slot] = Err(error.into());
-            }
-        }
-        (flush
-            .sync_directory(staging.as_handle())
-            .and_then(|()| flush.finish()))
-        .map_err(workdir.describe_io("sync the new files of"))
+        let describe_error = || workdir.describe_io("sync the new files of");
+        (flush.sync_directory(staging.as_handle())).map_err(describe_error())?;
+        views.sync_with(&flush)?;
+        workdir.state.sync_with(&flush)?;
+        flush.finish().map_err(describe_error())?;
+        let errors = results.into_iter();
+        Ok(HashMap::from_iter(
+            errors.filter_map(|(slot, result)| Some((slot, result.err()?))),
+        ))
     }
 
     fn stage(

@@ -3,7 +3,7 @@
 //! A batch runs in this order, and each arrow is a point of durability:
 //!
 //! ```text
-//! stage new files -> write the journal -> rename -> write the records, clear the journal -> empty staging
+//! stage new files, write the journal -> rename -> write the records, clear the journal -> empty staging
 //! ```
 //!
 //! A replaced or removed file moves into the staging directory, and is checked again there. Where
@@ -11,6 +11,7 @@
 //! After a crash or an I/O error, what each staging slot holds tells how far its step got.
 //! A database is updated in place instead, and its slot is renamed once that has committed.
 //! Slots are filled or emptied only while the absence of an earlier journal is durable.
+//! Power loss can bring back an emptied slot, so each batch has other slot numbers.
 
 mod groups;
 mod moved_files;
@@ -18,7 +19,7 @@ pub(super) mod recovery;
 
 use std::{io, path::PathBuf};
 
-use gannet_core::OperationId;
+use gannet_core::{OperationId, codec::Writer};
 use gannet_local::tree::format_conflict_path;
 use gannet_model::{FileSet, STATE_DIRECTORY_NAME, TreePath, VersionRef};
 use gannet_platform::{FileUse, vfs::File};
@@ -39,8 +40,19 @@ const STAGING_DIRECTORY_NAME: &str = "staging";
 /// A file in the staging directory from before a journal is written until its removal is durable.
 const JOURNAL_MARKER_NAME: &str = "journal";
 
+/// Slot numbers wrap here, so that they fit in 32 bits.
+const MAX_FIRST_SLOT: u64 = 1 << 31;
+
 /// The path's new record, or why the step changed nothing.
 type StepOutcome = Result<Option<Record>, CheckoutError>;
+
+/// Whether the staged files that a journal names are known to have reached the disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SlotState {
+    /// They share the journal's flush. After power loss, a slot may be absent or have any content.
+    Unflushed,
+    Durable,
+}
 
 /// One path's change.
 pub(super) struct Step {
@@ -138,13 +150,30 @@ impl<'a> Installer<'a> {
         if !is_empty.map_err(workdir.describe_io("list the staging directory of"))? {
             workdir.state.sync()?;
             installer.clear_staging()?;
+            // Power loss may have undone the reservation of these slots.
+            (installer.staging.sync())
+                .map_err(workdir.describe_io("empty the staging directory of"))?;
         }
         Ok(installer)
     }
 
+    /// Prepares `slot_count` consecutive slots that no recent batch has used, and returns the first.
+    pub fn reserve_slots(&self, slot_count: usize) -> Result<usize> {
+        if slot_count == 0 {
+            return Ok(0);
+        }
+        self.prepare_slots()?;
+        let state = &self.workdir.state;
+        let stored = state.decode_variable(Variable::NextSlot, |reader| reader.read_varint())?;
+        let (first_slot, mut bytes) = (stored.unwrap_or(0) % MAX_FIRST_SLOT, Vec::new());
+        bytes.write_varint(first_slot + slot_count as u64);
+        state.set_variable(Variable::NextSlot, Some(bytes))?;
+        Ok(first_slot as usize)
+    }
+
     /// Must precede any change of a slot. An earlier process may have cleared its journal without making
     /// that durable, and recovery would read the slots as those of that journal's steps.
-    pub fn prepare_slots(&self) -> Result<()> {
+    fn prepare_slots(&self) -> Result<()> {
         match self.staging.get_node(JOURNAL_MARKER_NAME) {
             Ok(None) => Ok(()),
             _ => Ok(self.workdir.state.sync()?),
@@ -195,7 +224,33 @@ impl<'a> Installer<'a> {
             || database.accepts_backup(&self.staging.open_file(slot)?.0)?)
     }
 
-    /// Runs `steps`, whose new files are staged durably, and applies `update` along with their records.
+    /// Replaces the journal with `steps`, without a flush.
+    pub fn write_journal<'s>(
+        &self,
+        steps: impl Iterator<Item = &'s Step>,
+        slot_state: SlotState,
+    ) -> Result<()> {
+        match self.staging.create_file(JOURNAL_MARKER_NAME, false) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                return Err(self.workdir.describe_io("start an update of")(error));
+            }
+            _ => {}
+        }
+        reach_fault_point()?;
+        let steps = Vec::from_iter(steps);
+        Ok(self.workdir.state.set_variables(vec![
+            (
+                Variable::InstallJournal,
+                (!steps.is_empty()).then(|| recovery::encode_steps(&steps)),
+            ),
+            (
+                Variable::HasUnflushedSlots,
+                (slot_state == SlotState::Unflushed).then(Vec::new),
+            ),
+        ])?)
+    }
+
+    /// Runs `steps`, whose journal and new files are durable, and applies `update` along with their records.
     ///
     /// Returns the outcome of each step. A step that was blocked is recorded as pending.
     pub fn install(
@@ -211,18 +266,7 @@ impl<'a> Installer<'a> {
             self.clear_staging()?;
             return Ok(Vec::new());
         }
-        match self.staging.create_file(JOURNAL_MARKER_NAME, false) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                return Err(self.workdir.describe_io("start an update of")(error));
-            }
-            _ => {}
-        }
-        reach_fault_point()?;
-        state.set_variable(
-            Variable::InstallJournal,
-            Some(recovery::encode_steps(&steps)),
-        )?;
-        state.sync()?;
+        state.set_variable(Variable::HasUnflushedSlots, None)?;
         reach_fault_point()?;
 
         let mut destinations = Destinations::new(self.workdir);
@@ -596,7 +640,9 @@ impl<'a> Installer<'a> {
     /// Makes the renames durable, then replaces the journal with `update`.
     fn finish(&self, destinations: Destinations, mut update: StateUpdate) -> Result<()> {
         destinations.finish(&mut update, Some(&self.staging))?;
-        update.variables.push((Variable::InstallJournal, None));
+        (update.variables).extend(
+            [Variable::InstallJournal, Variable::HasUnflushedSlots].map(|name| (name, None)),
+        );
         self.workdir.state.apply(&update)?;
         Ok(self.workdir.state.sync()?)
     }

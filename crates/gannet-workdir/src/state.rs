@@ -74,6 +74,10 @@ pub(super) enum Variable {
     CommitJournal = 3,
     /// The renames of a checkout that may or may not have happened.
     InstallJournal = 4,
+    /// Present while the staged files of [`Self::InstallJournal`] may not have reached the disk.
+    HasUnflushedSlots = 44,
+    /// The first staging slot of the next batch.
+    NextSlot = 45,
     /// The time and the number of the latest committed deletions.
     RecentDeletions = 5,
     /// Present once a checkout has found files whose base the store has lost.
@@ -569,10 +573,17 @@ impl State {
     }
 
     pub fn set_variable(&self, variable: Variable, value: Option<Vec<u8>>) -> Result<()> {
-        let mut update = StateUpdate::default();
-        update.variables.push((variable, value));
+        self.set_variables(vec![(variable, value)])
+    }
+
+    /// Sets `variables` in one transaction.
+    pub fn set_variables(&self, variables: Vec<(Variable, Option<Vec<u8>>)>) -> Result<()> {
+        let update = StateUpdate {
+            variables,
+            ..StateUpdate::default()
+        };
         let result = self.apply(&update);
-        drop(update.variables[0].1.take().map(SecretBytes));
+        (update.variables.into_iter()).for_each(|(_, value)| drop(value.map(SecretBytes)));
         result
     }
 

@@ -543,9 +543,11 @@ impl Member {
         for (offset, membership) in run.plan.get_site(self.index).memberships.iter().enumerate() {
             let (uploads, downloads) = (&sample.upload_sets[offset], &sample.download_sets[offset]);
             let repository_index = membership.repository_index;
-            if !uploads.is_empty()
-                && !(self.holdings[offset].contains(downloads)
-                    && (run.relay).confirm_acknowledgement(run, repository_index, uploads, true)?)
+            if uploads.is_empty() {
+                continue;
+            }
+            if !self.holdings[offset].contains(downloads)
+                || !(run.relay).confirm_acknowledgement(run, repository_index, uploads, true)?
             {
                 run.violations.add(format!(
                     "device {} reported `complete` for repository {repository_index} before {uploads} had gone up and {downloads} down",

@@ -8,7 +8,7 @@ use gannet_model::{MAX_PATH_BYTES, keys::SecretBytes};
 use gannet_platform::vfs as fs;
 
 use super::{
-    FileIdentity, Installer, Step, StepOutcome, format_committed_name, invalidate_stat,
+    FileIdentity, Installer, SlotState, Step, StepOutcome, format_committed_name, invalidate_stat,
     is_caused_by_edit,
 };
 use crate::{
@@ -44,11 +44,19 @@ impl Installer<'_> {
         else {
             return Ok(());
         };
+        let slot_state = match self
+            .workdir
+            .state
+            .get_variable(Variable::HasUnflushedSlots)?
+        {
+            Some(_) => SlotState::Unflushed,
+            None => SlotState::Durable,
+        };
         let mut destinations = Destinations::new(self.workdir);
         let mut update = StateUpdate::default();
         update.variables.push((Variable::RecordCursor, None));
         for group in entries.chunk_by(|left, right| FileSet::is_shared(&left.path, &right.path)) {
-            let outcomes = self.recover_group(group, &mut destinations)?;
+            let outcomes = self.recover_group(group, slot_state, &mut destinations)?;
             for (JournalEntry { path, slot, .. }, outcome) in group.iter().zip(outcomes) {
                 // The interrupted process may not have synced its renames, or the directories it created.
                 let parents = list_ancestors(path).map(|path| split_path(path).0.to_owned());
@@ -71,6 +79,7 @@ impl Installer<'_> {
     fn recover_group(
         &self,
         entries: &[JournalEntry],
+        slot_state: SlotState,
         destinations: &mut Destinations,
     ) -> Result<Vec<Option<StepOutcome>>> {
         let mut outcomes = Vec::new();
@@ -79,7 +88,7 @@ impl Installer<'_> {
             let is_unread = entry.is_in_place
                 && (fs::symlink_metadata(self.workdir.root_path.join(&*entry.path)))
                     .is_ok_and(|metadata| is_unread_since_write(&metadata));
-            let is_done = self.has_taken_effect(entry, destinations)?;
+            let is_done = self.has_taken_effect(entry, slot_state, destinations)?;
             outcomes.push(is_done.then(|| {
                 let record = is_unread.then(|| self.mark_database_unread(entry));
                 Ok((record.flatten()).or_else(|| entry.new.clone().map(invalidate_stat)))
@@ -124,6 +133,7 @@ impl Installer<'_> {
     fn has_taken_effect(
         &self,
         entry: &JournalEntry,
+        slot_state: SlotState,
         destinations: &mut Destinations,
     ) -> Result<bool> {
         let slot = entry.slot.to_string();
@@ -152,20 +162,39 @@ impl Installer<'_> {
             && entry.old.is_some()
             && (new.is_none() || !staged.has_content(new))
             && (staged.has_writer || !staged.has_content(entry.old));
-        if is_displaced_edit {
+        let is_in_doubt = slot_state == SlotState::Unflushed && new.is_some();
+        if is_displaced_edit && !(is_in_doubt && self.has_torn_slot(entry)?) {
             return Ok(!self.restore_displaced_file(&entry.path, &slot, new, destinations)?);
         }
-        let current = match DirectoryCache::new(&self.workdir.root).open_parent(&entry.path) {
-            Ok((directory, name)) => self.identify_file(directory, name, &entry.path)?,
-            Err(error) if is_caused_by_edit(&error) => FileIdentity::default(),
-            Err(error) => return Err(self.describe_check_failure(&entry.path, error)),
-        };
+        let current = self.identify_destination(&entry.path)?;
         // The destination is asked first, since power loss may keep half of a rename. In doubt the
         // old record stays: the step is then repeated, where the new one could commit a reversal.
         let is_edited_after_rename = !current.has_content(entry.old)
             && !staged.has_content(new)
-            && (staged.fingerprint.is_some() || current.fingerprint.is_some());
+            && (staged.fingerprint.is_some() || current.fingerprint.is_some())
+            // Only the old file in the slot tells a rename from a staged file that power loss took.
+            && (!is_in_doubt || entry.old.is_some() && staged.has_content(entry.old));
         Ok(current.has_content(new) || is_edited_after_rename)
+    }
+
+    /// Returns whether the slot of `entry`, which has neither of its versions, is what power loss left of the staged file.
+    fn has_torn_slot(&self, entry: &JournalEntry) -> Result<bool> {
+        let (current, new) = (self.identify_destination(&entry.path)?, entry.new.as_ref());
+        // A copy of the disk has other inodes, so the destination's content counts first.
+        let is_staged_file = matches!(
+            (self.staging.get_node(&entry.slot.to_string()), new),
+            (Ok(Some(Node::File(stat))), Some(new)) if stat.inode == new.stat.inode
+        );
+        Ok(current.has_content(entry.old)
+            || is_staged_file && !current.has_content(new.map(Record::get_fingerprint)))
+    }
+
+    fn identify_destination(&self, path: &TreePath) -> Result<FileIdentity> {
+        match DirectoryCache::new(&self.workdir.root).open_parent(path) {
+            Ok((directory, name)) => self.identify_file(directory, name, path),
+            Err(error) if is_caused_by_edit(&error) => Ok(FileIdentity::default()),
+            Err(error) => Err(self.describe_check_failure(path, error)),
+        }
     }
 
     /// Completes or reverses an exchange of `slot` with `path` that stopped between its renames. If the
@@ -237,7 +266,7 @@ impl Installer<'_> {
 }
 
 /// The records contain keys, so the result is allocated once and leaves no copy behind.
-pub(super) fn encode_steps(steps: &[Step]) -> Vec<u8> {
+pub(super) fn encode_steps(steps: &[&Step]) -> Vec<u8> {
     let buffer = &mut SecretBytes(Vec::with_capacity(3 * MAX_PATH_BYTES)).0;
     let step_lengths = steps.iter().map(|step| {
         buffer.clear();
@@ -245,7 +274,7 @@ pub(super) fn encode_steps(steps: &[Step]) -> Vec<u8> {
         buffer.len()
     });
     let mut journal = Vec::with_capacity(size_of::<u64>() + step_lengths.sum::<usize>());
-    journal.write_list(steps, encode_step);
+    journal.write_list(steps, |output, step| encode_step(output, step));
     journal
 }
 

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     other_files::{AncestryCache, UnseenOperations, is_named_within},
-    store::ViewDirectory,
+    store::{ViewDescriptions, ViewDirectory},
     versions::{PathVersions, to_version_ids},
     views::{compute_former_token, to_base},
 };
@@ -29,7 +29,7 @@ use crate::{FileManager, ManageFiles, Result};
 /// The file in a repository's root whose gitignore patterns turn automatic merging on, or with `!` off.
 pub const MERGE_FILE_NAME: &str = ".gannetmerge";
 /// Another release may merge what this one refuses.
-const OUTCOMES_NAME: &str = concat!("outcomes-", env!("CARGO_PKG_VERSION"));
+pub(super) const OUTCOMES_NAME: &str = concat!("outcomes-", env!("CARGO_PKG_VERSION"));
 /// The unit of the backoff after a retryable refusal.
 const TIMEOUT_RETRY_DELAY: Duration = Duration::from_secs(60);
 
@@ -313,17 +313,18 @@ impl FileManager<'_> {
                         .get(*name)
                         .is_none_or(|old| old.members != outcome.members)
             };
-            let mut names = Vec::new();
+            let mut view_bases = Vec::new();
             for (name, outcome) in new.iter().filter(is_new) {
-                names.push(
-                    compute_view_token(&to_base(&TreePath::new(&**name)?, &outcome.members))
-                        .to_string(),
-                );
+                let path = TreePath::new(&**name)?;
+                let base = to_base(&path, &outcome.members);
+                // The checkout that replaces a file with a view flushes its description.
+                let is_replaced = (bases.get_held_file(&path)?.zip(self.find_view(&base)))
+                    .is_some_and(|(held, view)| {
+                        held.content.get_digest() != view.content.get_digest()
+                    });
+                view_bases.extend((!is_replaced).then_some(base));
             }
-            if !names.is_empty() {
-                names.push(OUTCOMES_NAME.to_owned());
-                store.sync_cached(&names)?;
-            }
+            ViewDescriptions::new(self.repository, view_bases.iter()).sync()?;
             if new != *old {
                 // A view changes the visible files with no operation.
                 (self.repository.get_device().get_notifier())

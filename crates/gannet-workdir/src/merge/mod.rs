@@ -26,7 +26,7 @@ pub(super) use self::{
     automatic::{Outcomes, ViewScope},
     held_keys::KeyCheckFailures,
     resolution::EditedCopy,
-    store::VIEWS_EXTENSION,
+    store::{VIEWS_EXTENSION, ViewDescriptions},
     uncommitted_keys::UncommittedKeyChecker,
 };
 use gannet_model::TreePath;

@@ -14,12 +14,15 @@ use gannet_core::OperationId;
 use gannet_local::{
     LocalRepository,
     home::{acquire_lock, read_json_file},
+    tree::compute_view_token,
 };
 use gannet_merge::PagedFile;
-use gannet_platform::{Directory, FlushRequest, is_absent};
+use gannet_model::Base;
+use gannet_platform::{Directory, Flush, FlushRequest, is_absent};
 use gannet_store::filesystem::{DiskSpace, LockedFile};
 use serde::{Serialize, de::DeserializeOwned};
 
+use super::automatic::OUTCOMES_NAME;
 use crate::{Result, WorkdirError};
 
 pub(crate) const VIEWS_EXTENSION: &str = "views";
@@ -47,6 +50,62 @@ pub(super) struct ViewStore {
     /// It is empty at first, and is removed with the lock.
     pub temporary_directory: PathBuf,
     _lock: LockedFile,
+}
+
+/// The cached values without which a working file that holds a view would need its merge again. Retention
+/// may release what it was merged from, so they are durable before a file holds it.
+pub(crate) struct ViewDescriptions {
+    directory_path: PathBuf,
+    names: Vec<String>,
+}
+
+impl ViewDescriptions {
+    /// Lists those of the views of `bases`.
+    pub fn new<'a>(repository: &LocalRepository, bases: impl Iterator<Item = &'a Base>) -> Self {
+        let mut names = Vec::from_iter(bases.map(|base| compute_view_token(base).to_string()));
+        names.extend((!names.is_empty()).then(|| OUTCOMES_NAME.to_owned()));
+        Self {
+            directory_path: ViewDirectory::new(repository).0.join(CACHE_DIRECTORY),
+            names,
+        }
+    }
+
+    /// Returns the number of files and directories to flush.
+    pub fn count_files(&self) -> usize {
+        self.names.len() + usize::from(!self.names.is_empty())
+    }
+
+    /// Makes those that exist durable.
+    pub fn sync(&self) -> Result<()> {
+        self.use_directory(|directory| {
+            let flush = FlushRequest::new(directory, self.count_files()).wait();
+            self.sync_files(directory, &flush)?;
+            flush.finish()
+        })
+    }
+
+    /// Like [`Self::sync`], as a part of `flush`.
+    pub fn sync_with(&self, flush: &Flush) -> Result<()> {
+        self.use_directory(|directory| self.sync_files(directory, flush))
+    }
+
+    fn use_directory(&self, action: impl FnOnce(&Directory) -> io::Result<()>) -> Result<()> {
+        if self.names.is_empty() {
+            return Ok(());
+        }
+        (Directory::open(&self.directory_path).and_then(|directory| action(&directory)))
+            .map_err(WorkdirError::from_io("sync", &self.directory_path))
+    }
+
+    fn sync_files(&self, directory: &Directory, flush: &Flush) -> io::Result<()> {
+        for name in (self.names.iter()).filter(|_| !flush.cover_directory(directory)) {
+            match directory.open_file(name) {
+                Err(error) if is_absent(&error) => {}
+                file => flush.sync_read_only_file(&file?.0)?,
+            }
+        }
+        flush.sync_directory(directory)
+    }
 }
 
 impl ViewDirectory {
@@ -187,24 +246,6 @@ impl ViewStore {
             .and_then(|mut file| file.write_all(&bytes))
             .and_then(|()| gannet_platform::rename_file(&temporary_path, &path))
             .map_err(WorkdirError::from_io("write", &path))
-    }
-
-    /// Makes the values `names` durable, if they exist.
-    pub fn sync_cached(&self, names: &[String]) -> Result<()> {
-        let path = self.directory.0.join(CACHE_DIRECTORY);
-        let sync = || {
-            let directory = Directory::open(&path)?;
-            let flush = FlushRequest::new(&directory, names.len() + 1).wait();
-            for name in names.iter().filter(|_| !flush.cover_directory(&directory)) {
-                match directory.open_file(name) {
-                    Err(error) if is_absent(&error) => {}
-                    file => flush.sync_read_only_file(&file?.0)?,
-                }
-            }
-            flush.sync_directory(&directory)?;
-            flush.finish()
-        };
-        sync().map_err(WorkdirError::from_io("sync", &path))
     }
 
     /// Removes the content of the views `tokens`, and the cached values above their maximum age.

@@ -1,6 +1,7 @@
 //! Edits and crashes at every point of a commit and a checkout, and restored backups.
 
 use super::*;
+use crate::state::Variable;
 
 /// Above the number of fault points that one file passes.
 const FAULT_POINT_BOUND: usize = 10;
@@ -50,29 +51,67 @@ fn interrupted_checkout_writes_no_operation_even_if_the_tree_moves_on() {
 
 /// Leaves an update of `path` as a crash before its last rename does, with the text `displaced` in the
 /// old file. Returns the path of the staging slot.
-fn interrupt_exchange(
-    remote: &Replica,
-    local: &Replica,
-    path: &str,
-    displaced: &str,
-) -> &'static str {
+fn interrupt_exchange(remote: &Replica, local: &Replica, path: &str, displaced: &str) -> String {
     prepare_change(remote, local, path, Some("old"), Some("new"));
     let has_exchanged = (0..FAULT_POINT_BOUND).any(|crash_index| {
         run_with_faults(crash_index, |_| {}, || local.workdir.checkout(None));
         local.read_text(path).unwrap() == "new"
     });
     assert!(has_exchanged);
-    let slot = ".gannet/staging/0";
+    let slot = &find_slot_path(local);
     let displaced_path = local.get_path(&gannet_platform::format_displaced_name(slot));
     fs::rename(local.get_path(slot), &displaced_path).unwrap();
     fs::write(displaced_path, displaced).unwrap();
-    slot
+    slot.clone()
+}
+
+/// The staged files share the journal's flush, so power loss can keep the journal and any part of a file.
+#[test]
+fn staged_file_that_power_loss_has_torn_is_no_edit_and_no_update() {
+    let [remote, local] = create_replicas();
+    for (old, torn) in [None, Some("old")]
+        .into_iter()
+        .flat_map(|old| [(old, None), (old, Some("ne"))])
+    {
+        for edit in [None, Some("edited")] {
+            let directory = format!("{}-{}-{}", old.is_some(), torn.is_some(), edit.is_some());
+            let path = format!("{directory}/file");
+            prepare_change(&remote, &local, &path, old, Some("new"));
+            let state = &local.workdir.state;
+            assert!((0..FAULT_POINT_BOUND).any(|crash_index| {
+                run_with_faults(crash_index, |_| {}, || local.workdir.checkout(None));
+                (state.get_variable(Variable::InstallJournal).unwrap()).is_some()
+            }));
+            (state.set_variable(Variable::HasUnflushedSlots, Some(Vec::new()))).unwrap();
+            let slot_path = local.get_path(&find_slot_path(&local));
+            torn.map_or_else(
+                || fs::remove_file(&slot_path),
+                |text| fs::write(&slot_path, text),
+            )
+            .unwrap();
+            edit.inspect(|text| local.write_file(&path, text));
+
+            converge(&remote, &local);
+
+            let names = local
+                .read_files()
+                .into_keys()
+                .filter(|name| name.starts_with(&directory));
+            let mut texts = Vec::from_iter(names.map(|name| local.read_text(&name).unwrap()));
+            texts.sort();
+            assert_eq!(
+                texts,
+                Vec::from_iter(edit.into_iter().chain(["new"])),
+                "{path}"
+            );
+        }
+    }
 }
 
 #[test]
 fn crash_between_link_and_unlink_restores_the_displaced_edit() {
     let [remote, local] = create_replicas();
-    let slot = interrupt_exchange(&remote, &local, "a", "edited");
+    let slot = &interrupt_exchange(&remote, &local, "a", "edited");
     fs::hard_link(local.get_path("a"), local.get_path(slot)).unwrap();
 
     local.commit();
@@ -93,7 +132,7 @@ fn crash_between_the_renames_of_an_exchange_loses_no_file() {
         ("e", 2, "old", None, &["new"]),
         ("f", 2, "edited", None, &["edited"]),
     ] {
-        let slot = interrupt_exchange(&remote, &local, path, displaced);
+        let slot = &interrupt_exchange(&remote, &local, path, displaced);
         if rename_count == 1 {
             fs::rename(local.get_path(path), local.get_path(slot)).unwrap();
         }

@@ -285,7 +285,7 @@ fn recovery_does_not_take_a_missing_slot_for_a_committed_update() {
     bob.pull(&alice);
     // The second fault point follows the journal.
     run_with_faults(1, |_| {}, || bob.workdir.checkout(None));
-    fs::remove_file(bob.workdir.get_staging_path().join("0")).unwrap();
+    fs::remove_file(bob.get_path(&find_slot_path(&bob))).unwrap();
     assert_eq!(bob.commit().operation_ids, []);
     exchange(&alice, &bob);
     assert_eq!(summarize_files(&bob), ["a=10,base=500"]);

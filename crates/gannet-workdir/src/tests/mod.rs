@@ -361,3 +361,11 @@ fn replace_directory(root: &Path, files: &Files) {
 fn parse_path(path: &str) -> TreePath {
     TreePath::new(path).unwrap()
 }
+
+/// Returns the path of the one filled staging slot of `replica`, relative to its root.
+fn find_slot_path(replica: &Replica) -> String {
+    let entries = fs::read_dir(replica.workdir.get_staging_path()).unwrap();
+    let slot = (entries.map(|entry| entry.unwrap().file_name()))
+        .find_map(|name| name.to_str()?.parse::<u64>().ok());
+    format!(".gannet/staging/{}", slot.unwrap())
+}

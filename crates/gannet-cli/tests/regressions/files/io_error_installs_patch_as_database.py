@@ -6,6 +6,7 @@ The sync exits with 0. The next one commits the fragment, so the database is cor
 Each statx of the patch's index file fails with EIO in turn. --control injects no error.
 """
 
+import contextlib
 import sqlite3
 
 from harness import *
@@ -26,6 +27,12 @@ def run_sql(device, script=""):
         connection.close()
 
 
+def read_next_slot(device):
+    """Returns the staging slot of the next update, which is a varint of one byte here."""
+    with contextlib.closing(sqlite3.connect(device.directory / ".gannet/state.sqlite")) as connection:
+        return connection.execute("select value from variables where name = 45").fetchone()[0][0]
+
+
 run_sql(alice, "create table points(data); begin;" + "insert into points values (randomblob(500));" * 2000 + "commit;")
 sync_devices(alice, bob)
 for call_index in range(1, 6):
@@ -41,7 +48,7 @@ for call_index in range(1, 6):
             "-o",
             root / "strace.log",
             "-P",
-            bob.directory.resolve() / ".gannet/staging/0.indexes",
+            bob.directory.resolve() / f".gannet/staging/{read_next_slot(bob)}.indexes",
             "-e",
             "trace=statx",
             *injection,

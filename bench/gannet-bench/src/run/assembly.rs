@@ -144,7 +144,7 @@ pub fn create_sites(
             members.push(Member::new(run, device_index, device));
         }
         add_lan_routes(run, &lan_members)?;
-        network.set_online(run, false, false);
+        network.set_online(run, false, group.has_permanent_lan);
         let (sender, receiver) = mpsc::channel();
         sites.push((
             Site::new(site_index, network, members, sender),

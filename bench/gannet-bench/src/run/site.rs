@@ -356,8 +356,12 @@ impl Site {
     }
 
     fn update_link(&self, run: &Run) {
-        self.network
-            .set_online(run, self.is_open && self.cut_count == 0, self.is_open);
+        let group = &run.plan.workload.groups[run.plan.sites[self.index].group_index];
+        self.network.set_online(
+            run,
+            self.is_open && self.cut_count == 0,
+            self.is_open || group.has_permanent_lan,
+        );
     }
 
     /// Counts the site as busy while a window is ahead, or a sync runs in the open one.

@@ -131,6 +131,8 @@ pub struct Group {
     pub device_mode: DeviceMode,
     /// Whether the devices of a site reach and discover each other inside its windows.
     pub site_lan: bool,
+    /// Whether they also do between the windows.
+    pub has_permanent_lan: bool,
     /// What a site's uplink passes.
     pub firewall: Firewall,
     /// Documents of each site.
@@ -351,6 +353,7 @@ impl Default for Group {
             fetch_group: String::new(),
             device_mode: DeviceMode::Sync,
             site_lan: false,
+            has_permanent_lan: false,
             firewall: Firewall::Open,
             document_count: 0,
             document_bytes: Range(20_000, 20_000_000),

@@ -90,16 +90,30 @@ These were measured on the prototype, each against the step before it, so they d
 Floors are those of the last flow, and drops are relative to the bytes carried.
 
 A flow cannot tell one cubic flow from many Gannet flows behind other addresses. Keeping a share beside the first therefore drops more packets among the second, and the last of them finishes later. It matters
-when a relay's own link is oversubscribed by more than 1.7 times. A relay that divides its configured capacity among its connections would remove the conflict; that was not built.
+when a relay's own link is oversubscribed by more than 1.7 times.
 
 Of 2,538 links of the [narrow sweep](narrow-links.md), 10 missed its goal before and 12 after, and the mean time went from 1.129 to 1.137 floors.
-**Open:** with 4,000 seeds, seed 3873 (32 devices on 40 and 10 Mbit/s, 30 ms, a queue of 48 kB) takes 4.44 floors, above the test's bound of 3. The worst link of 0.4.0 took 2.66. It has not been traced.
 
-## Next
+## Four later corrections
 
-1. Trace that seed and the last flows of `measure_shared_links`. The likely cause is a ceiling far below the flow's share, which takes 4 to 16 round trips for each doubling.
-2. Run the storm with a saturated relay link. No run of the load generator has compared the two controllers.
-3. The remembered capacity is the last packet-pair estimate, which aggregation can inflate many times. The lowest recent estimate would size a resumed flight better.
+All are in virtual time, with the commands above.
+
+| Symptom | Cause | Change | Before, after |
+|---|---|---|---|
+| Seed 3873 of the sweep: 32 devices on 40 and 10 Mbit/s, a queue of 48 kB | Not the controller, as I had guessed. One client lost its first flight but for a ping, and then the server's only response | The server repeats a response that has no data to follow it | 4.44 floors, 1.8 |
+| `policer_loss`, a policer and 5% of random loss | Far below its share, a flow could not count 5% as random. A verdict on 30 packets also saw no loss by chance, and lowered the ceiling | Up to 10% is plausible at any rate, and verdicts are pooled | Down 1.64, 1.06; up 1.35, 1.06. The bound alone: 1.07 and 1.08 |
+| A resumed sync of 122 kB each way on `vsat_tdma` | Time slots inflate the first estimates, and the jump overflowed the queue | The jump is at most twice the remembered capacity | Median 1.25, 1.06. With 1 MB down: 1.23, 1.09, and bytes 1.47, 1.18 |
+| The three bold rows above, as floors and drops | | The pooled verdicts | 1.48 and 30%, 1.31 and 26%; 1.40 and 16%, **1.48** and 17%; 1.58 and 22%, 1.39 and 19% |
+
+The drops behind a relay's link did not return to 13%. Every variant that lowered them gave up the share beside cubic:
+
+| Variant | Drops in the first bold row | `cubic_vsat`, in floors |
+|---|---|---|
+| Kept | 26% | 1.6 |
+| The share ends at 15% of loss, over a longer average | 19% | 3.2 |
+| That bound grows with the queue's depth, from 10%; from 15% | 20%; 20% | 2.6; 1.9 |
+
+A relay that knows its capacity avoids the conflict, because it [schedules its outgoing link](../docs/connections.md#scheduling). No run of the load generator has compared the two controllers on a saturated link.
 
 ## Wrong guesses
 
@@ -122,5 +136,5 @@ Of 2,538 links of the [narrow sweep](narrow-links.md), 10 missed its goal before
 | Certus: 1.09 to 1.12 floors, and cubic 1.03 to 1.07 | The rate changes fourfold within one round trip. Cubic keeps seconds in the queue, which a save would wait behind. A prototype with a queue of 2.5 round trips reached 1.06 to 1.08 |
 | `vsat_on_demand`, upload: 1.3 to 1.55, and cubic 1.14 | The link grants capacity for a queue, and this flow keeps little of one |
 | Cubic with a buffer of 6 s | A round trip takes 6.6 s, and the other flow's cycle is longer than the transfer. No transport is near the floor |
-| 500 Mbit/s at 300 ms: 364 Mbit/s, and the goal is 430 | The jump is limited to 640 KiB per round trip, and five doublings follow. The transport alone reaches 446 in virtual time over 30 s |
+| 500 Mbit/s at 300 ms: 364 Mbit/s, and the goal is 430 | The jump is limited to 640 KiB per round trip, and five doublings follow. The transport alone reaches 446 in virtual time over 30 s. A jump four times as large took that from 1.100 to 1.075 floors, and was not kept. 430 allows 11.6 s for 625 MB, of which the wire and two round trips take 11.1 |
 | A policer costs 1.2 to 1.3 times the bytes on VSAT | The jump sends ten times the rate for one round trip |

@@ -41,6 +41,7 @@ pub(super) const CATALOGUE: &[Entry] = &[
     ("vsat_shallow_buffer", VSAT, 0.04, |_| {}),
     ("vsat_policer", VSAT, 1.0, add_policer),
     ("policer", BROADBAND, 1.0, add_policer),
+    ("policer_loss", (4000, 2000, 200), 0.3, |link| { add_policer(link); link.loss_fraction = 0.05 }),
     ("certus", CERTUS, 10.0, add_certus),
     ("certus_stalls", CERTUS, 10.0, |link| {
         add_certus(link);

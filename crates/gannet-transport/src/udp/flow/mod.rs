@@ -236,10 +236,10 @@ impl Flow {
 
     /// Returns whether a server's connection is using, or about to use, the `[download, upload]` directions.
     pub fn get_activity(&self, now: Duration) -> [bool; 2] {
-        let is_downloading = match self.resumption {
-            // The share of a flow with a short answer would stay unused.
-            Some(_) => self.count_buffered_bytes() > 2 * MAX_DATAGRAM_BYTES,
-            None => !self.is_delivered() || !self.is_address_validated,
+        // The share of a flow with a short answer would stay unused. Without a token, the answer has not been sized yet.
+        let is_downloading = match self.transmission.permitted_bytes {
+            0 => !self.is_delivered() || !self.is_address_validated,
+            _ => self.count_buffered_bytes() > 2 * MAX_DATAGRAM_BYTES,
         };
         // A client exits after the end of its stream, and acknowledges nothing more.
         [

@@ -269,6 +269,7 @@ fn bulk_transfer_is_near_its_floor_under_loss_jitter_and_policing() {
         ("cell_jitter", 1.09, 1.06),
         ("certus", 1.17, 1.1),
         ("vsat_policer", 1.12, 1.4),
+        ("policer_loss", 1.12, 1.35),
     ] {
         let case = Case {
             first_seed: 100,
@@ -370,4 +371,10 @@ fn wrong_memory_of_an_mtu_black_hole_is_corrected() {
             < 2600,
         "{counters:?}"
     );
+}
+
+#[test]
+fn time_slots_do_not_make_a_resumed_flow_overshoot() {
+    let [median, p95, _] = Case::new("vsat_tdma").measure_syncs([120_000; 2], true, 100);
+    assert!(median < 1.15 && p95 < 1.25, "{median}, {p95}");
 }

@@ -203,6 +203,7 @@ impl Flow {
     fn resume(&mut self, capacity: u64, round_trip: Duration) {
         self.resumption = Resumption::new(capacity, round_trip);
         if let Some(resumption) = &self.resumption {
+            self.controller.remembered_capacity = capacity as f64;
             self.raise_queue_allowance(resumption.compute_transmission_time(MAX_QUEUE_BYTES));
         }
     }

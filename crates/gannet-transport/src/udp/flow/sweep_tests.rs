@@ -214,3 +214,9 @@ fn idle_connection_uses_under_half_a_megabyte_a_day() {
         "{ipv6_bytes}: {outcome:?}"
     );
 }
+
+#[test]
+fn lost_first_flight_survives_the_loss_of_the_first_response() {
+    let measurement = measure_scenario(draw_scenario(3873));
+    assert!(measurement.meets_goal(), "{measurement:?}");
+}

@@ -29,6 +29,10 @@ const VERDICT_ROUNDS: [f64; 2] = [0.75, 3.0];
 const VERDICT_BYTES: f64 = 30.0 * PACKET_BYTES;
 /// A backoff has cured the loss if at most this part of it remains.
 const CURED_LOSS_FRACTION: f64 = 0.25;
+/// The most random loss at any rate. A policer keeps a flow far below its share, whatever else the link does.
+const PLAUSIBLE_RANDOM_FRACTION: f64 = 0.1;
+/// The weight that the packets of earlier backoffs keep at each verdict.
+const VERDICT_DECAY: f64 = 0.8;
 /// The most random loss, and the same per fraction of its share that the flow sends. Far below its
 /// share, a flow is probably one of many that fill a queue which it has never seen empty.
 const MAX_RANDOM_FRACTION: f64 = 0.35;
@@ -74,6 +78,8 @@ pub(super) struct LossResponse {
     /// The intervals since the last backoff, as far as the memory reaches.
     recent: VecDeque<Tally>,
     average: Tally,
+    /// The packets that left at the lower rate of recent backoffs, with an empty queue.
+    reduced: Tally,
     random_fraction: f64,
     backoff: Option<Backoff>,
     ceiling: Option<Ceiling>,
@@ -288,11 +294,20 @@ impl LossResponse {
         let [old_excess, new_excess] = [before.get_loss_fraction(), new_fraction]
             .map(|value| (value - self.random_fraction).max(0.0));
         let max_fraction = match backoff.failure_count < MAX_FAILURE_COUNT {
-            true => MAX_RANDOM_FRACTION.min(
-                MAX_RANDOM_FRACTION_PER_SHARE * after.sent_bytes / after.duration / path.share,
-            ),
+            true => {
+                (MAX_RANDOM_FRACTION_PER_SHARE * after.sent_bytes / after.duration / path.share)
+                    .clamp(PLAUSIBLE_RANDOM_FRACTION, MAX_RANDOM_FRACTION)
+            }
             false => MAX_RANDOM_FRACTION,
         };
+        let may_be_random = !path.has_queue && fraction < max_fraction;
+        if may_be_random {
+            // One verdict has too few packets to tell 5% of loss from none, and each false cure lowers the ceiling.
+            self.reduced.sent_bytes *= VERDICT_DECAY;
+            self.reduced.lost_bytes *= VERDICT_DECAY;
+            self.reduced = self.reduced.add(&after);
+            self.random_fraction = self.random_fraction.max(self.reduced.get_loss_fraction());
+        }
         if new_excess <= CURED_LOSS_FRACTION * old_excess {
             let rate = backoff.get_delivery_rate();
             let is_repeated = is_significant
@@ -304,7 +319,7 @@ impl LossResponse {
                 round_count: 0.0,
                 doubling_rounds: CEILING_DOUBLING_ROUNDS[usize::from(is_repeated)],
             });
-        } else if !path.has_queue && fraction < max_fraction {
+        } else if may_be_random {
             self.random_fraction = fraction
                 .min(before.lost_bytes / before.sent_bytes)
                 .max(self.random_fraction);

@@ -90,6 +90,8 @@ pub(super) struct RateController {
     /// The capacity that packet spacing shows, and the connections that are known to share it.
     capacity: Option<f64>,
     sharer_count: f64,
+    /// That of an earlier connection, or infinite. It bounds the jump, since time slots inflate the first estimates.
+    pub remembered_capacity: f64,
     /// The highest capacity before the rate was confirmed, while a token bucket still passes bursts.
     burst_capacity: f64,
     /// Whether a delivery rate has been measured since the capacity became known.
@@ -137,6 +139,7 @@ impl RateController {
             rate: MAX_RATE,
             capacity: None,
             sharer_count: 1.0,
+            remembered_capacity: f64::INFINITY,
             burst_capacity: 0.0,
             is_rate_confirmed: false,
             is_contending: false,
@@ -293,7 +296,8 @@ impl RateController {
     fn jump_to_capacity(&mut self) {
         if let Some(capacity) = self.capacity.filter(|_| !self.is_rate_confirmed) {
             self.burst_capacity = self.burst_capacity.max(capacity);
-            let limit = MAX_JUMP_WINDOW_BYTES / self.get_control_rtt();
+            let limit = (MAX_JUMP_WINDOW_BYTES / self.get_control_rtt())
+                .min(STARTUP_GAIN * self.remembered_capacity);
             self.rate = (capacity / self.sharer_count)
                 .min(limit)
                 .max(self.limit_to_share(MIN_RATE));

@@ -536,6 +536,13 @@ impl Flow {
         let state = &mut self.transmission;
         state.total_bytes += size as u64;
         state.next_number += 1;
+        // Nothing else would carry a second copy of the response to a client whose first flight was lost.
+        if !self.is_address_validated
+            && self.receive_buffer.get_contiguous_offset() == 0
+            && state.next_number < HANDSHAKE_COPY_COUNT
+        {
+            self.received_packets.schedule_ack(now);
+        }
         if let Body::Repair { .. } = frame.body {
             state.unearned_repair_bytes += size as i64;
         }

@@ -1,11 +1,12 @@
-//! The order of a site's leaders, and the bound on deferred offers.
+//! The order of a site's leaders, the return of its uplink, and the bounds on waiting uploads.
 
 use std::time::Duration;
 
 use gannet_core::{PeerKey, RepositoryId};
+use gannet_sync::blocks::UploadState;
 use gannet_sync::site::{
     Cause, ExchangeResult, Path, Plan, RemoteId, RemoteKind, Scheduler,
-    message::{Activity, Message},
+    message::{Activity, MOVES_OPERATIONS, Message, ProbeAnswer},
 };
 
 const RELAY_KEY: PeerKey = PeerKey([9; 32]);
@@ -136,7 +137,10 @@ fn offers_wait_for_a_streaming_leader_for_a_bounded_time() {
     ] {
         site.set_time(Duration::from_millis(time_ms));
         let activity = Activity {
-            is_streaming,
+            upload: UploadState {
+                has_unanswered_work: is_streaming,
+                is_sending_work: false,
+            },
             ..Activity::default()
         };
         site.handle_message(leader_key, 1, Message::Activity(activity));
@@ -236,8 +240,7 @@ fn device_that_arrives_later_displaces_only_a_leader_with_a_lower_rate_limit() {
         );
         let relay = add_relay(&mut site);
         site.set_rate_limit(relay, local_limit);
-        poll_at(&mut site, relay, 50);
-        let starts = [200, 2000]
+        let starts = [50, 200, 2000]
             .map(|time_ms| poll_at(&mut site, relay, time_ms).starts)
             .concat();
         assert_eq!(
@@ -268,4 +271,168 @@ fn displaced_leader_ends_its_subscription_with_one_exchange() {
         add_neighbor(&mut site, PeerKey([1; 32]), 4);
         assert!(!site.is_pending(relay, &REPOSITORY));
     }
+}
+
+/// Returns the devices `keys` at 2 s, connected to each other since 0 s and level, each with its links to the others.
+fn form_site(keys: [PeerKey; 2]) -> [(Scheduler, RemoteId); 2] {
+    let mut devices = [0, 1].map(|index| {
+        let mut site = Scheduler::new(keys[index]);
+        let link = site.add_remote(
+            keys[1 - index],
+            [REPOSITORY],
+            RemoteKind::Neighbor,
+            Path::default(),
+        );
+        (site, link)
+    });
+    exchange_messages(&mut devices, keys);
+    for (site, link) in &mut devices {
+        assert_eq!(poll_at(site, *link, 2000).starts.len(), 1);
+        site.finish_exchange(*link, &REPOSITORY, ExchangeResult::Complete);
+    }
+    devices
+}
+
+fn exchange_messages(devices: &mut [(Scheduler, RemoteId); 2], keys: [PeerKey; 2]) {
+    for index in [0, 1] {
+        let link = devices[index].1;
+        while let Ok(message) = devices[index].0.poll_message(link) {
+            devices[1 - index].0.handle_message(keys[index], 1, message);
+        }
+    }
+}
+
+const KEYS: [PeerKey; 2] = [PeerKey([3; 32]), LOCAL_KEY];
+
+#[test]
+fn agreed_leader_starts_without_a_wait_on_the_answer_to_its_follower() {
+    for round_trip in [50, 600].map(Duration::from_millis) {
+        let mut devices = form_site(KEYS);
+        let (kind, path) = (
+            RemoteKind::Relay { can_follow: true },
+            Path { round_trip, ..PATH },
+        );
+        let follower_relay = devices[0].0.add_remote(RELAY_KEY, [REPOSITORY], kind, path);
+        devices[0].0.set_token(follower_relay, Some([6; 8]));
+        assert!(devices[0].0.poll_plan(follower_relay).starts.is_empty());
+        exchange_messages(&mut devices, KEYS);
+
+        let expected = ProbeAnswer {
+            relay: RELAY_KEY,
+            round_trip,
+            token: [6; 8],
+        };
+        assert_eq!(devices[1].0.find_shared_answer(&RELAY_KEY), Some(expected));
+        let leader_relay = devices[1].0.add_remote(RELAY_KEY, [REPOSITORY], kind, path);
+        let options = devices[1].0.poll_plan(leader_relay).starts[0].1;
+        assert!(!options.is_follower && options.leader_flight_bytes > Some(0));
+        exchange_messages(&mut devices, KEYS);
+        assert!(
+            devices[0].0.poll_plan(follower_relay).starts[0]
+                .1
+                .is_follower
+        );
+    }
+}
+
+#[test]
+fn absent_leader_costs_40_ms_and_then_follows_its_replacement() {
+    let mut devices = form_site(KEYS);
+    let relay = add_relay(&mut devices[0].0);
+    assert!(poll_at(&mut devices[0].0, relay, 2039).starts.is_empty());
+    assert!(
+        !poll_at(&mut devices[0].0, relay, 2040).starts[0]
+            .1
+            .is_follower
+    );
+    exchange_messages(&mut devices, KEYS);
+    let relay = add_relay(&mut devices[1].0);
+    assert!(
+        poll_at(&mut devices[1].0, relay, 2050).starts[0]
+            .1
+            .is_follower
+    );
+}
+
+#[test]
+fn former_leader_displaces_only_an_idle_replacement() {
+    for (flags, expected_is_follower) in [(None, false), (Some(MOVES_OPERATIONS), true)] {
+        let mut site = Scheduler::new(LOCAL_KEY);
+        let relay = add_relay(&mut site);
+        poll_at(&mut site, relay, 0);
+        site.record_hello(relay, RemoteKind::Relay { can_follow: true });
+        add_neighbor(&mut site, KEYS[0], 3);
+        site.remove_remote(relay);
+        let activity = Activity {
+            repositories: Vec::from_iter(flags.map(|flags| (REPOSITORY.get_prefix(), flags))),
+            ..Activity::default()
+        };
+        site.handle_message(KEYS[0], 1, Message::Activity(activity));
+        let relay = add_relay(&mut site);
+        let starts = poll_at(&mut site, relay, 900).starts;
+        assert_eq!(starts[0].1.is_follower, expected_is_follower);
+    }
+}
+
+#[test]
+fn shared_answer_must_be_recent_plausible_and_from_a_neighbor() {
+    for (key, round_trip_s, age_ms, expected) in [
+        (KEYS[0], 3, 999, true),
+        (KEYS[0], 3, 1000, false),
+        (KEYS[0], 4, 0, false),
+        (PeerKey([4; 32]), 1, 0, false),
+    ] {
+        let mut site = Scheduler::new(LOCAL_KEY);
+        add_neighbor(&mut site, KEYS[0], 2);
+        let answer = ProbeAnswer {
+            relay: RELAY_KEY,
+            round_trip: Duration::from_secs(round_trip_s),
+            token: [6; 8],
+        };
+        site.handle_message(key, 1, Message::UplinkUp(vec![answer]));
+        site.set_time(Duration::from_millis(age_ms));
+        assert_eq!(site.find_shared_answer(&RELAY_KEY).is_some(), expected);
+        assert_eq!(site.find_shared_answer(&LOCAL_KEY), None);
+    }
+}
+
+#[test]
+fn outage_is_reported_to_a_neighbor_once() {
+    let mut devices = form_site(KEYS);
+    devices[0].0.announce_outage(RELAY_KEY);
+    for expected in [Some(RELAY_KEY), None] {
+        exchange_messages(&mut devices, KEYS);
+        assert_eq!(devices[1].0.take_wakeups().silent_relay, expected);
+    }
+}
+
+/// Returns for how many of 400 s media yields to a neighbor that claims to send work whenever `is_claiming` holds.
+fn count_yielded_seconds(is_claiming: impl Fn(u64) -> bool) -> usize {
+    let mut site = Scheduler::new(LOCAL_KEY);
+    add_neighbor(&mut site, KEYS[0], 4);
+    let relay = add_relay(&mut site);
+    let is_yielded = |second: &u64| {
+        site.set_time(Duration::from_secs(*second));
+        let upload = UploadState {
+            has_unanswered_work: true,
+            is_sending_work: is_claiming(*second),
+        };
+        site.handle_message(
+            KEYS[0],
+            1,
+            Message::Activity(Activity {
+                upload,
+                ..Activity::default()
+            }),
+        );
+        site.poll_plan(relay).yields_upload
+    };
+    (0..400).filter(is_yielded).count()
+}
+
+#[test]
+fn media_yields_to_the_work_of_a_neighbor_for_about_half_the_time_at_most() {
+    assert_eq!(count_yielded_seconds(|second| second % 40 < 15), 150);
+    assert_eq!(count_yielded_seconds(|_| true), 200);
+    assert!(count_yielded_seconds(|second| second % 10 > 0) <= 220);
 }

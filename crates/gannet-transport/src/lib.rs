@@ -32,7 +32,7 @@ pub use connection::{
 pub use counters::{ByteCounters, ByteKind, LinkBytes};
 pub use dial::{
     ConnectionEnd, DialOptions, Dialer, DialerHandle, Persistence, Protocol, Route, RouteMemory,
-    connect, connect_with_protocol,
+    SharedAnswer, connect, connect_with_protocol,
 };
 pub use early_data::MAX_EARLY_BYTES;
 pub use error::TransportError;

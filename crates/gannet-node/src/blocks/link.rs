@@ -5,11 +5,15 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use gannet_core::{BlockId, RepositoryId};
 use gannet_sync::{
-    blocks::{LinkError, LinkId, LinkKind, LinkReport, message::Message},
+    blocks::{LinkError, LinkId, LinkKind, LinkReport, UploadState, message::Message},
     session::SentRoots,
 };
 use gannet_transport::{CpuAccount, Service};
-use tokio::{runtime::Handle, sync::Notify, task::AbortHandle};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, watch},
+    task::AbortHandle,
+};
 
 use super::{Shared, State};
 use crate::driver::{BlockLane, LaneReceiver, LaneSender, Node};
@@ -248,11 +252,16 @@ impl LinkHandle {
         (self.shared).update(|state| state.engine.set_offers_deferred(self.id, is_deferred));
     }
 
-    /// Waits until whether the peer has yet to answer a stream equals `expected`. It is cancel safe.
-    pub(crate) async fn wait_for_streaming(&self, expected: bool) {
-        let condition =
-            |engine: &gannet_sync::blocks::Engine| engine.is_streaming(self.id) == expected;
-        self.shared.wait_until(condition).await;
+    /// Returns a receiver of the state of the upload.
+    pub(crate) fn watch_upload(&self) -> watch::Receiver<UploadState> {
+        let (sender, receiver) = watch::channel(UploadState::default());
+        (self.shared).update(|state| state.upload_watchers.push((self.id, sender)));
+        receiver
+    }
+
+    /// Stops or resumes sending blocks, except while work of this connection is unanswered.
+    pub(crate) fn set_upload_yielded(&self, is_yielded: bool) {
+        (self.shared).update(|state| state.engine.set_upload_yielded(self.id, is_yielded));
     }
 
     /// Asks the peer to pause, or to resume, sending the blocks of its offers.
@@ -327,6 +336,14 @@ impl LinkHandle {
 }
 
 impl State {
+    pub(super) fn publish_upload_states(&mut self) {
+        self.upload_watchers.retain(|(id, sender)| {
+            let state = self.engine.get_upload_state(*id);
+            sender.send_if_modified(|known| std::mem::replace(known, state) != state);
+            !sender.is_closed()
+        });
+    }
+
     fn get_ending(&self, id: LinkId) -> Option<&Ending> {
         self.links.get(&id)?.ending.as_ref()
     }

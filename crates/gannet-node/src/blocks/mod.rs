@@ -68,6 +68,10 @@ struct State {
     /// The links for which a caller waits in [`LinkHandle::wait_until_settled`].
     awaited_links: Vec<LinkId>,
     upload_turns: upload_turns::UploadTurns,
+    upload_watchers: Vec<(
+        LinkId,
+        tokio::sync::watch::Sender<gannet_sync::blocks::UploadState>,
+    )>,
     worker_count: usize,
     next_timeout: Option<Duration>,
     uplink_events: Option<mpsc::UnboundedSender<(RepositoryId, BlockId, UplinkEvent)>>,
@@ -108,6 +112,7 @@ impl BlockService {
                 links: HashMap::new(),
                 awaited_links: Vec::new(),
                 upload_turns: upload_turns::UploadTurns::new(),
+                upload_watchers: Vec::new(),
                 worker_count: 0,
                 next_timeout: None,
                 uplink_events: None,
@@ -222,6 +227,7 @@ impl Shared {
                 link.signals.has_settled.notify_waiters();
             }
         }
+        state.publish_upload_states();
         for repository in state.engine.take_completed_repositories() {
             // It fails only if nobody subscribes.
             let _ = self.completions.send(repository);

@@ -293,9 +293,14 @@ impl Engine {
         self.update_link(id, |link, _| link.offerer.is_deferred = is_deferred);
     }
 
-    /// Returns whether the peer has yet to read or answer a stream.
-    pub fn is_streaming(&self, id: LinkId) -> bool {
-        (self.links.get(&id)).is_some_and(|link| link.has_open_stream())
+    /// Returns the state of a link's upload.
+    pub fn get_upload_state(&self, id: LinkId) -> super::UploadState {
+        (self.links.get(&id)).map_or_else(Default::default, Link::get_upload_state)
+    }
+
+    /// Stops or resumes the answers to the peer's requests, except while work of this link is unanswered.
+    pub fn set_upload_yielded(&mut self, id: LinkId, is_yielded: bool) {
+        self.update_link(id, |link, _| link.server.is_yielded = is_yielded);
     }
 
     /// Asks the peer to pause, or to resume, sending the blocks of its offers.
@@ -364,7 +369,7 @@ impl Engine {
         if message.is_none() && includes_content {
             message = (link.poll_stream())
                 .or_else(|| self.poll_offer(id))
-                .or_else(|| self.links.get_mut(&id)?.server.poll_message());
+                .or_else(|| self.links.get_mut(&id)?.poll_data());
         }
         self.update_link(id, |link, shared| {
             if let Some(message) = &message {

@@ -42,6 +42,15 @@ pub enum PartyKind {
     Relay,
 }
 
+/// What a link's upload of the classes 0 to 2 needs of the other devices on its uplink.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct UploadState {
+    /// Whether a stream or an offer of those classes is unanswered, so that the same offer by a neighbor is needless.
+    pub has_unanswered_work: bool,
+    /// Whether it also has bytes to send now, which their media would delay.
+    pub is_sending_work: bool,
+}
+
 /// What the other end of a connection is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkKind {

@@ -37,6 +37,8 @@ pub(super) struct Server {
     pub sent_bytes: u64,
     /// Whether the requester has asked for no answers for now.
     pub is_paused: bool,
+    /// Whether a neighbor's work needs the uplink.
+    pub is_yielded: bool,
 }
 
 impl Server {

@@ -148,6 +148,7 @@ impl Scheduler {
             .fold(0u64, |sum, bytes| sum.saturating_add(*bytes));
         if downloads.is_alone
             || (path.is_fast()
+                && !self.has_formed()
                 && byte_count <= path.get_direct_limit_bytes(self.count_neighbors() + 1) as u64)
         {
             return (

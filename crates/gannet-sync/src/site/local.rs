@@ -11,7 +11,6 @@ use super::{
     RemoteId, Scheduler,
     entry::{Role, State},
     scheduler::Decision,
-    timing::MESSAGE_DELAY,
 };
 
 /// A follower compares a repository with its leader, or for the first time, once it has been unchanged for this long.
@@ -40,18 +39,14 @@ impl Scheduler {
         let State::Due(request) = neighbor.entries[repository].state else {
             return Decision::Continue;
         };
-        // Until a tie is resolved, several devices would each exchange with every neighbor.
-        let start_time = self.formation_deadline.max(self.join_time + MESSAGE_DELAY);
-        if self.now < start_time {
-            return Decision::Wait(start_time);
+        // Until all have connected, several devices would each exchange with every neighbor.
+        if self.now < self.formation_deadline {
+            return Decision::Wait(self.formation_deadline);
         }
         let rank = self.get_rank();
         let relays = (self.remotes.values())
             .filter(|remote| remote.is_relay() && remote.entries.contains_key(repository));
-        let mut scopes = relays
-            .filter(|_| self.join_number > 0)
-            .map(Some)
-            .chain([None]);
+        let mut scopes = relays.map(Some).chain([None]);
         if scopes
             .any(|relay| (self.iter_candidates(repository, relay)).all(|other| other.rank < rank))
         {

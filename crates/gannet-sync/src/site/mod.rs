@@ -2,8 +2,8 @@
 //!
 //! A [`Scheduler`] keeps one state per repository and remote.
 //!
-//! Devices on one local network form a *site*. Of those that have a repository, the first to reach
-//! the relay is its *leader*, which exchanges it with every neighbor and then with the relay. The other devices are *followers*:
+//! Devices on one local network form a *site*. Of those that have a repository, one is its *leader*, also while
+//! the uplink is down. It exchanges the repository with every neighbor and with the relay. The other devices are *followers*:
 //! they ask the relay only what it holds. A neighbor's statement can delay a transfer, for a bounded
 //! time, and has no other effect. `docs/sites.md` has the protocol.
 //!
@@ -17,6 +17,7 @@ mod neighbors;
 mod scheduler;
 mod timing;
 mod uplink;
+mod uploads;
 mod waits;
 
 pub use content::RootPlan;

@@ -14,14 +14,18 @@ use super::{
     entry::Role,
     message::{
         Activity, MAX_REMOTE_COUNT, MAX_REPOSITORY_COUNT, MOVES_CONTENT, MOVES_OPERATIONS, Message,
+        ProbeAnswer,
     },
     scheduler::Remote,
-    timing::DISCOVERY_DELAY,
+    timing::{DISCOVERY_DELAY, MAX_ANSWER_AGE, MAX_SHARED_ROUND_TRIP, MESSAGE_DELAY},
 };
+use crate::blocks::UploadState;
 
 /// How long a neighbor that reported activity and made no progress leads nothing.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(60);
 
+/// The join number of a device that has neither led nor followed. Among those, the greatest key leads.
+pub(super) const INITIAL_JOIN_NUMBER: u64 = 2;
 /// The low bits of a join number, which order the devices with equal rate limits.
 const JOIN_SEQUENCE_MASK: u64 = u32::MAX as u64;
 /// The width of each of the two encoded limits above them.
@@ -33,6 +37,8 @@ pub(super) struct Announcement {
     connection_id: u64,
     join_number: u64,
     remotes: Vec<PeerKey>,
+    /// Since when `remotes` is not empty.
+    uplink_time: Duration,
     /// Each repository that it can lead.
     repositories: HashMap<RepositoryPrefix, Offer>,
     activity: Activity,
@@ -55,6 +61,8 @@ pub(super) struct SentMessages {
     activity: Activity,
     activity_time: Duration,
     knows_uplink: bool,
+    /// The relay whose silence it has not been told of.
+    silent_relay: Option<PeerKey>,
 }
 
 /// A neighbor that can lead one repository.
@@ -91,7 +99,7 @@ impl Scheduler {
         }
         let is_new =
             std::mem::replace(&mut announcement.connection_id, connection_id) != connection_id;
-        let is_link_up = is_new || message == Message::UplinkUp;
+        let is_link_up = is_new || matches!(message, Message::UplinkUp(_));
         match message {
             Message::Repositories {
                 join_number,
@@ -108,6 +116,9 @@ impl Scheduler {
                             ..offer
                         },
                     );
+                }
+                if announcement.remotes.is_empty() {
+                    announcement.uplink_time = self.now;
                 }
                 (announcement.join_number, announcement.remotes) = (join_number, remotes);
                 self.handle_remote_change(false);
@@ -128,9 +139,36 @@ impl Scheduler {
                     self.wake_remotes(|kind| kind != RemoteKind::Neighbor);
                 }
             }
-            Message::UplinkUp | Message::Unknown(_) => {}
+            Message::UplinkUp(answers) if !answers.is_empty() && self.known_keys.contains(&key) => {
+                (self.shared_answers, self.wakeups.has_answers) = ((answers, self.now), true);
+            }
+            Message::UplinkDown(relay) if self.known_keys.contains(&key) => {
+                self.wakeups.silent_relay = Some(relay);
+            }
+            Message::UplinkUp(_) | Message::UplinkDown(_) | Message::Unknown(_) => {}
         }
         is_link_up && self.known_keys.contains(&key)
+    }
+
+    /// Tells the neighbors that `relay` has stopped answering, so that they test their own connections to it.
+    pub fn announce_outage(&mut self, relay: PeerKey) {
+        for remote in self.remotes.values_mut() {
+            remote.sent.silent_relay = Some(relay);
+        }
+        self.wakeups.has_messages = true;
+    }
+
+    /// Returns the answer of `relay` that a neighbor has just passed on.
+    pub fn find_shared_answer(&self, relay: &PeerKey) -> Option<ProbeAnswer> {
+        let (answers, time) = &self.shared_answers;
+        let answer = answers.iter().find(|answer| answer.relay == *relay)?;
+        (self.now < *time + MAX_ANSWER_AGE && answer.round_trip <= MAX_SHARED_ROUND_TRIP)
+            .then_some(*answer)
+    }
+
+    /// Returns whether a neighbor was connected before the uplink can have returned.
+    pub fn has_formed(&self) -> bool {
+        (self.iter_neighbors()).any(|(_, other)| other.start_time + DISCOVERY_DELAY < self.now)
     }
 
     /// Forgets what the device `key` stated on the connection `connection_id`, which has ended.
@@ -147,14 +185,16 @@ impl Scheduler {
         let sent = &neighbor.sent;
         let activity = self.list_activity(neighbor);
         let is_waiting = |remote: &Remote| remote.is_relay() && !remote.active.is_empty();
-        let is_busy = activity.is_streaming
+        let is_busy = activity.upload != UploadState::default()
             || !self.downloads.is_empty()
             || self.remotes.values().any(is_waiting);
         let heartbeat_time = is_busy.then_some(sent.activity_time + HEARTBEAT_INTERVAL);
         let message = if sent.revision != Some(self.revision) {
             self.list_repositories(neighbor)
-        } else if !sent.knows_uplink && self.remotes.values().any(Remote::is_relay) {
-            Message::UplinkUp
+        } else if !sent.knows_uplink && self.has_relay() {
+            Message::UplinkUp(self.list_answers())
+        } else if let Some(relay) = sent.silent_relay {
+            Message::UplinkDown(relay)
         } else if activity != sent.activity || heartbeat_time.is_some_and(|time| time <= self.now) {
             Message::Activity(activity)
         } else {
@@ -165,22 +205,27 @@ impl Scheduler {
             Message::Activity(activity) => {
                 (sent.activity, sent.activity_time) = (activity.clone(), self.now)
             }
-            Message::UplinkUp => sent.knows_uplink = true,
+            Message::UplinkUp(_) => sent.knows_uplink = true,
+            Message::UplinkDown(_) => sent.silent_relay = None,
             _ => sent.revision = Some(self.revision),
         }
         Ok(message)
     }
 
-    /// Returns until when a neighbor of a higher rank is taken to stream blocks to `relay`.
-    pub(super) fn find_stream_deadline(&self, relay: &Remote) -> Duration {
-        let announcements = (self.iter_neighbors())
-            .filter_map(|(_, neighbor)| self.announcements.get_key_value(&neighbor.key));
-        let streaming = announcements.filter(|(key, other)| {
-            other.activity.is_streaming
-                && other.remotes.contains(&relay.key)
-                && compute_rank(other.join_number, **key) > self.get_rank()
+    /// Returns until when a neighbor of `relay` is taken to have the upload and the rank that `is_selected` accepts.
+    pub(super) fn find_upload_deadline(
+        &self,
+        relay: &Remote,
+        is_selected: impl Fn(UploadState, Rank) -> bool,
+    ) -> Duration {
+        let selected = self.iter_announcements().filter(|(key, other)| {
+            other.remotes.contains(&relay.key)
+                && is_selected(
+                    other.activity.upload,
+                    compute_rank(other.join_number, **key),
+                )
         });
-        let time = streaming.map(|(_, other)| other.heartbeat_time).max();
+        let time = selected.map(|(_, other)| other.heartbeat_time).max();
         time.map_or(Duration::ZERO, |time| {
             time + relay.path.get_silence_timeout()
         })
@@ -190,35 +235,43 @@ impl Scheduler {
         compute_rank(self.join_number, self.local_key)
     }
 
-    /// Returns when a device that has reached `relay` stops waiting for neighbors to connect.
-    pub(super) fn get_join_deadline(&self, relay: &Remote) -> Duration {
-        match relay.path.is_fast() {
-            true => relay.start_time,
-            false => (self.formation_deadline).min(relay.start_time + relay.path.round_trip),
+    /// Tells the neighbors that a relay has answered, and yields to a neighbor that may already lead.
+    ///
+    /// This device then takes an even number above every neighbor's, as in Lamport's bakery algorithm, so it displaces
+    /// only a leader with a lower rate limit. If it led before the outage, it yields only to a neighbor that is busy.
+    pub(super) fn join_site(&mut self) {
+        for remote in self.remotes.values_mut() {
+            remote.sent.knows_uplink = false;
+        }
+        let (mut max_sequence, mut has_leader) = (0, false);
+        for (_, other) in self.iter_announcements() {
+            max_sequence = max_sequence.max(other.join_number & JOIN_SEQUENCE_MASK);
+            // A neighbor stops waiting for this device before a later answer would reach it.
+            let may_lead =
+                has_led(other.join_number) || self.now > other.uplink_time + MESSAGE_DELAY / 2;
+            has_leader |= may_lead
+                && !other.remotes.is_empty()
+                && (!has_led(self.join_number) || other.activity != Activity::default());
+        }
+        if has_leader && !self.has_relay() {
+            self.join_number = (max_sequence + 3).min(JOIN_SEQUENCE_MASK) & !1;
         }
     }
 
-    /// Takes an even sequence number above every neighbor's, once the remote `id` permits, as in Lamport's bakery
-    /// algorithm. So a device that arrives later displaces only a leader with a lower rate limit.
-    pub(super) fn join_site(&mut self, id: RemoteId) {
-        let relay = self.remotes.get(&id).filter(|remote| remote.is_relay());
-        if self.join_number == 0
-            && relay.is_some_and(|relay| self.get_join_deadline(relay) <= self.now)
-        {
-            let numbers = (self.iter_neighbors()).filter_map(|(_, neighbor)| {
-                Some(self.announcements.get(&neighbor.key)?.join_number & JOIN_SEQUENCE_MASK)
-            });
-            let sequence = (numbers.max().unwrap_or(0) + 3).min(JOIN_SEQUENCE_MASK) & !1;
-            self.join_number = self.compute_join_offset() | sequence;
-            self.join_time = self.now;
-            self.handle_remote_change(true);
-        }
-        // A relay with another rate limit may have connected or disconnected.
+    /// Sets the high bits of the join number from the limits of the connected relays, if there are any.
+    pub(super) fn update_join_offset(&mut self) {
         let join_number = self.compute_join_offset() | (self.join_number & JOIN_SEQUENCE_MASK);
-        if self.join_number > 0 && self.join_number != join_number {
+        if self.has_relay() && self.join_number != join_number {
             self.join_number = join_number;
             self.handle_remote_change(true);
         }
+    }
+
+    /// Returns whether a neighbor of a higher rank has `repository`, and has yet to connect to any relay after an outage.
+    pub(super) fn expects_leader(&self, repository: &RepositoryId) -> bool {
+        self.iter_candidates(repository, None).any(|other| {
+            other.rank > self.get_rank() && self.announcements[&other.key].remotes.is_empty()
+        })
     }
 
     /// Returns the high bits of the join number: 0 without a rate limit, and more for a lower limit.
@@ -233,7 +286,7 @@ impl Scheduler {
 
     /// Lowers an even join number by 1, so that a leader whose first flight has left wins a tie with one that still waits.
     pub(super) fn confirm_join_number(&mut self) {
-        if self.join_number > 0 && self.join_number.is_multiple_of(2) {
+        if !has_led(self.join_number) {
             self.join_number -= 1;
             self.handle_remote_change(true);
         }
@@ -243,11 +296,10 @@ impl Scheduler {
         self.formation_deadline = self.formation_deadline.max(self.now + delay);
     }
 
-    /// Tells the neighbors that a relay has answered, so that they connect to it too.
-    pub(super) fn announce_uplink(&mut self) {
-        for remote in self.remotes.values_mut() {
-            remote.sent.knows_uplink = false;
-        }
+    /// Iterates over the statements of the neighbors that are connected in both directions.
+    fn iter_announcements(&self) -> impl Iterator<Item = (&PeerKey, &Announcement)> {
+        (self.iter_neighbors())
+            .filter_map(|(_, neighbor)| self.announcements.get_key_value(&neighbor.key))
     }
 
     pub(super) fn iter_neighbors(&self) -> impl Iterator<Item = (&RemoteId, &Remote)> {
@@ -287,9 +339,20 @@ impl Scheduler {
         })
     }
 
+    fn list_answers(&self) -> Vec<ProbeAnswer> {
+        let describe = |remote: &Remote| {
+            Some(ProbeAnswer {
+                relay: remote.key,
+                round_trip: remote.path.round_trip,
+                token: (remote.token).filter(|_| self.now < remote.start_time + MAX_ANSWER_AGE)?,
+            })
+        };
+        let answers = self.remotes.values().filter_map(describe);
+        answers.take(MAX_REMOTE_COUNT).collect()
+    }
+
     fn list_repositories(&self, neighbor: &Remote) -> Message {
-        let remotes =
-            (self.remotes.values()).filter(|remote| remote.is_relay() && self.join_number > 0);
+        let remotes = self.remotes.values().filter(|remote| remote.is_relay());
         let remotes = Vec::from_iter(remotes.take(MAX_REMOTE_COUNT));
         let describe = |id: &RepositoryId| {
             let can_lead = |remote: &Remote| {
@@ -344,12 +407,14 @@ impl Scheduler {
             .into_iter()
             .filter(|(id, _)| neighbor.entries.contains_key(id));
         let described = shared.map(|(id, flags)| (id.get_prefix(), flags));
+        // A relay that has not answered may be down, and its stream must not hold back the neighbors' uploads.
+        let answered = self.remotes.values().filter(|remote| remote.has_answered);
+        let mut states = answered.map(|remote| remote.upload.state);
         Activity {
-            // A relay that has not answered may be down, and its stream must not hold back the neighbors' offers.
-            is_streaming: self
-                .remotes
-                .values()
-                .any(|remote| remote.is_streaming && remote.has_answered),
+            upload: UploadState {
+                has_unanswered_work: states.clone().any(|state| state.has_unanswered_work),
+                is_sending_work: states.any(|state| state.is_sending_work),
+            },
             repositories: described.take(MAX_REPOSITORY_COUNT).collect(),
         }
     }
@@ -367,6 +432,10 @@ pub(super) fn compute_download_rank(rank: Rank) -> (Option<Reverse<u64>>, Rank) 
     let join_number = rank.0.wrapping_neg();
     let encoded_limit = (join_number >> u32::BITS) % (1 << LIMIT_BITS);
     ((join_number > 0).then_some(Reverse(encoded_limit)), rank)
+}
+
+fn has_led(join_number: u64) -> bool {
+    join_number % 2 == 1
 }
 
 fn compute_rank(join_number: u64, key: PeerKey) -> Rank {

@@ -12,7 +12,9 @@ use super::{
     Cause, ExchangeResult, Path,
     content::Downloads,
     entry::{Entry, Request, Role, State},
-    neighbors::{Announcement, SentMessages},
+    message::ProbeAnswer,
+    neighbors::{Announcement, INITIAL_JOIN_NUMBER, SentMessages},
+    uploads::Upload,
 };
 use crate::session::ExchangeOptions;
 
@@ -41,6 +43,8 @@ pub struct Plan {
     pub restarts: Vec<(RepositoryId, ExchangeOptions)>,
     /// The value for [`crate::blocks::Engine::set_offers_deferred`].
     pub defers_offers: bool,
+    /// The value for [`crate::blocks::Engine::set_upload_yielded`].
+    pub yields_upload: bool,
     /// When to poll again, unless [`Wakeups`] names the remote earlier.
     pub timeout: Option<Duration>,
 }
@@ -54,6 +58,10 @@ pub struct Wakeups {
     pub has_messages: bool,
     /// Whether [`Scheduler::poll_roots`] may have another result.
     pub has_roots: bool,
+    /// Whether [`Scheduler::find_shared_answer`] may have another result.
+    pub has_answers: bool,
+    /// The relay that has stopped answering a neighbor.
+    pub silent_relay: Option<PeerKey>,
 }
 
 /// Schedules the exchanges of one node. Call [`Self::set_time`] before the other methods.
@@ -70,9 +78,11 @@ pub struct Scheduler {
     pub(super) announcements: BTreeMap<PeerKey, Announcement>,
     /// Changes whenever the repositories that this device can lead do.
     pub(super) revision: u64,
-    /// This device's position in the order in which the site reached its relays, or 0 without one.
+    /// This device's position in the order in which the site reached its relays. It outlasts an outage of the
+    /// uplink, so that the leader is agreed when the uplink returns.
     pub(super) join_number: u64,
-    pub(super) join_time: Duration,
+    /// The answers that the latest neighbor to have any has passed on, and when.
+    pub(super) shared_answers: (Vec<ProbeAnswer>, Duration),
     /// When the remotes, or the neighbors that can lead, last changed.
     pub(super) change_time: Duration,
     /// No leader is chosen before this time, because neighbors are connecting.
@@ -94,6 +104,8 @@ pub(super) struct Remote {
     /// The lower of this device's upload and download limits for it, in bytes per second.
     pub rate_limit: Option<u64>,
     pub download_limit: Option<u64>,
+    /// The address token with which it answered this device's own probe.
+    pub token: Option<[u8; 8]>,
     /// The repositories whose changes it may send unasked.
     pub subscriptions: BTreeSet<RepositoryId>,
     pub start_time: Duration,
@@ -102,10 +114,7 @@ pub(super) struct Remote {
     /// The neighbors that timed out as leaders, each with the time and whether it was silent.
     pub timeouts: BTreeMap<PeerKey, (Duration, bool)>,
     pub sent: SentMessages,
-    /// Whether it has yet to answer a stream of blocks.
-    pub is_streaming: bool,
-    /// Since when a neighbor's streams have deferred this device's offers.
-    pub deferral_time: Option<Duration>,
+    pub upload: Upload,
 }
 
 /// What happens to an entry now.
@@ -121,6 +130,7 @@ impl Scheduler {
     pub fn new(local_key: PeerKey) -> Self {
         Self {
             local_key,
+            join_number: INITIAL_JOIN_NUMBER,
             ..Self::default()
         }
     }
@@ -139,7 +149,7 @@ impl Scheduler {
         path: Path,
     ) -> RemoteId {
         match kind {
-            RemoteKind::Relay { .. } => self.announce_uplink(),
+            RemoteKind::Relay { .. } => self.join_site(),
             RemoteKind::Neighbor => self.await_neighbors(super::timing::CONNECTION_DELAY),
         }
         self.last_id += 1;
@@ -153,15 +163,16 @@ impl Scheduler {
             active: BTreeSet::new(),
             rate_limit: None,
             download_limit: None,
+            token: None,
             subscriptions: BTreeSet::new(),
             start_time: self.now,
             has_answered: false,
             timeouts: BTreeMap::new(),
             sent: SentMessages::default(),
-            is_streaming: false,
-            deferral_time: None,
+            upload: Upload::default(),
         };
         self.remotes.insert(id, remote);
+        self.update_join_offset();
         self.request_exchanges(id, repositories, Cause::Restart);
         self.handle_remote_change(kind != RemoteKind::Neighbor);
         id
@@ -170,10 +181,22 @@ impl Scheduler {
     /// Removes a remote. Later calls that name it have no effect.
     pub fn remove_remote(&mut self, id: RemoteId) {
         let remote = self.remotes.remove(&id);
-        if !self.remotes.values().any(Remote::is_relay) {
-            self.join_number = 0;
+        let is_relay = remote.as_ref().is_some_and(Remote::is_relay);
+        // A device that did not reach its relay, or has left the site, is not expected to lead again.
+        let has_failed = is_relay && remote.is_some_and(|remote| !remote.has_answered);
+        let has_left = !self.has_relay() && (has_failed || self.remotes.is_empty());
+        if has_left {
+            self.join_number = INITIAL_JOIN_NUMBER;
         }
-        self.handle_remote_change(remote.is_some_and(|remote| remote.is_relay()));
+        self.update_join_offset();
+        self.handle_remote_change(is_relay || has_left);
+    }
+
+    /// Records the `token` with which the relay `id` has just answered this device's own probe.
+    pub fn set_token(&mut self, id: RemoteId, token: Option<[u8; 8]>) {
+        if let Some(remote) = self.remotes.get_mut(&id) {
+            remote.token = token;
+        }
     }
 
     /// Records the lower of this device's upload and download limits for the remote `id`, in bytes per second.
@@ -181,6 +204,7 @@ impl Scheduler {
         if let Some(remote) = self.remotes.get_mut(&id) {
             remote.rate_limit = rate_limit;
         }
+        self.update_join_offset();
     }
 
     /// Records this device's download limit for the remote `id`, in bytes per second.
@@ -188,13 +212,14 @@ impl Scheduler {
         if let Some(remote) = self.remotes.get_mut(&id) {
             remote.download_limit = download_limit;
         }
+        self.update_join_offset();
     }
 
     /// Records that the remote `id` has answered, with a hello that states `kind`.
     pub fn record_hello(&mut self, id: RemoteId, kind: RemoteKind) {
         if let Some(remote) = self.remotes.get_mut(&id) {
             (remote.kind, remote.has_answered) = (kind, true);
-            self.wakeups.has_messages |= remote.is_streaming;
+            self.wakeups.has_messages |= remote.upload.state != Default::default();
         }
     }
 
@@ -273,13 +298,8 @@ impl Scheduler {
 
     /// Returns what the connection to the remote `id` does now. Call it after each input for that remote.
     pub fn poll_plan(&mut self, id: RemoteId) -> Plan {
-        self.join_site(id);
-        let timeout = self.update_deferral(id);
-        let mut plan = Plan {
-            timeout,
-            defers_offers: timeout.is_some(),
-            ..Plan::default()
-        };
+        let mut plan = Plan::default();
+        self.plan_upload(id, &mut plan);
         let active = self.remotes.get(&id).map(|remote| remote.active.clone());
         for repository in active.unwrap_or_default() {
             let decision = match self.remotes[&id].kind {
@@ -348,6 +368,10 @@ impl Scheduler {
         self.wakeups.remotes.extend(affected.map(|(id, _)| *id));
     }
 
+    pub(super) fn has_relay(&self) -> bool {
+        self.remotes.values().any(Remote::is_relay)
+    }
+
     pub(super) fn get_entry_mut(
         &mut self,
         id: RemoteId,
@@ -364,7 +388,7 @@ impl Remote {
 }
 
 impl Plan {
-    fn limit_timeout(&mut self, time: Duration) {
+    pub(super) fn limit_timeout(&mut self, time: Duration) {
         self.timeout = Some(self.timeout.map_or(time, |known| known.min(time)));
     }
 }

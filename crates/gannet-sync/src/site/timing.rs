@@ -4,14 +4,19 @@ use std::time::Duration;
 
 /// The interval at which a device that uses the uplink repeats its [`super::message::Message::Activity`].
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// The time allowed for a message to a neighbor on a busy machine.
+/// The time allowed for a message to a neighbor, and its answer, on a busy machine.
 pub(super) const MESSAGE_DELAY: Duration = Duration::from_millis(40);
 /// A returning local network counts as formed once no neighbor has connected for this long.
 pub(super) const CONNECTION_DELAY: Duration = Duration::from_millis(100);
 /// The longest wait for an mDNS query, its answer and a connection. Half a round trip of the uplink bounds it too.
 pub(super) const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 
-/// On a path with a shorter round trip, the detour through a neighbor takes about as long as a small transfer.
+/// A probe's answer takes the place of a neighbor's own probe for this long.
+pub(super) const MAX_ANSWER_AGE: Duration = Duration::from_secs(1);
+/// A neighbor's answer with a longer round trip is ignored, because the timeouts of a site grow with it.
+pub(super) const MAX_SHARED_ROUND_TRIP: Duration = Duration::from_secs(3);
+
+/// On a path with a shorter round trip, the wait for a site to form takes longer than a small transfer.
 const FAST_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The bytes per second that a timeout assumes of a path that was never measured.
 const ASSUMED_RATE: u64 = 4000;
@@ -28,7 +33,7 @@ pub struct Path {
 }
 
 impl Path {
-    /// Returns whether each device moves its small transfers by itself.
+    /// Returns whether each device moves its small transfers by itself while the site forms.
     pub fn is_fast(self) -> bool {
         self.round_trip < FAST_ROUND_TRIP
     }

@@ -3,7 +3,7 @@
 //! | The device | Path under 100 ms | Slower path |
 //! |---|---|---|
 //! | Leads | `Leader` at once | `Leader`, after its first exchanges with its neighbors |
-//! | Does not lead | `Limited`, and `Follower` if that is truncated | `Follower` |
+//! | Does not lead | `Follower`. While the site forms, `Limited` first. | `Follower` |
 //! | Has seen two leaders time out, or the relay declines `Follow` | `Alone` | `Alone` |
 
 use std::time::Duration;
@@ -24,17 +24,8 @@ use crate::session::ExchangeOptions;
 const MAX_PROGRESS_TIMEOUT_COUNT: u32 = 4;
 /// ...and the time to move this many bytes per missing operation.
 const OPERATION_ALLOWANCE_BYTES: u64 = 2048;
-/// Offers wait for a neighbor's streams for at most the time to move this many bytes.
-const STREAM_ALLOWANCE_BYTES: u64 = 256 * 1024;
 
 impl Scheduler {
-    /// Records whether the relay `id` has yet to answer a stream of blocks.
-    pub fn set_streaming(&mut self, id: RemoteId, is_streaming: bool) {
-        if let Some(remote) = self.remotes.get_mut(&id) {
-            (remote.is_streaming, self.wakeups.has_messages) = (is_streaming, true);
-        }
-    }
-
     /// Returns whether the relay `id` may send the changes of `repository` unasked, and records that it
     /// then does. A neighbor of a higher rank would get the same changes over the same uplink.
     pub fn try_subscribe(&mut self, id: RemoteId, repository: RepositoryId) -> bool {
@@ -68,17 +59,6 @@ impl Scheduler {
         }
     }
 
-    /// Returns until when offers to the remote `id` wait, if they do. The leader's stream usually has
-    /// the same roots, and the relay would request them a second time.
-    pub(super) fn update_deferral(&mut self, id: RemoteId) -> Option<Duration> {
-        let relay = (self.remotes.get(&id)).filter(|remote| remote.is_relay())?;
-        let (deadline, now) = (self.find_stream_deadline(relay), self.now);
-        let relay = self.remotes.get_mut(&id)?;
-        relay.deferral_time = (deadline > now).then(|| relay.deferral_time.unwrap_or(now));
-        let limit = relay.deferral_time? + relay.path.get_progress_timeout(STREAM_ALLOWANCE_BYTES);
-        Some(deadline.min(limit)).filter(|time| *time > now)
-    }
-
     /// Records that the follower of `repository` has advanced, and that `missing_count` operations are still missing.
     pub fn record_progress(&mut self, id: RemoteId, repository: &RepositoryId, missing_count: u64) {
         let now = self.now;
@@ -96,8 +76,7 @@ impl Scheduler {
 
     /// Returns until when the first flight to the remote `id` should wait for neighbors, if it should.
     /// An exchange that starts later takes a round trip more.
-    pub fn find_first_flight_time(&mut self, id: RemoteId) -> Option<Duration> {
-        self.join_site(id);
+    pub fn find_first_flight_time(&self, id: RemoteId) -> Option<Duration> {
         let remote = self.remotes.get(&id)?;
         let times = remote.active.iter().filter_map(|repository| {
             let State::Due(request) = remote.entries[repository].state else {
@@ -146,10 +125,12 @@ impl Scheduler {
         let (path, is_local) = (remote.path, remote.kind == RemoteKind::Neighbor);
         let entry = &remote.entries[repository];
         options.leader_flight_bytes = match role {
+            // What a leader has gained since its last exchange with a neighbor is usually new to that neighbor.
+            Role::Leader if is_local && entry.has_succeeded() => Some(path.get_flight_bytes()),
             _ if is_local => Some(0),
             Role::Leader | Role::Alone if entry.has_followed => Some(0),
             // A neighbor may have got its operations from the relay, so one segment precedes the tips.
-            Role::Leader if self.count_neighbors() > 0 && !path.is_fast() => match entry.state {
+            Role::Leader if self.count_neighbors() > 0 => match entry.state {
                 State::Due(request) if !request.is_required => Some(1),
                 _ => Some(path.get_flight_bytes()),
             },
@@ -182,27 +163,19 @@ impl Scheduler {
         {
             return Ok(Role::Alone);
         }
-        if self.join_number == 0 {
-            return Err(self.get_join_deadline(remote));
-        }
         let (path, entry) = (remote.path, &remote.entries[repository]);
         let (role, time) = match (self.find_leader(remote, repository), path.is_fast()) {
-            (None, true) => return Ok(Role::Leader),
-            (Some(_), true) if !request.exceeds_limit => {
+            (None, _) => (
+                Role::Leader,
+                self.find_lead_time(remote, repository, request),
+            ),
+            (Some(leader), true) if request.exceeds_limit || self.has_formed() => {
+                return Ok(follow_leader(leader.key));
+            }
+            (Some(_), true) => {
                 return Ok(Role::Limited(
                     path.get_direct_limit_bytes(self.count_neighbors() + 1),
                 ));
-            }
-            (Some(leader), true) => return Ok(follow_leader(leader.key)),
-            (None, false) if self.count_neighbors() == 0 => return Ok(Role::Leader),
-            (None, false) => {
-                // A neighbor may have taken the same join number.
-                let tie_deadline = self.join_time + MESSAGE_DELAY.max(path.round_trip / 16);
-                let deadline =
-                    request.first_time.max(self.join_time) + path.get_levelling_timeout();
-                let levelling_deadline =
-                    (self.is_levelling(repository)).then(|| deadline.max(self.catch_up_deadline));
-                (Role::Leader, levelling_deadline.max(Some(tie_deadline)))
             }
             (Some(leader), false) if request.is_required => return Ok(follow_leader(leader.key)),
             // Changes that nobody waits for share one request, after the leader has used the uplink.
@@ -224,6 +197,29 @@ impl Scheduler {
             time if time > self.now => Err(time),
             _ => Ok(role),
         }
+    }
+
+    /// Returns until when a device that would lead `repository` with `relay` waits for its neighbors, if it does.
+    fn find_lead_time(
+        &self,
+        relay: &Remote,
+        repository: &RepositoryId,
+        request: &Request,
+    ) -> Option<Duration> {
+        let (path, start_time) = (relay.path, relay.start_time);
+        let handover_deadline =
+            (self.expects_leader(repository)).then(|| start_time + MESSAGE_DELAY);
+        if path.is_fast() {
+            return handover_deadline;
+        }
+        let formation_deadline = self.formation_deadline.min(start_time + path.round_trip);
+        let levelling_deadline = self.is_levelling(repository).then(|| {
+            (request.first_time.max(formation_deadline) + path.get_levelling_timeout())
+                .max(self.catch_up_deadline)
+        });
+        handover_deadline
+            .max(levelling_deadline)
+            .max(Some(formation_deadline))
     }
 
     /// Keeps following while the leader makes progress, and otherwise passes to the next in rank.

@@ -14,7 +14,7 @@ impl Scheduler {
                 matches!(entry.state, State::Due(_))
                     || matches!(entry.get_role(), Some(Role::Follower(_)))
             };
-            remote.deferral_time.is_some() || remote.active.iter().any(is_waiting)
+            remote.upload.is_deferred() || remote.active.iter().any(is_waiting)
         })
     }
 }

@@ -66,6 +66,28 @@ fn save_in_another_repository_overtakes_requested_photographs_and_no_byte_is_sen
 }
 
 #[test]
+fn yielded_upload_sends_its_own_work_and_no_media() {
+    let (mut world, device, relay) = create_world(1);
+    let photograph = add_file(&mut world, [device; 2], 10, Media);
+    let connection = world.connect(device, relay, SHAPE);
+    world.run_for(3 * SECOND);
+    assert_eq!(world.get_upload_state(connection), Default::default());
+    world.set_upload_yielded(connection, true);
+    let sent_bytes = world.get_report(connection).sent_bytes;
+    world.run_for(15 * SECOND);
+    assert_eq!(world.get_report(connection).sent_bytes, sent_bytes);
+
+    let document = add_file(&mut world, [device; 2], 1, Document);
+    world.wait_until(|world| world.get_upload_state(connection).is_sending_work);
+    world.wait_for_file(relay, &document);
+    world.run_for(60 * SECOND);
+    assert_eq!(world.get_upload_state(connection), Default::default());
+    assert!(!world.is_complete(relay, &photograph));
+    world.set_upload_yielded(connection, false);
+    world.wait_for_file(relay, &photograph);
+}
+
+#[test]
 fn report_precedes_300_smaller_photographs_and_ends_the_work() {
     for is_upload in [true, false] {
         let (mut world, device, relay) = create_world(2);

@@ -12,6 +12,7 @@ mod verdicts;
 
 use std::{
     net::{IpAddr, Ipv4Addr},
+    pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -32,6 +33,7 @@ pub use fallback::ConnectionEnd;
 use fallback::Fallback;
 pub use options::{DialOptions, Persistence, Protocol, Route, RouteMemory};
 use probe::Answer;
+pub use probe::SharedAnswer;
 use prober::{Event, Prober};
 use race::{Race, RacePlan};
 use verdicts::Network;
@@ -59,6 +61,10 @@ pub struct Dialer {
     failure_count: u32,
     timeout_count: u32,
     neighbor_count: u64,
+    /// Whether the current connection, or the next, follows a [`SharedAnswer`].
+    is_answer_shared: bool,
+    /// Whether such a connection has failed since the last handshake, so that the neighbor may have another uplink.
+    has_shared_answer_failed: bool,
     /// How long the latest wait for an absent server took.
     previous_outage: Option<Duration>,
 }
@@ -158,6 +164,8 @@ impl Dialer {
             failure_count: 0,
             timeout_count: 0,
             neighbor_count: 0,
+            is_answer_shared: false,
+            has_shared_answer_failed: false,
             previous_outage: None,
         })
     }
@@ -208,6 +216,7 @@ impl Dialer {
             },
             observations: self.fallback.observations.clone(),
             probe_round_trip,
+            is_answer_shared: self.is_answer_shared,
         };
         let (reader, writer) =
             spawn_connection(|early_data| Race::run(plan, early_data, probe_result));
@@ -231,10 +240,12 @@ impl Dialer {
     /// Sends small probes until one is answered. The next connection uses that answer. `on_error`
     /// gets the cause once the server counts as unreachable, which takes at most `timeout`.
     /// Each notification of `probe_request` sends a probe at once, and keeps those that are under way.
+    /// `shared_answer` ends the wait too, unless an earlier one has led to no handshake.
     pub async fn wait_until_reachable(
         &mut self,
         timeout: Duration,
         probe_request: Option<&Notify>,
+        shared_answer: impl Future<Output = SharedAnswer>,
         on_error: impl FnOnce(TransportError),
     ) {
         let (mut prober, no_request) = (Prober::new(self.server.clone()), Notify::new());
@@ -244,6 +255,8 @@ impl Dialer {
         let start_time = Instant::now();
         let (mut deadline, mut on_error) =
             (Instant::now() + timeout.min(MAX_TIMEOUT), Some(on_error));
+        let mut shared_answer = pin!(shared_answer);
+        let mut accepts_shared_answer = !self.has_shared_answer_failed;
         let (last_socket, mut packet_count) = (self.server.last_socket.lock().take(), 0);
         loop {
             let socket = last_socket
@@ -256,9 +269,18 @@ impl Dialer {
                 }
             };
             let event = tokio::select! {
+                biased;
+                shared = &mut shared_answer, if accepts_shared_answer => {
+                    accepts_shared_answer = false;
+                    let Some(answer) = prober.get_udp_route().and_then(|route| Answer::from_shared(shared, route)) else {
+                        continue;
+                    };
+                    self.is_answer_shared = true;
+                    Ok(Event::Answered(answer))
+                }
                 event = timeout_at(deadline, prober.wait_for_event()) => event,
                 () = wait_for_request => {
-                    prober.get_udp_route().inspect(|route| prober.repeat_probe(*route, Instant::now()));
+                    prober.add_udp_probe();
                     continue;
                 }
             };
@@ -295,6 +317,13 @@ impl Dialer {
             .map(|(_, answer)| answer.round_trip)
     }
 
+    /// Returns the address token of that probe, if it was this dialer's own.
+    pub fn get_probe_token(&self) -> Option<[u8; 8]> {
+        let result = self.probe_result.lock();
+        let (_, answer) = result.as_ref().filter(|_| !self.is_answer_shared)?;
+        answer.udp_path.as_ref()?.get_token()
+    }
+
     /// Returns when that probe left, and how long after the previous one of its route.
     pub fn get_probe_times(&self) -> Option<(std::time::Instant, Option<Duration>)> {
         let result = self.probe_result.lock();
@@ -322,10 +351,12 @@ impl Dialer {
 
     /// Completes when the current connection should be replaced: UDP is throttled, TCP has failed
     /// its trial, a stream has replaced UDP for `udp_retry_delay`, the local address has changed, or the link has an outage.
-    pub async fn wait_for_protocol_change(
+    /// `wait_for_outage_report` completes when a neighbor has lost the server.
+    pub async fn wait_for_protocol_change<F: Future<Output = ()>>(
         &self,
         udp_retry_delay: Option<Duration>,
         probe_request: Option<&Notify>,
+        wait_for_outage_report: impl Fn() -> F,
     ) {
         let no_request = Notify::new();
         let probe_request = probe_request.unwrap_or(&no_request);
@@ -347,6 +378,7 @@ impl Dialer {
                     timing,
                     interval,
                     probe_request,
+                    wait_for_outage_report,
                 )
                 .await
             }
@@ -384,8 +416,12 @@ impl Dialer {
         let is_established = std::mem::take(&mut *self.server.timing.lock())
             .get_progress_timeout(Duration::ZERO)
             .is_some();
+        let was_answer_shared = std::mem::take(&mut self.is_answer_shared);
         if is_established {
             (self.failure_count, self.timeout_count) = (0, 0);
+            self.has_shared_answer_failed = false;
+        } else if was_answer_shared {
+            self.has_shared_answer_failed = true;
         } else {
             self.failure_count = self.failure_count.saturating_add(1);
             self.timeout_count = MAX_BACKOFF_EXPONENT

@@ -3,8 +3,12 @@
 //! A connection that survives an outage resumes when its retransmission timers have backed off,
 //! with a collapsed window and an outdated request. A new one needs two round trips.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
+use futures_util::{
+    FutureExt,
+    future::{FusedFuture, select},
+};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -27,16 +31,26 @@ const ALLOWANCE_DIVISOR: u32 = 4;
 /// Completes, with the length of the silence, once the server answers neither the connection with
 /// `counters` nor new probes. On a stream, it sends something at least every `keepalive_interval`.
 /// `probe_request` reports that the link has returned, so that no queue explains the unanswered probes.
-pub(super) async fn detect_outage(
+/// Each completion of `wait_for_report` says that a neighbor has lost the server. The probes then start at once,
+/// and no queue explains them either.
+pub(super) async fn detect_outage<F: Future<Output = ()>>(
     server: &Arc<Server>,
     counters: &ByteCounters,
     timing: &PathTiming,
     keepalive_interval: Duration,
     probe_request: &Notify,
+    wait_for_report: impl Fn() -> F,
 ) -> Duration {
     loop {
-        let (silence_start, received_bytes) =
-            wait_for_missing_answer(server, counters, timing, keepalive_interval).await;
+        let mut report = pin!(wait_for_report().fuse());
+        let (silence_start, received_bytes) = tokio::select! {
+            silence = wait_for_missing_answer(server, counters, timing, keepalive_interval) => silence,
+            () = &mut report => (Instant::now(), counters.get_bytes_received()),
+        };
+        // A handshake has its own timeouts.
+        if timing.get_progress_timeout(Duration::ZERO).is_none() {
+            continue;
+        }
         let Some(route) = server.memory.lock().route else {
             return pending().await;
         };
@@ -50,7 +64,10 @@ pub(super) async fn detect_outage(
         });
         let wait_for_deadline = async {
             sleep(PROBE_COUNT * interval).await;
-            timeout(queue_delay, probe_request.notified()).await
+            if !report.is_terminated() {
+                let request = pin!(probe_request.notified());
+                drop(timeout(queue_delay, select(request, report)).await);
+            }
         };
         let is_unanswered = tokio::select! {
             biased;
@@ -127,7 +144,7 @@ mod tests {
     use crate::{DialOptions, Dialer, Identity, timing::Allowance, url::RemoteUrl};
 
     #[tokio::test(start_paused = true)]
-    async fn probe_request_ends_the_wait_for_a_queue_but_not_the_first_probes() {
+    async fn probe_request_or_report_ends_the_wait_for_a_queue_but_not_the_first_probes() {
         let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let (address, identity) = (
             silent_socket.local_addr().unwrap(),
@@ -141,7 +158,14 @@ mod tests {
             delay: Duration::from_secs(80),
             ..Allowance::default()
         });
-        for (request_delay_ms, expected_seconds) in [(2500, 20..30), (10_000, 10..11)] {
+        // The first probes end at about 4 s, or 1.8 s after a report that precedes them.
+        for (request_delay_ms, report_delay_ms, expected_seconds) in [
+            (2500, 60_000, 20..30),
+            (10_000, 60_000, 10..11),
+            (60_000, 100, 1..2),
+            (60_000, 2500, 2..6),
+            (60_000, 8000, 8..9),
+        ] {
             let probe_request = Notify::new();
             let detection = detect_outage(
                 &dialer.server,
@@ -149,6 +173,7 @@ mod tests {
                 &timing,
                 Duration::from_secs(1),
                 &probe_request,
+                || sleep(Duration::from_millis(report_delay_ms)),
             );
             let (silence, ()) = tokio::join!(detection, async {
                 sleep(Duration::from_millis(request_delay_ms)).await;

@@ -22,7 +22,30 @@ pub(super) struct Answer {
     pub udp_path: Option<udp::ProbedPath>,
 }
 
+/// The answer to a UDP probe, with which another device behind the same uplink connects without a probe of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SharedAnswer {
+    /// The probe's round-trip time.
+    pub round_trip: Duration,
+    /// The server's token for the uplink's public address.
+    pub token: [u8; 8],
+}
+
 impl Answer {
+    /// Returns the answer that a probe of `route` would have had, if `route` is UDP.
+    pub fn from_shared(shared: SharedAnswer, route: Route) -> Option<Self> {
+        let Route::Udp(address) = route else {
+            return None;
+        };
+        Some(Self {
+            route,
+            probe_time: Instant::now().checked_sub(shared.round_trip)?,
+            round_trip: shared.round_trip,
+            stream: None,
+            udp_path: Some(udp::ProbedPath::open_with_token(address, shared.token).ok()?),
+        })
+    }
+
     /// Returns whether the kernel may have retransmitted the SYN, so that `round_trip` includes a wait.
     pub fn may_follow_retransmission(&self) -> bool {
         self.stream.is_some() && self.round_trip >= SYN_RETRANSMISSION_DELAY

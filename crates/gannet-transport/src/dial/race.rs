@@ -67,6 +67,8 @@ pub(super) struct RacePlan {
     pub throttled_period_limit: u32,
     pub observations: Arc<Observations>,
     pub probe_round_trip: Option<Duration>,
+    /// Whether only a neighbor says that the server is reachable, so that silence is no sign of a queue.
+    pub is_answer_shared: bool,
 }
 
 pub(super) struct Race {
@@ -151,6 +153,7 @@ impl Race {
     async fn wait_for_winner(mut self) -> Result<Established, TransportError> {
         loop {
             let has_deadline = self.flights.is_empty()
+                || self.plan.is_answer_shared
                 || self.plan.server.options.persistence == Persistence::Once;
             let tcp_time = self.waiting_tcp.as_ref().map(|(time, _)| *time);
             let check_time = self.silence_check.map(|(time, _)| time);

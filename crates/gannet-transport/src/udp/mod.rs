@@ -51,6 +51,20 @@ pub(super) struct ProbedPath {
     token: Option<AddressToken>,
 }
 
+impl ProbedPath {
+    /// Opens a path to `address` with the `token` that another device at the same public address has received.
+    pub fn open_with_token(address: SocketAddr, token: AddressToken) -> std::io::Result<Self> {
+        Ok(Self {
+            socket: open_socket(address)?,
+            token: Some(token),
+        })
+    }
+
+    pub fn get_token(&self) -> Option<AddressToken> {
+        self.token
+    }
+}
+
 /// Sends one probe to `address` and waits for its answer. Each probe has its own socket, so its
 /// port identifies the answer, and it follows a change of the local address.
 pub(super) async fn probe_path(

@@ -139,7 +139,9 @@ async fn valid_address_token_lets_the_server_send_30_kb_before_any_acknowledgeme
         )
         .unwrap();
         dialer
-            .wait_until_reachable(TIMEOUT, None, |error| panic!("{error}"))
+            .wait_until_reachable(TIMEOUT, None, std::future::pending(), |error| {
+                panic!("{error}")
+            })
             .await;
         let mut client = dialer.connect(TIMEOUT).await.unwrap();
         let mut server = listener.accept().await;
@@ -178,4 +180,48 @@ async fn every_protocol_counts_the_bytes_that_its_peer_has_acknowledged() {
             "{acknowledged_bytes} bytes over {protocol:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn shared_answer_replaces_the_probe_until_it_leads_to_no_handshake() {
+    use gannet_transport::{DialOptions, Dialer, RouteMemory};
+
+    let silent_socket = tokio::net::UdpSocket::bind(LOOPBACK).await.unwrap();
+    let url = create_url(silent_socket.local_addr().unwrap());
+    let options = DialOptions {
+        protocol: Protocol::Udp,
+        persistence: gannet_transport::Persistence::Always,
+        ..DialOptions::default()
+    };
+    let mut dialer = Dialer::new(
+        &url,
+        &create_client_identity(),
+        options,
+        RouteMemory::default(),
+    )
+    .unwrap();
+    let answer = gannet_transport::SharedAnswer {
+        round_trip: Duration::from_millis(30),
+        token: [7; 8],
+    };
+    dialer
+        .wait_until_reachable(TIMEOUT, None, async { answer }, drop)
+        .await;
+    assert_eq!(dialer.get_probe_round_trip(), Some(answer.round_trip));
+    assert_eq!(dialer.get_probe_token(), None);
+
+    let short_timeout = Duration::from_millis(200);
+    let mut connection = dialer.connect(short_timeout).await.unwrap();
+    let mut datagram = [0; 1500];
+    let length = silent_socket.recv(&mut datagram).await.unwrap();
+    assert!(
+        datagram[..length]
+            .windows(8)
+            .any(|bytes| bytes == answer.token)
+    );
+    assert!(connection.read_u8().await.is_err());
+    assert!(!dialer.record_end(gannet_transport::ConnectionEnd::Timeout));
+
+    let wait = dialer.wait_until_reachable(TIMEOUT, None, async { answer }, drop);
+    assert!(tokio::time::timeout(short_timeout, wait).await.is_err());
 }

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use gannet::DeviceSecret;
 use gannet_core::*;
 use gannet_sync::{
+    blocks::UploadState,
     session::{Access, Responder, Session},
     site::{
         Cause, ExchangeResult, Path, RemoteKind,
@@ -394,7 +395,10 @@ impl World {
                 repositories: prefixes.clone().map(|prefix| (prefix, 1)).collect(),
             },
             Message::Activity(Activity {
-                is_streaming: true,
+                upload: UploadState {
+                    has_unanswered_work: true,
+                    is_sending_work: true,
+                },
                 repositories: prefixes
                     .map(|prefix| (prefix, states[self.rng.random_range(0..states.len())]))
                     .collect(),

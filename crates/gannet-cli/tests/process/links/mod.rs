@@ -8,6 +8,7 @@ mod mirror;
 mod narrow;
 mod order;
 mod profiles;
+mod sites;
 mod time_shares;
 
 use std::{fs, net::IpAddr, process::Command, time::Duration};

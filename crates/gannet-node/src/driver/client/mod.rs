@@ -5,7 +5,7 @@ mod exchanges;
 use std::{
     collections::{BTreeSet, HashMap},
     future::pending,
-    mem::take,
+    mem::{replace, take},
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -57,10 +57,12 @@ struct Client<'a> {
     /// The site lane, until `site` is started.
     site_sender: Option<LaneSender>,
     path: Path,
+    /// The token in the answer to this device's own probe.
+    address_token: Option<[u8; 8]>,
     is_local: bool,
-    /// The last values that passed between `link` and `site`.
-    is_streaming: bool,
+    /// The last values that passed from `site` to `link`.
     defers_offers: bool,
+    yields_upload: bool,
     /// The repositories to start as soon as that is allowed.
     due: BTreeSet<RepositoryId>,
     /// The repositories that wait for another relay to finish them.
@@ -108,9 +110,18 @@ pub(super) async fn run_client(
         .filter(|rates| is_same_path && !rates.contains(&0));
     *plan.options.counters.remembered_capacities.lock() =
         [memory.upload_capacity, memory.download_capacity];
+    let token = dialer.get_probe_token();
     // The first flight is prepared while the socket connects.
     let session = async {
-        let result = run_initiator(context, endpoints, round_trip, capacity, flight_sender).await;
+        let result = run_initiator(
+            context,
+            endpoints,
+            round_trip,
+            capacity,
+            token,
+            flight_sender,
+        )
+        .await;
         let reason = result
             .as_ref()
             .err()
@@ -123,8 +134,14 @@ pub(super) async fn run_client(
         let udp_retry_delay = (context.policy == RetryPolicy::Live)
             .then(|| FALLBACK_TIMEOUT_FACTOR * plan.options.idle_timeout);
         let probe_request = context.node.site.as_ref().map(|site| &site.probe_request);
+        let wait_for_outage_report = || async {
+            match &context.node.site {
+                Some(site) => site.wait_for_outage_report(plan.url.pin).await,
+                None => pending().await,
+            }
+        };
         tokio::select! {
-            () = dialer.wait_for_protocol_change(udp_retry_delay, probe_request) => {}
+            () = dialer.wait_for_protocol_change(udp_retry_delay, probe_request, wait_for_outage_report) => {}
             () = context.wait_for_budget_change() => {}
             Some(()) = async { budget_grants?.await; Some(()) } => {}
             _ = token_index.changed() => {}
@@ -157,6 +174,7 @@ async fn run_initiator(
     endpoints: WireEndpoints,
     round_trip: Option<Duration>,
     capacity: Option<[u64; 2]>,
+    address_token: Option<[u8; 8]>,
     flight_sender: tokio::sync::oneshot::Sender<()>,
 ) -> Result<(), ConnectionError> {
     let (plan, node) = (&context.plan, &context.node);
@@ -217,9 +235,10 @@ async fn run_initiator(
             round_trip: round_trip.unwrap_or_default(),
             capacity,
         },
+        address_token,
         is_local,
-        is_streaming: false,
         defers_offers: false,
+        yields_upload: false,
         due: BTreeSet::new(),
         pending: HashMap::new(),
         pulling: BTreeSet::new(),
@@ -247,6 +266,7 @@ async fn run_initiator(
     }
     drop(flight_sender);
     let mut remote_hello = endpoints.remote_hello;
+    let mut upload_states = None;
     let mut failed_transfer = pin!(context.wait_for_failed_transfer());
     loop {
         if client.kind.is_some() || stored_info.has_nothing_to_push {
@@ -269,15 +289,20 @@ async fn run_initiator(
                 true => Expectation::Nothing,
                 false => Expectation::Progress,
             };
-        let shared_link =
-            (client.link.clone()).filter(|_| client.site.is_some() && client.is_device_at_relay());
+        if upload_states.is_none() && client.site.is_some() && client.is_device_at_relay() {
+            upload_states = client.link.as_ref().map(|link| link.watch_upload());
+        }
+        let wait_for_upload_state = async {
+            let states = upload_states.as_mut()?;
+            states.changed().await.ok()?;
+            Some(*states.borrow_and_update())
+        };
         tokio::select! {
             biased;
             error = &mut failed_transfer => return Err(error),
             Ok(hello) = &mut remote_hello, if !remote_hello.is_terminated() => client.handle_hello(&hello)?,
-            Some(()) = async { shared_link?.wait_for_streaming(!client.is_streaming).await; Some(()) } => {
-                client.is_streaming = !client.is_streaming;
-                client.site.iter().for_each(|site| site.update(|site, id| site.set_streaming(id, client.is_streaming)));
+            Some(state) = wait_for_upload_state => {
+                client.site.iter().for_each(|site| site.update(|site, id| site.set_upload_state(id, state)));
             }
             result = client.runner.wait_for_work(expectation) => result?,
             () = client.subscription.wait_for_change() => {}
@@ -371,7 +396,7 @@ impl Client<'_> {
                 service,
                 &self.context.plan,
                 kind,
-                self.path,
+                (self.path, self.address_token),
                 sender,
             ));
             self.due.clear();
@@ -393,13 +418,13 @@ impl Client<'_> {
             site.update(|site, id| site.record_progress(id, &repository, count));
         }
         let plan = site.poll_plan();
-        if let Some(link) = self
-            .link
-            .as_ref()
-            .filter(|_| plan.defers_offers != self.defers_offers)
-        {
-            self.defers_offers = plan.defers_offers;
-            link.set_offers_deferred(plan.defers_offers);
+        if let Some(link) = &self.link {
+            if replace(&mut self.defers_offers, plan.defers_offers) != plan.defers_offers {
+                link.set_offers_deferred(plan.defers_offers);
+            }
+            if replace(&mut self.yields_upload, plan.yields_upload) != plan.yields_upload {
+                link.set_upload_yielded(plan.yields_upload);
+            }
         }
         self.due.extend(plan.starts.iter().map(|(id, _)| *id));
         for (repository, options) in plan.restarts {

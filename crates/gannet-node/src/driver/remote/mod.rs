@@ -416,8 +416,14 @@ impl RemoteContext {
         let _wait = self.start_timer_span();
         loop {
             let report_error = |error: TransportError| self.report_failure(error.into());
+            let shared_answer = async {
+                match &self.node.site {
+                    Some(site) => site.wait_for_shared_answer(&self.plan.url.pin).await,
+                    None => std::future::pending().await,
+                }
+            };
             tokio::select! {
-                () = dialer.wait_until_reachable(self.plan.options.idle_timeout, probe_request, report_error) => return true,
+                () = dialer.wait_until_reachable(self.plan.options.idle_timeout, probe_request, shared_answer, report_error) => return true,
                 // Starting again probes every route at once.
                 () = self.sync_request.notified() => dialer.expire_resolution(),
                 () = self.wait_for_stop() => return false,
@@ -479,6 +485,12 @@ impl RemoteContext {
             let start_time = Instant::now();
             let mut result = self.run_connection(&dialer).await;
             if let (Ok(()), Some(timeout)) = (&result, dialer.get_outage()) {
+                let site = self
+                    .node
+                    .site
+                    .as_ref()
+                    .filter(|_| !self.plan.is_member_only);
+                site.inspect(|site| site.announce_outage(self.plan.url.pin));
                 (result, backoff) = (
                     Err(ConnectionError::Silent { timeout }),
                     self.create_backoff(),

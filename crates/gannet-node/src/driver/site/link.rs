@@ -38,11 +38,12 @@ impl SiteLink {
         service: Arc<SiteService>,
         plan: &RemotePlan,
         kind: RemoteKind,
-        path: Path,
+        (path, token): (Path, Option<[u8; 8]>),
         sender: LaneSender,
     ) -> Self {
         let (is_neighbor, wakeup) = (kind == RemoteKind::Neighbor, Arc::new(Notify::new()));
-        let query = service.discovery_query.get().filter(|_| !is_neighbor);
+        let query = (service.discovery_query.get())
+            .filter(|_| !is_neighbor && !service.update(|site| site.has_formed()));
         query.inspect(|query| query());
         let id = service.update(|site| {
             if query.is_some()
@@ -52,6 +53,7 @@ impl SiteLink {
                 site.await_discovery(path.round_trip);
             }
             let id = site.add_remote(plan.url.pin, plan.repositories.iter().copied(), kind, path);
+            site.set_token(id, token);
             let limits = [plan.options.upload_limit, plan.options.download_limit];
             site.set_rate_limit(id, limits.into_iter().flatten().min().map(u64::from));
             site.set_download_limit(id, plan.options.download_limit.map(u64::from));

@@ -15,7 +15,7 @@ use std::{
 
 use gannet_core::PeerKey;
 use gannet_sync::site::{Path, RemoteId, Scheduler};
-use gannet_transport::Timeline;
+use gannet_transport::{SharedAnswer, Timeline};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -36,6 +36,9 @@ pub struct SiteService {
     /// Signalled when a decision may have changed.
     wakeups: Mutex<HashMap<RemoteId, Arc<Notify>>>,
     root_wakeup: Notify,
+    answer_wakeup: Notify,
+    /// The relay that a neighbor has last reported as silent.
+    silent_relay: watch::Sender<PeerKey>,
     connection_count: AtomicU64,
     /// Signalled when there may be a new message for a neighbor.
     output: watch::Sender<()>,
@@ -59,6 +62,8 @@ impl SiteService {
             timeline,
             wakeups: Mutex::default(),
             root_wakeup: Notify::new(),
+            answer_wakeup: Notify::new(),
+            silent_relay: watch::Sender::default(),
             connection_count: AtomicU64::new(0),
             output: watch::Sender::new(()),
             probe_request: Notify::new(),
@@ -72,23 +77,25 @@ impl SiteService {
         service
     }
 
-    /// Sets the function that searches the local network. It is called whenever the uplink returns,
-    /// because the local network may have returned with it.
+    /// Sets the function that searches the local network. It is called whenever the uplink returns
+    /// to a device without earlier neighbors, because the local network may have returned with it.
     pub fn set_discovery_query(&self, query: impl Fn() + Send + Sync + 'static) {
         self.discovery_query.get_or_init(|| Box::new(query));
     }
 
-    /// Returns the number of neighbors that send their first flights into the same uplink. On a slow
-    /// path only the leader sends one, if the relay `can_follow`.
+    /// Returns the number of neighbors that send their first flights into the same uplink. Only the leader
+    /// sends one if the relay `can_follow`, except on a fast path while the site forms.
     pub fn count_senders(&self, round_trip: Duration, can_follow: bool) -> usize {
         let path = Path {
             round_trip,
             capacity: None,
         };
-        match path.is_fast() || !can_follow {
-            true => self.site.lock().count_neighbors(),
-            false => 0,
-        }
+        self.update(
+            |site| match (path.is_fast() && !site.has_formed()) || !can_follow {
+                true => site.count_neighbors(),
+                false => 0,
+            },
+        )
     }
 
     /// Records that this device may have joined another local network.
@@ -111,10 +118,42 @@ impl SiteService {
         if wakeups.has_roots {
             self.root_wakeup.notify_one();
         }
+        if wakeups.has_answers {
+            self.answer_wakeup.notify_waiters();
+        }
+        if let Some(relay) = wakeups.silent_relay {
+            self.silent_relay.send_replace(relay);
+        }
         if wakeups.has_messages {
             self.output.send_replace(());
         }
         value
+    }
+
+    /// Waits until a neighbor has passed on an answer of `relay`. It is cancel safe.
+    pub(super) async fn wait_for_shared_answer(&self, relay: &PeerKey) -> SharedAnswer {
+        loop {
+            let wakeup = self.answer_wakeup.notified();
+            if let Some(answer) = self.update(|site| site.find_shared_answer(relay)) {
+                return SharedAnswer {
+                    round_trip: answer.round_trip,
+                    token: answer.token,
+                };
+            }
+            wakeup.await;
+        }
+    }
+
+    /// Tells the neighbors that `relay` has stopped answering.
+    pub(super) fn announce_outage(&self, relay: PeerKey) {
+        self.update(|site| site.announce_outage(relay));
+    }
+
+    /// Waits until a neighbor reports that `relay` has stopped answering.
+    pub(super) async fn wait_for_outage_report(&self, relay: PeerKey) {
+        let mut receiver = self.silent_relay.subscribe();
+        // The sender is a field of `self`, so the wait cannot fail.
+        while receiver.changed().await.is_ok() && *receiver.borrow() != relay {}
     }
 
     /// Has every unreachable remote probed, because a neighbor has shown that a link works.

@@ -10,7 +10,7 @@ use gannet_core::{BlockId, RepositoryId, TransferClass, transfer::StoreRevision}
 
 use super::{Link, Shared};
 use crate::blocks::{
-    LinkError, LinkKind, OfferResult, PartyKind, StreamBudget,
+    LinkError, LinkKind, OfferResult, PartyKind, StreamBudget, UploadState,
     job::{Job, LinkCompletion},
     limits::{MAX_LATE_ROOTS, MAX_STREAM_BYTES, STREAM_PIECE_BYTES},
     message::{Message, StreamHeader},
@@ -119,6 +119,21 @@ impl Link {
     /// Returns whether the peer must read or answer a stream.
     pub fn has_open_stream(&self) -> bool {
         !self.streams.messages.is_empty() || !self.streams.unanswered.is_empty()
+    }
+
+    pub fn get_upload_state(&self) -> UploadState {
+        let has_work = self.offerer.has_outstanding_work();
+        UploadState {
+            has_unanswered_work: has_work || self.has_open_stream(),
+            is_sending_work: !self.streams.messages.is_empty()
+                || (has_work && !self.server.is_idle()),
+        }
+    }
+
+    /// Returns the next answer to a request, unless it has to yield to a neighbor's work.
+    pub fn poll_data(&mut self) -> Option<Message> {
+        let may_send = !self.server.is_yielded || self.offerer.has_outstanding_work();
+        may_send.then(|| self.server.poll_message())?
     }
 
     pub fn poll_stream(&mut self) -> Option<Message> {

@@ -691,7 +691,7 @@ impl Offerer {
             && !(self.refused_work.iter()).any(|repository| self.refusals.contains_key(repository))
             && self.needed.is_empty()
             && !self.is_rebuilding
-            && !self.outstanding.has_class(TransferClass::is_work)
+            && !self.has_outstanding_work()
             && self
                 .queue
                 .get_first_class()
@@ -707,6 +707,11 @@ impl Offerer {
     /// Returns whether a receipt is due.
     pub fn has_outstanding(&self) -> bool {
         self.outstanding.len() > 0
+    }
+
+    /// Returns whether a receipt is due for a root of the classes 0 to 2.
+    pub fn has_outstanding_work(&self) -> bool {
+        self.outstanding.has_class(TransferClass::is_work)
     }
 
     pub fn has_parked(&self) -> bool {

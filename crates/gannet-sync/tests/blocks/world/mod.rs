@@ -369,6 +369,17 @@ impl World {
         });
     }
 
+    pub fn set_upload_yielded(&mut self, connection: usize, is_yielded: bool) {
+        self.update_end(connection, 0, |engine, link| {
+            engine.set_upload_yielded(link, is_yielded)
+        });
+    }
+
+    pub fn get_upload_state(&self, connection: usize) -> gannet_sync::blocks::UploadState {
+        let end = &self.connections[connection].ends[0];
+        (self.nodes[end.node].engine).get_upload_state(end.link.unwrap())
+    }
+
     /// Holds back, or releases, every message of a connection, without telling either end.
     pub fn set_silent(&mut self, connection: usize, is_silent: bool) {
         self.connections[connection].is_silent = is_silent;

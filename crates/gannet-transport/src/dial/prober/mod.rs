@@ -165,6 +165,16 @@ impl Prober {
         (candidate.probe_time, candidate.earliest_time) = (None, time);
     }
 
+    /// Sends a UDP probe now, outside the schedule. Neighbors that all do so keep their different phases.
+    pub fn add_udp_probe(&mut self) {
+        if let Some(route) = self.get_udp_route() {
+            let scheduled_time = self.get_candidate(route).probe_time;
+            self.start_probe(route, Instant::now());
+            let probe_time = &mut self.get_candidate(route).probe_time;
+            *probe_time = scheduled_time.or(*probe_time);
+        }
+    }
+
     /// Records that a first flight left on `route`, which takes the place of its next probe.
     pub fn record_flight(&mut self, route: Route) {
         let now = Instant::now();

@@ -5,12 +5,12 @@
 //! Otherwise an update destroys an edit, or what power loss leaves of the file is committed as one.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     io,
 };
 
 use gannet_core::codec::Writer;
-use gannet_model::TreePath;
+use gannet_model::{FileSet, TreePath};
 use gannet_platform::{FileUse, Flush, FlushRequest, SQLITE_SIDE_FILE_SUFFIXES, vfs::File};
 
 use super::{
@@ -108,6 +108,17 @@ impl Workdir {
                 failures.insert(path.clone(), error.to_string());
             }
         }
+        // A part that lost its record alone would be committed against another base than the rest of its set.
+        let failed_sets: HashMap<_, _> = (failures.iter())
+            .filter_map(|(path, error)| Some((FileSet::find(path)?, error)))
+            .collect();
+        let parts = paths.iter().filter_map(|&path| {
+            Some((
+                path.clone(),
+                failed_sets.get(&FileSet::find(path)?)?.to_string(),
+            ))
+        });
+        failures.extend(Vec::from_iter(parts));
         failures
     }
 
@@ -236,7 +247,7 @@ impl Locked<'_> {
         }
         let (clock_ns, mut update) = (self.read_clock_ns()?, StateUpdate::default());
         let mut directories = DirectoryCache::new(&workdir.root);
-        for path in paths {
+        for path in paths.iter().cloned() {
             if let (None, Some(record)) =
                 (state.get_record(&path)?, state.get_removed_record(&path)?)
                 && let Ok(Some(Node::File(stat))) = directories.get_node(&path)
@@ -249,6 +260,12 @@ impl Locked<'_> {
                 }
             }
         }
+        let intact_paths = HashSet::<_>::from_iter(update.list_present_paths());
+        let changed_paths = paths.iter().filter(|path| !intact_paths.contains(path));
+        let changed_sets =
+            HashSet::<_>::from_iter(changed_paths.filter_map(|path| FileSet::find(path)));
+        (update.records)
+            .retain(|(path, _)| FileSet::find(path).is_none_or(|set| !changed_sets.contains(&set)));
         let failures = workdir.sync_paths(&Vec::from_iter(update.list_present_paths()));
         (update.records).retain(|(path, _)| !failures.contains_key(path));
         update.set_suspended_paths(failures.keys());

@@ -121,6 +121,8 @@ impl Workdir {
                     .map(|content| *content.get_digest());
                 let repository = &self.repository;
                 if self.deferred_updates.contains(&task.path, digests)
+                    // A conflict copy and the file that takes its name have no common history.
+                    || record.base.source_path != entry.base.source_path
                     || !(repository.load_version_graph(&repository.get_tree()?, &record.base)?)
                         .is_linear_update(&record.base.versions, &entry.base.versions)
                         && repository

@@ -700,6 +700,15 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
     for (path, reason) in &update.pending {
         defer.execute((path.as_str(), reason))?;
     }
+    // A conflict copy that appears and disappears between two cursors is in no list of changed paths.
+    let has_cursor =
+        (update.variables.iter()).any(|(variable, _)| matches!(variable, Variable::CheckoutCursor));
+    for (path, record) in update.records.iter().filter(|_| !has_cursor) {
+        if (record.as_ref()).is_some_and(|record| record.base.source_path != *path) {
+            (connection.prepare_cached("INSERT OR IGNORE INTO pending VALUES (?, NULL)")?)
+                .execute([path.as_str()])?;
+        }
+    }
     for (path, state) in &update.directories {
         match state {
             Some(state) => (connection.prepare_cached("REPLACE INTO directories VALUES (?, ?)")?)

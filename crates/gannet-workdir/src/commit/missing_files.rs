@@ -102,7 +102,12 @@ impl Committer<'_> {
             {
                 // An editor that saves by renaming was between its two renames.
                 Ok(Some(Node::File(_))) if !is_name_folding => continue,
-                Err(error) if !is_absent(&error) => continue,
+                Err(error) if !is_absent(&error) => {
+                    let (path, reason) =
+                        (path.to_string(), SkipReason::Unreadable(error.to_string()));
+                    self.report.skipped.push(SkippedPath { path, reason });
+                    continue;
+                }
                 _ => {}
             }
             if let Some(reason) = rename_targets.find_reason(&path, &record) {

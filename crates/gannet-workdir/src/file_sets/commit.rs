@@ -1,6 +1,6 @@
 //! Commits all parts of a set, or none.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gannet_model::{FileSet, TreePath};
 
@@ -9,6 +9,7 @@ use crate::{
     Locked, Result, SkipReason, SkippedPath,
     examine::{Alternatives, ExaminationResult, Examiner},
     filesystem::{DirectoryCache, FileStat, Node, split_path},
+    record::Record,
     saves::StaleBase,
     scan::{Candidate, Scan},
 };
@@ -60,6 +61,49 @@ impl Locked<'_> {
         }
         (scan.candidates).retain(|candidate| !deferred_paths.contains(&candidate.path));
         (scan.missing).retain(|(path, _)| !deferred_paths.contains(path));
+        let changed = (scan.candidates.iter_mut())
+            .filter_map(|part| Some((&part.path, part.record.as_mut()?)));
+        let missing = scan
+            .missing
+            .iter_mut()
+            .map(|(path, record)| (&*path, record));
+        self.complete_part_bases(changed.chain(missing))
+    }
+
+    /// Gives each of `files` that is a part of a set the base of that set. A checkout records the new base of
+    /// a part whose content stays only after it has installed the others, and may have been interrupted.
+    fn complete_part_bases<'a>(
+        &self,
+        files: impl Iterator<Item = (&'a TreePath, &'a mut Record)>,
+    ) -> Result<()> {
+        let mut sets = BTreeMap::<_, Vec<_>>::new();
+        for (path, record) in files {
+            if let Some(set) = FileSet::find(path) {
+                sets.entry(set).or_default().push((path, record));
+            }
+        }
+        for (set, parts) in sets {
+            let bases = parts.iter().map(|(_, record)| &record.base.versions);
+            let newest = bases
+                .max_by_key(|versions| versions.iter().max())
+                .cloned()
+                .unwrap_or_default();
+            let has_main_part = parts.iter().any(|(path, _)| set.is_main(path));
+            for (_, record) in parts {
+                if let (true, [version]) = (has_main_part, &newest[..])
+                    && !record.base.versions.contains(version)
+                    && let repository = &self.workdir.repository
+                    && let Some(entry) = repository.find_version(
+                        &repository.get_tree()?,
+                        &record.base.source_path,
+                        version,
+                    )?
+                    && record.has_content_of(&entry)
+                {
+                    record.base.versions = newest.clone();
+                }
+            }
+        }
         Ok(())
     }
 

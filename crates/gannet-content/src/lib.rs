@@ -40,7 +40,7 @@ pub use local_copy::{ReadAt, read_from_local_copy};
 pub use matcher::ChunkMatcher;
 #[cfg(any(test, fuzzing))]
 pub(crate) use memory_blocks::MemoryBlocks;
-pub use pool::get_thread_pool;
+pub use pool::{get_thread_pool, set_thread_pool};
 pub use reader::read_blocks;
 pub use rebuild::{TrialSink, list_retained_blocks, rebuild_blocks, rebuild_moved_blocks};
 pub use storage::{BlockSink, BlockSource};

@@ -10,7 +10,8 @@ mod byzantine_peer;
 mod connection;
 mod convergence;
 mod custody;
-mod directories;
+mod determinism;
+pub mod directories;
 mod events;
 mod faults;
 mod node;
@@ -20,6 +21,7 @@ mod trees;
 mod world;
 
 pub use custody::{run_custody_seed, run_theft_seed};
+pub use determinism::run_reproducibly;
 pub use directories::run_directory_seed;
 pub use oracle::Violation;
 pub use world::Counters;

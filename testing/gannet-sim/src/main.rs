@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use rayon::prelude::*;
 
 /// Runs the seeded simulation and checks Gannet's promises.
 #[derive(Parser)]
@@ -16,6 +17,9 @@ struct Arguments {
     /// Runs only the first seed, and prints each step.
     #[arg(long)]
     trace: bool,
+    /// Runs all seeds, and prints each violation instead of the counts.
+    #[arg(long, conflicts_with = "trace")]
+    keep_going: bool,
     /// Simulates content and its custody instead of sessions.
     #[arg(long)]
     custody: bool,
@@ -32,6 +36,7 @@ fn main() -> ExitCode {
         seed,
         count,
         trace,
+        keep_going,
         custody,
         directories,
         theft,
@@ -45,9 +50,17 @@ fn main() -> ExitCode {
     } else {
         gannet_sim::run_seed
     };
+    let seeds = seed..seed.saturating_add(count);
+    if keep_going {
+        let failures = seeds
+            .into_par_iter()
+            .filter_map(|seed| gannet_sim::run_seeds(seed..seed + 1, simulate).err());
+        let print = |(seed, violation)| println!("violation at seed {seed}: {violation}");
+        return ExitCode::from(u8::from(failures.map(print).count() > 0));
+    }
     let result = match trace {
         true => simulate(seed, true).map_err(|violation| (seed, violation)),
-        false => gannet_sim::run_seeds(seed..seed.saturating_add(count), simulate),
+        false => gannet_sim::run_seeds(seeds, simulate),
     };
     match result {
         Ok(counters) => {

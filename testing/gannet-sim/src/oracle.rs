@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gannet::TreePath;
 use gannet_core::{
     HashedSegment, History, OperationId, Origin, PeerKey, RepositoryId, Signature, StorageError,
     scan_segments,
@@ -78,19 +77,22 @@ pub enum Violation {
     RecordLost { node: NodeIndex, record: u32 },
     /// Conflict copies are bounded.
     #[error("{path:?} has {count} live versions, more than devices and stale saves")]
-    TooManyVersions { path: TreePath, count: usize },
+    TooManyVersions { path: String, count: usize },
     /// Users who take turns get no conflict.
     #[error("the turn of node {node} made a conflict in {path:?}")]
-    NeedlessConflict { node: NodeIndex, path: TreePath },
+    NeedlessConflict { node: NodeIndex, path: String },
     /// Deleting conflict copies never deletes the file.
     #[error("node {node} lacks {path:?}, which no user deleted")]
-    PathEmptied { node: NodeIndex, path: TreePath },
+    PathEmptied { node: NodeIndex, path: String },
     /// A version is a state that its application could open.
     #[error("node {node} has parts of different saves beside {path:?}")]
-    MixedFileSet { node: NodeIndex, path: TreePath },
-    /// A resolution can give a row's key to another row, so it must wait until the database is closed.
-    #[error("node {node} allows a resolution to update the open database {path}")]
-    ResolutionInOpenDatabase { node: NodeIndex, path: TreePath },
+    MixedFileSet { node: NodeIndex, path: String },
+    /// No crash or error leaves a partial file.
+    #[error("node {node} has a torn file {path:?}")]
+    TornFile { node: NodeIndex, path: String },
+    /// No crash or error looks like an edit.
+    #[error("node {node} commits an operation although its user has changed nothing")]
+    PhantomEdit { node: NodeIndex },
     /// A directory catches up once nothing is in the way.
     #[error("the working directory of node {node} differs from its tree")]
     DirectoryDiffers { node: NodeIndex },
@@ -120,6 +122,12 @@ impl From<StorageError> for Violation {
 impl From<gannet::ModelError> for Violation {
     fn from(error: gannet::ModelError) -> Self {
         gannet::LocalError::from(error).into()
+    }
+}
+
+impl From<gannet::workdir::WorkdirError> for Violation {
+    fn from(error: gannet::workdir::WorkdirError) -> Self {
+        Self::Error(error.to_string())
     }
 }
 

@@ -243,31 +243,6 @@ impl Replica {
         }))?;
         Ok(self.tree.list_files(None)?)
     }
-
-    pub fn load_version_graph(&mut self, base: &Base) -> Result<VersionGraph, Violation> {
-        let state = self.get_state();
-        Ok((self.tree).load_version_graph(
-            &self.history,
-            &state,
-            self.author.get_keyring(),
-            base,
-        )?)
-    }
-
-    pub fn find_version(
-        &mut self,
-        path: &TreePath,
-        version: &VersionRef,
-    ) -> Result<Option<FileEntry>, Violation> {
-        let state = self.get_state();
-        Ok((self.tree).find_version(
-            &self.history,
-            &state,
-            self.author.get_keyring(),
-            path,
-            version,
-        )?)
-    }
 }
 
 impl<F: Fn(&TreePath) -> Option<HeldFile>> BaseSource for Bases<'_, F> {

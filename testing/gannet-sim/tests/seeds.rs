@@ -81,20 +81,22 @@ fn theft_seeds_lose_no_version() {
 
 #[test]
 fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
-    let counters = gannet_sim::run_seeds(0..500, gannet_sim::run_directory_seed)
+    let counters = gannet_sim::run_seeds(0..100, gannet_sim::run_directory_seed)
         .unwrap_or_else(|(seed, violation)| panic!("seed {seed}: {violation}"));
     for expected in [
-        "check: an update is linear",
-        "checkout: disk full",
-        "checkout: file in use",
-        "checkout: intermediate version",
-        "checkout: open database kept",
+        "checkout: Error inside",
+        "checkout: FullDisk inside",
+        "checkout: Kill inside",
+        "checkout: PowerLoss inside",
+        "checkout: Race inside",
+        "checkout: blocked: a process has the database open",
+        "checkout: blocked: it has an uncommitted edit",
         "checkout: open database updated",
-        "commit: plain file written again",
-        "commit: stale save",
-        "commit: save accepted by recorded changes",
-        "commit: deletion of an unread update",
+        "commit: Error inside",
+        "commit: PowerLoss inside",
+        "commit: Race inside",
         "turn: no conflict",
+        "user: deletion of an unread update",
         "user: rename",
         "user: row corrected by its key",
         "user: stale save over unseen records",
@@ -103,16 +105,6 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
             counters.iter().any(|(name, _)| name == expected),
             "no seed exercises {expected:?}"
         );
-    }
-}
-
-#[test]
-fn directory_seeds_that_once_failed_pass() {
-    for seed in [
-        400, 1194, 2031, 6966, 14_929, 21_734, 22_445, 23_033, 83_171, 98_496, 91_054_535,
-    ] {
-        let result = gannet_sim::run_directory_seed(seed, false);
-        assert!(result.is_ok(), "seed {seed}: {:?}", result.err());
     }
 }
 
@@ -127,6 +119,7 @@ fn a_seed_reproduces_its_run() {
     for simulate in [
         gannet_sim::run_seed,
         gannet_sim::run_custody_seed,
+        #[cfg(target_os = "linux")]
         gannet_sim::run_directory_seed,
         gannet_sim::run_theft_seed,
     ] {

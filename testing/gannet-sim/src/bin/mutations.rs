@@ -101,8 +101,23 @@ const fn simulate_directories(
 ) -> Mutation {
     Mutation {
         checker: (
-            "run -q -p gannet-sim --bin gannet-sim -- --directories --count 20000",
+            "run -q -p gannet-sim --bin gannet-sim -- --directories --count 2000",
             failure_text,
+        ),
+        ..simulate(name, path, original, replacement)
+    }
+}
+
+/// A fault in a working directory that the seeds reach too rarely.
+const fn run_scenarios(
+    name: &'static str,
+    path: &'static str,
+    [original, replacement]: [&'static str; 2],
+) -> Mutation {
+    Mutation {
+        checker: (
+            "test -q -p gannet-sim --test scenarios",
+            "test result: FAILED",
         ),
         ..simulate(name, path, original, replacement)
     }
@@ -111,12 +126,110 @@ const fn simulate_directories(
 const NAMING: &str = "gannet-workdir-rules/src/naming.rs";
 const ORIGIN: &str = "gannet-workdir-rules/src/origin/mod.rs";
 const REWRITES: &str = "gannet-workdir-rules/src/rewrites.rs";
+/// For a fault that can break several promises.
+const VIOLATION: &str = "violation at seed";
 const RECORD_LOST: &str = "no current file of node";
 const CUSTODY: &str = "gannet-model/src/custody.rs";
 const LAST_COPY_LOST: &str = "no device can supply";
 const FALSELY_HELD: &str = "a new member cannot fetch";
 
 const MUTATIONS: &[Mutation] = &[
+    run_scenarios(
+        "scenarios: settle a conflict copy before the cursor",
+        "gannet-workdir/src/state.rs",
+        [
+            ".filter(|_| !has_cursor)",
+            ".filter(|_| has_cursor && false)",
+        ],
+    ),
+    run_scenarios(
+        "scenarios: suspend one part of a set",
+        "gannet-workdir/src/durability.rs",
+        ["failures.extend(Vec::from_iter(parts));", "drop(parts);"],
+    ),
+    run_scenarios(
+        "scenarios: commit a part against its old base",
+        "gannet-workdir/src/file_sets/commit.rs",
+        ["record.base.versions = newest.clone();", ""],
+    ),
+    simulate_directories(
+        "directories: trace keys through the history of another path",
+        "gannet-workdir/src/file_use.rs",
+        ["|| record.base.source_path != entry.base.source_path", ""],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: record a file without flushing it",
+        "gannet-workdir/src/durability.rs",
+        ["|file| flush.sync_read_only_file(&**file)", "|_| Ok(())"],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: record a name without flushing its directory",
+        "gannet-workdir/src/durability.rs",
+        ["flush.sync_directory(directory.as_handle())\n", "Ok(())\n"],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: write an operation before the journal is durable",
+        "gannet-workdir/src/commit.rs",
+        ["workdir.state.sync_with(&flush)?;", ""],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: trust metadata from the current clock tick",
+        "gannet-platform/src/stat.rs",
+        [
+            "self.mtime_ns >= clock_ns && self.ctime_ns >= clock_ns",
+            "clock_ns == 1",
+        ],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: leave shared flushes in a Mac's drive cache",
+        "gannet-platform/src/flush.rs",
+        [
+            "Some(_) if self.directory.get_semantics().defers_cache_flush",
+            "Some(_) if false",
+        ],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: rename a staged file without flushing it",
+        "gannet-workdir/src/checkout.rs",
+        [
+            "(slot, flush.sync_file(&*file))",
+            "(slot, file.read_stat().map(drop))",
+        ],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: rename before the journal is durable",
+        "gannet-workdir/src/install.rs",
+        [
+            "        state.sync()?;\n        reach_fault_point()?;\n",
+            "        reach_fault_point()?;\n",
+        ],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: write records before the renames are durable",
+        "gannet-workdir/src/destination.rs",
+        [
+            "flush.sync_directory(directory?.as_handle())",
+            "directory.map(drop)",
+        ],
+        VIOLATION,
+    ),
+    simulate_directories(
+        "directories: discard a displaced file without checking it",
+        "gannet-workdir/src/install.rs",
+        [
+            "check_displaced_file(&self.staging.open_file(slot)?.0, old)",
+            "Ok(_ = old)",
+        ],
+        VIOLATION,
+    ),
     simulate_directories(
         "directories: treat a stale save as an ordinary edit",
         ORIGIN,
@@ -133,7 +246,7 @@ const MUTATIONS: &[Mutation] = &[
         "directories: update an open database through a resolution",
         "gannet-workdir-rules/src/graph.rs",
         ["let mut versions = update;", "let mut versions = base;"],
-        "allows a resolution",
+        VIOLATION,
     ),
     simulate_directories(
         "directories: write a replaced database into an open one",

@@ -1,18 +1,29 @@
 //! The records that simulated users save, and their bytes in each file format.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+};
 
-use gannet_core::BlockId;
+use gannet_memfs::{Actor, Machine, Profile};
+use gannet_platform::vfs;
+use rand::{RngExt, SeedableRng, distr::Alphanumeric};
+use rusqlite::{Connection, OpenFlags};
 
-const PAGE_BYTES: usize = 4096;
+use crate::Rng;
+
+const TABLE_HEADER: &str = "observation,record,note\n";
+const SHAPE_HEADER_WORDS: usize = 25;
+const DBASE_HEADER_BYTES: usize = 97;
+const DBASE_ROW_BYTES: usize = 17;
 
 /// One observation. A correction keeps `key` and `observation`, and is a new record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Row {
-    /// Its rowid in a database, which two devices may give to different observations.
-    pub key: u8,
+    /// Its rowid in a database, which two devices may give to different observations. Other formats store none.
+    pub key: u32,
     pub observation: u32,
-    /// Unique in a run.
+    /// Unique in a run. A shapefile's geometry does not store it.
     pub record: u32,
 }
 
@@ -20,16 +31,21 @@ pub(super) struct Row {
 pub(super) struct Dataset {
     pub rows: Vec<Row>,
     /// The highest key so far, as `AUTOINCREMENT` keeps it.
-    pub last_key: u8,
+    pub last_key: u32,
 }
 
-/// The content of one file.
-#[derive(Debug)]
-pub(super) struct Blob {
-    pub root: BlockId,
-    pub bytes: Vec<u8>,
-    /// Of a shapefile's geometry, only the observations are meaningful.
-    pub dataset: Dataset,
+/// The main file of a database, its write-ahead log and its rollback journal.
+pub(super) type DatabaseFiles = [Option<Vec<u8>>; 3];
+pub(super) const DATABASE_SUFFIXES: [&str; 3] = ["", "-wal", "-journal"];
+
+/// Converts between datasets and files.
+pub(super) struct Codec {
+    /// The size of each row's note. Large ones move a table from its operation into blocks.
+    pub note_bytes: usize,
+    pub uses_wal: bool,
+    /// Holds the databases that are being converted.
+    scratch: Machine,
+    decoded_databases: HashMap<DatabaseFiles, Option<Dataset>>,
 }
 
 impl Dataset {
@@ -37,27 +53,12 @@ impl Dataset {
         self.rows.iter().map(|row| row.record).collect()
     }
 
-    /// Returns the content of the file at `path` that holds this dataset, or its part of it.
-    pub fn encode(&self, path: &str) -> Rc<Blob> {
-        let rows = self.rows.iter();
-        let bytes = match path.rsplit('.').next() {
-            Some("gpkg") => self.encode_database(),
-            Some("dbf") => self.encode_dbase(),
-            Some("shp") => self.encode_shapes(),
-            _ => {
-                let lines = rows.map(|row| format!("{},{}\n", row.observation, row.record));
-                format!("observation,record\n{}", String::from_iter(lines)).into_bytes()
-            }
-        };
-        Rc::new(Blob {
-            root: BlockId(gannet::content::compute_digest(&bytes)),
-            bytes,
-            dataset: self.clone(),
-        })
+    pub fn list_observations(&self) -> Vec<u32> {
+        self.rows.iter().map(|row| row.observation).collect()
     }
 
     fn encode_shapes(&self) -> Vec<u8> {
-        let mut words = vec![0; 25];
+        let mut words = vec![0; SHAPE_HEADER_WORDS];
         (words[0], words[6]) = (9994, 50 + 6 * self.rows.len() as u32);
         for (row, number) in self.rows.iter().zip(1..) {
             words.extend([number, 2, row.observation]);
@@ -66,45 +67,193 @@ impl Dataset {
     }
 
     fn encode_dbase(&self) -> Vec<u8> {
-        let mut bytes = vec![0; 3 * 32 + 1];
-        (bytes[0], bytes[4], bytes[8], bytes[10]) = (3, self.rows.len() as u8, 97, 17);
+        let mut bytes = vec![0; DBASE_HEADER_BYTES];
+        (bytes[0], bytes[4], bytes[8], bytes[10]) = (
+            3,
+            self.rows.len() as u8,
+            DBASE_HEADER_BYTES as u8,
+            DBASE_ROW_BYTES as u8,
+        );
         (bytes[32 + 16], bytes[64 + 16], bytes[96]) = (8, 8, b'\r');
         for row in &self.rows {
             bytes.extend(format!(" {:8}{:8}", row.observation, row.record).bytes());
         }
         bytes
     }
+}
 
-    /// Returns an SQLite database with a page for the schema, the table and `sqlite_sequence`.
-    fn encode_database(&self) -> Vec<u8> {
-        let schema = [&[5, 23, 15, 15, 1][..], b"tablett", &[2]].concat();
-        let sequence_schema = [&[5, 23, 43, 15, 1][..], b"tablesqlite_sequencet", &[3]].concat();
-        let mut bytes = encode_leaf_page(100, [(1, schema), (2, sequence_schema)].into_iter());
-        bytes[..18].copy_from_slice(b"SQLite format 3\0\x10\0");
-        let rows = self.rows.iter().map(|row| {
-            let values = [row.observation, row.record].map(u32::to_be_bytes);
-            (row.key, [&[4, 0, 4, 4][..], values.as_flattened()].concat())
-        });
-        bytes.extend(encode_leaf_page(0, rows));
-        let sequence = (1, vec![3, 15, 1, b't', self.last_key]);
-        bytes.extend(encode_leaf_page(0, [sequence].into_iter()));
-        bytes
+impl Codec {
+    pub fn new(note_bytes: usize, uses_wal: bool) -> Self {
+        Self {
+            note_bytes,
+            uses_wal,
+            scratch: Machine::new(Profile::LINUX),
+            decoded_databases: HashMap::new(),
+        }
+    }
+
+    pub fn format_note(&self, record: u32) -> String {
+        let characters = Rng::seed_from_u64(record.into()).sample_iter(Alphanumeric);
+        characters.take(self.note_bytes).map(char::from).collect()
+    }
+
+    /// Returns the content of the file at `path` that holds `dataset`, or its part of it.
+    pub fn encode(&self, path: &str, dataset: &Dataset) -> Vec<u8> {
+        match path.rsplit('.').next() {
+            Some("gpkg") => {
+                (self.encode_database(dataset)).expect("the scratch machine has no faults")
+            }
+            Some("dbf") => dataset.encode_dbase(),
+            Some("shp") => dataset.encode_shapes(),
+            _ => {
+                let lines = dataset.rows.iter().map(|row| {
+                    format!(
+                        "{},{},{}\n",
+                        row.observation,
+                        row.record,
+                        self.format_note(row.record)
+                    )
+                });
+                (TABLE_HEADER.to_owned() + &String::from_iter(lines)).into_bytes()
+            }
+        }
+    }
+
+    /// Returns the dataset in the `bytes` of the file at `path`, or `None` if no save gives those.
+    pub fn decode(&mut self, path: &str, bytes: Vec<u8>) -> Option<Dataset> {
+        let parse = |digits: &[u8]| str::from_utf8(digits).ok()?.trim().parse().ok();
+        let create_row = |observation, record| {
+            Some(Row {
+                key: 0,
+                observation: observation?,
+                record: record?,
+            })
+        };
+        let rows: Option<_> = match path.rsplit('.').next() {
+            Some("gpkg") => return self.decode_database([Some(bytes), None, None]),
+            Some("dbf") => (bytes
+                .get(DBASE_HEADER_BYTES..)?
+                .chunks_exact(DBASE_ROW_BYTES))
+            .map(|row| create_row(parse(&row[1..9]), parse(&row[9..])))
+            .collect(),
+            Some("shp") => (bytes
+                .as_chunks()
+                .0
+                .get(SHAPE_HEADER_WORDS..)?
+                .chunks_exact(3))
+            .map(|words| create_row(Some(u32::from_be_bytes(words[2])), Some(0)))
+            .collect(),
+            _ => (str::from_utf8(&bytes).ok()?.lines().skip(1))
+                .map(|line| {
+                    let mut fields = line.split(',').map(|field| field.parse().ok());
+                    create_row(fields.next()?, fields.next()?)
+                })
+                .collect(),
+        };
+        let dataset = Dataset {
+            rows: rows?,
+            last_key: 0,
+        };
+        (self.encode(path, &dataset) == bytes).then_some(dataset)
+    }
+
+    /// Returns the last committed state in `files`, or `None` if they are damaged.
+    pub fn decode_database(&mut self, files: DatabaseFiles) -> Option<Dataset> {
+        if let Some(dataset) = self.decoded_databases.get(&files) {
+            return dataset.clone();
+        }
+        let read = |connection: Connection| {
+            let check: String =
+                connection.query_row("PRAGMA integrity_check", [], |row| row.get(0))?;
+            Ok::<_, rusqlite::Error>(self.read_table(&connection)?.filter(|_| check == "ok"))
+        };
+        let dataset = self.open_scratch(&files).and_then(read).ok().flatten();
+        self.decoded_databases.insert(files, dataset.clone());
+        dataset
+    }
+
+    /// Returns the rows of `connection`, or `None` if one has a wrong note.
+    pub fn read_table(&self, connection: &Connection) -> rusqlite::Result<Option<Dataset>> {
+        let mut query = connection.prepare("SELECT fid, observation, record, note FROM nests")?;
+        let rows = query.query_map([], |columns| {
+            let row = Row {
+                key: columns.get(0)?,
+                observation: columns.get(1)?,
+                record: columns.get(2)?,
+            };
+            Ok((columns.get::<_, String>(3)? == self.format_note(row.record)).then_some(row))
+        })?;
+        let rows = rows.collect::<rusqlite::Result<Option<_>>>()?;
+        let last_key = connection.query_row(
+            "SELECT coalesce(max(seq), 0) FROM sqlite_sequence",
+            [],
+            |row| row.get(0),
+        )?;
+        Ok(rows.map(|rows| Dataset { rows, last_key }))
+    }
+
+    /// Changes the rows of `connection` from `old` to `new`.
+    pub fn write_table(
+        &self,
+        connection: &Connection,
+        old: &Dataset,
+        new: &Dataset,
+    ) -> rusqlite::Result<()> {
+        for row in old.rows.iter().filter(|row| !new.rows.contains(row)) {
+            connection.execute("DELETE FROM nests WHERE fid = ?", [row.key])?;
+        }
+        for row in new.rows.iter().filter(|row| !old.rows.contains(row)) {
+            let values = (
+                row.key,
+                row.observation,
+                row.record,
+                self.format_note(row.record),
+            );
+            connection.execute("INSERT INTO nests VALUES (?, ?, ?, ?)", values)?;
+        }
+        connection
+            .execute("UPDATE sqlite_sequence SET seq = ?", [new.last_key])
+            .map(drop)
+    }
+
+    fn encode_database(&self, dataset: &Dataset) -> rusqlite::Result<Vec<u8>> {
+        let connection = self.open_scratch(&[Some(Vec::new()), None, None])?;
+        connection.execute_batch(
+            "CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, observation INTEGER, record INTEGER, note TEXT);
+             INSERT INTO sqlite_sequence VALUES ('nests', 0)",
+        )?;
+        self.write_table(&connection, &Dataset::default(), dataset)?;
+        if self.uses_wal {
+            connection.execute_batch("PRAGMA journal_mode = WAL")?;
+        }
+        drop(connection);
+        Ok(self
+            .scratch
+            .inspect_file("scratch")
+            .expect("it was just written"))
+    }
+
+    fn open_scratch(&self, files: &DatabaseFiles) -> rusqlite::Result<Connection> {
+        for (suffix, bytes) in DATABASE_SUFFIXES.iter().zip(files) {
+            let path = self
+                .scratch
+                .get_path(Actor::User, format!("scratch{suffix}"));
+            let _ = match bytes {
+                Some(bytes) => vfs::write(path, bytes),
+                None => vfs::remove_file(path),
+            };
+        }
+        self.scratch.write_back();
+        open_database(&self.scratch.get_path(Actor::User, "scratch"))
     }
 }
 
-/// Each row is a rowid and a payload length below 128, and that payload.
-fn encode_leaf_page(
-    header_offset: usize,
-    rows: impl ExactSizeIterator<Item = (u8, Vec<u8>)>,
-) -> Vec<u8> {
-    let (mut page, mut offset) = (vec![0; PAGE_BYTES], PAGE_BYTES);
-    (page[header_offset], page[header_offset + 4]) = (13, rows.len() as u8);
-    for (index, (rowid, payload)) in rows.enumerate() {
-        assert!(rowid < 128, "rowid {rowid} needs a longer varint");
-        let cell = [&[payload.len() as u8, rowid][..], &payload].concat();
-        offset -= cell.len();
-        page[offset..][..cell.len()].copy_from_slice(&cell);
-        page[header_offset + 8 + 2 * index..][..2].copy_from_slice(&(offset as u16).to_be_bytes());
-    }
-    page
+/// Opens the existing database at `path` as an application does that neither flushes nor waits for a lock.
+pub(super) fn open_database(path: &Path) -> rusqlite::Result<Connection> {
+    let vfs_name = vfs::get_sqlite_vfs(path).expect("the path is on a simulated machine");
+    let connection =
+        Connection::open_with_flags_and_vfs(path, OpenFlags::SQLITE_OPEN_READ_WRITE, vfs_name)?;
+    connection.busy_timeout(std::time::Duration::ZERO)?;
+    connection.execute_batch("PRAGMA synchronous = OFF")?;
+    Ok(connection)
 }

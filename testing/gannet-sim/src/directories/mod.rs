@@ -1,311 +1,239 @@
-//! A seeded simulation of working directories. It runs the decisions of `gannet-workdir-rules` and the
-//! production authoring and tree, for users with stale buffers, lock files, open databases, file sets,
-//! renames, full disks and content that arrives late.
+//! A seeded simulation that runs the real `Workdir` on the file systems of `gannet-memfs`.
+//!
+//! Its users have stale buffers, lock files, open databases, file sets and renames. Its devices get content late,
+//! and meet full disks, I/O errors, kills, power loss, and saves between any two of their calls.
 
+mod checks;
 mod dataset;
 mod device;
+mod faults;
+mod ledger;
 mod user;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gannet::{Base, TreePath, VersionRef};
-use rand::{RngExt, SeedableRng};
+use gannet::workdir::{CommitOptions, MERGE_FILE_NAME};
+use gannet_memfs::Profile;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
-use self::{
-    device::{Device, group_units},
-    user::{Ledger, Session, User, choose_names},
-};
-use crate::{Counters, Rng, Violation, replica::Replica};
+pub use self::device::{Device, UserDirectory};
+use self::{faults::Disturbance, ledger::Records, user::Team};
+use crate::{Counters, Rng, Violation, determinism::run_reproducibly};
 
-const STEP_COUNT: usize = 150;
-const TURN_COUNT: usize = 15;
+const STEP_COUNT: usize = 100;
+const TURN_COUNT: usize = 6;
+/// A merge can need a round for its ancestors, and a refused deletion one for its update.
+const MAX_CONVERGENCE_ROUNDS: usize = 8;
 
 struct World {
     rng: Rng,
+    /// A hook of a machine shares it.
+    team: Arc<Mutex<Team>>,
     devices: Vec<Device>,
-    users: Vec<User>,
-    names: Vec<TreePath>,
-    ledger: Ledger,
-    stale_save_counts: BTreeMap<TreePath, usize>,
-    counters: Counters,
+    /// The kinds that this run has. With all of them, one recovery would hide the next fault.
+    disturbances: Vec<Disturbance>,
+    /// The number of disturbances so far, each of which can cause one concurrent version.
+    disturbance_count: usize,
+    /// Whether a user has acted during a command.
+    has_races: bool,
     is_traced: bool,
 }
 
 /// Runs the directory simulation of `seed`, and returns how often it exercised each case.
 /// With `is_traced`, it prints every step to stderr.
 pub fn run_directory_seed(seed: u64, is_traced: bool) -> Result<Counters, Violation> {
-    let mut rng = Rng::seed_from_u64(seed);
-    let replicas = Replica::create_team(rng.random_range(2..5), &mut rng)?;
-    let mut world = World {
-        users: replicas.iter().map(|_| User::default()).collect(),
-        devices: (replicas.into_iter())
-            .map(|replica| Device::new(replica, rng.random()))
-            .collect(),
-        names: choose_names(&mut rng),
-        ledger: Ledger::default(),
-        stale_save_counts: BTreeMap::new(),
-        counters: Counters::default(),
-        rng,
-        is_traced,
-    };
-    world.take_turns()?;
-    for _ in 0..STEP_COUNT {
-        world.run_step()?;
-    }
-    (0..world.devices.len()).for_each(|index| world.start_session(index).close_applications());
-    world.converge()?;
-    world.check_final_directories()?;
-    Ok(world.counters)
+    run_reproducibly(seed, || {
+        let mut world = World::new(seed, is_traced)?;
+        world.take_turns()?;
+        world.disturbances = Disturbance::choose_kinds(&mut world.rng);
+        for _ in 0..STEP_COUNT {
+            world.run_step()?;
+        }
+        world.disturbances.clear();
+        (0..world.devices.len()).for_each(|node| world.team.lock().start_session(node).end_work());
+        world.converge()?;
+        world.check_final_directories()?;
+        Ok(std::mem::take(&mut world.team.lock().counters))
+    })
 }
 
 impl World {
+    fn new(seed: u64, is_traced: bool) -> Result<Self, Violation> {
+        let mut rng = Rng::seed_from_u64(seed);
+        // Only Linux proves that an update is unread, so it has the most rules.
+        let profiles = Vec::from_iter((0..rng.random_range(2..4)).map(
+            |_| match rng.random_bool(0.3) {
+                true => Profile::LINUX,
+                false => *Profile::ALL.choose(&mut rng).expect("there are profiles"),
+            },
+        ));
+        let devices = Device::create_team(&profiles)?;
+        let directories = devices.iter().map(Device::get_directory).collect();
+        let team = Team::new(directories, Rng::from_rng(&mut rng), is_traced);
+        let mut world = Self {
+            team: Arc::new(Mutex::new(team)),
+            devices,
+            disturbances: Vec::new(),
+            disturbance_count: 0,
+            has_races: false,
+            rng,
+            is_traced,
+        };
+        let merges = world.rng.random_bool(0.3);
+        world.trace(format_args!(
+            "{:?}, merges: {merges}",
+            Vec::from_iter(profiles.iter().map(|profile| profile.name))
+        ));
+        world.team.lock().ledger.has_merges = merges;
+        if !merges {
+            (world.devices[0]
+                .get_directory()
+                .save_file(MERGE_FILE_NAME, b"!*\n", true))
+            .expect("the directory exists");
+            world.team.lock().users[0].has_changes = true;
+        }
+        world.converge()?;
+        Ok(world)
+    }
+
     /// Each user edits only after everyone has synced. It ends at the first edit that undoes an update.
     fn take_turns(&mut self) -> Result<(), Violation> {
-        let mut histories = BTreeMap::<_, Vec<BTreeSet<u32>>>::new();
+        let mut histories = BTreeMap::<_, Vec<Records>>::new();
         for _ in 0..self.rng.random_range(0..TURN_COUNT) {
-            let index = self.rng.random_range(0..self.devices.len());
-            let mut session = self.start_session(index);
-            let path = session.choose_path();
-            let [old, new] = session.edit_file(&path);
+            let node = self.rng.random_range(0..self.devices.len());
+            let path = self.team.lock().start_session(node).choose_path();
+            let [old, new] = self.team.lock().start_session(node).edit_file(&path);
             self.converge()?;
             // A stale save of an earlier version gives the same records.
             let history = histories.entry(path.clone()).or_default();
-            let is_undo = history
-                .iter()
-                .any(|earlier| &new - &(&(&new - &old) - earlier) == *earlier);
+            let is_undo =
+                (history.iter()).any(|earlier| &new - &(&(&new - &old) - earlier) == *earlier);
             history.push(old);
-            match self.devices[index]
-                .list_entries()?
-                .iter()
-                .any(|entry| entry.is_conflict())
-            {
-                false => self.counters.increment("turn: no conflict"),
-                true if is_undo => {
-                    self.counters
-                        .increment("turn: conflict after an exact undo");
-                    return Ok(());
-                }
-                true => return Err(Violation::NeedlessConflict { node: index, path }),
+            match self.count_live_versions(node, &path)? {
+                ..=1 => self.count_case("turn: no conflict"),
+                _ if is_undo => return Ok(()),
+                _ => return Err(Violation::NeedlessConflict { node, path }),
             }
         }
         Ok(())
     }
 
     fn run_step(&mut self) -> Result<(), Violation> {
-        let index = self.rng.random_range(0..self.devices.len());
-        let source = (index + self.rng.random_range(1..self.devices.len())) % self.devices.len();
+        let node = self.rng.random_range(0..self.devices.len());
+        let source = (node + self.rng.random_range(1..self.devices.len())) % self.devices.len();
+        // Without a pause, a save has the timestamp of the command before it.
+        let pause = Duration::from_millis([0, 0, 30, 3000][self.rng.random_range(0..4)]);
+        (self.devices.iter()).for_each(|device| device.machine.advance_clock(pause));
         match self.rng.random_range(0..20) {
-            0..9 => self.start_session(index).take_random_action(),
-            9..12 => self.commit(index)?,
-            12..14 => self.devices[index].check_out(|| self.rng.random_bool(0.8))?,
-            14..16 => self.pull(index, source, 0.5)?,
+            0..9 => self
+                .team
+                .lock()
+                .start_session(node)
+                .take_random_action(false),
+            9..12 => self.commit(node),
+            12..14 => self.check_out(node).map(drop),
+            14..16 => self.pull(node, source, 0.5).map(drop),
             _ => {
                 self.commit(source)?;
-                self.pull(index, source, 1.0)?;
-                self.devices[index].check_out(|| true)?;
+                self.pull(node, source, 1.0)?;
+                self.check_out(node).map(drop)
             }
         }
-        self.finish_step(index)?;
-        self.finish_step(source)
     }
 
-    fn start_session(&mut self, index: usize) -> Session<'_> {
-        Session {
-            user: &mut self.users[index],
-            device: &mut self.devices[index],
-            ledger: &mut self.ledger,
-            rng: &mut self.rng,
-            names: &self.names,
+    fn commit(&mut self, node: usize) -> Result<(), Violation> {
+        let options = CommitOptions {
+            allow_mass_deletion: true,
+            ..CommitOptions::default()
+        };
+        let had_changes = self.team.lock().users[node].has_changes;
+        let operation_count = self.devices[node].count_operations()?;
+        let outcome = self.run_command(node, "commit", |workdir| workdir.commit(&options))?;
+        let has_written = self.devices[node].count_operations()? > operation_count;
+        // A directory that a received deletion has emptied gets its marker later.
+        let has_only_markers = (outcome.value.as_ref())
+            .is_none_or(|report| report.written_count + report.deleted_count == 0);
+        if has_written && !has_only_markers && !had_changes && !outcome.has_raced {
+            return Err(Violation::PhantomEdit { node });
         }
+        let is_complete = !outcome.has_raced
+            && (outcome.value.as_ref()).is_some_and(|report| report.skipped.is_empty());
+        // A commit flushes the user's files.
+        if is_complete {
+            self.devices[node].machine.expose_user_changes();
+            let records = self.team.lock().start_session(node).finish_commit();
+            self.add_undecidable_records(node, records)?;
+        }
+        self.finish_command(node, &outcome)
     }
 
-    fn commit(&mut self, index: usize) -> Result<(), Violation> {
-        let mut undecidable_records = self.start_session(index).prepare_commit();
-        for path in self.devices[index].commit()? {
-            *self.stale_save_counts.entry(path).or_default() += 1;
+    /// Returns whether the directory is then up to date.
+    fn check_out(&mut self, node: usize) -> Result<bool, Violation> {
+        let outcome = self.run_command(node, "checkout", |workdir| workdir.checkout(None))?;
+        self.finish_command(node, &outcome)?;
+        let Some(report) = outcome.value else {
+            return Ok(false);
+        };
+        for file in &report.blocked {
+            // The rest of a reason names files.
+            let words = Vec::from_iter(
+                file.reason
+                    .split(' ')
+                    .take_while(|word| !word.contains(['.', '"']))
+                    .take(8),
+            );
+            self.count_case(&format!("checkout: blocked: {}", words.join(" ")));
         }
-        if undecidable_records.is_empty() {
-            return Ok(());
-        }
-        // A record that this commit has left in a live version has no excuse for a later loss.
-        for entry in self.devices[index].list_entries()? {
-            let root = (entry.content.get_root()).filter(|_| !entry.path.ends_with(".shp"));
-            let mut devices = self.devices.iter();
-            if let Some(blob) = devices.find_map(|device| device.blobs.get(&root?)) {
-                undecidable_records = &undecidable_records - &blob.dataset.list_records();
-            }
-        }
-        self.counters
-            .increment(match undecidable_records.is_empty() {
-                true => "commit: undecidable save keeps every record",
-                false => "commit: undecidable save drops records",
-            });
-        self.ledger.undecidable_records.extend(undecidable_records);
-        Ok(())
+        Ok(report.blocked.is_empty() && report.waiting_count == 0)
     }
 
-    /// Brings the operations of `source` to `index`, and each content with `content_probability`.
+    /// Brings the operations of `source` to `node`, and each content with `content_probability`. Returns the number of contents.
     fn pull(
         &mut self,
-        index: usize,
+        node: usize,
         source: usize,
         content_probability: f64,
-    ) -> Result<(), Violation> {
-        let [device, source] =
-            (self.devices.get_disjoint_mut([index, source])).expect("the indexes differ");
-        device.replica.receive_segments(&source.replica.segments)?;
-        for (root, blob) in &source.blobs {
-            if !device.blobs.contains_key(root) && self.rng.random_bool(content_probability) {
-                device.blobs.insert(*root, blob.clone());
-            }
-        }
-        Ok(())
+    ) -> Result<usize, Violation> {
+        self.trace(format_args!("device {node} pulls from {source}"));
+        let (device, source) = (&self.devices[node], &self.devices[source]);
+        device.pull_operations(source)?;
+        device.pull_content(source, || self.rng.random_bool(content_probability))
     }
 
+    /// Syncs all devices until a round changes nothing.
     fn converge(&mut self) -> Result<(), Violation> {
-        let indexes = 0..self.devices.len();
-        indexes.clone().try_for_each(|index| self.commit(index))?;
-        (indexes.clone().skip(1)).try_for_each(|index| self.pull(0, index, 1.0))?;
-        (indexes.clone().skip(1)).try_for_each(|index| self.pull(index, 0, 1.0))?;
-        for index in indexes {
-            self.devices[index].check_out(|| true)?;
-            self.finish_step(index)?;
+        let nodes = 0..self.devices.len();
+        for _ in 0..MAX_CONVERGENCE_ROUNDS {
+            nodes.clone().try_for_each(|node| self.commit(node))?;
+            let pairs = (nodes.clone().skip(1).map(|source| (0, source)))
+                .chain(nodes.clone().skip(1).map(|node| (node, 0)));
+            let mut is_settled = true;
+            for (node, source) in pairs {
+                let operation_count = self.devices[node].count_operations()?;
+                is_settled &= self.pull(node, source, 1.0)? == 0;
+                is_settled &= self.devices[node].count_operations()? == operation_count;
+            }
+            for node in nodes.clone() {
+                is_settled &= self.check_out(node)?;
+            }
+            if is_settled {
+                return Ok(());
+            }
         }
-        Ok(())
+        Err(Violation::Divergence {
+            node: 0,
+            subject: "working directory",
+        })
     }
 
-    /// Counts the cases of the device at `index`, and checks what must hold after every step.
-    fn finish_step(&mut self, index: usize) -> Result<(), Violation> {
-        for [base, update] in std::mem::take(&mut self.devices[index].linear_updates) {
-            if self.has_resolution(&base, &update) {
-                let path = update.source_path;
-                return Err(Violation::ResolutionInOpenDatabase { node: index, path });
-            }
-            self.counters.increment("check: an update is linear");
-        }
-        let (device_count, device) = (self.devices.len(), &mut self.devices[index]);
-        let cases = std::mem::take(&mut device.cases);
-        cases.iter().for_each(|case| self.counters.increment(case));
+    fn count_case(&self, case: &str) {
+        self.team.lock().counters.increment(case);
+    }
+
+    fn trace(&self, step: std::fmt::Arguments) {
         if self.is_traced {
-            let files = device.files.iter().map(|(path, file)| {
-                let depths = device.records.get(path).map(|record| {
-                    Vec::from_iter(record.base.versions.iter().map(|version| version.depth))
-                });
-                format!(
-                    "{path} {:?} on {depths:?}",
-                    file.blob.dataset.list_records()
-                )
-            });
-            eprintln!("device {index}: {cases:?} {:?}", Vec::from_iter(files));
+            eprintln!("{step}");
         }
-        for path in &self.names {
-            let entries = device.replica.tree.list_live_entries(path)?;
-            let count = entries.iter().map(|entry| entry.base.versions.len()).sum();
-            if count > device_count + self.stale_save_counts.get(path).unwrap_or(&0) {
-                return Err(Violation::TooManyVersions {
-                    path: path.clone(),
-                    count,
-                });
-            }
-        }
-        for unit in group_units(device.files.keys()) {
-            let list_observations = |path: &TreePath| {
-                Vec::from_iter(
-                    device.files[path]
-                        .blob
-                        .dataset
-                        .rows
-                        .iter()
-                        .map(|row| row.observation),
-                )
-            };
-            let is_whole = match &unit[..] {
-                [table, geometry] => list_observations(table) == list_observations(geometry),
-                _ => gannet::FileSet::find(&unit[0]).is_none(),
-            };
-            if !is_whole {
-                return Err(Violation::MixedFileSet {
-                    node: index,
-                    path: unit[0].clone(),
-                });
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether a version from `update` back to `base` supersedes versions with different content.
-    /// The comparison of rows cannot replace this rule, since two real rows may differ in only one cell.
-    fn has_resolution(&self, base: &Base, update: &Base) -> bool {
-        let find_version = |version: &VersionRef| {
-            let key = (update.source_path.clone(), *version);
-            (self.devices.iter()).find_map(|device| device.versions.get(&key))
-        };
-        let mut versions = &update.versions;
-        while !versions
-            .iter()
-            .all(|version| base.versions.contains(version))
-        {
-            let found = Vec::from_iter(versions.iter().filter_map(find_version));
-            if found.iter().any(|version| version.root != found[0].root) {
-                return true;
-            }
-            if versions
-                .iter()
-                .any(|version| base.versions.contains(version))
-            {
-                break;
-            }
-            let Some(first) = found.first() else { break };
-            versions = &first.parents;
-        }
-        false
-    }
-
-    fn check_final_directories(&mut self) -> Result<(), Violation> {
-        let ledger = &self.ledger;
-        for (node, device) in self.devices.iter_mut().enumerate() {
-            let entries = device.list_entries()?;
-            let shown = entries
-                .iter()
-                .map(|entry| (&entry.path, entry.content.get_root()));
-            if !shown.eq(device
-                .files
-                .iter()
-                .map(|(path, file)| (path, Some(file.blob.root))))
-            {
-                return Err(Violation::DirectoryDiffers { node });
-            }
-            let files = device
-                .files
-                .iter()
-                .filter(|(path, _)| !path.ends_with(".shp"));
-            let records =
-                BTreeSet::from_iter(files.flat_map(|(_, file)| file.blob.dataset.list_records()));
-            let accounted = [
-                &records,
-                &ledger.deleted_records,
-                &ledger.undecidable_records,
-            ];
-            if let Some(record) = (0..ledger.record_count)
-                .find(|record| !accounted.iter().any(|set| set.contains(record)))
-            {
-                return Err(Violation::RecordLost { node, record });
-            }
-            if node == 0 {
-                for _ in &(&ledger.undecidable_records - &records) - &ledger.deleted_records {
-                    self.counters
-                        .increment("record: only in the history after an undecidable save");
-                }
-            }
-            let mut kept_names = ledger.names.iter().filter(|(_, is_removed)| !**is_removed);
-            if let Some((path, _)) = kept_names.find(|(path, _)| !device.files.contains_key(*path))
-            {
-                return Err(Violation::PathEmptied {
-                    node,
-                    path: path.clone(),
-                });
-            }
-        }
-        Ok(())
     }
 }

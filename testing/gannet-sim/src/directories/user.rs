@@ -1,205 +1,369 @@
-//! What a researcher does in a working directory, and the log of what all of them saved and deleted.
+//! What researchers do in their working directories.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use gannet::{CONFLICT_MARKER, TreePath};
+use gannet::CONFLICT_MARKER;
+use gannet_memfs::{AccessTimes, System};
+use gannet_platform::vfs::{self, File};
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
+use rusqlite::Connection;
 
 use super::{
-    dataset::{Dataset, Row},
-    device::{Device, File, FileUse},
+    dataset::{Codec, DATABASE_SUFFIXES, Dataset, Row, open_database},
+    device::UserDirectory,
+    ledger::{FileHistory, Ledger, Records},
 };
-use crate::Rng;
+use crate::{Counters, Rng, Violation};
 
-/// Few names, so that edits are concurrent. A `.dbf` stands for a shapefile.
-const NAMES: [&str; 6] = ["a.csv", "b.csv", "c.gpkg", "d.gpkg", "e.dbf", "f.dbf"];
+/// Few names, so that edits are concurrent. A `.dbf` stands for a shapefile. A rename stays within a pair.
+const NAMES: [&str; 6] = ["a.csv", "s/b.csv", "c.gpkg", "s/d.gpkg", "e.dbf", "s/f.dbf"];
 
-/// What the checks know. Nothing in it comes from a decision under test.
-#[derive(Default)]
-pub(super) struct Ledger {
-    /// The number of records so far. Each was saved.
-    pub record_count: u32,
-    /// The records that a user deleted or corrected, having seen them.
-    pub deleted_records: BTreeSet<u32>,
-    /// The records that the commit of a stale save removed from the tree, where an ordinary edit could give the same bytes.
-    pub undecidable_records: BTreeSet<u32>,
-    /// The plain names that a user wrote, each with whether one was ever deleted or renamed.
-    pub names: BTreeMap<TreePath, bool>,
+/// All users of a run.
+pub(super) struct Team {
+    pub users: Vec<User>,
+    pub ledger: Ledger,
+    pub codec: Codec,
+    pub counters: Counters,
+    /// Some of [`NAMES`].
+    pub names: Vec<&'static str>,
+    rng: Rng,
+    is_traced: bool,
 }
 
-#[derive(Default)]
 pub(super) struct User {
-    applications: BTreeMap<TreePath, Application>,
-    /// For each path, the committed records that the user's edits of it started from, or `None` if it had no file.
-    origins: BTreeMap<TreePath, Option<BTreeSet<u32>>>,
+    directory: UserDirectory,
+    applications: BTreeMap<String, Application>,
+    /// By path, except for the geometry of a shapefile.
+    pub files: BTreeMap<String, FileHistory>,
+    /// The records that the uncommitted stale saves may lose. See [`FileHistory::find_excuse`].
+    pub excused_records: Records,
+    /// Whether the user has changed the directory since the last complete commit.
+    pub has_changes: bool,
 }
 
 enum Application {
-    /// An editor, or a tablet with a copy of a database. It writes its whole buffer at each save.
-    Editor(Dataset),
+    /// An editor, or a tablet with a copy of a database. It writes its whole buffer at each save, and may have a lock file.
+    Editor(Dataset, Option<File>),
     /// A database connection, with the last row that it inserted.
-    Connection(Option<Row>),
+    Connection(Connection, Option<Row>),
 }
 
 /// One user at one device, for one step.
 pub(super) struct Session<'a> {
-    pub user: &'a mut User,
-    pub device: &'a mut Device,
-    pub ledger: &'a mut Ledger,
-    pub rng: &'a mut Rng,
-    /// The names that this run uses.
-    pub names: &'a [TreePath],
+    node: usize,
+    user: &'a mut User,
+    ledger: &'a mut Ledger,
+    codec: &'a mut Codec,
+    counters: &'a mut Counters,
+    rng: &'a mut Rng,
+    names: &'a [&'static str],
+    is_traced: bool,
 }
 
-/// Returns some of [`NAMES`].
-pub(super) fn choose_names(rng: &mut Rng) -> Vec<TreePath> {
-    let count = rng.random_range(1..4);
-    let names = NAMES.sample(rng, count);
-    Vec::from_iter(names.map(|name| TreePath::new(*name).expect("the name is valid")))
+impl Team {
+    pub fn new(directories: Vec<UserDirectory>, mut rng: Rng, is_traced: bool) -> Self {
+        // A client of a network file system cannot use a write-ahead log.
+        let can_use_wal =
+            (directories.iter()).all(|directory| directory.0.get_profile().has_coherent_mappings);
+        let create_user = |directory| User {
+            directory,
+            applications: BTreeMap::new(),
+            files: BTreeMap::new(),
+            excused_records: Records::new(),
+            has_changes: false,
+        };
+        let name_count = rng.random_range(1..4);
+        Self {
+            users: directories.into_iter().map(create_user).collect(),
+            ledger: Ledger::default(),
+            codec: Codec::new(
+                [0, 1500][rng.random_range(0..2)],
+                rng.random::<bool>() && can_use_wal,
+            ),
+            counters: Counters::default(),
+            names: NAMES.sample(&mut rng, name_count).copied().collect(),
+            rng,
+            is_traced,
+        }
+    }
+
+    pub fn start_session(&mut self, node: usize) -> Session<'_> {
+        Session {
+            node,
+            user: &mut self.users[node],
+            ledger: &mut self.ledger,
+            codec: &mut self.codec,
+            counters: &mut self.counters,
+            rng: &mut self.rng,
+            names: &self.names,
+            is_traced: self.is_traced,
+        }
+    }
 }
 
 impl Session<'_> {
-    pub fn take_random_action(&mut self) {
+    /// Notes what the device has done to the files, and fails if one is torn.
+    pub fn observe_files(&mut self) -> Result<(), Violation> {
+        let profile = self.user.directory.0.get_profile();
+        let has_proof =
+            profile.system == System::Linux && profile.access_times == AccessTimes::Relative;
+        let mut datasets = self.decode_files()?;
+        datasets.retain(|path, _| !path.ends_with(".shp"));
+        for path in datasets.keys() {
+            self.user.files.entry(path.clone()).or_default();
+        }
+        for (path, file) in &mut self.user.files {
+            let dataset = datasets.remove(path);
+            if dataset != file.dataset {
+                (file.dataset, file.is_edited) = (dataset, false);
+                file.base = file.list_records();
+                file.later_bases.push(file.base.clone());
+                file.was_loaded &= file.dataset.is_some();
+                let is_open = matches!(
+                    self.user.applications.get(path),
+                    Some(Application::Connection(..))
+                );
+                file.is_unread = has_proof && file.was_loaded && !is_open;
+                self.counters.increment(match is_open {
+                    true => "checkout: open database updated",
+                    false => "checkout: file changed",
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the dataset of each file that is no side file or lock.
+    pub fn decode_files(&mut self) -> Result<BTreeMap<String, Dataset>, Violation> {
+        let (directory, node) = (&self.user.directory, self.node);
+        let is_dataset = |path: &String| {
+            [".csv", ".gpkg", ".dbf", ".shp"]
+                .iter()
+                .any(|extension| path.ends_with(extension))
+        };
+        let decode = |path: String| {
+            let dataset = match is_database(&path) {
+                true => (self.codec).decode_database(
+                    DATABASE_SUFFIXES
+                        .map(|suffix| directory.inspect_file(&format!("{path}{suffix}"))),
+                ),
+                false => (directory.inspect_file(&path))
+                    .and_then(|bytes| self.codec.decode(&path, bytes)),
+            };
+            match dataset {
+                Some(dataset) => Ok((path, dataset)),
+                None => Err(Violation::TornFile { node, path }),
+            }
+        };
+        (directory
+            .list_files()
+            .into_iter()
+            .filter(is_dataset)
+            .map(decode))
+        .collect()
+    }
+
+    /// With `is_racing`, a command of the device is in progress.
+    pub fn take_random_action(&mut self, is_racing: bool) -> Result<(), Violation> {
+        self.observe_files()?;
         let path = self.choose_path();
-        let is_open = self.user.applications.contains_key(&path);
-        match (self.rng.random_range(0..20), is_open) {
+        let application = self.user.applications.get(&path);
+        let (choice, is_open) = (self.rng.random_range(0..20), application.is_some());
+        // Only SQLite may touch a database that another connection may have open.
+        if is_racing
+            && is_database(&path)
+            && !matches!(application, Some(Application::Connection(..)))
+        {
+            if !is_open && self.exists(&path) {
+                self.edit_file(&path);
+            }
+            return Ok(());
+        }
+        match (choice, is_open) {
             (0..14, true) => self.save_in_application(&path),
             (14..18, true) => self.close_application(&path),
             (0..8, false) => self.open_application(&path),
             (8..15, false) => _ = self.edit_file(&path),
             (15..17, false) if self.has_unread_update(&path) => self.delete_unread_file(&path),
             (15..17, false) => self.move_file(&path, None),
-            (17, false) => {
-                let target = match path.split_once(CONFLICT_MARKER).zip(path.rsplit_once('.')) {
-                    Some(((stem, _), (_, extension))) => format!("{stem}.{extension}"),
-                    None => format!("{}{}", char::from(path.as_bytes()[0] ^ 3), &path[1..])
-                        .replace('`', "b"),
-                };
-                self.move_file(&path, TreePath::new(target).ok().as_ref());
-            }
+            (17, false) => self.move_file(&path, Some(&derive_rename_target(&path))),
             // An indexer or a backup program.
-            _ => _ = self.read_file(&path),
+            (_, false) => _ = self.read_file(&path),
+            (_, true) if is_database(&path) && is_racing => {}
+            (_, true) => _ = self.read_file(&path),
         }
+        self.excuse_stale_saves();
+        Ok(())
     }
 
-    pub fn choose_path(&mut self) -> TreePath {
-        let files = self
-            .device
-            .files
-            .keys()
-            .filter(|path| !path.ends_with(".shp"));
-        let paths = files
-            .chain(self.names)
-            .chain(self.names)
-            .chain(self.user.applications.keys());
-        paths.choose(self.rng).expect("a run has names").clone()
+    pub fn choose_path(&mut self) -> String {
+        let files = (self.user.files.iter())
+            .filter_map(|(path, file)| file.dataset.as_ref().map(|_| path.as_str()));
+        let paths = (files.chain(self.names.iter().chain(self.names).copied()))
+            .chain(self.user.applications.keys().map(String::as_str));
+        paths.choose(self.rng).expect("a run has names").to_owned()
     }
 
     /// Loads, edits and saves the file at once, and returns its records before and after.
-    pub fn edit_file(&mut self, path: &TreePath) -> [BTreeSet<u32>; 2] {
+    pub fn edit_file(&mut self, path: &str) -> [Records; 2] {
         let mut dataset = self.load_file(path);
         let old_records = dataset.list_records();
-        self.edit_dataset(&mut dataset);
-        self.write_file(path, &dataset);
-        [old_records, dataset.list_records()]
+        if !is_database(path) || !self.exists(path) {
+            self.edit_dataset(&mut dataset);
+            self.write_file(path, &dataset);
+        } else if let Ok(connection) = open_database(&self.user.directory.get_path(path)) {
+            self.run_transaction(path, &connection, Self::edit_dataset);
+        }
+        [old_records, self.get_file(path).list_records()]
     }
 
     pub fn close_applications(&mut self) {
-        self.user.applications.clear();
-        self.device.uses.clear();
+        for path in Vec::from_iter(self.user.applications.keys().cloned()) {
+            self.close_application(&path);
+        }
+        // Power loss can bring a lock file back.
+        for path in self
+            .user
+            .directory
+            .list_files()
+            .iter()
+            .filter(|path| path.ends_with('#'))
+        {
+            let _ = vfs::remove_file(self.user.directory.get_path(path));
+            self.user.has_changes = true;
+        }
     }
 
-    /// Returns the records that the next commit may lose, because their stale save is undecidable: nothing
-    /// proves the missed update unread, and an ordinary edit of it gives the same records.
-    pub fn prepare_commit(&mut self) -> BTreeSet<u32> {
-        let mut undecidable_records = BTreeSet::new();
-        for (path, origin) in &mut self.user.origins {
-            let Some(file) = (self.device.files.get(path)).filter(|_| self.device.is_edited(path))
-            else {
-                continue;
-            };
-            let (saved, record) = (
-                file.blob.dataset.list_records(),
-                self.device.records.get(path),
-            );
-            let current =
-                record.map_or_else(BTreeSet::new, |record| record.blob.dataset.list_records());
-            let unseen = &(&current - &saved) - &self.ledger.deleted_records;
-            let loaded = origin.replace(saved.clone());
-            if unseen.is_empty() {
-                continue;
-            }
-            let excuse = match loaded {
-                // Only an earlier version of the file can be a base.
-                _ if file.is_unread && record.is_some_and(|record| record.has_earlier_base()) => {
-                    None
+    /// Closes all applications. A log that power loss or a clock has made look foreign needs one more connection.
+    pub fn end_work(&mut self) {
+        self.close_applications();
+        for path in Vec::from_iter(self.user.files.keys().cloned()) {
+            self.remove_side_files(&path);
+        }
+    }
+
+    /// Notes that a commit has recorded every file, and returns the records that its stale saves may have lost.
+    pub fn finish_commit(&mut self) -> Records {
+        for file in self.user.files.values_mut().filter(|file| file.is_edited) {
+            file.base = file.list_records();
+            file.later_bases.clear();
+            (file.origin, file.is_edited, file.is_unread) = (Some(file.base.clone()), false, false);
+        }
+        self.user.has_changes = false;
+        std::mem::take(&mut self.user.excused_records)
+    }
+
+    /// Notes that the device may have lost its proofs that nothing has read a file.
+    pub fn forget_unread_proofs(&mut self) {
+        (self.user.files.values_mut()).for_each(|file| file.is_unread = false);
+        self.excuse_stale_saves();
+    }
+
+    fn excuse_stale_saves(&mut self) {
+        for (path, file) in self.user.files.iter().filter(|(_, file)| file.is_edited) {
+            // A merge treats a save that is taken for an edit of an earlier update in the same way.
+            let earlier_bases = file.later_bases.iter().filter(|_| self.ledger.has_merges);
+            for base in earlier_bases.chain([&file.base]) {
+                let unseen = &(base - &file.list_records()) - &self.ledger.deleted_records;
+                if !unseen.is_empty() {
+                    let excuse = file.find_excuse(path, base);
+                    (self.counters)
+                        .increment(excuse.unwrap_or("user: stale save over unseen records"));
+                    (self.user.excused_records).extend(excuse.iter().flat_map(|_| &unseen));
                 }
-                None => Some("user: undecidable save of a new document over a file"),
-                Some(loaded) => find_ordinary_edit(&loaded, &current, &saved),
-            };
-            (self.device.cases).push(excuse.unwrap_or("user: stale save over unseen records"));
-            if excuse.is_some() {
-                undecidable_records.extend(unseen);
             }
         }
-        undecidable_records
     }
 
-    fn open_application(&mut self, path: &TreePath) {
-        let (dataset, exists) = (self.load_file(path), self.device.files.contains_key(path));
-        let (application, file_use) =
-            match (exists && self.rng.random_bool(0.5), path.ends_with(".gpkg")) {
-                (true, true) => (
-                    Application::Connection(None),
-                    Some(FileUse::DatabaseConnection),
-                ),
-                (true, false) => (Application::Editor(dataset), Some(FileUse::Locked)),
-                (false, _) => (Application::Editor(dataset), None),
-            };
-        self.user.applications.insert(path.clone(), application);
-        (self.device.uses).extend(file_use.map(|file_use| (path.clone(), file_use)));
-    }
-
-    fn close_application(&mut self, path: &TreePath) {
-        self.user.applications.remove(path);
-        self.device.uses.remove(path);
-    }
-
-    fn save_in_application(&mut self, path: &TreePath) {
-        let (dataset, application) = match self.user.applications.remove(path) {
-            Some(Application::Editor(mut dataset)) => {
-                self.edit_dataset(&mut dataset);
-                (dataset.clone(), Application::Editor(dataset))
+    fn open_application(&mut self, path: &str) {
+        let dataset = self.load_file(path);
+        let (holds_file, directory) =
+            (self.exists(path) && self.rng.random(), &self.user.directory);
+        let application = match (holds_file, is_database(path)) {
+            // Without leases, nothing reveals an idle connection.
+            (true, true) if directory.0.get_profile().has_leases => {
+                let connection = open_database(&directory.get_path(path));
+                Application::Connection(connection.expect("no command is running"), None)
             }
-            Some(Application::Connection(Some(own_row))) if self.rng.random() => {
-                // The user corrects the row by its key, and does not look at what it holds now.
-                let mut dataset = self.load_file(path);
-                let mut rows = dataset.rows.iter_mut();
-                let corrected = rows.find(|row| row.key == own_row.key).map(|row| {
-                    let is_own = row.observation == own_row.observation;
-                    self.ledger
-                        .deleted_records
-                        .extend(is_own.then_some(row.record));
-                    *row = Row {
-                        record: self.create_record(),
-                        ..own_row
-                    };
-                    *row
-                });
-                self.device.cases.push("user: row corrected by its key");
-                (dataset, Application::Connection(corrected))
+            (true, false) => {
+                let lock = File::create(directory.get_path(&format_lock_path(path)));
+                Application::Editor(dataset, lock.ok())
             }
-            _ => {
-                let mut dataset = self.load_file(path);
-                let row = self.append_row(&mut dataset);
-                (dataset, Application::Connection(Some(row)))
-            }
+            _ => Application::Editor(dataset, None),
         };
-        self.write_file(path, &dataset);
-        self.user.applications.insert(path.clone(), application);
+        self.trace(format_args!("opens {path}, and holds it: {holds_file}"));
+        self.user.applications.insert(path.to_owned(), application);
+    }
+
+    fn close_application(&mut self, path: &str) {
+        self.trace(format_args!("closes {path}"));
+        if let Some(Application::Editor(_, Some(lock))) = self.user.applications.remove(path) {
+            drop(lock);
+            let _ = vfs::remove_file(self.user.directory.get_path(&format_lock_path(path)));
+            // Its directory may now be empty.
+            self.user.has_changes = true;
+        }
+    }
+
+    fn save_in_application(&mut self, path: &str) {
+        let mut application = self.user.applications.remove(path).expect("it is open");
+        match &mut application {
+            Application::Editor(dataset, _) => {
+                self.edit_dataset(dataset);
+                self.write_file(path, dataset);
+            }
+            Application::Connection(connection, own_row) => {
+                let corrected_row = own_row.filter(|_| self.rng.random());
+                let edit = |session: &mut Self, dataset: &mut Dataset| {
+                    *own_row = match corrected_row {
+                        Some(row) => session.correct_by_key(dataset, row),
+                        None => Some(session.append_row(dataset)),
+                    }
+                };
+                self.run_transaction(path, connection, edit);
+            }
+        }
+        self.user.applications.insert(path.to_owned(), application);
+    }
+
+    /// Replaces the row with the key of `own_row`, and does not look at what it holds now.
+    fn correct_by_key(&mut self, dataset: &mut Dataset, own_row: Row) -> Option<Row> {
+        self.counters.increment("user: row corrected by its key");
+        let row = dataset.rows.iter_mut().find(|row| row.key == own_row.key)?;
+        let is_own = row.observation == own_row.observation;
+        (self.ledger.deleted_records).extend(is_own.then_some(row.record));
+        *row = Row {
+            record: self.ledger.create_record(),
+            ..own_row
+        };
+        Some(*row)
+    }
+
+    /// Applies `edit` to the database `path`, unless another connection has it locked.
+    fn run_transaction(
+        &mut self,
+        path: &str,
+        connection: &Connection,
+        edit: impl FnOnce(&mut Self, &mut Dataset),
+    ) {
+        if connection.execute_batch("BEGIN EXCLUSIVE").is_err() {
+            return;
+        }
+        let old = self.codec.read_table(connection).ok().flatten();
+        let old = old.expect("the database was intact at the last look");
+        self.note_load(path, &old);
+        let mut new = old.clone();
+        edit(self, &mut new);
+        // After a failure, the checks miss the new record.
+        if (self.codec.write_table(connection, &old, &new)).is_err()
+            || connection.execute_batch("COMMIT").is_err()
+        {
+            let _ = connection.execute_batch("ROLLBACK");
+        }
+        self.note_save(path, new, "a transaction");
     }
 
     /// Deletes, corrects or appends one record.
@@ -209,23 +373,18 @@ impl Session<'_> {
             self.rng.random_range(0..6),
         ) {
             (Some(index), 0) => {
-                _ = self
-                    .ledger
-                    .deleted_records
-                    .insert(dataset.rows.remove(index).record)
+                _ = (self.ledger.deleted_records).insert(dataset.rows.remove(index).record)
             }
             (Some(index), 1) => {
-                self.ledger
-                    .deleted_records
-                    .insert(dataset.rows[index].record);
-                dataset.rows[index].record = self.create_record();
+                (self.ledger.deleted_records).insert(dataset.rows[index].record);
+                dataset.rows[index].record = self.ledger.create_record();
             }
             _ => _ = self.append_row(dataset),
         }
     }
 
     fn append_row(&mut self, dataset: &mut Dataset) -> Row {
-        let record = self.create_record();
+        let record = self.ledger.create_record();
         dataset.last_key += 1;
         let row = Row {
             key: dataset.last_key,
@@ -236,133 +395,181 @@ impl Session<'_> {
         row
     }
 
-    fn create_record(&mut self) -> u32 {
-        self.ledger.record_count += 1;
-        self.ledger.record_count - 1
-    }
-
-    fn has_unread_update(&self, path: &TreePath) -> bool {
-        !path.contains(CONFLICT_MARKER)
-            && list_parts(path).into_iter().all(|part| {
-                (self.device.files.get(&part)).is_some_and(|file| file.is_unread)
-                    && !self.device.is_edited(&part)
-                    && (self.device.records.get(&part))
-                        .is_some_and(|record| record.protects_from_deletion())
-            })
+    fn has_unread_update(&mut self, path: &str) -> bool {
+        let has_no_side_file = !self.has_side_file(path);
+        let file = self.get_file(path);
+        !path.contains(CONFLICT_MARKER) && file.is_unread && !file.is_edited && has_no_side_file
     }
 
     /// Deletes the file at `path` without seeing its records, so that all of them must stay.
-    fn delete_unread_file(&mut self, path: &TreePath) {
-        self.user.origins.remove(path);
-        self.ledger.names.insert(path.clone(), true);
+    fn delete_unread_file(&mut self, path: &str) {
+        self.counters
+            .increment("user: deletion of an unread update");
+        self.trace(format_args!("deletes the unread {path}"));
         for part in list_parts(path) {
-            self.device.files.remove(&part);
-            self.device.unread_deletions.insert(part);
+            let _ = vfs::remove_file(self.user.directory.get_path(&part));
         }
+        *self.ledger.stale_counts.entry(path.to_owned()).or_default() += 1;
+        // A new file there replaces the update as a stale save does.
+        let file = self.get_file(path);
+        (file.dataset, file.origin, file.was_loaded) = (None, None, false);
+        self.ledger.names.insert(path.to_owned(), true);
+        self.user.has_changes = true;
     }
 
     /// Deletes the file at `path`, or renames it to `target`. A user sees what a deletion or a rename removes.
-    fn move_file(&mut self, path: &TreePath, target: Option<&TreePath>) {
-        if !self.device.files.contains_key(path)
+    fn move_file(&mut self, path: &str, target: Option<&str>) {
+        let directory = self.user.directory.clone();
+        if !(list_parts(path).iter()).all(|part| directory.inspect_file(part).is_some())
             || target.is_some_and(|target| self.user.applications.contains_key(target))
         {
             return;
         }
-        let moved = self.read_file(path).list_records();
+        self.trace(format_args!("moves {path} to {target:?}"));
+        let moved = self.read_file(path);
+        let moved_records = moved.list_records();
         for path in [path].into_iter().chain(target) {
-            let blobs = [
-                self.device.files.get(path).map(|file| &file.blob),
-                self.device.records.get(path).map(|record| &record.blob),
-            ];
-            let records = blobs
-                .into_iter()
-                .flatten()
-                .flat_map(|blob| blob.dataset.list_records());
-            (self.ledger.deleted_records)
-                .extend(records.filter(|record| target.is_none() || !moved.contains(record)));
-            self.user.origins.remove(path);
+            self.remove_side_files(path);
+            let file = self.get_file(path);
+            let records = &file.list_records() | &file.base;
+            (self.ledger.deleted_records).extend(
+                records
+                    .iter()
+                    .filter(|record| target.is_none() || !moved_records.contains(record)),
+            );
         }
-        (self.user.origins).extend(target.map(|target| (target.clone(), Some(moved))));
-        self.ledger.names.insert(path.clone(), true);
         let mut target_parts = target.into_iter().flat_map(list_parts);
         for part in list_parts(path) {
-            if let Some((file, target)) = self.device.files.remove(&part).zip(target_parts.next()) {
-                self.device.files.insert(
-                    target,
-                    File {
-                        is_moved: true,
-                        ..file
-                    },
-                );
-            }
+            let source = directory.get_path(&part);
+            let result = match target_parts.next().map(|part| directory.get_path(&part)) {
+                Some(target) => (target.parent().map_or(Ok(()), vfs::create_dir_all))
+                    .and_then(|()| vfs::rename(source, target)),
+                None => vfs::remove_file(source),
+            };
+            result.expect("no program has the file open");
         }
-        self.device.cases.push(if target.is_some() {
-            "user: rename"
-        } else {
-            "user: deletion"
-        });
+        if std::mem::take(self.get_file(path)).is_edited {
+            // No commit learns of that file, so none keeps power loss from bringing back a part of it.
+            directory.0.write_back();
+        }
+        self.ledger.names.insert(path.to_owned(), true);
+        self.user.has_changes = true;
+        if let Some(target) = target {
+            self.get_file(target).origin = Some(moved_records);
+            self.note_save(target, moved, "a rename");
+        }
+        (self.counters).increment(target.map_or("user: deletion", |_| "user: rename"));
     }
 
-    fn load_file(&mut self, path: &TreePath) -> Dataset {
+    fn load_file(&mut self, path: &str) -> Dataset {
         let dataset = self.read_file(path);
-        if !self.device.is_edited(path) {
-            let origin = (self.device.files.contains_key(path)).then(|| dataset.list_records());
-            self.user.origins.insert(path.clone(), origin);
-        }
+        self.note_load(path, &dataset);
         dataset
     }
 
-    fn read_file(&mut self, path: &TreePath) -> Dataset {
+    fn read_file(&mut self, path: &str) -> Dataset {
+        self.trace(format_args!("reads {path}"));
         for part in list_parts(path) {
-            self.device
-                .files
-                .entry(part)
-                .and_modify(|file| file.is_unread = false);
+            let _ = vfs::read(self.user.directory.get_path(&part));
         }
-        (self.device.files.get(path))
-            .map_or_else(Dataset::default, |file| file.blob.dataset.clone())
+        let file = self.get_file(path);
+        file.is_unread = false;
+        file.dataset.clone().unwrap_or_default()
     }
 
-    fn write_file(&mut self, path: &TreePath, dataset: &Dataset) {
-        let is_in_place: bool = self.rng.random();
+    fn write_file(&mut self, path: &str, dataset: &Dataset) {
+        self.remove_side_files(path);
+        let is_in_place = self.rng.random();
         for part in list_parts(path) {
-            let old = self.device.files.get(&part);
-            let file = File {
-                blob: dataset.encode(&part),
-                is_unread: is_in_place && old.is_some_and(|old| old.is_unread),
-                is_moved: old.is_some_and(|old| old.is_moved),
-            };
-            self.device.files.insert(part, file);
+            let bytes = self.codec.encode(&part, dataset);
+            (self.user.directory.save_file(&part, &bytes, is_in_place))
+                .expect("no program has the file open");
         }
+        let saved = self.codec.encode(path, dataset);
+        let saved = self.codec.decode(path, saved).expect("it was just encoded");
+        self.note_save(
+            path,
+            saved,
+            if is_in_place {
+                "a write"
+            } else {
+                "a replacement"
+            },
+        );
+    }
+
+    /// Opens and closes the database `path` if it has a side file, as its user must before replacing it.
+    fn remove_side_files(&mut self, path: &str) {
+        if self.has_side_file(path) && self.exists(path) {
+            self.read_file(path);
+            let _ = open_database(&self.user.directory.get_path(path))
+                .and_then(|connection| self.codec.read_table(&connection));
+        }
+    }
+
+    fn has_side_file(&self, path: &str) -> bool {
+        (DATABASE_SUFFIXES[1..].iter()).any(|suffix| self.exists(&format!("{path}{suffix}")))
+    }
+
+    fn note_load(&mut self, path: &str, dataset: &Dataset) {
+        let file = self.get_file(path);
+        (file.is_unread, file.was_loaded) = (false, file.dataset.is_some());
+        if !file.is_edited {
+            file.later_bases.clear();
+            file.origin = file.dataset.is_some().then(|| dataset.list_records());
+        }
+    }
+
+    fn note_save(&mut self, path: &str, dataset: Dataset, method: &str) {
+        self.trace(format_args!(
+            "saves {:?} in {path} by {method}",
+            dataset.list_records()
+        ));
+        let file = self.get_file(path);
+        let is_stale = file.origin.as_ref() != Some(&file.base) && !file.is_edited;
+        (file.dataset, file.is_edited, file.was_loaded) = (Some(dataset), true, true);
+        *self.ledger.stale_counts.entry(path.to_owned()).or_default() += usize::from(is_stale);
+        self.user.has_changes = true;
         if !path.contains(CONFLICT_MARKER) {
-            self.ledger.names.entry(path.clone()).or_default();
+            self.ledger.names.entry(path.to_owned()).or_default();
+        }
+    }
+
+    fn get_file(&mut self, path: &str) -> &mut FileHistory {
+        self.user.files.entry(path.to_owned()).or_default()
+    }
+
+    fn exists(&self, path: &str) -> bool {
+        self.user.directory.inspect_file(path).is_some()
+    }
+
+    fn trace(&self, action: std::fmt::Arguments) {
+        if self.is_traced {
+            eprintln!("user {} {action}", self.node);
         }
     }
 }
 
-/// Returns the case in which an ordinary edit of `current` explains `saved`, which was edited from `loaded`.
-fn find_ordinary_edit(
-    loaded: &BTreeSet<u32>,
-    current: &BTreeSet<u32>,
-    saved: &BTreeSet<u32>,
-) -> Option<&'static str> {
-    let (kept, removed) = (loaded & saved, loaded - saved);
-    // Only a rewrite, whose records are mostly new, has a record of an earlier version by chance.
-    let has_restored_record = !kept.is_subset(current);
-    if removed.len() > kept.len() && (!has_restored_record || saved.len() > 2 * kept.len()) {
-        return Some("user: undecidable save that replaces most records");
+fn is_database(path: &str) -> bool {
+    path.ends_with(".gpkg")
+}
+
+/// Returns the plain name of a conflict copy, or else the other name of the pair.
+fn derive_rename_target(path: &str) -> String {
+    match path.split_once(CONFLICT_MARKER).zip(path.rsplit_once('.')) {
+        Some(((stem, _), (_, extension))) => format!("{stem}.{extension}"),
+        None => NAMES[NAMES.iter().position(|name| *name == path).unwrap_or(0) ^ 1].to_owned(),
     }
-    // The save differs from `current` in no more records than from `loaded`.
-    let [current_distance, loaded_distance] =
-        [current, loaded].map(|base| saved.symmetric_difference(base).count());
-    (!removed.is_subset(current) && current_distance <= loaded_distance)
-        .then_some("user: undecidable save of records that the update changed too")
+}
+
+/// Returns the path of LibreOffice's lock file.
+fn format_lock_path(path: &str) -> String {
+    let (directory, name) = path.split_at(path.rfind('/').map_or(0, |index| index + 1));
+    format!("{directory}.~lock.{name}#")
 }
 
 /// Returns `path`, and for a shapefile's table also its geometry.
-fn list_parts(path: &TreePath) -> Vec<TreePath> {
-    let geometry = path
-        .strip_suffix(".dbf")
-        .and_then(|stem| TreePath::new(format!("{stem}.shp")).ok());
-    [path.clone()].into_iter().chain(geometry).collect()
+pub(super) fn list_parts(path: &str) -> Vec<String> {
+    let geometry = path.strip_suffix(".dbf").map(|stem| format!("{stem}.shp"));
+    [path.to_owned()].into_iter().chain(geometry).collect()
 }

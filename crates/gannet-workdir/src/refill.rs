@@ -100,11 +100,14 @@ impl FileManager<'_> {
             let outcomes = workdir.rebuild_files(&files)?;
             let mismatches = (files.iter().zip(&outcomes))
                 .filter(|(_, outcome)| **outcome == RebuildOutcome::Mismatch);
-            let mismatches = Vec::from_iter(mismatches.map(|(file, _)| file));
+            // An edit may replace a compacted version, which is lost only once a remote lacks it.
+            let mut directories = DirectoryCache::new(&workdir.root);
+            let mismatches = (mismatches.map(|(file, _)| file))
+                .filter(|file| is_requested || file.has_content(&mut directories));
+            let mismatches = Vec::from_iter(mismatches);
             let mut damaged = workdir.select_damaged_compactions(&mismatches, is_requested)?;
             if is_requested && !mismatches.is_empty() && self.get_selection()?.is_compact() {
                 // Another zstd has written the blocks of a file that is intact and still does not give them.
-                let mut directories = DirectoryCache::new(&workdir.root);
                 let intact = (mismatches.iter()).filter(|file| file.has_content(&mut directories));
                 damaged.extend(intact.map(|file| (file.content.root, file.size)));
             }

@@ -71,7 +71,6 @@ fn one_fleet_keeps_every_promise_in_field_use() {
 }
 
 #[test]
-#[ignore = "hold13-1 fails about one fleet in ten"]
 fn one_fleet_keeps_every_promise_with_holds_previews_and_purges() {
     check_scenario(
         "transfers",

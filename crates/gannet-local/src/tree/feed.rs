@@ -86,9 +86,14 @@ impl TreeChanges {
         self.other_paths.extend(paths);
     }
 
-    /// Adds the paths that a segment above `position` changes.
-    pub fn add_paths_after(&mut self, position: u64) {
+    /// Adds the paths that a segment above `position` changes, and the conflict copies of `tree` that such a segment wrote.
+    pub fn add_paths_after(&mut self, tree: &Tree, position: u64) -> Result<()> {
         self.position = self.position.min(position);
+        let copies = tree
+            .iter_conflict_copies()?
+            .filter(|copy| copy.position > position);
+        self.add_paths(copies.map(|copy| copy.path.clone()));
+        Ok(())
     }
 
     /// Adds the files of `tree`, which is of `repository`, whose root has become complete after `since`.

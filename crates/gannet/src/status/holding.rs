@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use gannet_content::MAX_UNCHUNKED_BYTES;
-use gannet_core::{Coverage, PeerKey, RepositoryState, scan_entries};
+use gannet_core::{Coverage, PeerKey, RepositoryState, scan_entries, transfer::BlockStorage};
 use gannet_model::custody::{UnheldWork, classify_unheld};
 use gannet_sync::session::Refusal;
 use serde::Serialize;
@@ -70,6 +70,34 @@ impl Repository {
         })))
     }
 
+    /// Counts the blocks that none of `remotes` has acknowledged. Beside a hold rule, a root that no operation
+    /// names is not sent, since its path is unknown. An interrupted commit leaves such a root for good, so it does not count.
+    fn count_unheld_blocks(&self, remotes: &[PeerKey], priorities: &Priorities) -> Result<u64> {
+        let (id, device) = (self.get_id(), self.get_device());
+        let store = device.get_block_store()?;
+        let mut count = store.count_not_held(&id, remotes)?;
+        if let Some(remote) = remotes
+            .first()
+            .filter(|_| count > 0 && priorities.has_hold())
+        {
+            let roots = store
+                .list_unacknowledged(remote, &id, 0, usize::MAX)
+                .map_or_else(|_| Vec::new(), |(roots, _)| roots);
+            let ids = Vec::from_iter(roots.iter().map(|root| root.id));
+            for (root, position) in roots.iter().zip(device.get_store()?.find_roots(&id, &ids)?) {
+                if position.is_none()
+                    && !store
+                        .list_holders(&id, &root.id)?
+                        .iter()
+                        .any(|key| remotes.contains(key))
+                {
+                    count = count.saturating_sub(root.block_count);
+                }
+            }
+        }
+        Ok(count)
+    }
+
     /// Adds the remotes, and the work that no relay holds, to `status`.
     pub(super) fn compute_replication_status(
         &self,
@@ -79,7 +107,7 @@ impl Repository {
         status: &mut Status,
     ) -> Result<()> {
         let (id, history, state) = (self.get_id(), self.get_history()?, self.get_state()?);
-        let blocks = self.get_device().get_block_store()?;
+        let priorities = self.manage_files().get_priorities()?;
         // A later state may have an operation that a peer has just pushed, which would count as held.
         status.operation_count = state.get_totals().operation_count;
         status.history_digest = state.compute_history_digest();
@@ -91,7 +119,7 @@ impl Repository {
         for remote in &mut status.remotes {
             let contact = self.get_contact(&remote.key);
             remote.synced_at = contact.operations;
-            remote.blocks_not_held = blocks.count_not_held(&id, &[remote.key])?;
+            remote.blocks_not_held = self.count_unheld_blocks(&[remote.key], &priorities)?;
             remote.is_over_quota |= contact.is_content_over_quota && remote.blocks_not_held > 0;
             has_serving_relay |=
                 remote.is_relay && contact.failure.is_none() && !remote.is_over_quota;
@@ -130,7 +158,7 @@ impl Repository {
         let relays = status.remotes.iter().filter(|remote| remote.is_relay);
         let (relay_keys, coverages): (Vec<_>, Vec<_>) =
             relays.map(|relay| (relay.key, relay.held.clone())).unzip();
-        status.blocks_not_held = blocks.count_not_held(&id, &relay_keys)?;
+        status.blocks_not_held = self.count_unheld_blocks(&relay_keys, &priorities)?;
         let (mut changes, mut cursor) =
             ReplicationCursor::read_changes(self, (tree, workdir), &status.remotes, mode)?;
         let mut examination = Examination {
@@ -140,7 +168,7 @@ impl Repository {
             status,
             authors: self.local.create_author_index()?,
             relay_keys,
-            priorities: self.manage_files().get_priorities()?,
+            priorities,
             unheld_depths: HashMap::new(),
         };
         let position = coverages
@@ -167,7 +195,7 @@ impl Repository {
                 .unheld_depths
                 .insert(entry.position, entry.first_depth + held_count);
         }
-        changes.add_paths_after(position);
+        changes.add_paths_after(tree, position)?;
         let mut visit_count = 0;
         // A view is held if all its members are. Those in blocks are among the block files.
         let mut files = (tree.iter_files_after(position)?)

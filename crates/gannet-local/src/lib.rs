@@ -20,9 +20,9 @@ pub use self::{
     notifier::{ChangeOrigin, HomeListener},
     registry::{RemoteConfig, RepositoryConfig},
     repository::{
-        AuthorIndex, Commit, ContentRebuilder, ExcludedChange, Importer, KnownRemote,
-        LocalRepository, LogOptions, RepositoryBlocks, RepositoryWriter, convert_to_unix_ns,
-        get_unix_time_s,
+        AuthorIndex, Commit, ContentRebuilder, ExcludedChange, Importer, InlineReader, KnownRemote,
+        LocalRepository, LogOptions, OperationLocation, RepositoryBlocks, RepositoryWriter,
+        convert_to_unix_ns, get_unix_time_s,
     },
     tree::{
         BaseSource, CONFLICT_MARKER, Completions, Conflict, FeedCursor, FileDifference, FileEntry,

@@ -22,6 +22,15 @@ pub(super) fn mark_unread(file: &File) -> io::Result<()> {
     file.set_times(access_time.ok_or(io::ErrorKind::InvalidInput)?, None)
 }
 
+/// Like [`super::filesystem::set_mtime`] and then [`mark_unread`], unless the file system rounds the time.
+pub(super) fn set_unread_mtime(file: &File, mtime_ns: i64) -> io::Result<()> {
+    let mtime = super::filesystem::convert_to_time(mtime_ns);
+    file.set_times(
+        mtime.checked_sub(UNREAD_OFFSET).unwrap_or(mtime),
+        Some(mtime),
+    )
+}
+
 /// Returns whether the file has not been read or written since [`mark_unread`].
 pub(super) fn is_unread(metadata: &Metadata) -> bool {
     let times = metadata.accessed().ok().zip(metadata.modified().ok());

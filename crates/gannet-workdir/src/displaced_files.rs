@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use super::{
     Workdir,
-    filesystem::split_path,
+    filesystem::{DirectoryCache, split_path},
     omitted::OmittedStatExt,
     plan::PlannedTask,
     record::Record,
@@ -111,12 +111,15 @@ impl Workdir {
             }
         }
         renamed_paths.extend(copied_paths.into_iter().filter(|_| !has_unpaired_target));
-        let stored = self.read_displacement()?;
+        let (stored, directories) = (
+            self.read_displacement()?,
+            &mut DirectoryCache::new(&self.root),
+        );
         let has_removal = stored.is_some_and(|stored| stored.has_removal)
             || sources.iter().any(|(path, record)| {
                 !renamed_paths.contains(path)
                     && record.base.source_path == **path
-                    && self.may_be_loaded(path, record)
+                    && self.may_be_loaded(directories, path, record)
             });
         let mut is_displacing = has_removal || stored.is_some();
         let has_new_file = writes.iter().any(|task| !task.has_record);
@@ -125,10 +128,18 @@ impl Workdir {
             .filter(|task| task.has_record)
             .map(|task| &task.path))
         .chain(waiting.iter().filter(|_| has_new_file));
-        for path in replaced_paths.filter(|_| has_new_file || !waiting.is_empty()) {
-            is_displacing = is_displacing
-                || (self.state.get_record(path)?)
-                    .is_some_and(|record| self.may_be_loaded(path, &record));
+        let replaced_paths =
+            Vec::from_iter(replaced_paths.filter(|_| has_new_file || !waiting.is_empty()));
+        for page in replaced_paths.chunks(1024) {
+            if is_displacing {
+                break;
+            }
+            let records = self
+                .state
+                .get_records(page.iter().map(|path| path.as_str()))?;
+            is_displacing = (page.iter().zip(records)).any(|(path, record)| {
+                record.is_some_and(|record| self.may_be_loaded(directories, path, &record))
+            });
         }
         if is_displacing && stored.is_none_or(|stored| stored.has_removal != has_removal) {
             let mut bytes = Vec::new();
@@ -164,9 +175,9 @@ impl Workdir {
     }
 
     /// Returns whether an editor may have some version of the file `path`.
-    fn may_be_loaded(&self, path: &str, record: &Record) -> bool {
+    fn may_be_loaded(&self, directories: &mut DirectoryCache, path: &str, record: &Record) -> bool {
         record.earlier_bases.has_known_base()
-            || !record.stat.is_omitted() && !self.is_unread(path, record)
+            || !record.stat.is_omitted() && !self.is_unread_in(directories, path, record)
     }
 
     /// Gives the bases of the removed `source` to `path`, which gets its content. A path without a file gets the source as its

@@ -50,7 +50,9 @@ pub(super) struct LockFilter {
 }
 
 impl LockFilter {
-    /// The files of a directory that get lookups before it is listed, and the fewest that a listing serves.
+    /// The files of a directory that get lookups before it is listed.
+    const LOOKUP_COUNT: usize = 3;
+    /// The fewest files that a listing serves.
     const MIN_RUN_LENGTH: usize = 16;
     /// A listing serves at most one file for each this many names, so that it is a few milliseconds old at most.
     const NAMES_PER_FILE: usize = 16;
@@ -60,7 +62,7 @@ impl LockFilter {
     fn has_no_locks(&mut self, parent: &str, directory: &Directory) -> bool {
         if self.parent != format!("{parent}/") {
             (self.parent, self.has_no_locks) = (format!("{parent}/"), false);
-            self.remaining_count = Self::MIN_RUN_LENGTH;
+            self.remaining_count = Self::LOOKUP_COUNT;
         } else if self.remaining_count == 0 {
             let (mut name_count, mut has_lock) = (0, false);
             let listed = directory.for_each_name(&mut |name, _| {
@@ -79,7 +81,7 @@ impl LockFilter {
 }
 
 /// Returns whether `name` can be one of [`list_lock_names`], in any letter case.
-fn may_be_lock_name(name: &[u8]) -> bool {
+pub(super) fn may_be_lock_name(name: &[u8]) -> bool {
     let has_suffix = |suffix: &&[u8]| {
         name[name.len().saturating_sub(suffix.len())..].eq_ignore_ascii_case(suffix)
     };

@@ -5,7 +5,7 @@ use std::{
     io,
     ops::Deref,
     path::Path,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use gannet_platform::vfs::{self, File};
@@ -59,32 +59,21 @@ impl Directory {
         self.for_each_name(&mut |name, _| names.extend(str::from_utf8(name).map(String::from)))?;
         Ok(names)
     }
-
-    /// Gives the staged `file` the attributes that a program would leave by writing to `path` itself:
-    /// those of the file that is there, or else those that its directory gives to new files.
-    pub fn inherit_attributes(&self, path: &str, file: &File, executable: bool) -> io::Result<()> {
-        for ancestor in list_ancestors(path) {
-            let (parent, name) = split_path(ancestor);
-            let directory = match self.open_descendant(parent) {
-                // A directory that is yet to be created inherits from its own parent.
-                Err(error) if is_absent(&error) => continue,
-                result => result?,
-            };
-            return directory.copy_attributes((ancestor == path).then_some(name), file, executable);
-        }
-        Ok(())
-    }
 }
 
 /// Sets the modification and access times of `file`. libfuse 2 ignores a request that has only one.
 pub(super) fn set_mtime(file: &File, mtime_ns: i64) -> io::Result<()> {
-    let offset = Duration::from_nanos(mtime_ns.unsigned_abs());
-    let mtime = if mtime_ns < 0 {
+    let mtime = convert_to_time(mtime_ns);
+    file.set_times(mtime, Some(mtime))
+}
+
+pub(super) fn convert_to_time(unix_ns: i64) -> SystemTime {
+    let offset = Duration::from_nanos(unix_ns.unsigned_abs());
+    if unix_ns < 0 {
         UNIX_EPOCH - offset
     } else {
         UNIX_EPOCH + offset
-    };
-    file.set_times(mtime, Some(mtime))
+    }
 }
 
 /// Splits a relative path into its directory, which is empty at the top level, and its name.
@@ -102,11 +91,17 @@ pub(super) fn list_ancestors(path: &str) -> impl Iterator<Item = &str> {
 pub(super) struct DirectoryCache<'a> {
     root: &'a Directory,
     last: Option<(String, Directory)>,
+    /// The last directory that was absent for [`Self::inherit_attributes`], and its nearest ancestor that was not.
+    substitute: Option<(String, Directory)>,
 }
 
 impl<'a> DirectoryCache<'a> {
     pub fn new(root: &'a Directory) -> Self {
-        Self { root, last: None }
+        Self {
+            root,
+            last: None,
+            substitute: None,
+        }
     }
 
     /// Returns the directory that contains `path`, and the last component of `path`.
@@ -117,6 +112,39 @@ impl<'a> DirectoryCache<'a> {
             _ => (parent.to_owned(), self.root.open_descendant(parent)?),
         };
         Ok((&self.last.insert(entry).1, name))
+    }
+
+    /// Gives the staged `file` the attributes that a program would leave by writing to `path` itself:
+    /// those of the file that is there, or else those that its directory gives to new files.
+    pub fn inherit_attributes(
+        &mut self,
+        path: &str,
+        file: &File,
+        executable: bool,
+    ) -> io::Result<()> {
+        let parent = split_path(path).0;
+        let substitute = match self.substitute.take() {
+            Some(entry) if entry.0 == parent => entry,
+            _ => match self.open_parent(path) {
+                // A directory that is yet to be created inherits from its own parent.
+                Err(error) if is_absent(&error) => {
+                    (parent.to_owned(), self.open_nearest_ancestor(parent)?)
+                }
+                result => {
+                    return result.and_then(|(directory, name)| {
+                        directory.copy_attributes(Some(name), file, executable)
+                    });
+                }
+            },
+        };
+        (self.substitute.insert(substitute).1).copy_attributes(None, file, executable)
+    }
+
+    fn open_nearest_ancestor(&self, path: &str) -> io::Result<Directory> {
+        let mut opened =
+            list_ancestors(path).map(|ancestor| self.root.open_descendant(split_path(ancestor).0));
+        (opened.find(|result| !result.as_ref().is_err_and(is_absent)))
+            .unwrap_or_else(|| Err(io::ErrorKind::NotFound.into()))
     }
 
     /// Returns what `path` refers to, or `None` if it or one of its directories does not exist.

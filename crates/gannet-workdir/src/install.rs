@@ -13,16 +13,18 @@
 //! Slots are filled or emptied only while the absence of an earlier journal is durable.
 //! Power loss can bring back an emptied slot, so each batch has other slot numbers.
 
+mod directory_moves;
 mod groups;
 mod moved_files;
 pub(super) mod recovery;
 
-use std::{io, path::PathBuf};
+use std::{io, ops::Range, path::PathBuf, thread};
 
 use gannet_core::{OperationId, codec::Writer};
 use gannet_local::tree::format_conflict_path;
 use gannet_model::{FileSet, STATE_DIRECTORY_NAME, TreePath, VersionRef};
 use gannet_platform::{FileUse, vfs::File};
+use gannet_workdir_rules::EarlierBases;
 
 use super::{
     Workdir,
@@ -30,6 +32,7 @@ use super::{
     destination::{CleanFile, Destinations, OldFile, remove_empty_tree},
     error::CheckoutError,
     filesystem::{Directory, DirectoryCache, FileStat, Node, is_absent},
+    plan::Task,
     reach_fault_point,
     record::{Fingerprint, Record},
     state::{StateUpdate, Variable},
@@ -39,6 +42,10 @@ use crate::{Result, WorkdirError};
 const STAGING_DIRECTORY_NAME: &str = "staging";
 /// A file in the staging directory from before a journal is written until its removal is durable.
 const JOURNAL_MARKER_NAME: &str = "journal";
+
+/// Freeing a file can wait for the disk, as with the mount option `discard`, so more threads than cores remove the replaced ones.
+const MAX_REMOVAL_THREADS: usize = 8;
+const MIN_REMOVALS_PER_THREAD: usize = 256;
 
 /// Slot numbers wrap here, so that they fit in 32 bits.
 const MAX_FIRST_SLOT: u64 = 1 << 31;
@@ -64,7 +71,7 @@ pub(super) struct Step {
     /// The staged file, or `None` for a removal.
     pub new: Option<Record>,
     /// The base of `old`, if the earlier bases of `new` omit it because nothing had read `old`.
-    pub unread_base: Option<Vec<VersionRef>>,
+    unread_base: Option<Vec<VersionRef>>,
     /// Whether a program had `old` open when the step was created.
     was_open: bool,
     /// Present if `old` is a database.
@@ -149,7 +156,7 @@ impl<'a> Installer<'a> {
         let is_empty = installer.staging.list_names().map(|names| names.is_empty());
         if !is_empty.map_err(workdir.describe_io("list the staging directory of"))? {
             workdir.state.sync()?;
-            installer.clear_staging()?;
+            installer.clear_staging(0..0)?;
             // Power loss may have undone the reservation of these slots.
             (installer.staging.sync())
                 .map_err(workdir.describe_io("empty the staging directory of"))?;
@@ -188,26 +195,30 @@ impl<'a> Installer<'a> {
         Some(Header::read(&file).ok()??.get_volatile_fields())
     }
 
-    /// Returns the step that replaces `old` at `path` with `new`, which is staged in `slot`.
+    /// Returns the step of `task` that replaces `old` with `new`, which is staged in `slot`.
     pub fn create_step(
         &self,
-        path: &TreePath,
+        Task { path, record, .. }: &Task,
         slot: usize,
-        old: Option<OldFile>,
-        new: Option<Record>,
+        (old, new): (Option<OldFile>, Option<Record>),
+        directories: &mut DirectoryCache,
     ) -> Result<Step, CheckoutError> {
         let is_in_place =
-            new.is_some() && self.is_copied_in_place(&slot.to_string(), old.clone())?;
+            new.is_some() && self.is_copied_in_place(&slot.to_string(), old.as_ref())?;
+        let unread_base = (record.as_ref().zip(new.as_ref()))
+            .filter(|(old, new)| new.earlier_bases.iter().next() != Some(&old.base.versions))
+            .map(|(old, _)| old.base.versions.clone());
         // Without its main part, a file such as `logger.dat` is in no set.
         let has_record =
             |main: &TreePath| matches!(self.workdir.state.get_record(main), Ok(Some(_)));
         // A program that only displays a file set keeps its index open, which any edit rewrites.
         let was_open = matches!((&old, &new), (Some((_, None)), Some(_)))
             && FileSet::find(path).is_none_or(|set| !set.list_main_paths().iter().any(has_record))
-            && (DirectoryCache::new(&self.workdir.root).open_parent(path))
+            && (directories.open_parent(path))
                 .and_then(|(directory, _)| self.workdir.open_guarded(directory, path))
                 .is_ok_and(|file| file.get_use() == FileUse::Open);
         Ok(Step {
+            unread_base,
             was_open,
             database: old.clone().and_then(|(_, database)| database),
             is_in_place,
@@ -216,7 +227,7 @@ impl<'a> Installer<'a> {
     }
 
     /// Returns whether the staged file `slot` will be copied into `old`, so that it need not be durable itself.
-    pub fn is_copied_in_place(&self, slot: &str, old: Option<OldFile>) -> io::Result<bool> {
+    pub fn is_copied_in_place(&self, slot: &str, old: Option<&OldFile>) -> io::Result<bool> {
         let Some((_, Some(database))) = old else {
             return Ok(false);
         };
@@ -224,12 +235,8 @@ impl<'a> Installer<'a> {
             || database.accepts_backup(&self.staging.open_file(slot)?.0)?)
     }
 
-    /// Replaces the journal with `steps`, without a flush.
-    pub fn write_journal<'s>(
-        &self,
-        steps: impl Iterator<Item = &'s Step>,
-        slot_state: SlotState,
-    ) -> Result<()> {
+    /// Replaces the journal, without a flush.
+    pub fn write_journal(&self, journal: Option<Vec<u8>>, slot_state: SlotState) -> Result<()> {
         match self.staging.create_file(JOURNAL_MARKER_NAME, false) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                 return Err(self.workdir.describe_io("start an update of")(error));
@@ -237,12 +244,8 @@ impl<'a> Installer<'a> {
             _ => {}
         }
         reach_fault_point()?;
-        let steps = Vec::from_iter(steps);
         Ok(self.workdir.state.set_variables(vec![
-            (
-                Variable::InstallJournal,
-                (!steps.is_empty()).then(|| recovery::encode_steps(&steps)),
-            ),
+            (Variable::InstallJournal, journal),
             (
                 Variable::HasUnflushedSlots,
                 (slot_state == SlotState::Unflushed).then(Vec::new),
@@ -252,7 +255,7 @@ impl<'a> Installer<'a> {
 
     /// Runs `steps`, whose journal and new files are durable, and applies `update` along with their records.
     ///
-    /// Returns the outcome of each step. A step that was blocked is recorded as pending.
+    /// Returns the outcome of each step. A step that was blocked is recorded as pending. The caller then clears their slots.
     pub fn install(
         &self,
         steps: Vec<Step>,
@@ -263,7 +266,6 @@ impl<'a> Installer<'a> {
         if steps.is_empty() {
             state.apply(&update)?;
             self.prepare_slots()?;
-            self.clear_staging()?;
             return Ok(Vec::new());
         }
         state.set_variable(Variable::HasUnflushedSlots, None)?;
@@ -298,7 +300,6 @@ impl<'a> Installer<'a> {
         for (step, _) in (steps.iter().zip(&outcomes)).filter(|(_, outcome)| outcome.is_ok()) {
             self.keep_moved_file(step);
         }
-        self.clear_staging()?;
         Ok(outcomes)
     }
 
@@ -361,22 +362,8 @@ impl<'a> Installer<'a> {
             destinations.prune_parents(&step.path);
             return Ok(Ok(None));
         };
-        // A program may have loaded the old file since the new one was staged. It has no name any more,
-        // so its access time is final once it has no other descriptor.
-        if let Some((base, old)) = step.unread_base.as_ref().zip(old)
-            && !(self.staging.open_file(&slot)).is_ok_and(|(file, _)| {
-                file.get_use() != FileUse::Open
-                    && (self.workdir.was_never_read(&step.path, &file, &old.stat)).unwrap_or(false)
-            })
-        {
-            record.earlier_bases = record.earlier_bases.with_replaced(base, false);
-        }
-        // The first check precedes the journal's fsync, so a program that merely reads the file fails one of the two.
-        if step.was_open
-            && (self.staging.open_file(&slot))
-                .is_ok_and(|(file, _)| file.get_use() == FileUse::Open)
-        {
-            record.earlier_bases.mark_newest_open();
+        if let Some(old) = old {
+            self.note_late_readers(step, (&slot, &old), &mut record.earlier_bases);
         }
         if needs_link {
             // This changes the ctime, so it precedes the stat.
@@ -389,6 +376,35 @@ impl<'a> Installer<'a> {
             _ => record.stat.to_untrusted(),
         };
         Ok(Ok(Some(record)))
+    }
+
+    /// Adds to `bases` what shows that a program has loaded `old`, which is now in `slot`, since the new file was staged.
+    /// It has no name any more, so its access time is final once it has no other descriptor.
+    fn note_late_readers(
+        &self,
+        step: &Step,
+        (slot, old): (&str, &CleanFile),
+        bases: &mut EarlierBases,
+    ) {
+        if step.unread_base.is_none() && !step.was_open {
+            return;
+        }
+        let file = self.staging.open_file(slot).ok().map(|(file, _)| file);
+        let is_open = file
+            .as_ref()
+            .is_some_and(|file| file.get_use() == FileUse::Open);
+        let was_never_read = |file: &File| {
+            (self.workdir.was_never_read(&step.path, file, &old.stat)).unwrap_or(false)
+        };
+        if let Some(base) = &step.unread_base
+            && (is_open || !file.as_ref().is_some_and(was_never_read))
+        {
+            *bases = std::mem::take(bases).with_replaced(base, false);
+        }
+        // The first check precedes the journal's fsync, so a program that merely reads the file fails one of the two.
+        if step.was_open && is_open {
+            bases.mark_newest_open();
+        }
     }
 
     fn update_database(
@@ -647,20 +663,58 @@ impl<'a> Installer<'a> {
         Ok(self.workdir.state.sync()?)
     }
 
-    /// Deletes the staged files, none of which a journal refers to.
-    pub fn clear_staging(&self) -> Result<(), WorkdirError> {
+    /// Deletes the staged files, none of which a journal refers to. While another thread fills `kept_slots`,
+    /// it deletes only the other slots.
+    pub fn clear_staging(&self, kept_slots: Range<usize>) -> Result<(), WorkdirError> {
+        let has_moved_files = self.moved_files.lock().has_files();
+        let is_removed = |name: &&String| {
+            let digits = name
+                .split(|character: char| !character.is_ascii_digit())
+                .next();
+            match digits.and_then(|digits| digits.parse().ok()) {
+                Some(slot) => !kept_slots.contains(&slot),
+                None if name.starts_with(moved_files::NAME_PREFIX) => !has_moved_files,
+                None => kept_slots.is_empty() || *name == JOURNAL_MARKER_NAME,
+            }
+        };
         (self.staging.list_names())
             .and_then(|names| {
-                let moved_files = self.moved_files.lock();
-                (names.iter().filter(|name| !moved_files.is_kept(name))).try_for_each(|name| {
-                    match self.staging.remove_file(name) {
-                        // A command that does not hold the lock removes its own database snapshot.
-                        Err(error) if is_absent(&error) => Ok(()),
-                        result => result,
-                    }
-                })
+                self.remove_staged_files(&Vec::from_iter(names.iter().filter(is_removed)))
             })
             .map_err(self.workdir.describe_io("empty the staging directory of"))
+    }
+
+    fn remove_staged_files(&self, names: &[&String]) -> io::Result<()> {
+        let remove_files = |names: &[&String]| {
+            names
+                .iter()
+                .try_for_each(|name| match self.staging.remove_file(name) {
+                    // A command that does not hold the lock removes its own database snapshot.
+                    Err(error) if is_absent(&error) => Ok(()),
+                    result => result,
+                })
+        };
+        let mut chunks =
+            names.chunks(MIN_REMOVALS_PER_THREAD.max(names.len().div_ceil(MAX_REMOVAL_THREADS)));
+        let first_chunk = chunks.next().unwrap_or_default();
+        thread::scope(|scope| {
+            let spawn = |chunk| {
+                (
+                    chunk,
+                    thread::Builder::new().spawn_scoped(scope, move || remove_files(chunk)),
+                )
+            };
+            let threads = Vec::from_iter(chunks.map(spawn));
+            remove_files(first_chunk)?;
+            threads
+                .into_iter()
+                .try_for_each(|(chunk, thread)| match thread {
+                    Ok(thread) => thread
+                        .join()
+                        .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+                    Err(_) => remove_files(chunk),
+                })
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Shows the newest complete version of a file while the content of a newer one is absent.
 
-use gannet_local::Tree;
+use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, FileSet, TreePath};
 
 use super::{
@@ -49,7 +49,24 @@ impl Workdir {
     fn plan_intermediate_versions(&self, tree: &Tree, waiting: &[TreePath]) -> Result<Vec<Task>> {
         let mut bases = Vec::new();
         // The parts of a set change together.
+        let mut entries = Vec::new();
         for path in waiting.iter().filter(|path| FileSet::find(path).is_none()) {
+            entries.extend(
+                tree.has_earlier_changes(path)?
+                    .then(|| tree.get_file(path))
+                    .transpose()?
+                    .flatten(),
+            );
+        }
+        // The next checkout writes a file whose content has arrived meanwhile.
+        let mut is_complete = (self
+            .repository
+            .check_contents(entries.iter().map(|entry| &entry.content))?)
+        .into_iter();
+        entries.retain(|entry| {
+            is_complete.next() == Some(false) || entry.content.get_root().is_none()
+        });
+        for FileEntry { path, .. } in &entries {
             let versions = match self.state.get_record(path)? {
                 Some(record) if record.base.source_path != *path => continue,
                 Some(record) => record.base.versions,

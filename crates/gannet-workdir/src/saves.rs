@@ -18,7 +18,7 @@ use gannet_workdir_rules::{
 
 use super::{
     Notice, Workdir,
-    displaced_files::{DisplacedBase, Displacement, RemovedFileCache},
+    displaced_files::{DisplacedBase, RemovedFileCache},
     examine::compute_prefix_digest,
     filesystem::DirectoryCache,
     omitted::OmittedStatExt,
@@ -266,61 +266,33 @@ impl Workdir {
         Ok(())
     }
 
-    /// Returns the earlier bases of the file that `task` writes with `entry`, and whether a program
-    /// may already have loaded that content, under the file's former path or before its removal.
-    pub(super) fn derive_earlier_bases(
-        &self,
-        task: &Task,
-        entry: &FileEntry,
-        displacement: Option<Displacement>,
-    ) -> Result<(EarlierBases, bool)> {
-        let unknown_base = displacement
-            .filter(|displacement| displacement.has_removal || task.record.is_none())
-            .filter(|_| entry.base.source_path == task.path)
-            .map(|displacement| displacement.unknown_base);
-        let add_unknown_base = |bases| {
-            unknown_base
-                .into_iter()
-                .fold(bases, EarlierBases::with_unknown_base)
-        };
-        if let Some(old) = &task.record {
-            let is_unread = self.is_unread(&task.path, old);
-            let bases = (old.earlier_bases.clone()).with_replaced(&old.base.versions, is_unread);
-            return Ok((add_unknown_base(bases), false));
-        }
-        Ok(match self.state.get_removed_file(&task.path)? {
-            None => (add_unknown_base(EarlierBases::default()), false),
-            // The same version returns, as after `pin`, or the same content of a file that had no update. It is no earlier base of itself.
-            Some((old, is_unread))
-                if (old.base.overlaps(&entry.base) || old.earlier_bases.is_empty())
-                    && old.content.get_digest() == entry.content.get_digest() =>
-            {
-                (old.earlier_bases, !is_unread)
-            }
-            // An editor may still have the file that was removed from this path.
-            Some((old, is_unread)) if old.base.source_path == entry.base.source_path => {
-                let mut bases = (old.earlier_bases).with_replaced(&old.base.versions, is_unread);
-                if !is_unread && old.content.get_digest() == entry.content.get_digest() {
-                    // A restore has undone a deletion of this very content.
-                    bases.allow_deletion();
-                }
-                (add_unknown_base(bases), false)
-            }
-            // See `store_displaced_bases`.
-            Some((source, _)) => {
-                let mut bases = source.earlier_bases;
-                let is_loaded = source.content.get_digest() == entry.content.get_digest()
-                    && bases.remove_newest(&source.base.versions);
-                (bases, is_loaded)
-            }
-        })
-    }
-
     /// An error counts as a read, after which a checkout keeps the version among the earlier bases.
     pub(super) fn is_unread(&self, path: &str, record: &Record) -> bool {
-        (DirectoryCache::new(&self.root).open_parent(path))
-            .and_then(|(directory, _)| self.open_guarded(directory, path))
-            .and_then(|file| self.was_never_read(path, &file, &record.stat))
+        self.is_unread_in(&mut DirectoryCache::new(&self.root), path, record)
+    }
+
+    /// Like [`Self::is_unread`], for one of many files.
+    pub(super) fn is_unread_in(
+        &self,
+        directories: &mut DirectoryCache,
+        path: &str,
+        record: &Record,
+    ) -> bool {
+        let check_file = |(directory, name): (&super::filesystem::Directory, &str)| match directory
+            .get_node_and_links(name)?
+        {
+            // With its ctime unchanged, it is the file that was checked out.
+            Some((super::filesystem::Node::File(stat), links))
+                if stat == record.stat && links.link_count > 0 =>
+            {
+                Ok(super::access_times::is_unread_at(&stat, links.atime_ns)
+                    && self.has_access_times()?)
+            }
+            _ => self.was_never_read(path, &*self.open_guarded(directory, path)?, &record.stat),
+        };
+        directories
+            .open_parent(path)
+            .and_then(check_file)
             .unwrap_or(false)
     }
 }

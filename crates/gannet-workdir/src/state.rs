@@ -227,14 +227,24 @@ impl State {
 
     /// Like [`Self::get_removed_record`], with whether a link proved that nothing had read the file.
     pub fn get_removed_file(&self, path: &str) -> Result<Option<(Record, bool)>> {
+        Ok(self.get_removed_files([path])?.pop().flatten())
+    }
+
+    /// Returns [`Self::get_removed_file`] for each of `paths`.
+    pub fn get_removed_files<'a>(
+        &self,
+        paths: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Vec<Option<(Record, bool)>>> {
         self.database.read(|connection| {
             let mut query =
                 connection.prepare_cached("SELECT record FROM removed_files WHERE path = ?")?;
-            let bytes: Option<Vec<u8>> = query.query_row([path], |row| row.get(0)).optional()?;
-            let is_unread = bytes.as_deref().is_some_and(is_removed_unread);
-            bytes
-                .map(|bytes| Ok((decode_record(path, bytes)?, is_unread)))
-                .transpose()
+            let read_file = |path| {
+                let bytes: Option<Vec<u8>> =
+                    query.query_row([path], |row| row.get(0)).optional()?;
+                let is_unread = bytes.as_deref().is_some_and(is_removed_unread);
+                (bytes.map(|bytes| Ok((decode_record(path, bytes)?, is_unread)))).transpose()
+            };
+            paths.into_iter().map(read_file).collect()
         })
     }
 

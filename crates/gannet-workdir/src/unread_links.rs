@@ -139,6 +139,11 @@ impl UnreadLinks {
         }
     }
 
+    /// Gives the link of `old_path` to `new_path`, and returns whether there was one.
+    pub fn rename(&self, old_path: &str, new_path: &str) -> bool {
+        fs::rename(self.get_link_path(old_path), self.get_link_path(new_path)).is_ok()
+    }
+
     pub fn remove(&self, path: &str) {
         let _ = fs::remove_file(self.get_link_path(path));
     }

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{ManageFiles, Result};
 
-/// The changes of the running batch of a checkout.
+/// The changes of the running batches of a checkout. Those of a database are added while it is installed.
 #[derive(Default)]
 pub(super) struct StagedChanges(Mutex<Vec<(TreePath, UpdateChanges, Record)>>);
 
@@ -27,13 +27,13 @@ impl Workdir {
     /// That is its update, with `digest` and `earlier_bases`.
     pub(super) fn stage_text_changes(
         &self,
+        directories: &mut DirectoryCache,
         (path, old, old_stat): (&TreePath, &Record, &FileStat),
         (staging, name): (&Directory, &str),
         digest: &Digest,
         earlier_bases: &EarlierBases,
     ) {
         self.stage_changes(path, old, digest, earlier_bases, || {
-            let mut directories = DirectoryCache::new(&self.root);
             let old_file = self
                 .open_guarded(directories.open_parent(path).ok()?.0, path)
                 .ok()?;
@@ -69,9 +69,14 @@ impl Workdir {
         }
     }
 
-    /// Stores the staged changes of the updates that were installed.
-    pub(super) fn store_staged_changes(&self) -> Result<()> {
-        let staged = std::mem::take(&mut *self.staged_changes.0.lock());
+    /// Ends the staged changes of the paths that satisfy `is_finished`, and stores those whose update was installed.
+    pub(super) fn store_staged_changes(
+        &self,
+        is_finished: impl Fn(&TreePath) -> bool,
+    ) -> Result<()> {
+        let staged = Vec::from_iter(
+            (self.staged_changes.0.lock()).extract_if(.., |(path, ..)| is_finished(path)),
+        );
         // The staged changes include the stored ones.
         if staged.is_empty() || self.erase_purged_changes()? {
             return Ok(());

@@ -5,6 +5,7 @@ mod compatibility;
 mod content;
 mod couriers;
 mod excluded;
+mod inline_reader;
 mod json_file;
 mod read;
 mod rebuilder;
@@ -24,6 +25,7 @@ pub use self::{
     authors::AuthorIndex,
     content::{Importer, RepositoryBlocks},
     excluded::ExcludedChange,
+    inline_reader::{InlineReader, OperationLocation},
     read::LogOptions,
     rebuilder::ContentRebuilder,
     remotes::KnownRemote,

@@ -7,9 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use gannet_core::{
-    BlockId, Body, Locator, MemberState, Origin, RepositoryState, StorageError, list_entry_page,
-};
+use gannet_core::{BlockId, Locator, MemberState, StorageError};
 use gannet_model::{
     Base, BlockContent, Content, ContentRef, LogEntry, LogEvent, Payload, TreePath, VersionRef,
     decrypt_repository_name,
@@ -18,11 +16,10 @@ use gannet_model::{
         find_missing_versions, find_operation, list_entries_at, visit_canonical, visit_descending,
     },
     member::MemberNames,
-    payload::find_batch_start,
 };
 use gannet_workdir_rules::VersionGraph;
 
-use super::LocalRepository;
+use super::{InlineReader, LocalRepository, OperationLocation, inline_reader::find_content};
 use crate::{
     CONFLICT_MARKER, FileEntry, Result, Tree, TreeCursor, tree::PastState, tree::TreeIndex,
 };
@@ -123,16 +120,9 @@ impl LocalRepository {
             ContentRef::Blocks(blocks) => return Ok(Content::Blocks(blocks)),
             inline => inline,
         };
-        let find_content = |payload: Arc<Payload>| {
-            let changes = &payload.changes;
-            let index = changes
-                .binary_search_by(|change| change.path.cmp(&entry.base.source_path))
-                .ok()?;
-            let content = changes[index].file.as_ref()?.content.clone();
-            (content.to_ref() == expected).then_some(content)
-        };
         self.read_payload(entry)?
-            .and_then(find_content)
+            .and_then(|payload| find_content(&payload, &entry.base.source_path))
+            .filter(|content| content.to_ref() == expected)
             .ok_or_else(|| {
                 let (path, version) = (&entry.path, entry.version);
                 StorageError::new(format!("the history lacks version {version} of {path:?}")).into()
@@ -322,8 +312,9 @@ impl LocalRepository {
         if let Some((_, payload)) = cache.lock().iter().rfind(|(id, _)| *id == entry.version) {
             return Ok(Some(payload.clone()));
         }
-        let payload = self
-            .decrypt_stored(&*self.get_state()?, entry)?
+        let read_payload = |location| InlineReader::new(self).read_payload(location);
+        let payload = OperationLocation::from_entry(entry)
+            .map_or(Ok(None), read_payload)?
             .map(Arc::new);
         if let Some(payload) = &payload {
             let mut payloads = cache.lock();
@@ -333,61 +324,6 @@ impl LocalRepository {
             payloads.push_back((entry.version, payload.clone()));
         }
         Ok(payload)
-    }
-
-    /// Decrypts the operation of `entry` without hashing its segment, so its superseded versions may
-    /// be placeholders. The caller checks the content's hash.
-    fn decrypt_stored(
-        &self,
-        state: &RepositoryState,
-        entry: &FileEntry,
-    ) -> Result<Option<Payload>> {
-        let (history, position) = (self.get_history()?, entry.position);
-        let stored = list_entry_page(history, &self.0.id, position - 1, position, 1)?;
-        let segments = history.read_segments(&self.0.id, &stored)?;
-        let find_operation = || {
-            let (stored, segment) = (stored.first()?, segments.first()?);
-            let index = (entry.base.versions.first()?.depth).checked_sub(stored.first_depth)?;
-            Some((stored, segment, segment.bodies.get(..=index as usize)?))
-        };
-        let Some((stored, segment, bodies @ [.., Body::Changes(changes)])) = find_operation()
-        else {
-            return Ok(None);
-        };
-        let index = bodies.len() - 1;
-        let Some(start) = find_batch_start(bodies) else {
-            let segment = &history.read_hashed(&self.0.id, stored)?;
-            let operation = OperationView {
-                entry: stored,
-                segment,
-                index,
-            };
-            return self.use_keyring(|keyring| {
-                Ok(operation
-                    .decrypt(history, state, keyring)?
-                    .and_then(Result::ok))
-            });
-        };
-        // The nonce depends on the previous operation's log and sequence number, not on its id.
-        let origin = match start {
-            0 => segment.origin,
-            _ => Origin::After(Locator {
-                sequence: stored.first_sequence + start as u64 - 1,
-                ..state.get_branch(stored.branch).tip
-            }),
-        };
-        let key =
-            self.use_keyring(|keyring| Ok(keyring.get_key(history, state, &changes.epoch)?))?;
-        let (Some(key), Body::Changes(first)) = (key, &bodies[start]) else {
-            return Ok(None);
-        };
-        let payload = match index - start {
-            0 => key.decrypt_payload(&origin, changes),
-            index => (key.decrypt_batch(&origin, first)).and_then(|batch| {
-                batch.read_payload(index, &changes.roots, VersionRef::for_unwritten)
-            }),
-        };
-        Ok(payload.ok())
     }
 
     /// Decrypts the name of every device.

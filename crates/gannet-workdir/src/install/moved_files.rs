@@ -12,7 +12,7 @@ use gannet_platform::{FileUse, vfs::File};
 use super::{Installer, Step};
 use crate::{Result, plan::PlannedTask};
 
-const NAME_PREFIX: &str = "moved-";
+pub(super) const NAME_PREFIX: &str = "moved-";
 
 /// A digest and an executable flag.
 type ContentKey = (Digest, bool);
@@ -31,9 +31,9 @@ fn get_key(entry: &FileEntry) -> ContentKey {
 }
 
 impl MovedFiles {
-    /// Returns whether the staging directory's file `name` may still be needed.
-    pub fn is_kept(&self, name: &str) -> bool {
-        !self.numbers.is_empty() && name.starts_with(NAME_PREFIX)
+    /// Returns whether a kept file may still be needed.
+    pub fn has_files(&self) -> bool {
+        !self.numbers.is_empty()
     }
 }
 
@@ -133,7 +133,7 @@ impl Installer<'_> {
         let moved = std::mem::take(&mut *self.moved_files.lock());
         match moved.numbers.is_empty() {
             true => Ok(()),
-            false => self.clear_staging(),
+            false => self.clear_staging(0..0),
         }
     }
 }

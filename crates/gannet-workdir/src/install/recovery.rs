@@ -8,8 +8,8 @@ use gannet_model::{MAX_PATH_BYTES, keys::SecretBytes};
 use gannet_platform::vfs as fs;
 
 use super::{
-    FileIdentity, Installer, SlotState, Step, StepOutcome, format_committed_name, invalidate_stat,
-    is_caused_by_edit,
+    FileIdentity, Installer, SlotState, Step, StepOutcome, directory_moves::ReadyMove,
+    format_committed_name, invalidate_stat, is_caused_by_edit,
 };
 use crate::{
     Result,
@@ -31,7 +31,12 @@ pub struct JournalEntry {
     is_in_place: bool,
     /// Whether its writer, release 0.3.0 or earlier, marked a committed database update by deleting the slot.
     deletes_slot: bool,
+    /// For a file that gets its name by a rename of its directory, its former path.
+    source: Option<TreePath>,
 }
+
+/// The kind of a journal entry that has [`JournalEntry::source`] and no old file.
+const KIND_MOVED: u8 = 4;
 
 impl Installer<'_> {
     pub(super) fn recover(&self) -> Result<()> {
@@ -174,7 +179,13 @@ impl Installer<'_> {
             && (staged.fingerprint.is_some() || current.fingerprint.is_some())
             // Only the old file in the slot tells a rename from a staged file that power loss took.
             && (!is_in_doubt || entry.old.is_some() && staged.has_content(entry.old));
-        Ok(current.has_content(new) || is_edited_after_rename)
+        let has_left_source = (entry.source.as_ref()).is_none_or(|source| {
+            matches!(
+                DirectoryCache::new(&self.workdir.root).get_node(source),
+                Ok(None)
+            )
+        });
+        Ok(current.has_content(new) || is_edited_after_rename && has_left_source)
     }
 
     /// Returns whether the slot of `entry`, which has neither of its versions, is what power loss left of the staged file.
@@ -265,27 +276,58 @@ impl Installer<'_> {
     }
 }
 
+pub fn encode_steps<'a>(steps: impl Iterator<Item = &'a Step> + Clone) -> Vec<u8> {
+    encode_entries(steps, |output, step| {
+        let kind = u8::from(step.old.is_some()) + 2 * u8::from(step.is_in_place);
+        encode_head(output, &step.path, step.slot, kind);
+        if let Some(old) = &step.old {
+            old.fingerprint.encode(output);
+        }
+        output.write_option(step.new.as_ref(), |output, new| new.encode(output));
+    })
+}
+
+/// Encodes each moved file as a removal and a creation, with a `slot` that stays empty.
+pub(super) fn encode_moves(moves: &[ReadyMove], slot: usize) -> Vec<u8> {
+    let files = moves.iter().flat_map(|found| &found.files);
+    encode_entries(
+        files.flat_map(|file| [(file, None), (file, Some(&file.record))]),
+        |output, (file, new)| {
+            if new.is_some() {
+                encode_head(output, &file.creation.path, slot, KIND_MOVED);
+                output.write_bytes(file.removal.path.as_bytes());
+            } else {
+                encode_head(output, &file.removal.path, slot, 1);
+                file.record.get_fingerprint().encode(output);
+            }
+            output.write_option(new, |output, new| new.encode(output));
+        },
+    )
+}
+
 /// The records contain keys, so the result is allocated once and leaves no copy behind.
-pub(super) fn encode_steps(steps: &[&Step]) -> Vec<u8> {
-    let buffer = &mut SecretBytes(Vec::with_capacity(3 * MAX_PATH_BYTES)).0;
-    let step_lengths = steps.iter().map(|step| {
-        buffer.clear();
-        encode_step(buffer, step);
-        buffer.len()
-    });
-    let mut journal = Vec::with_capacity(size_of::<u64>() + step_lengths.sum::<usize>());
-    journal.write_list(steps, |output, step| encode_step(output, step));
+fn encode_entries<T>(
+    items: impl Iterator<Item = T> + Clone,
+    encode: impl Fn(&mut Vec<u8>, T),
+) -> Vec<u8> {
+    let buffer = &mut SecretBytes(Vec::with_capacity(4 * MAX_PATH_BYTES)).0;
+    let (count, length) = items
+        .clone()
+        .fold((0, size_of::<u64>()), |(count, length), item| {
+            buffer.clear();
+            encode(buffer, item);
+            (count + 1, length + buffer.len())
+        });
+    let mut journal = Vec::with_capacity(length);
+    journal.write_varint(count);
+    items.for_each(|item| encode(&mut journal, item));
     journal
 }
 
-fn encode_step(output: &mut Vec<u8>, step: &Step) {
-    output.write_bytes(step.path.as_bytes());
-    output.write_varint(step.slot as u64);
-    output.write_u8(u8::from(step.old.is_some()) + 2 * u8::from(step.is_in_place));
-    if let Some(old) = &step.old {
-        old.fingerprint.encode(output);
-    }
-    output.write_option(step.new.as_ref(), |output, new| new.encode(output));
+fn encode_head(output: &mut Vec<u8>, path: &TreePath, slot: usize, kind: u8) {
+    output.write_bytes(path.as_bytes());
+    output.write_varint(slot as u64);
+    output.write_u8(kind);
 }
 
 pub fn decode_entry(reader: &mut Reader) -> Result<JournalEntry, DecodeError> {
@@ -295,9 +337,12 @@ pub fn decode_entry(reader: &mut Reader) -> Result<JournalEntry, DecodeError> {
     Ok(JournalEntry {
         path,
         slot,
-        is_in_place: old_kind >= 2,
+        is_in_place: matches!(old_kind, 2 | 3),
+        source: (old_kind == KIND_MOVED)
+            .then(|| TreePath::decode(reader))
+            .transpose()?,
         deletes_slot: old_kind == 2,
-        old: (old_kind > 0)
+        old: (old_kind > 0 && old_kind != KIND_MOVED)
             .then(|| Fingerprint::decode(reader))
             .transpose()?,
         new: reader.read_option("new file flag", Record::decode)?,

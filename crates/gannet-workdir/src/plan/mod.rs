@@ -2,17 +2,22 @@
 //! does no I/O, turns those observations into a [`Plan`].
 
 mod cursor;
+mod moves;
 mod observer;
 mod planner;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::{collections::HashMap, num::NonZeroU64};
 
-use gannet_local::{FileEntry, LocalError, Tree, TreeCursor};
+use gannet_local::{FileEntry, LocalError, OperationLocation, Tree, TreeCursor};
 use gannet_model::TreePath;
 
-pub(crate) use self::{cursor::CheckoutCursor, observer::list_set_parts};
+pub(crate) use self::{
+    cursor::CheckoutCursor,
+    moves::{DirectoryMove, find_directory_moves, iter_subdirectories},
+    observer::list_set_parts,
+};
 use super::{
     Locked, Workdir,
     record::Record,
@@ -41,6 +46,10 @@ pub(super) struct PlannedTask {
     /// The size of the entry, or `None` for a removal.
     pub size: Option<u64>,
     pub has_record: bool,
+    /// Where the entry's content is, if that is inline.
+    pub inline_location: Option<OperationLocation>,
+    /// For a removal or a creation that can be half of a rename, a hash of the content, the mode and the time.
+    move_key: Option<NonZeroU64>,
     has_lost_base: bool,
     has_moved_base: bool,
 }
@@ -172,26 +181,40 @@ impl Workdir {
         Ok(self.state.read_record_log(since)?)
     }
 
-    /// Completes a task that was planned from `tree` under the lock that the caller still holds.
-    pub(super) fn load_task(&self, tree: &Tree, task: PlannedTask) -> Result<Task> {
-        Ok(Task {
-            record: match task.has_record {
-                true => self.state.get_record(&task.path)?.map(Box::new),
-                false => None,
-            },
-            entry: match task.size {
-                // A missing entry would otherwise turn the task into a removal.
-                Some(_) => Some(
-                    tree.get_file(&task.path)?
-                        .ok_or(LocalError::IndexMismatch {
-                            repository: self.repository.get_id(),
-                        })?,
-                ),
-                None => None,
-            },
-            path: task.path,
-            has_lost_base: task.has_lost_base,
-            has_moved_base: task.has_moved_base,
-        })
+    /// Completes `tasks`, which were planned from `tree` under the lock that the caller still holds.
+    pub(super) fn load_tasks<'a>(
+        &'a self,
+        tree: &'a Tree,
+        tasks: &'a [PlannedTask],
+    ) -> impl Iterator<Item = Result<Task>> + 'a {
+        let load_page = |page: &[PlannedTask]| -> Result<Vec<_>> {
+            let recorded = page.iter().filter(|task| task.has_record);
+            let mut records = self
+                .state
+                .get_records(recorded.map(|task| task.path.as_str()))?
+                .into_iter();
+            // A missing entry would otherwise turn the task into a removal.
+            let mismatch = || LocalError::IndexMismatch {
+                repository: self.repository.get_id(),
+            };
+            let load_task = |task: &PlannedTask| {
+                Ok(Task {
+                    path: task.path.clone(),
+                    record: task
+                        .has_record
+                        .then(|| records.next()?.map(Box::new))
+                        .flatten(),
+                    entry: (task
+                        .size
+                        .map(|_| tree.get_file(&task.path)?.ok_or_else(mismatch)))
+                    .transpose()?,
+                    has_lost_base: task.has_lost_base,
+                    has_moved_base: task.has_moved_base,
+                })
+            };
+            Ok(page.iter().map(load_task).collect())
+        };
+        (tasks.chunks(observer::PAGE_LENGTH))
+            .flat_map(move |page| load_page(page).unwrap_or_else(|error| vec![Err(error)]))
     }
 }

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The paths that are looked up at once, which bounds the memory for those that need no task.
-const PAGE_LENGTH: usize = 4096;
+pub(super) const PAGE_LENGTH: usize = 1024;
 
 struct Observer<'a> {
     workdir: &'a Workdir,

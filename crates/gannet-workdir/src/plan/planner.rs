@@ -1,9 +1,10 @@
 //! Turns observations of paths into a [`Plan`]. It does no I/O.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, num::NonZeroU64};
 
-use gannet_local::FileEntry;
+use gannet_local::{FileEntry, OperationLocation};
 use gannet_model::{FileSet, TreePath};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Plan, PlannedTask};
 use crate::{
@@ -216,7 +217,16 @@ impl Planner {
             (Visibility::Shown, Difference::Content, record, entry) if is_ready => {
                 plan.tasks.push(PlannedTask {
                     path: path.clone(),
-                    size: entry.map(|entry| entry.size),
+                    size: entry.as_ref().map(|entry| entry.size),
+                    inline_location: (entry.as_ref())
+                        .filter(|entry| {
+                            entry.content.get_root().is_none()
+                                && !entry.is_view()
+                                && !entry.is_conflict()
+                        })
+                        .and_then(OperationLocation::from_entry),
+                    move_key: compute_move_key(&path, record.as_ref(), entry.as_ref())
+                        .filter(|_| !facts.has_lost_base && !facts.has_moved_base),
                     has_record: record.is_some(),
                     has_lost_base: facts.has_lost_base,
                     has_moved_base: facts.has_moved_base,
@@ -252,4 +262,30 @@ impl Planner {
             self.plan.update.absent_files.push((path, new));
         }
     }
+}
+
+/// Returns [`PlannedTask::move_key`]. A conflict copy has none.
+fn compute_move_key(
+    path: &TreePath,
+    record: Option<&Record>,
+    entry: Option<&FileEntry>,
+) -> Option<NonZeroU64> {
+    let (base, content, mtime_ns, executable) = match (record, entry) {
+        (Some(record), None) => (
+            &record.base,
+            &record.content,
+            record.stat.mtime_ns,
+            record.executable,
+        ),
+        (None, Some(entry)) if !entry.is_view() => (
+            &entry.base,
+            &entry.content,
+            entry.mtime_ns,
+            entry.executable,
+        ),
+        _ => return None,
+    };
+    let seed = (mtime_ns as u64) << 1 | u64::from(executable);
+    NonZeroU64::new(xxh3_64_with_seed(content.get_digest(), seed))
+        .filter(|_| base.source_path == *path)
 }

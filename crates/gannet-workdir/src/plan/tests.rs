@@ -368,3 +368,57 @@ fn random_plans_forget_no_path_ignore_the_order_and_converge() {
         }
     }
 }
+
+/// Returns the moves of a checkout that removes and creates files, each given as its path and the number of its content.
+fn find_moves(removed: &[(&str, u8)], created: &[(&str, u8)]) -> Vec<String> {
+    let removals = removed.iter().map(|(path, content)| {
+        let mut observation = create_observation(path, Some((1, *content)), None, Facts::default());
+        observation
+            .record
+            .iter_mut()
+            .for_each(|record| record.stat.mtime_ns = 2);
+        observation
+    });
+    let creations = (created.iter()).map(|(path, content)| {
+        create_observation(path, None, Some((2, *content)), Facts::default())
+    });
+    let moves =
+        super::find_directory_moves(&create_plan(&Vec::from_iter(removals.chain(creations))).tasks);
+    Vec::from_iter(
+        moves
+            .iter()
+            .map(|found| format!("{} {} {}", found.source, found.target, found.pairs.len())),
+    )
+}
+
+#[test]
+fn outermost_directory_whose_files_all_reappear_is_a_move() {
+    type Files<'a> = &'a [(&'a str, u8)];
+    let old: Files = &[("a/1", 1), ("a/b/1", 2), ("a/b/2", 3), ("a.txt", 4)];
+    let cases: [(Files, Files, &[&str]); 7] = [
+        (
+            old,
+            &[("x/y/1", 1), ("x/y/b/1", 2), ("x/y/b/2", 3), ("x/y/new", 5)],
+            &["a x/y 3"],
+        ),
+        (
+            old,
+            &[("x/1", 9), ("x/b/1", 2), ("x/b/2", 3)],
+            &["a/b x/b 2"],
+        ),
+        (old, &[("x/1", 1), ("x/b/1", 2), ("x/b/renamed", 3)], &[]),
+        (old, &[("1", 1), ("b/1", 2), ("b/2", 3)], &["a/b b 2"]),
+        // Equal directories cannot share a target.
+        (&[("a/1", 1), ("b/1", 1)], &[("c/1", 1)], &["a c 1"]),
+        // The rename of `a` would carry the second target away.
+        (
+            &[("a/1", 1), ("c/1", 2)],
+            &[("b/1", 1), ("a/d/1", 2)],
+            &["a b 1"],
+        ),
+        (&[("a/1", 1)], &[("a/b/1", 1)], &[]),
+    ];
+    for (removed, created, expected) in cases {
+        assert_eq!(find_moves(removed, created), expected, "{created:?}");
+    }
+}

@@ -66,7 +66,7 @@ fn version_that_returns_after_the_tree_was_read_is_still_lost_for_its_checkout()
         local.pull(&remote);
         let tasks = local.workdir.plan_checkout(&tree).unwrap().tasks;
         let protections = Vec::from_iter(tasks.into_iter().map(|task| {
-            let task = local.workdir.load_task(&tree, task).unwrap();
+            let task = (local.workdir.load_tasks(&tree, &[task]).next().unwrap()).unwrap();
             (task.path.to_string(), task.has_lost_base)
         }));
         assert_eq!(protections, [("edited".into(), true), ("new".into(), true)]);

@@ -7,6 +7,8 @@ mod crashes;
 mod database_writers;
 mod databases;
 mod directories;
+#[cfg(target_os = "linux")]
+mod directory_moves;
 pub(super) mod durability;
 mod edit_log;
 mod feed;

@@ -11,10 +11,13 @@ os.umask(0o022)
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])
 alice.write_file("old/salaries.txt", "private")
+# A directory that moves as a whole takes one rename, and has no such moment.
+alice.write_file("old/notes.txt", "public")
 sync_devices(alice, bob)
 (bob.directory / "old/salaries.txt").chmod(0o600)
 sync_devices(bob)
-(alice.directory / "old").rename(alice.directory / "new")
+(alice.directory / "new").mkdir()
+(alice.directory / "old/salaries.txt").rename(alice.directory / "new/salaries.txt")
 sync_devices(alice)
 if not IS_CONTROL:
     # The first directory that the sync creates in the working directory's root is `new`.

@@ -51,10 +51,10 @@ class Device(harness.Device):
         return result
 
     def list_paths(self):
-        return sorted(self.get_tree())
+        return sorted(path for path in self.get_tree() if not path.startswith("archive"))
 
     def choose_pattern(self):
-        return rng.choice([*PATHS, "plots", "media", "*", "*.csv"])
+        return rng.choice([*PATHS, "plots", "media", "archive", "archive", "*", "*.csv"])
 
 
 def start_relay():
@@ -99,6 +99,13 @@ def edit_file(device):
         device.write(path, file.read_bytes() + rng.randbytes(tag + 1))
     else:
         device.write(path, rng.randbytes(rng.choice([100, 20_000, 400_000]) + tag))
+
+
+def write_archive(device):
+    """Writes more files than a device examines without storing a cursor of its change feed."""
+    transcript.append(f"{device.root.name} writes an archive")
+    for index in range(70):
+        device.write(f"archive/{device.root.name}-{index}.bin", rng.randbytes(5000 + len(transcript)))
 
 
 def move_file(device):
@@ -249,6 +256,7 @@ def run_daemon(device):
 
 STEP_WEIGHTS = {
     edit_file: 22,
+    write_archive: 2,
     move_file: 6,
     run_sync: 32,
     kill_command: 5,
@@ -284,11 +292,11 @@ for _ in range(step_count):
         audit_verdict(device, "status")
     if "error" in status:
         fail(f"{device.root.name}: status reports {status['error']}")
-    if rng.random() < 0.3 and device.has_intact_indexes and (result := device.run("verify")).returncode:
-        # Until the next sync, a compacted version whose working file has changed counts as lost.
-        counts["reported losses"] += 1
-        if b"lost the content of file versions" not in result.stdout or b": 1 error" not in result.stdout:
-            fail(f"{device.root.name}: verify reports {result.stdout[-700:]} {result.stderr[-300:]}")
+    if rng.random() < 0.4:
+        # Until the next sync, a compacted version whose working file has changed counts as lost, and so does what a restored index lacks.
+        errors = [error for error in device.get_json("verify")["errors"] if "lost the content of file versions" not in error]
+        if errors := [error for error in errors if device.has_intact_indexes or "status" in error]:
+            fail(f"{device.root.name}: verify reports {errors[:3]}")
 for device in devices:
     device.run("pin", "*"), device.run("release", "approve", "--all")
     if device.root.name not in old_nodes:

@@ -133,12 +133,15 @@ fn copy_device(source: &Device, target: &Device, is_home_only: bool) -> Result<(
     })
 }
 
-/// Flips one bit of a history log, a pack or an index below `directory`.
+/// Flips one bit of a history log, an open or sealed pack or an index below `directory`.
 fn flip_bit(fleet: &Fleet, node: &str, directory: &Path, rng: &mut ChaCha8Rng) -> Result<()> {
     let mut files = list_files(directory)?;
     files.retain(|file| {
         let extension = file.extension().and_then(|extension| extension.to_str());
-        matches!(extension, Some("log" | "pack" | "sqlite" | "sqlite-wal"))
+        let is_sealed = file
+            .components()
+            .any(|component| component.as_os_str() == "sealed");
+        (is_sealed || matches!(extension, Some("log" | "pack" | "sqlite" | "sqlite-wal")))
             && file.metadata().is_ok_and(|metadata| metadata.len() > 0)
     });
     let file = files.choose(rng).context("the store has no data file")?;

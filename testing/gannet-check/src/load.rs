@@ -25,6 +25,8 @@ use crate::{
 };
 
 const SHARED_DIRECTORY: &str = "shared";
+/// Has files that nobody edits, and that commands select only as a whole.
+pub const ARCHIVE_DIRECTORY: &str = "archive";
 const SHARED_PATH_COUNT: usize = 5;
 const PRIVATE_PATH_COUNT: usize = 4;
 /// Inline, one block, a few blocks and many blocks; repeated entries are more frequent.
@@ -228,7 +230,13 @@ impl<'a> Worker<'a> {
 
     fn run_field_step(&mut self) -> Result<()> {
         let fleet = self.fleet;
-        let paths = self.device.list_paths()?;
+        let mut paths = self.device.list_paths()?;
+        paths.retain(|path| !path.starts_with(ARCHIVE_DIRECTORY));
+        paths.extend(
+            self.load
+                .orders_transfers
+                .then(|| ARCHIVE_DIRECTORY.to_owned()),
+        );
         let path = paths
             .choose(&mut self.rng)
             .map_or(SHARED_DIRECTORY, String::as_str);
@@ -251,6 +259,7 @@ impl<'a> Worker<'a> {
             return Ok(());
         };
         let mut paths = Vec::from_iter(listing.iter().map(|(Version(path, _), _)| path.as_str()));
+        paths.retain(|path| !path.starts_with(ARCHIVE_DIRECTORY));
         let path = paths.choose(&mut self.rng).copied().unwrap_or("*");
         paths.retain(|path| path.ends_with(PHOTOGRAPH_EXTENSION));
         let photograph = paths.choose(&mut self.rng).copied().unwrap_or("*");
@@ -260,6 +269,7 @@ impl<'a> Worker<'a> {
             "*",
             "*.jpg",
             SHARED_DIRECTORY,
+            ARCHIVE_DIRECTORY,
             &self.device.name,
         ];
         let pattern = patterns[self.rng.random_range(0..patterns.len())];
@@ -523,7 +533,11 @@ impl<'a> Worker<'a> {
     fn delete_file(&mut self) -> Result<()> {
         let mut paths = self.device.list_paths()?;
         let is_copy = self.rng.random_bool(0.7);
-        paths.retain(|path| path.contains(".conflict-") == is_copy && !path.contains("/applied/"));
+        paths.retain(|path| {
+            path.contains(".conflict-") == is_copy
+                && !path.contains("/applied/")
+                && !path.starts_with(ARCHIVE_DIRECTORY)
+        });
         let path_count = if is_copy { 3 } else { 1 };
         for _ in 0..paths.len().min(path_count) {
             let path = paths.swap_remove(self.rng.random_range(0..paths.len()));

@@ -15,7 +15,7 @@ use crate::{
     maintenance::{lose_machine, upgrade_node},
     purge::Purges,
     record::{Event, RELAY, Recorder},
-    transfers::audit_hold,
+    transfers::{audit_hold, write_archive},
 };
 
 /// Runs a new fleet through every fault in a seeded order, with `step_count` steps per device between faults.
@@ -114,6 +114,7 @@ pub fn run_transfers(
     fleet.relay_options = ["--release-grace", "1s"].map(String::from).into();
     let mut phases = [Phase::Refill, Phase::Daemons, Phase::Bundles];
     phases.shuffle(&mut rng);
+    write_archive(&fleet)?;
     let mut purges = Purges::default();
     for phase in phases {
         let purged_path = purges.write_file(&fleet, &mut rng)?;

@@ -1,4 +1,4 @@
-//! The audit of files on hold.
+//! The files and the audit of the scenario with holds.
 
 use anyhow::Result;
 use rand::{RngExt, seq::IndexedRandom};
@@ -9,10 +9,28 @@ use crate::{
     content::{DELTA_EXTENSION, MARKER},
     field::{SYNC_ARGUMENTS, run_with_relay},
     fleet::Fleet,
-    load::write_large_file,
+    load::{ARCHIVE_DIRECTORY, write_large_file},
     photograph::{PHOTOGRAPH_BASE_SIZE, PHOTOGRAPH_EXTENSION},
     record::{Event, RELAY},
 };
+
+/// More than a device examines without storing a cursor of its change feed.
+const ARCHIVE_FILE_COUNT: usize = 80;
+const ARCHIVE_FILE_BYTES: usize = 5000;
+
+/// Writes and commits many small files on the last device.
+pub fn write_archive(fleet: &Fleet) -> Result<()> {
+    let author = &fleet.devices[fleet.devices.len() - 1];
+    for index in 0..ARCHIVE_FILE_COUNT {
+        write_large_file(
+            fleet,
+            author,
+            &format!("{ARCHIVE_DIRECTORY}/{MARKER}-{index}.bin"),
+            ARCHIVE_FILE_BYTES,
+        )?;
+    }
+    author.run_setup(&["commit"]).map(drop)
+}
 
 /// Overrides the marks of each device that has a rule.
 pub fn end_holds(fleet: &Fleet) -> Result<()> {

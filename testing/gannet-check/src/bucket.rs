@@ -1,6 +1,13 @@
 //! The object storage of a fleet's relays, behind a proxy that injects faults.
 
-use std::{collections::BTreeMap, fs, process::Command, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
 use gannet_bucket::{Fault, FaultyProxy, S3Server, format_url, list_variables};
@@ -25,6 +32,7 @@ pub struct Bucket<'a> {
     server: &'a S3Server,
     proxy: FaultyProxy,
     fleet_name: String,
+    has_faults: AtomicBool,
     /// By node, how often it has moved to an empty prefix.
     wipe_counts: Mutex<BTreeMap<String, usize>>,
 }
@@ -36,6 +44,7 @@ impl<'a> Bucket<'a> {
             server,
             proxy: FaultyProxy::start(server.get_address()),
             fleet_name,
+            has_faults: AtomicBool::new(false),
             wipe_counts: Mutex::default(),
         }
     }
@@ -49,7 +58,12 @@ impl<'a> Bucket<'a> {
     pub fn configure_relay(&self, command: &mut Command, node: &str) {
         command.args(["--object-store", &format_url(&self.get_prefix(node))]);
         command.envs(list_variables(self.proxy.get_address()));
-        command.env("AWS_TIMEOUT", "2s");
+        // A first start needs an answer in time, even on a busy machine.
+        command.envs(
+            self.has_faults
+                .load(SeqCst)
+                .then_some(("AWS_TIMEOUT", "2s")),
+        );
     }
 
     /// Deletes the objects of the stopped `node`, and gives it another prefix, which no late request reaches.
@@ -80,6 +94,7 @@ impl<'a> Bucket<'a> {
 
     /// Lets some requests meet a transient fault from now on.
     pub fn start_faults(&self, seed: u64) {
+        self.has_faults.store(true, SeqCst);
         (self.proxy).set_random_faults(seed, FAULT_PROBABILITY, &Fault::TRANSIENT);
     }
 
@@ -92,6 +107,7 @@ impl<'a> Bucket<'a> {
 
     /// Ends all faults, and returns the number of requests that have met one since the start.
     pub fn end_faults(&self) -> u64 {
+        self.has_faults.store(false, SeqCst);
         self.proxy.set_fault(None);
         self.proxy.get_counts().fault_count
     }

@@ -35,6 +35,16 @@ the proxy, 1.2 to 2.6 s on TCP and 5.9 s on Iridium. Retransmission timers had b
 A daemon now probes when an answer is overdue, and gives up the connection if the probes are unanswered too. In one further run, the worst were 1.3 s on TCP and 4.0 s on Iridium. One proxy sample
 still took 4.1 s, without a detected outage. Its round trip had probably been taken from a CONNECT that waited for a repeated SYN, so the estimate is now bounded by the handshake's.
 
+An outage that ended before the probes' deadline still left the old connection to its timers. Two changes followed: an answer that overtakes a lost probe replaces a silent connection at once,
+and UDP's controller ignores an interval in which a ping was lost too. A flight that an outage dropped had counted as an overshoot, which probably explains saves of 9 and 10 s.
+`measure_returns_after_short_outages` saves 16 kB at the start of eight outages of 2.5 to 10.2 s. Cells are the mean and the worst seconds from the link's return, in one run each on a loaded machine.
+
+| Round trip, kbit/s | TCP before | After | UDP before | After |
+|---|---|---|---|---|
+| 40 ms, 20,000 and 5,000 | 1.08, 2.2 | 0.75, 1.1 | 0.28, 0.4 | 0.32, 0.5 |
+| 300 ms, 100 | 3.00, 5.4 | 2.42, 3.1 | 2.79, 3.5 | 2.46, 3.6 |
+| 800 ms, 704 and 352 | 3.99, 6.1 | 2.82, 4.9 | 3.05, 10.1 | 1.70, 2.3 |
+
 TCP and HTTPS exchanged keepalives every 5 s, which is about 4 MB a day by packet sizes. See [network-7](bugs/network-7.md).
 
 ## Keepalives to a slow relay

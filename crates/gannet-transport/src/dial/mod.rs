@@ -32,6 +32,7 @@ use crate::{
 pub use fallback::ConnectionEnd;
 use fallback::Fallback;
 pub use options::{DialOptions, Persistence, Protocol, Route, RouteMemory};
+use outage::Outage;
 use probe::Answer;
 pub use probe::SharedAnswer;
 use prober::{Event, Prober};
@@ -390,8 +391,14 @@ impl Dialer {
         tokio::select! {
             () = address_change => {}
             () = self.fallback.wait_for_protocol_change(&self.server, udp_retry_delay) => {}
-            Some(silence) = futures_util::future::OptionFuture::from(outage) => {
-                self.outage.get_or_init(|| silence);
+            Some(outage) = futures_util::future::OptionFuture::from(outage) => {
+                match outage {
+                    Outage::Continuing(silence) => _ = self.outage.set(silence),
+                    Outage::Ended(answer) => {
+                        let prober = Prober::from_answer(self.server.clone(), &answer);
+                        *self.probe_result.lock() = Some((prober, answer));
+                    }
+                }
                 // Otherwise the kernel sends the old bytes beside their copy once the link returns.
                 if let Some(socket) = self.fallback.observations.socket.get() {
                     crate::tcp::set_linger(socket, Some(Duration::ZERO));

@@ -14,7 +14,11 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Route, Server, probe::run_probe};
+use super::{
+    Route, Server,
+    probe::{Answer, run_probe},
+    schedule::compute_pending_interval,
+};
 use crate::{
     ByteCounters, PathTiming,
     tick::{TICK, sleep_until_tick},
@@ -28,8 +32,16 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(600);
 /// They may also wait in a queue, for this part of the path's delay allowance.
 const ALLOWANCE_DIVISOR: u32 = 4;
 
-/// Completes, with the length of the silence, once the server answers neither the connection with
-/// `counters` nor new probes. On a stream, it sends something at least every `keepalive_interval`.
+/// Why a silent connection is given up.
+pub(super) enum Outage {
+    /// The server has answered nothing for this long.
+    Continuing(Duration),
+    /// It answers probes again, and the connection's timers have backed off.
+    Ended(Answer),
+}
+
+/// Completes once the server answers neither the connection with `counters` nor new probes, or only a later probe.
+/// On a stream, it sends something at least every `keepalive_interval`.
 /// `probe_request` reports that the link has returned, so that no queue explains the unanswered probes.
 /// Each completion of `wait_for_report` says that a neighbor has lost the server. The probes then start at once,
 /// and no queue explains them either.
@@ -40,7 +52,7 @@ pub(super) async fn detect_outage<F: Future<Output = ()>>(
     keepalive_interval: Duration,
     probe_request: &Notify,
     wait_for_report: impl Fn() -> F,
-) -> Duration {
+) -> Outage {
     loop {
         let mut report = pin!(wait_for_report().fuse());
         let (silence_start, received_bytes) = tokio::select! {
@@ -59,6 +71,7 @@ pub(super) async fn detect_outage<F: Future<Output = ()>>(
             .get_progress_timeout(Duration::ZERO)
             .unwrap_or_default()
             / ALLOWANCE_DIVISOR;
+        let start_time = Instant::now();
         let probing = probe_until_answered(server, route, interval, || {
             counters.get_bytes_received() != received_bytes
         });
@@ -69,15 +82,24 @@ pub(super) async fn detect_outage<F: Future<Output = ()>>(
                 drop(timeout(queue_delay, select(request, report)).await);
             }
         };
-        let is_unanswered = tokio::select! {
+        let outage = tokio::select! {
             biased;
-            () = probing => false,
-            _ = wait_for_deadline => true,
+            answer = probing => answer
+                .filter(|answer| follows_lost_probe(answer, start_time, server.get_round_trip()))
+                .map(Outage::Ended),
+            _ = wait_for_deadline => Some(Outage::Continuing(silence_start.elapsed())),
         };
-        if is_unanswered && counters.get_bytes_received() == received_bytes {
-            return silence_start.elapsed();
+        if let Some(outage) = outage.filter(|_| counters.get_bytes_received() == received_bytes) {
+            return outage;
         }
     }
+}
+
+/// Returns whether `answer` has overtaken the probe of `start_time`, on a path with `round_trip` and without a long queue.
+fn follows_lost_probe(answer: &Answer, start_time: Instant, round_trip: Duration) -> bool {
+    let syn_wait = answer.estimate_syn_wait(round_trip);
+    answer.probe_time + syn_wait >= start_time + PROBE_INTERVAL
+        && answer.round_trip - syn_wait < round_trip + PROBE_INTERVAL / 2
 }
 
 /// Returns since when the connection has received nothing, and its received bytes.
@@ -117,25 +139,25 @@ async fn probe_until_answered(
     route: Route,
     interval: Duration,
     has_recovered: impl Fn() -> bool,
-) {
+) -> Option<Answer> {
     let (mut probes, start_time) = (tokio::task::JoinSet::new(), Instant::now());
     while !has_recovered() {
         probes.spawn(run_probe(server.clone(), route, Vec::new()));
         let wait_for_answer = async {
             while let Some(outcome) = probes.join_next().await {
-                if matches!(outcome, Ok(Ok(_))) {
-                    return;
+                if let Ok(Ok(answer)) = outcome {
+                    return answer;
                 }
             }
             pending().await
         };
-        if timeout(interval.max(start_time.elapsed() / 2), wait_for_answer)
-            .await
-            .is_ok()
-        {
-            return;
+        let age = start_time.elapsed();
+        let delay = interval.max((age / 2).min(compute_pending_interval(age)));
+        if let Ok(answer) = timeout(delay, wait_for_answer).await {
+            return Some(answer);
         }
     }
+    None
 }
 
 #[cfg(test)]
@@ -175,11 +197,38 @@ mod tests {
                 &probe_request,
                 || sleep(Duration::from_millis(report_delay_ms)),
             );
-            let (silence, ()) = tokio::join!(detection, async {
+            let (outage, ()) = tokio::join!(detection, async {
                 sleep(Duration::from_millis(request_delay_ms)).await;
                 probe_request.notify_waiters();
             });
+            let Outage::Continuing(silence) = outage else {
+                panic!("the silent socket answered a probe");
+            };
             assert!(expected_seconds.contains(&silence.as_secs()), "{silence:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_prompt_answer_to_a_later_probe_ends_an_outage() {
+        let start_time = Instant::now();
+        for (probe_time_ms, round_trip_ms, expected) in [
+            (0, 650, false),
+            (0, 5000, false),
+            (650, 700, true),
+            (650, 2000, false),
+        ] {
+            let answer = Answer {
+                route: Route::Tcp,
+                probe_time: start_time + Duration::from_millis(probe_time_ms),
+                round_trip: Duration::from_millis(round_trip_ms),
+                stream: None,
+                udp_path: None,
+            };
+            assert_eq!(
+                follows_lost_probe(&answer, start_time, Duration::from_millis(650)),
+                expected,
+                "{probe_time_ms}, {round_trip_ms}"
+            );
         }
     }
 }

@@ -244,3 +244,60 @@ fn measure_traffic_of_a_daemon() {
     alice.write_file("notes", generate_bytes(0, 16_000));
     report_traffic(&site, "relay stopped");
 }
+
+/// Saves 16 kB at the start of each outage. Returns the times from the link's return until a relay has them.
+fn measure_returns(
+    executable: &'static str,
+    parameters: LinkParameters,
+    protocol: &str,
+    outages_ms: &[u64],
+) -> Option<Vec<Duration>> {
+    let site = Site::start(parameters, &[])?;
+    let mut alice = site.create_device("alice", site.relay_ip);
+    let bob = idle::add_colleague(&site, &alice);
+    let mut writer = site.environment.create_device("writer");
+    alice.add_member(&writer, "writer");
+    alice.variables.push(("GANNET_TRANSPORT", protocol.into()));
+    alice.run_ok(&["sync"]);
+    (writer.executable, writer.variables) = (executable, alice.variables.clone());
+    let remotes = alice.run_json(&["remote", "list"]);
+    writer.run_ok(&["clone", remotes["remotes"][0]["url"].as_str()?, "."]);
+    let _daemons = [&writer, &bob].map(|device| device.start_daemon(&["--no-discovery"]));
+    let measure_return = |(&outage_ms, seed)| {
+        let (name, content) = (format!("notes-{seed}"), generate_bytes(seed, 16_000));
+        site.emulator.set_online(site.relay_link, false);
+        writer.write_file(&name, &content);
+        sleep(Duration::from_millis(outage_ms));
+        site.emulator.set_online(site.relay_link, true);
+        let start_time = Instant::now();
+        bob.wait_for_file(&name, content);
+        let elapsed = start_time.elapsed();
+        sleep(Duration::from_secs(2));
+        elapsed
+    };
+    Some(outages_ms.iter().zip(1..).map(measure_return).collect())
+}
+
+/// `GANNET_MEASURED_DEVICE` names another build to run.
+#[test]
+#[ignore = "a measurement"]
+fn measure_returns_after_short_outages() {
+    let executable = std::env::var("GANNET_MEASURED_DEVICE").map_or(EXECUTABLE, |path| path.leak());
+    let outages_ms = Vec::from_iter([0].into_iter().chain((2500..11_000).step_by(1100)));
+    std::thread::scope(|scope| {
+        for (round_trip_ms, rates) in [(40, [20_000, 5000]), (800, [704, 352]), (300, [100, 100])] {
+            for protocol in ["udp", "tcp"] {
+                let outages_ms = &outages_ms;
+                scope.spawn(move || {
+                    let link = create_link(round_trip_ms, rates);
+                    let times = measure_returns(executable, link, protocol, outages_ms).unwrap();
+                    let mean = times[1..].iter().sum::<Duration>() / (times.len() as u32 - 1);
+                    println!(
+                        "{round_trip_ms} ms, {rates:?} kbit/s, {protocol}: mean {mean:.2?} of {:.1?}",
+                        &times[1..]
+                    );
+                });
+            }
+        }
+    });
+}

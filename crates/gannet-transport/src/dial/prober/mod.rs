@@ -112,6 +112,14 @@ impl Prober {
         prober
     }
 
+    /// Creates a prober as if it had received `answer` itself.
+    pub fn from_answer(server: Arc<Server>, answer: &Answer) -> Self {
+        let mut prober = Self::new(server);
+        let candidate = prober.get_candidate(answer.route);
+        (candidate.has_answered, candidate.probe_time) = (true, Some(answer.probe_time));
+        prober
+    }
+
     /// Postpones the probes of TCP and HTTPS by `delay`, if UDP can notice the server meanwhile.
     pub fn delay_streams(&mut self, delay: Duration) {
         let has_udp_worked = matches!(self.server.memory.lock().route, Some(Route::Udp(_)));

@@ -92,3 +92,27 @@ fn capacity_that_is_wrong_by_a_factor_of_10_collapses_no_link() {
         assert!(miss_count <= SWEEP_SEED_COUNT / 50, "factor {factor}");
     }
 }
+
+#[test]
+fn upload_regains_its_rate_after_a_short_outage() {
+    let link = LinkParameters::for_site(Duration::from_millis(650), [2000, 512], 0.0);
+    let run_scenario = |outage| {
+        let scenario = Scenario {
+            memory_factor: Some(1.0),
+            outage,
+            ..Scenario::new(link, 1, &[400_000], 100)
+        };
+        scenario.run().unwrap().completion_times[0]
+    };
+    let expected = run_scenario(Duration::ZERO..Duration::ZERO);
+    for step in 0..10 {
+        let start = link.rtt + (expected - link.rtt) * step / 10;
+        for length in (1..=16).map(|count| count * Duration::from_millis(500)) {
+            let time = run_scenario(start..start + length);
+            assert!(
+                time < expected + length + 5 * link.rtt,
+                "{time:?} with an outage of {length:?} from {start:?}"
+            );
+        }
+    }
+}

@@ -354,7 +354,13 @@ impl RateController {
         let arrived_bytes = (sample.arrived_bytes - start.arrived_bytes).max(0.0);
         let is_application_limited = sample.pacing.idle_time - start.pacing.idle_time
             > APPLICATION_LIMITED_FRACTION * (sample.send_time - start.send_time);
-        let has_timeout = sample.pacing.timeout_count != start.pacing.timeout_count;
+        let timeout_count = (sample.pacing.timeout_count).wrapping_sub(start.pacing.timeout_count);
+        // A ping was lost too. Without sharers that is an outage, whose losses say nothing about the rate.
+        if timeout_count > 1 && !self.is_link_shared() {
+            self.history = DeliveryHistory::default();
+            return None;
+        }
+        let has_timeout = timeout_count > 0;
         let capacity = self.capacity.unwrap_or(0.0);
         Some(Interval {
             first_sample: start,
